@@ -1,0 +1,1 @@
+"""Price private training data before paying for it."""

@@ -1,0 +1,1 @@
+"""Column commitments and zero-knowledge audits."""

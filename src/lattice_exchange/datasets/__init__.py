@@ -1,0 +1,1 @@
+"""File input, the market schema and the public transform."""

@@ -1,0 +1,1 @@
+"""Logistic regression, the MLP and metrics."""

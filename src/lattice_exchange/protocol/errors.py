@@ -1,0 +1,52 @@
+"""Stable error codes and the exception that carries them."""
+
+from enum import StrEnum
+
+
+class ErrorCode(StrEnum):
+    """The machine-readable cause of a refusal. Values never change meaning."""
+
+    # Input
+    INVALID_REQUEST = "invalid_request"
+    INVALID_FILE = "invalid_file"
+    NON_FINITE_VALUE = "non_finite_value"
+    WRONG_WIDTH = "wrong_width"
+    UNKNOWN_LABEL = "unknown_label"
+    EMPTY_DATASET = "empty_dataset"
+    LIMIT_EXCEEDED = "limit_exceeded"
+    BODY_TOO_LARGE = "body_too_large"
+    UNSUPPORTED_VERSION = "unsupported_version"
+    # Access
+    UNAUTHENTICATED = "unauthenticated"
+    FORBIDDEN = "forbidden"
+    NOT_FOUND = "not_found"
+    RATE_LIMITED = "rate_limited"
+    # Valuation
+    UNKNOWN_SELLER = "unknown_seller"
+    SELLER_UNAVAILABLE = "seller_unavailable"
+    NUMERICAL_FAILURE = "numerical_failure"
+    # Payment
+    INVALID_SIGNATURE = "invalid_signature"
+    QUOTE_EXPIRED = "quote_expired"
+    COMMITMENT_REPLACED = "commitment_replaced"
+    INSUFFICIENT_FUNDS = "insufficient_funds"
+    IDEMPOTENCY_CONFLICT = "idempotency_conflict"
+    # Sellers
+    AUDIT_FAILED = "audit_failed"
+    PRIVACY_BUDGET_EXCEEDED = "privacy_budget_exceeded"
+    # Availability
+    UNAVAILABLE = "unavailable"
+    OUTCOME_UNKNOWN = "outcome_unknown"
+    INTERNAL_ERROR = "internal_error"
+
+
+class LatticeError(Exception):
+    """A refusal with a stable `code`. The message never contains record values."""
+
+    def __init__(self, code: ErrorCode, message: str) -> None:
+        super().__init__(code, message)
+        self.code = code
+        self.message = message
+
+    def __str__(self) -> str:
+        return f"{self.code}: {self.message}"

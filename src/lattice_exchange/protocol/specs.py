@@ -1,0 +1,43 @@
+"""What a buyer trains and how it is scored."""
+
+import math
+from typing import Literal
+
+import msgspec
+
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+
+ModelKind = Literal["logistic_regression", "mlp"]
+Metric = Literal["accuracy", "balanced_accuracy", "auroc"]
+Weighting = Literal["pooled", "optimized"]
+
+MIN_HIDDEN_UNITS = 16
+MAX_HIDDEN_UNITS = 512
+
+
+class ModelSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The buyer's model.
+
+    Attributes:
+        kind: Multinomial logistic regression, or an MLP with one ReLU hidden layer.
+        hidden_units: Width of the hidden layer. Ignored for logistic regression.
+        l2_penalty: Coefficient of half the squared weight norm, added to the summed loss.
+    """
+
+    kind: ModelKind = "logistic_regression"
+    hidden_units: int = 128
+    l2_penalty: float = 1.0
+
+    def __post_init__(self) -> None:
+        if self.kind not in ("logistic_regression", "mlp"):
+            problem = f"kind must be 'logistic_regression' or 'mlp', got {self.kind!r}"
+        elif not MIN_HIDDEN_UNITS <= self.hidden_units <= MAX_HIDDEN_UNITS:
+            problem = (
+                f"hidden_units must be in [{MIN_HIDDEN_UNITS}, {MAX_HIDDEN_UNITS}], "
+                f"got {self.hidden_units}"
+            )
+        elif not (math.isfinite(self.l2_penalty) and self.l2_penalty > 0):
+            problem = f"l2_penalty must be finite and positive, got {self.l2_penalty}"
+        else:
+            return
+        raise LatticeError(ErrorCode.INVALID_REQUEST, problem)

@@ -1,0 +1,1 @@
+"""Synthetic markets and the local cluster."""

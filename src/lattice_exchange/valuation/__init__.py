@@ -1,0 +1,1 @@
+"""Gain estimation, mixture search and pricing."""

@@ -1,0 +1,103 @@
+"""Inputs and results of a valuation. Scores and gains are in percentage points."""
+
+from dataclasses import dataclass
+
+from lattice_exchange.protocol.arrays import FloatArray, IntArray
+from lattice_exchange.protocol.specs import Metric, ModelSpec, Weighting
+
+
+@dataclass(frozen=True)
+class ReleasedSketch:
+    """An audited sketch, in the integer units of the committed table.
+
+    Attributes:
+        counts: Shape (class_count,). Noisy row counts; 0 for a class that is not enrolled.
+        sums: Shape (class_count, dimension).
+        second_moments: Shape (class_count, dimension, dimension), symmetric sums of outer products.
+        sum_noise_variance: Noise variance of one entry of `sums`.
+        moment_noise_variance: Noise variance of one off-diagonal entry of `second_moments`.
+        credited_row_count: The audited size, discounted by the declared duplicate allowance.
+    """
+
+    counts: FloatArray
+    sums: FloatArray
+    second_moments: FloatArray
+    sum_noise_variance: float
+    moment_noise_variance: float
+    credited_row_count: int
+
+
+@dataclass(frozen=True)
+class TaskData:
+    """A buyer's task, with features in the encoder's original space and labels as class indices."""
+
+    train_features: FloatArray
+    train_labels: IntArray
+    validation_features: FloatArray
+    validation_labels: IntArray
+    model: ModelSpec
+    metric: Metric = "accuracy"
+    weighting: Weighting = "pooled"
+    validation_groups: IntArray | None = None
+
+
+@dataclass(frozen=True)
+class Tariff:
+    """The operator's prices.
+
+    Attributes:
+        cents_per_point: Price of one point of priced gain.
+        reserve_share: Share of a seller's gain on the operator's task that each line costs at least.
+    """
+
+    cents_per_point: int = 10_000
+    reserve_share: float = 0.25
+
+
+@dataclass(frozen=True)
+class ValuationRequest:
+    """A named mix, or a search among `seller_ids` when either limit is set."""
+
+    seller_ids: tuple[str, ...]
+    max_seller_count: int | None = None
+    budget_cents: int | None = None
+
+
+@dataclass(frozen=True)
+class ValuationLine:
+    """One seller that is sold. `weight` is its share of the training loss."""
+
+    seller_id: str
+    commitment_id: str
+    weight: float
+    distance: float
+    amount_cents: int
+
+
+@dataclass(frozen=True)
+class Valuation:
+    """The estimate for one request, rounded for release to the buyer.
+
+    Attributes:
+        predicted_gain: For a named mix, the gain of all named sellers, sold or not.
+        surrogate_gain: Gain of the model that the audited sketches alone give.
+        excluded: (seller_id, reason) for each named seller that is not sold.
+        class_gains: Recall gain by class index, for the classes in the validation set.
+        group_gains: Metric gain by group index.
+        learning_curve: (row_count, gain) points of the scaling law for this mix.
+    """
+
+    baseline_score: float
+    predicted_gain: float
+    gain_interval: tuple[float, float]
+    deliverable_gain: float
+    priced_gain: float
+    surrogate_gain: float
+    reference_gain: float
+    price_cents: int
+    lines: tuple[ValuationLine, ...]
+    excluded: tuple[tuple[str, str], ...]
+    pilot_ids: tuple[str, ...]
+    class_gains: dict[int, float]
+    group_gains: dict[int, float]
+    learning_curve: tuple[tuple[int, float], ...]
