@@ -1,0 +1,58 @@
+"""Differentially private SGD (Abadi et al., 2016) on rows of a committed table."""
+
+import math
+from collections.abc import Callable, Sequence
+
+import numpy as np
+
+from lattice_exchange.models.network import Architecture, compute_gradient_sum
+from lattice_exchange.protocol.arrays import FloatArray, IntArray
+
+TABLE_RMS_NORM = 96.0
+# Activations of this many rows fit a core's L2 cache.
+_CHUNK_ROW_COUNT = 512
+
+
+def get_input_scale(dimension: int) -> float:
+    """Return the factor from table units to model inputs of unit within-class variance."""
+    return math.sqrt(dimension) / TABLE_RMS_NORM
+
+
+def run_private_steps(
+    parameters: FloatArray,
+    architecture: Architecture,
+    *,
+    learning_rates: Sequence[float],
+    weight_decay: float,
+    clip_norm: float,
+    noise_multiplier: float,
+    expected_batch_size: float,
+    sample_batch: Callable[[], tuple[IntArray, IntArray]],
+    sample_noise: Callable[[int], FloatArray],
+) -> FloatArray:
+    """Run one step per learning rate and return the new float32 parameters.
+
+    Each step is one Gaussian mechanism on a sum of sensitivity `clip_norm` under adding or removing
+    a row. Everything after the noise is post-processing.
+
+    Args:
+        expected_batch_size: Divisor of the noisy sum. It must not depend on private data.
+        sample_batch: Returns the table rows and class indices of a fresh Poisson sample.
+        sample_noise: Returns that many fresh standard normal values.
+    """
+    parameters = parameters.astype(np.float32)
+    input_scale = np.float32(get_input_scale(architecture.dimension))
+    # A floating-point warning would depend on the rows, so none may be raised or logged.
+    with np.errstate(all="ignore"):
+        for learning_rate in learning_rates:
+            rows, labels = sample_batch()
+            gradient = sample_noise(len(parameters)) * np.float32(noise_multiplier * clip_norm)
+            for start in range(0, len(rows), _CHUNK_ROW_COUNT):
+                chunk = slice(start, start + _CHUNK_ROW_COUNT)
+                features = rows[chunk].astype(np.float32) * input_scale
+                gradient += compute_gradient_sum(
+                    parameters, architecture, features, labels[chunk], clip_norm=clip_norm
+                )
+            parameters *= np.float32(1 - learning_rate * weight_decay)
+            parameters -= gradient * np.float32(learning_rate / expected_batch_size)
+    return parameters
