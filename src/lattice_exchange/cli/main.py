@@ -1,0 +1,61 @@
+"""The `lattice` command. Only the command group that is invoked gets imported."""
+
+import sys
+from importlib import import_module
+from typing import NamedTuple
+
+import typer
+
+from lattice_exchange.cli.output import print_error
+from lattice_exchange.protocol.errors import LatticeError
+
+
+class CommandGroup(NamedTuple):
+    """The help text of a module in this package, and the extra that installs its dependencies."""
+
+    summary: str
+    extra: str
+
+
+COMMAND_GROUPS = {
+    "buyer": CommandGroup("Create tasks, request quotes, pay and download models.", "buyer"),
+    "seller": CommandGroup("Join a market and run a seller node.", "seller"),
+    "operator": CommandGroup("Manage buyers, sellers, funds and tariffs.", "buyer"),
+    "exchange": CommandGroup("Configure and run an exchange node.", "exchange"),
+    "replica": CommandGroup("Run a store replica.", "replica"),
+    "ledger": CommandGroup("Verify, back up and restore the ledger.", "replica"),
+    "market": CommandGroup("Generate a market directory, or partition a feature file.", "all"),
+    "cluster": CommandGroup("Start and stop a whole market on this machine.", "all"),
+}
+
+
+def build_app(invoked_group_name: str | None) -> typer.Typer:
+    """Return the root application. Groups other than `invoked_group_name` have no commands."""
+    app = typer.Typer(
+        help="Lattice Exchange: price private training data before purchase.",
+        no_args_is_help=True,
+        add_completion=False,
+        pretty_exceptions_enable=False,  # Rich tracebacks can print records held in locals.
+    )
+    for name, group in COMMAND_GROUPS.items():
+        is_invoked = name == invoked_group_name
+        commands = import_module(f"{__package__}.{name}").app if is_invoked else typer.Typer()
+        app.add_typer(commands, name=name, help=group.summary, no_args_is_help=True)
+    return app
+
+
+def main() -> None:
+    """Run the command in `sys.argv`. Exits with 1 after a refusal and 2 after a usage error."""
+    group_name = sys.argv[1] if len(sys.argv) > 1 else None
+    try:
+        build_app(group_name)(prog_name="lattice")
+    except LatticeError as error:
+        print_error(error, as_json="--json" in sys.argv)
+        sys.exit(1)
+    except ModuleNotFoundError as error:
+        if group_name not in COMMAND_GROUPS or str(error.name).startswith("lattice_exchange"):
+            raise
+        sys.exit(
+            f"error: module {error.name!r} is not installed; install lattice-exchange with the "
+            f"extra [{COMMAND_GROUPS[group_name].extra}]"
+        )

@@ -1,0 +1,113 @@
+"""Terminal output shared by every command: results, `--json`, progress bars and errors.
+
+Results go to stdout. Progress and errors go to stderr, so that stdout can be piped.
+"""
+
+import sys
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from pathlib import PurePath
+from typing import Annotated, Any
+
+import msgspec
+import typer
+from rich.console import Console
+from rich.progress import BarColumn, Progress, TaskProgressColumn, TextColumn, TimeElapsedColumn
+from rich.table import Table
+
+from lattice_exchange.protocol.errors import LatticeError
+
+JsonOption = Annotated[bool, typer.Option("--json", help="Print the result as JSON.")]
+
+ProgressCallback = Callable[[int, int], None]
+"""Receives `completed_count` and `total_count`."""
+
+
+def create_console(*, stderr: bool = False) -> Console:
+    """Return a console that never interprets users' text as markup."""
+    return Console(stderr=stderr, markup=False, emoji=False, highlight=False)
+
+
+def print_result(result: object, *, as_json: bool) -> None:
+    """Print a struct, dataclass or mapping as fields, or a sequence of them as a table."""
+    value = msgspec.to_builtins(result, enc_hook=_encode_path, str_keys=True)
+    if as_json:
+        print(msgspec.json.format(msgspec.json.encode(value)).decode())
+    elif isinstance(value, Mapping):
+        print_fields(value)
+    elif value:
+        print_table(list(value[0]), [list(row.values()) for row in value])
+    else:
+        print("No entries.")
+
+
+def print_fields(fields: Mapping[str, object]) -> None:
+    """Print one `name  value` line for each field, without wrapping the value."""
+    name_width = max(map(len, fields), default=0)
+    for name, value in fields.items():
+        print(f"{name:<{name_width}}  {_format_value(value)}")
+
+
+def print_table(column_names: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
+    """Print `rows` under a header of `column_names`."""
+    table = Table(box=None, pad_edge=False)
+    for column_name in column_names:
+        table.add_column(column_name, overflow="fold")
+    for row in rows:
+        table.add_row(*map(_format_value, row))
+    console = create_console()
+    if not console.is_terminal:
+        console.width = 10_000  # A pipe gets one line for each row.
+    console.print(table)
+
+
+def print_error(error: LatticeError, *, as_json: bool) -> None:
+    """Print the code and message of `error` to stderr."""
+    if as_json:
+        text = msgspec.json.encode({"code": error.code, "message": error.message}).decode()
+    else:
+        text = f"error: {error}"
+    print(text, file=sys.stderr)
+
+
+@contextmanager
+def show_progress(description: str) -> Iterator[ProgressCallback]:
+    """Show a progress bar on stderr if it is a terminal, and yield the function that updates it.
+
+    The bar is indeterminate until the first update.
+    """
+    console = create_console(stderr=True)
+    columns = (
+        TextColumn("{task.description}", markup=False),
+        BarColumn(),
+        TaskProgressColumn(),
+        TimeElapsedColumn(),
+    )
+    with Progress(*columns, console=console, disable=not console.is_terminal) as progress:
+        task_id = progress.add_task(description, total=None)
+
+        def update_progress(completed_count: int, total_count: int) -> None:
+            progress.update(task_id, completed=completed_count, total=total_count)
+
+        yield update_progress
+
+
+def _encode_path(value: Any) -> str:
+    if isinstance(value, PurePath):
+        return str(value)
+    raise NotImplementedError(f"cannot encode a value of type {type(value).__name__}")
+
+
+def _format_value(value: object) -> str:
+    if value is None:
+        return "-"
+    if isinstance(value, float):
+        return f"{value:.6g}"
+    if isinstance(value, str):
+        # Escape control characters: a terminal would interpret them.
+        return value if value.isprintable() else repr(value)
+    if isinstance(value, Mapping):
+        return " ".join(f"{_format_value(key)}={_format_value(value[key])}" for key in value)
+    if isinstance(value, list | tuple):
+        return ", ".join(map(_format_value, value))
+    return str(value)
