@@ -1,0 +1,248 @@
+"""The coordinator's side of a federated pilot, as a pure state machine.
+
+Each round, every participant runs a few private SGD steps from the same parameters and the
+coordinator averages the results by audited size (McMahan et al., 2017). A checkpoint is the mean of
+the iterates since the previous one, which cancels much of the privacy noise (Polyak and Juditsky,
+1992). Checkpoints fall at doubling round counts, so one pilot yields a learning curve.
+"""
+
+import math
+from collections.abc import Mapping
+from typing import Literal
+
+import msgspec
+import numpy as np
+
+from lattice_exchange.models.network import Architecture, initialize_parameters
+from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+
+PILOT_FORMAT_VERSION = 1
+CHECKPOINT_COUNT = 3
+# Privacy noise is isotropic, so an honest update exceeds its expected norm by far less than this.
+_UPDATE_NORM_MARGIN = 1.5
+
+
+class Participant(msgspec.Struct, frozen=True):
+    """One seller's part in a pilot. `rho` is its privacy cost."""
+
+    seller_id: str
+    commitment_id: str
+    row_count: int
+    sampling_rate: float
+    noise_multiplier: float
+    rho: float
+    weight: float
+
+
+class PilotPlan(msgspec.Struct, frozen=True):
+    """Everything that defines a pilot or a training job before it starts.
+
+    Attributes:
+        quorum: The least number of participants whose updates complete a round.
+        initial_parameters: Float32 bytes; empty for a cold start.
+    """
+
+    pilot_id: str
+    purpose: Literal["pilot", "training"]
+    architecture: Architecture
+    participants: tuple[Participant, ...]
+    round_count: int
+    steps_per_round: int
+    clip_norm: float
+    learning_rate: float
+    weight_decay: float
+    quorum: int
+    initial_parameters: bytes = b""
+    format_version: int = PILOT_FORMAT_VERSION
+
+
+class RoundRequest(msgspec.Struct, frozen=True):
+    """What every participant receives in one round. `parameters` are float32 bytes."""
+
+    round_index: int
+    parameters: bytes
+    learning_rates: tuple[float, ...]
+    weight_decay: float
+
+
+class Checkpoint(msgspec.Struct, frozen=True):
+    """A model and the number of noise-free single-pass rows that its training is worth."""
+
+    effective_size: float
+    parameters: bytes
+
+
+class PilotState(msgspec.Struct, frozen=True):
+    """Resumable progress. The pilot has ended when `round_index == plan.round_count`."""
+
+    round_index: int
+    parameters: bytes
+    parameter_sum: bytes
+    summed_round_count: int
+    effective_size: float
+    answered_round_counts: tuple[int, ...]
+    checkpoints: tuple[Checkpoint, ...]
+    format_version: int = PILOT_FORMAT_VERSION
+
+
+class PilotResult(msgspec.Struct, frozen=True):
+    """A finished pilot, labelled by the mix that ran: `weights` are shares of the updates."""
+
+    pilot_id: str
+    architecture: Architecture
+    seller_ids: tuple[str, ...]
+    commitment_ids: tuple[str, ...]
+    weights: tuple[float, ...]
+    missing_seller_ids: tuple[str, ...]
+    checkpoints: tuple[Checkpoint, ...]
+    format_version: int = PILOT_FORMAT_VERSION
+
+
+def decode_parameters(parameters: bytes) -> FloatArray:
+    """Return a read-only float32 view of `parameters`."""
+    return np.frombuffer(parameters, dtype="<f4")
+
+
+def encode_parameters(parameters: FloatArray) -> bytes:
+    """Return `parameters` as little-endian float32 bytes."""
+    return parameters.astype("<f4").tobytes()
+
+
+def start_pilot(plan: PilotPlan) -> PilotState:
+    """Return the state before the first round. A cold start is public and equal for all pilots."""
+    zeros = np.zeros(plan.architecture.parameter_count)
+    cold_start = zeros
+    if plan.architecture.hidden_units:
+        cold_start = initialize_parameters(plan.architecture, np.random.default_rng(0))
+    return PilotState(
+        round_index=0,
+        parameters=plan.initial_parameters or encode_parameters(cold_start),
+        parameter_sum=encode_parameters(zeros),
+        summed_round_count=0,
+        effective_size=0.0,
+        answered_round_counts=(0,) * len(plan.participants),
+        checkpoints=(),
+    )
+
+
+def build_round(plan: PilotPlan, state: PilotState) -> RoundRequest:
+    """Return the request for round `state.round_index`."""
+    learning_rates = (plan.learning_rate,) * plan.steps_per_round
+    return RoundRequest(state.round_index, state.parameters, learning_rates, plan.weight_decay)
+
+
+def apply_round(plan: PilotPlan, state: PilotState, updates: Mapping[str, bytes]) -> PilotState:
+    """Fold the untrusted `updates`, keyed by seller ID, into `state`.
+
+    A malformed update counts as missing, and an oversized one is scaled down to what the protocol
+    can produce.
+
+    Raises:
+        LatticeError: `seller_unavailable` if fewer than `plan.quorum` updates are valid.
+    """
+    previous = decode_parameters(state.parameters)
+    steps = {
+        participant: _validate_step(plan, participant, previous, updates.get(participant.seller_id))
+        for participant in plan.participants
+    }
+    valid_steps = {participant: step for participant, step in steps.items() if step is not None}
+    if len(valid_steps) < plan.quorum:
+        raise LatticeError(
+            ErrorCode.SELLER_UNAVAILABLE,
+            f"round {state.round_index} has {len(valid_steps)} valid updates, quorum={plan.quorum}",
+        )
+    total_weight = sum(participant.weight for participant in valid_steps)
+    parameters = previous.astype(np.float64)
+    for participant, step in valid_steps.items():
+        parameters += participant.weight / total_weight * step
+    state = msgspec.structs.replace(
+        state,
+        round_index=state.round_index + 1,
+        parameters=encode_parameters(parameters),
+        parameter_sum=encode_parameters(decode_parameters(state.parameter_sum) + parameters),
+        summed_round_count=state.summed_round_count + 1,
+        effective_size=state.effective_size + compute_round_size(plan, list(valid_steps)),
+        answered_round_counts=tuple(
+            count + (participant in valid_steps)
+            for participant, count in zip(
+                plan.participants, state.answered_round_counts, strict=True
+            )
+        ),
+    )
+    return _record_checkpoint(plan, state)
+
+
+def finish_pilot(plan: PilotPlan, state: PilotState) -> PilotResult:
+    """Return the result so far. A pilot that ended early has fewer checkpoints, perhaps none."""
+    shares = {
+        participant: participant.weight * count
+        for participant, count in zip(plan.participants, state.answered_round_counts, strict=True)
+        if count
+    }
+    return PilotResult(
+        pilot_id=plan.pilot_id,
+        architecture=plan.architecture,
+        seller_ids=tuple(participant.seller_id for participant in shares),
+        commitment_ids=tuple(participant.commitment_id for participant in shares),
+        weights=tuple(share / sum(shares.values()) for share in shares.values()),
+        missing_seller_ids=tuple(
+            participant.seller_id
+            for participant, count in zip(
+                plan.participants, state.answered_round_counts, strict=True
+            )
+            if count < state.round_index
+        ),
+        checkpoints=state.checkpoints,
+    )
+
+
+def compute_round_size(plan: PilotPlan, participants: list[Participant]) -> float:
+    """Return the noise-free batch size with the gradient variance of one round, over its steps.
+
+    A clipped gradient is taken to have half the squared norm that `clip_norm` allows.
+    """
+    total_weight = sum(participant.weight for participant in participants)
+    variance = 0.0
+    for participant in participants:
+        batch_size = participant.sampling_rate * participant.row_count
+        noise = 2 * plan.architecture.parameter_count * participant.noise_multiplier**2
+        variance += (participant.weight / total_weight) ** 2 * (batch_size + noise) / batch_size**2
+    return plan.steps_per_round / variance
+
+
+def _validate_step(
+    plan: PilotPlan, participant: Participant, previous: FloatArray, update: bytes | None
+) -> FloatArray | None:
+    """Return the bounded change from `previous`, or None if `update` is absent or malformed."""
+    if update is None or len(update) != previous.nbytes:
+        return None
+    parameters = decode_parameters(update)
+    if not np.isfinite(parameters).all():
+        return None
+    step: FloatArray = parameters.astype(np.float64) - previous
+    batch_size = participant.sampling_rate * participant.row_count
+    noise_norm = participant.noise_multiplier * math.sqrt(len(step) / plan.steps_per_round)
+    gradient_norm = plan.clip_norm * (1 + noise_norm / batch_size)
+    decay_norm = plan.weight_decay * float(np.linalg.norm(previous))
+    max_norm = (
+        _UPDATE_NORM_MARGIN * plan.learning_rate * plan.steps_per_round * (gradient_norm + decay_norm)
+    )
+    return step * (max_norm / max(float(np.linalg.norm(step)), max_norm))
+
+
+def _record_checkpoint(plan: PilotPlan, state: PilotState) -> PilotState:
+    """Close the averaging window at each halving of `plan.round_count`; the first is burn-in."""
+    boundaries = [plan.round_count >> shift for shift in range(CHECKPOINT_COUNT + 1)]
+    if state.round_index not in boundaries:
+        return state
+    average = decode_parameters(state.parameter_sum) / state.summed_round_count
+    checkpoints = state.checkpoints
+    if state.round_index != boundaries[-1]:
+        checkpoints += (Checkpoint(state.effective_size, encode_parameters(average)),)
+    return msgspec.structs.replace(
+        state,
+        parameter_sum=bytes(len(state.parameter_sum)),
+        summed_round_count=0,
+        checkpoints=checkpoints,
+    )
