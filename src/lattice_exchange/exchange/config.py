@@ -1,0 +1,68 @@
+"""Configuration of an exchange node, read from a TOML file."""
+
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+
+from lattice_exchange.protocol.api import Identifier
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.store.config import StoreConfig
+
+Port = Annotated[int, msgspec.Meta(ge=1, le=65_535)]
+PositiveInt = Annotated[int, msgspec.Meta(ge=1)]
+PositiveFloat = Annotated[float, msgspec.Meta(gt=0)]
+
+
+class ExchangeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """One exchange node. All nodes share the store, the CA, the signing key and the operator key.
+
+    Attributes:
+        data_directory: Holds this node's cache, which it can recompute from the store.
+        advertised_host: The name under which clients and other nodes reach this node.
+        ca_key_file: Signs the certificates of joining sellers.
+        certificate_file: Presented on the API and gateway ports, and to other nodes.
+        operator_key_hash: `api_keys.hash_secret` of the operator's API key.
+        worker_count: Valuation processes; each uses at most one core.
+        max_queue_seconds: Estimated queueing delay above which a request gets HTTP 429.
+        request_timeout_seconds: Deadline of a synchronous quote or ranking.
+        unsold_quote_retention_seconds: Time from the expiry of an unsold quote to its purge.
+    """
+
+    format_version: Annotated[int, msgspec.Meta(ge=1, le=1)] = 1
+    node_id: Identifier
+    data_directory: str
+    listen_host: str = "127.0.0.1"
+    advertised_host: str = "127.0.0.1"
+    api_port: Port = 8443
+    gateway_port: Port = 8444
+    ca_file: str
+    ca_key_file: str
+    certificate_file: str
+    key_file: str
+    signing_key_file: str
+    operator_key_hash: str
+    store: StoreConfig
+    worker_count: PositiveInt = 2
+    max_queue_seconds: PositiveFloat = 5.0
+    request_timeout_seconds: PositiveFloat = 120.0
+    max_upload_bytes: PositiveInt = 256 * 2**20
+    unsold_quote_retention_seconds: PositiveFloat = 3_600.0
+
+    @property
+    def api_url(self) -> str:
+        """The base URL of this node's HTTP API."""
+        return f"https://{self.advertised_host}:{self.api_port}"
+
+    @property
+    def gateway_url(self) -> str:
+        """The URL that sellers and other nodes dial."""
+        return f"wss://{self.advertised_host}:{self.gateway_port}"
+
+
+def load_config(config_file: Path) -> ExchangeConfig:
+    """Read `config_file`, or raise `LatticeError` with the code `invalid_file`."""
+    try:
+        return msgspec.toml.decode(config_file.read_bytes(), type=ExchangeConfig)
+    except (OSError, msgspec.DecodeError) as error:
+        raise LatticeError(ErrorCode.INVALID_FILE, f"{config_file}: {error}") from None

@@ -1,0 +1,142 @@
+"""HTTP wire types shared by all roles: identifiers, errors, paging, schema and catalogue.
+
+Bodies are JSON, except the uploads that carry arrays, which are MessagePack. Times are Unix
+seconds, money is integer cents, and scores and gains are percentage points.
+"""
+
+from typing import Annotated, Generic, Literal, TypeVar
+
+import msgspec
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+
+MESSAGEPACK_MEDIA_TYPE = "application/x-msgpack"
+MAX_ROW_COUNT = 200_000
+MAX_INPUT_WIDTH = 8_192
+MAX_CLASS_COUNT = 64
+MAX_PAGE_SIZE = 1_000
+MAX_AMOUNT_CENTS = 10**13
+
+Identifier = Annotated[
+    str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]*$(?!\n)", max_length=64)
+]
+IdempotencyKey = Annotated[str, msgspec.Meta(min_length=1, max_length=128)]
+Name = Annotated[str, msgspec.Meta(max_length=200)]
+Role = Literal["buyer", "seller", "operator"]
+ItemT = TypeVar("ItemT")
+
+
+class RequestBody(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Base of request bodies: a misspelled field is an error, not a silent default."""
+
+
+class ErrorResponse(msgspec.Struct, frozen=True):
+    """The body of every 4xx and 5xx response."""
+
+    code: ErrorCode
+    message: str
+
+
+class Page(msgspec.Struct, Generic[ItemT], frozen=True):
+    """One page of a list. Pass `next_cursor` as `cursor` to continue; it is null at the end."""
+
+    items: list[ItemT]
+    next_cursor: str | None = None
+
+
+class Dataset(RequestBody, frozen=True):
+    """Labelled feature vectors.
+
+    Attributes:
+        width: Number of features in a row.
+        features: Little-endian float32 values in row-major order.
+        labels: One class name, or class index in decimal digits, for each row.
+        groups: One subgroup name for each row. Used in validation sets only.
+    """
+
+    width: Annotated[int, msgspec.Meta(ge=0, le=MAX_INPUT_WIDTH)]
+    features: bytes
+    labels: Annotated[list[Name], msgspec.Meta(max_length=MAX_ROW_COUNT)]
+    groups: Annotated[list[Name], msgspec.Meta(max_length=MAX_ROW_COUNT)] | None = None
+
+
+def encode_dataset(
+    features: ArrayLike, labels: ArrayLike, groups: ArrayLike | None = None
+) -> Dataset:
+    """Build the wire form of a (row_count, width) matrix and its label and group columns."""
+    with np.errstate(over="ignore"):  # The exchange refuses the resulting infinities.
+        matrix = np.asarray(features, dtype="<f4")
+    if matrix.ndim != 2:
+        raise LatticeError(
+            ErrorCode.INVALID_REQUEST, f"features must have 2 dimensions, got {matrix.shape=}"
+        )
+    return Dataset(
+        width=matrix.shape[1],
+        features=matrix.tobytes(),
+        labels=np.asarray(labels).astype(str).tolist(),
+        groups=None if groups is None else np.asarray(groups).astype(str).tolist(),
+    )
+
+
+def decode_features(dataset: Dataset, parameter: str) -> NDArray[np.float32]:
+    """Return a read-only (row_count, width) view of `dataset`; errors name `parameter`."""
+    row_count = len(dataset.labels)
+    expected_byte_count = 4 * row_count * dataset.width
+    if len(dataset.features) != expected_byte_count:
+        raise LatticeError(
+            ErrorCode.INVALID_REQUEST,
+            f"{parameter} has {row_count} labels and width {dataset.width}, so features must "
+            f"have {expected_byte_count} bytes, got {len(dataset.features)}",
+        )
+    return np.frombuffer(dataset.features, dtype="<f4").reshape(row_count, dataset.width)
+
+
+class Identity(msgspec.Struct, frozen=True):
+    """The owner of an API key."""
+
+    role: Role
+    party_id: str
+
+
+class SigningKeyInfo(msgspec.Struct, frozen=True):
+    """The raw Ed25519 public key that verifies quotes and receipts."""
+
+    key_id: str
+    public_key: bytes
+
+
+class SchemaInfo(msgspec.Struct, frozen=True):
+    """What every dataset in the market must conform to."""
+
+    schema_hash: str
+    encoder: str
+    encoder_version: str
+    class_names: list[str]
+    input_width: int
+    dimension: int
+
+
+class CatalogueEntry(msgspec.Struct, frozen=True):
+    """A listed seller as a buyer sees it.
+
+    Attributes:
+        row_count: The audited size, rounded to two significant digits.
+        unavailable_reason: Why a quote for the caller would omit this seller now, or null.
+    """
+
+    seller_id: str
+    display_name: str
+    commitment_id: str
+    row_count: int
+    class_names: list[str]
+    pilot_count: int
+    unavailable_reason: str | None
+
+
+class Health(msgspec.Struct, frozen=True):
+    """The answer of the liveness and readiness probes."""
+
+    node_id: str
+    version: str

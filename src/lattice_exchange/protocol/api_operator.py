@@ -1,0 +1,201 @@
+"""HTTP wire types for operator actions, seller onboarding and cluster status."""
+
+from typing import Annotated, Literal
+
+import msgspec
+
+from lattice_exchange.protocol.api import (
+    MAX_AMOUNT_CENTS,
+    MAX_CLASS_COUNT,
+    Dataset,
+    IdempotencyKey,
+    Identifier,
+    Name,
+    RequestBody,
+)
+
+PartyStatus = Literal["active", "suspended", "revoked"]
+PositiveCount = Annotated[int, msgspec.Meta(ge=1, le=10**9)]
+
+
+class SchemaRequest(RequestBody, frozen=True):
+    """Fit the public transform on `reference`. A market has one schema; a repeat is a no-op."""
+
+    reference: Dataset
+    class_names: Annotated[list[Name], msgspec.Meta(min_length=2, max_length=MAX_CLASS_COUNT)]
+    encoder: Name = "unspecified"
+    encoder_version: Name = "1"
+    max_dimension: Annotated[int, msgspec.Meta(ge=1, le=256)] | None = None
+
+
+class AdmissionRequest(RequestBody, frozen=True):
+    """Admit a party. Repeating it for an active party replaces its key and join token."""
+
+    party_id: Identifier
+    role: Literal["buyer", "seller"]
+    display_name: Name = ""
+
+
+class Quota(RequestBody, frozen=True):
+    """Limits on one buyer."""
+
+    tasks_per_day: PositiveCount = 200
+    pending_valuation_count: PositiveCount = 64
+
+
+class Party(msgspec.Struct, frozen=True):
+    """A buyer or seller. A `paused` seller stays connected and is omitted from quotes."""
+
+    party_id: str
+    role: Literal["buyer", "seller"]
+    display_name: str
+    status: PartyStatus
+    admitted_at: float
+    paused: bool = False
+    quota: Quota | None = None
+
+
+class Admission(msgspec.Struct, frozen=True):
+    """An admitted party and its secrets, which the exchange stores only as hashes."""
+
+    party: Party
+    api_key: str
+    join_token: str | None = None
+
+
+class PartyUpdate(RequestBody, frozen=True):
+    """Change the fields that are not null. `revoked` is final."""
+
+    status: PartyStatus | None = None
+    paused: bool | None = None
+    quota: Quota | None = None
+
+
+class TransferRequest(RequestBody, frozen=True):
+    """Record money that entered or left the market for `party_id`."""
+
+    party_id: Identifier
+    amount_cents: Annotated[int, msgspec.Meta(ge=1, le=MAX_AMOUNT_CENTS)]
+    idempotency_key: IdempotencyKey
+
+
+class MarketSettings(msgspec.Struct, frozen=True):
+    """The operator's tariff, default quota and switches."""
+
+    cents_per_point: int = 10_000
+    reserve_share: float = 0.25
+    quote_lifetime_seconds: float = 3_600.0
+    min_validation_row_count: int = 100
+    default_quota: Quota = Quota()
+    settlement_paused: bool = False
+
+
+class SettingsUpdate(RequestBody, frozen=True):
+    """Change the fields of `MarketSettings` that are not null."""
+
+    cents_per_point: PositiveCount | None = None
+    reserve_share: Annotated[float, msgspec.Meta(ge=0, le=1)] | None = None
+    quote_lifetime_seconds: Annotated[float, msgspec.Meta(gt=0, le=604_800)] | None = None
+    min_validation_row_count: PositiveCount | None = None
+    default_quota: Quota | None = None
+    settlement_paused: bool | None = None
+
+
+class OperatorAction(msgspec.Struct, frozen=True):
+    """One entry of the action log. `parameters` never holds a secret."""
+
+    created_at: float
+    action: str
+    target: str
+    parameters: dict[str, str]
+    format_version: int = 1
+
+
+class AuditReport(msgspec.Struct, frozen=True, kw_only=True):
+    """The result of one audit of one commitment."""
+
+    audit_id: str
+    seller_id: str
+    commitment_id: str
+    kind: str
+    outcome: str
+    reason: str
+    created_at: float
+    payment_id: str | None = None
+    review_decision: str | None = None
+    review_note: str = ""
+
+
+class AuditReview(RequestBody, frozen=True):
+    """The operator's decision on a failed audit. `reinstate` lets the seller enroll again."""
+
+    decision: Literal["uphold", "reinstate"]
+    note: Name = ""
+
+
+class JoinRequest(RequestBody, frozen=True):
+    """Exchange a one-time token and a PEM certificate signing request for a certificate."""
+
+    join_token: Name
+    certificate_request_pem: Annotated[str, msgspec.Meta(max_length=8_192)]
+
+
+class JoinResponse(msgspec.Struct, frozen=True):
+    """What a seller node needs to dial the gateways."""
+
+    seller_id: str
+    certificate_pem: str
+    ca_certificate_pem: str
+    gateway_urls: list[str]
+
+
+class SellerStatus(msgspec.Struct, frozen=True, kw_only=True):
+    """A seller's enrollment, connection and pilot progress.
+
+    Attributes:
+        state: `admitted` until the seller first submits a commitment.
+        reason: The cause of the state `rejected` or `delisted`.
+        quotable: Whether the answering node would include the seller in a quote now.
+        pending_pilot_count: Planned pilots that have neither finished nor been abandoned.
+    """
+
+    seller_id: str
+    state: Literal["admitted", "enrolling", "listed", "rejected", "delisted"]
+    reason: str | None = None
+    commitment_id: str | None = None
+    row_count: int = 0
+    online: bool = False
+    paused: bool = False
+    quotable: bool = False
+    node_id: str | None = None
+    completed_pilot_count: int = 0
+    pending_pilot_count: int = 0
+    remaining_budget: dict[str, float] = {}
+
+
+class NodeStatus(msgspec.Struct, frozen=True):
+    """An exchange node's latest heartbeat."""
+
+    node_id: str
+    api_url: str
+    gateway_url: str
+    worker_count: int
+    queued_job_count: int
+    heartbeat_at: float
+    format_version: int = 1
+
+
+class ReplicaStatus(msgspec.Struct, frozen=True):
+    """One replica of the store."""
+
+    address: str
+    state: str
+
+
+class ClusterStatus(msgspec.Struct, frozen=True):
+    """The operator's view of the cluster."""
+
+    nodes: list[NodeStatus]
+    replicas: list[ReplicaStatus]
+    sellers: list[SellerStatus]
+    pending_joint_pilot_count: int

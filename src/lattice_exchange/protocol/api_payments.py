@@ -1,0 +1,98 @@
+"""HTTP wire types for payments, receipts, deliveries and accounts."""
+
+from typing import Literal
+
+import msgspec
+
+from lattice_exchange.protocol.api import IdempotencyKey, RequestBody
+from lattice_exchange.protocol.signatures import SignedDocument
+
+PaymentStatus = Literal["held", "settled", "voided"]
+
+
+class PaymentRequest(RequestBody, frozen=True):
+    """Pay for a signed quote. A quote has at most one payment, whatever the key."""
+
+    quote: SignedDocument
+    idempotency_key: IdempotencyKey
+
+
+class PaymentLine(msgspec.Struct, frozen=True):
+    """One seller's share of a payment."""
+
+    seller_id: str
+    commitment_id: str
+    amount_cents: int
+
+
+class Receipt(msgspec.Struct, frozen=True, kw_only=True):
+    """The payload of a signed receipt, issued when a payment reaches its final state.
+
+    Attributes:
+        replica_count: Number of replicas in the store; a majority acknowledged the payment.
+    """
+
+    format_version: int = 1
+    payment_id: str
+    quote_id: str
+    buyer_id: str
+    status: PaymentStatus
+    amount_cents: int
+    lines: list[PaymentLine]
+    journal_sequence: int
+    journal_hash: str
+    replica_count: int
+
+
+class Payment(msgspec.Struct, frozen=True, kw_only=True):
+    """A payment. `receipt` is a signed `Receipt` once `status` is `settled` or `voided`."""
+
+    payment_id: str
+    quote_id: str
+    buyer_id: str
+    status: PaymentStatus
+    amount_cents: int
+    lines: list[PaymentLine]
+    created_at: float
+    void_reason: str | None = None
+    refunded_cents: int = 0
+    receipt: SignedDocument | None = None
+
+
+class Delivery(msgspec.Struct, frozen=True, kw_only=True):
+    """The model that a settled payment bought, and its gain beside the quoted gains."""
+
+    payment_id: str
+    status: Literal["pending", "training", "delivered"]
+    predicted_gain: float
+    deliverable_gain: float
+    priced_gain: float
+    realized_gain: float | None = None
+    model_source: Literal["surrogate", "training_job"] | None = None
+    refunded_cents: int = 0
+    completed_round_count: int = 0
+    round_count: int = 0
+
+
+class Account(msgspec.Struct, frozen=True):
+    """A balance.
+
+    Attributes:
+        held_cents: A buyer's funds in escrow.
+        pending_cents: A seller's credits that cannot be withdrawn until delivery.
+    """
+
+    account_id: str
+    available_cents: int
+    held_cents: int
+    pending_cents: int = 0
+
+
+class StatementEntry(msgspec.Struct, frozen=True):
+    """One debit (negative `amount_cents`) or credit. `reference` is a payment ID or transfer key."""
+
+    journal_sequence: int
+    created_at: float
+    kind: str
+    amount_cents: int
+    reference: str
