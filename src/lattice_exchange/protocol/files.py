@@ -1,0 +1,25 @@
+"""Durable file writes."""
+
+import os
+import tempfile
+from pathlib import Path
+
+
+def write_private_file(path: Path, content: bytes) -> None:
+    """Atomically and durably replace `path` with a file that only its owner can read."""
+    path.parent.mkdir(parents=True, exist_ok=True, mode=0o700)
+    with tempfile.NamedTemporaryFile(dir=path.parent, prefix=path.name, delete=False) as file:
+        file.write(content)
+        file.flush()
+        os.fsync(file.fileno())
+    os.replace(file.name, path)
+    sync_path(path.parent)
+
+
+def sync_path(path: Path) -> None:
+    """Flush a file's content, or a directory's entries, to disk."""
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

@@ -1,0 +1,200 @@
+"""Requests and replies in both directions over one websocket, for sellers and gateways."""
+
+import asyncio
+import itertools
+from collections.abc import Awaitable, Callable
+from typing import Literal, Protocol, TypeVar
+
+import msgspec
+from websockets.exceptions import ConnectionClosed
+
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.seller_messages import (
+    PROTOCOL_VERSION,
+    Count,
+    Message,
+    Refusal,
+    RefusalCode,
+    decode_message,
+)
+
+MAX_CONCURRENT_REQUESTS = 64
+
+FrameKind = Literal["request", "reply", "notification"]
+Handler = Callable[[Message], Awaitable[Message | None]]
+ReplyT = TypeVar("ReplyT", bound=Message)
+
+
+class Frame(msgspec.Struct, frozen=True):
+    """The envelope of a message. A reply repeats the `request_id` of its request."""
+
+    version: int
+    kind: FrameKind
+    request_id: Count
+    body: msgspec.Raw
+
+
+class RefusedError(Exception):
+    """A refusal: raised by a handler to send one, and by `Channel.request` on receiving one."""
+
+    def __init__(self, code: RefusalCode, retry_after_seconds: float = 0.0) -> None:
+        super().__init__(code, retry_after_seconds)
+        self.code = code
+        self.retry_after_seconds = retry_after_seconds
+
+    def __str__(self) -> str:
+        return str(self.code)
+
+
+class Socket(Protocol):
+    """The part of a websocket connection that a channel uses."""
+
+    async def send(self, message: bytes, /) -> None:
+        """Send one frame."""
+
+    async def recv(self) -> str | bytes:
+        """Return the next frame."""
+
+
+def encode_frame(kind: FrameKind, request_id: int, message: Message) -> bytes:
+    """Return the bytes of one frame."""
+    body = msgspec.Raw(msgspec.msgpack.encode(message))
+    return msgspec.msgpack.encode(Frame(PROTOCOL_VERSION, kind, request_id, body))
+
+
+def decode_frame(data: str | bytes) -> Frame:
+    """Decode an untrusted envelope, leaving its body encoded.
+
+    Raises:
+        LatticeError: `data` is not a frame of `PROTOCOL_VERSION`.
+    """
+    if isinstance(data, str):
+        raise LatticeError(ErrorCode.INVALID_REQUEST, "expected a binary frame, got text")
+    try:
+        frame = msgspec.msgpack.decode(data, type=Frame)
+    except (ValueError, msgspec.DecodeError, RecursionError) as error:
+        raise LatticeError(ErrorCode.INVALID_REQUEST, f"invalid frame: {error}") from None
+    if frame.version != PROTOCOL_VERSION:
+        raise LatticeError(
+            ErrorCode.UNSUPPORTED_VERSION,
+            f"expected protocol version {PROTOCOL_VERSION}, got {frame.version}",
+        )
+    return frame
+
+
+class Channel:
+    """One end of a connection. `serve` must be running for `request` to receive its reply."""
+
+    def __init__(self, socket: Socket) -> None:
+        self._socket = socket
+        self._request_ids = itertools.count(1)
+        self._replies: dict[int, asyncio.Future[Frame | None]] = {}
+        self._handler_tasks: set[asyncio.Task[None]] = set()
+        self._is_closed = False
+
+    async def request(
+        self, message: Message, reply_type: type[ReplyT], *, timeout_seconds: float
+    ) -> ReplyT:
+        """Send `message` and return its reply.
+
+        Raises:
+            RefusedError: The peer refused.
+            LatticeError: The reply is malformed or is not a `reply_type`.
+            ConnectionError: The connection closed. The request may have taken effect.
+            TimeoutError: No reply came in `timeout_seconds`. The request may have taken effect.
+        """
+        request_id = next(self._request_ids)
+        future = self._replies[request_id] = asyncio.get_running_loop().create_future()
+        try:
+            async with asyncio.timeout(timeout_seconds):
+                await self.send("request", request_id, message)
+                frame = await future
+        finally:
+            del self._replies[request_id]
+        if frame is None:
+            raise ConnectionError("the connection closed before the reply")
+        reply = decode_message(frame.body)
+        if isinstance(reply, Refusal):
+            raise RefusedError(reply.code, reply.retry_after_seconds)
+        if not isinstance(reply, reply_type):
+            raise LatticeError(
+                ErrorCode.INVALID_REQUEST,
+                f"expected a {reply_type.__name__} reply, got {type(reply).__name__}",
+            )
+        return reply
+
+    async def notify(self, message: Message) -> None:
+        """Send a message that has no reply."""
+        await self.send("notification", 0, message)
+
+    async def send(self, kind: FrameKind, request_id: int, message: Message) -> None:
+        """Write one frame. Every outgoing message passes through this method."""
+        if self._is_closed:
+            raise ConnectionError("the connection is closed")
+        try:
+            await self._socket.send(encode_frame(kind, request_id, message))
+        except ConnectionClosed:
+            raise ConnectionError("the connection is closed") from None
+
+    async def serve(self, handler: Handler, on_error: Callable[[Exception], None]) -> None:
+        """Dispatch incoming frames until the connection closes, then cancel running handlers.
+
+        Args:
+            handler: Called concurrently with each request or notification. It returns the reply
+                (None for a notification) or raises `RefusedError`.
+            on_error: Receives any other exception of `handler`. The peer gets `INTERNAL_ERROR`.
+
+        Raises:
+            LatticeError: The peer sent a malformed envelope.
+        """
+        try:
+            while True:
+                await self._dispatch(decode_frame(await self._socket.recv()), handler, on_error)
+        except ConnectionClosed:
+            return
+        finally:
+            self._is_closed = True
+            for future in self._replies.values():
+                if not future.done():
+                    future.set_result(None)
+            for task in self._handler_tasks:
+                task.cancel()
+
+    async def _dispatch(
+        self, frame: Frame, handler: Handler, on_error: Callable[[Exception], None]
+    ) -> None:
+        if frame.kind == "reply":
+            future = self._replies.get(frame.request_id)
+            if future is not None and not future.done():
+                future.set_result(frame)
+        elif len(self._handler_tasks) >= MAX_CONCURRENT_REQUESTS:
+            await self._reply(frame, Refusal(RefusalCode.RATE_LIMITED, retry_after_seconds=1.0))
+        else:
+            task = asyncio.create_task(self._handle(frame, handler, on_error))
+            self._handler_tasks.add(task)
+            task.add_done_callback(self._handler_tasks.discard)
+
+    async def _handle(
+        self, frame: Frame, handler: Handler, on_error: Callable[[Exception], None]
+    ) -> None:
+        try:
+            message = decode_message(frame.body)
+        except LatticeError:
+            await self._reply(frame, Refusal(RefusalCode.INVALID_REQUEST))
+            return
+        try:
+            reply = await handler(message) or Refusal(RefusalCode.INVALID_REQUEST)
+        except RefusedError as error:
+            reply = Refusal(error.code, error.retry_after_seconds)
+        except Exception as error:
+            on_error(error)
+            reply = Refusal(RefusalCode.INTERNAL_ERROR)
+        await self._reply(frame, reply)
+
+    async def _reply(self, frame: Frame, reply: Message) -> None:
+        if frame.kind != "request":
+            return
+        try:
+            await self.send("reply", frame.request_id, reply)
+        except ConnectionError:
+            return  # `serve` reports the closure, and the peer repeats its request.

@@ -1,0 +1,52 @@
+"""The configuration file of a seller's node."""
+
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta
+
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.seller_messages import Identifier
+from lattice_exchange.protocol.tls import TlsFiles
+
+GatewayUrl = Annotated[str, Meta(pattern="^wss://")]
+
+
+class SellerConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """How a node runs. What the clinic permits is in the node's database instead.
+
+    Attributes:
+        seller_id: The common name of the node's certificate.
+        gateway_urls: `wss://host:port` of each exchange node. One is used at a time.
+        data_directory: Holds the database, the ingested batches and the committed tables.
+        tls: The node's key and certificates.
+        initial_data_file: A labelled feature file that becomes the first batch, if there is none.
+        enrollment_lock_directory: Nodes that share this directory run at most
+            `max_concurrent_enrollments` ingestions or enrollments at a time.
+        max_concurrent_enrollments: See `enrollment_lock_directory`.
+        worker_idle_seconds: How long the subprocess that reads records outlives its last job.
+        version: The version of this format.
+    """
+
+    seller_id: Identifier
+    gateway_urls: Annotated[tuple[GatewayUrl, ...], Meta(min_length=1)]
+    data_directory: str
+    tls: TlsFiles
+    initial_data_file: str | None = None
+    enrollment_lock_directory: str | None = None
+    max_concurrent_enrollments: Annotated[int, Meta(ge=1)] = 1
+    worker_idle_seconds: Annotated[float, Meta(ge=0)] = 10.0
+    version: Annotated[int, Meta(ge=1, le=1)] = 1
+
+
+def load_config(path: Path) -> SellerConfig:
+    """Read a TOML configuration file.
+
+    Raises:
+        LatticeError: The file is missing or invalid.
+    """
+    try:
+        return msgspec.toml.decode(path.read_bytes(), type=SellerConfig)
+    except (OSError, UnicodeDecodeError, msgspec.DecodeError) as error:
+        raise LatticeError(ErrorCode.INVALID_FILE, f"{path}: {error}") from None
