@@ -31,6 +31,8 @@ class ErrorCode(StrEnum):
     COMMITMENT_REPLACED = "commitment_replaced"
     INSUFFICIENT_FUNDS = "insufficient_funds"
     IDEMPOTENCY_CONFLICT = "idempotency_conflict"
+    SETTLEMENT_PAUSED = "settlement_paused"
+    ACCOUNT_SUSPENDED = "account_suspended"
     # Sellers
     AUDIT_FAILED = "audit_failed"
     PRIVACY_BUDGET_EXCEEDED = "privacy_budget_exceeded"

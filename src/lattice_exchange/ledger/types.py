@@ -1,0 +1,216 @@
+"""Records that the ledger stores and returns. Money is integer cents; time is Unix seconds."""
+
+import hashlib
+from collections.abc import Mapping
+from enum import StrEnum
+from typing import Generic, TypeVar
+
+import msgspec
+
+T = TypeVar("T")
+
+LEDGER_FORMAT_VERSION = 1
+GENESIS_HASH = "0" * 64
+# The counterparty of deposits and withdrawals. It has postings but no stored balance.
+EXTERNAL_ACCOUNT_ID = "external"
+
+
+def build_buyer_account_id(buyer_id: str) -> str:
+    """Return the account ID of a buyer, which cannot collide with a seller's."""
+    return f"buyer:{buyer_id}"
+
+
+def build_seller_account_id(seller_id: str) -> str:
+    """Return the account ID of a seller, which cannot collide with a buyer's."""
+    return f"seller:{seller_id}"
+
+
+def derive_payment_id(quote_id: str) -> str:
+    """Return the ID of the only payment that `quote_id` can ever have."""
+    return "pay_" + hashlib.sha256(quote_id.encode()).hexdigest()[:32]
+
+
+class PaymentStatus(StrEnum):
+    """`HELD` changes once, to `SETTLED` or `VOIDED`."""
+
+    HELD = "held"
+    SETTLED = "settled"
+    VOIDED = "voided"
+
+
+class EntryKind(StrEnum):
+    """The event that a journal entry records."""
+
+    DEPOSIT = "deposit"
+    WITHDRAWAL = "withdrawal"
+    HOLD = "hold"
+    SETTLEMENT = "settlement"
+    VOID = "void"
+    REFUND = "refund"
+    RELEASE = "release"
+    LISTING = "listing"
+    DELISTING = "delisting"
+    SUSPENSION = "suspension"
+    PAUSE = "pause"
+
+
+class Receipt(msgspec.Struct, frozen=True):
+    """A journal position that at least `quorum_size` of `replica_count` replicas have on disk."""
+
+    journal_sequence: int
+    journal_hash: str
+    replica_count: int
+    quorum_size: int
+
+
+class Account(msgspec.Struct, frozen=True):
+    """Balances of one party.
+
+    Attributes:
+        available_cents: Funds that can be spent or withdrawn.
+        held_cents: A buyer's escrow for payments that await their audits.
+        locked_cents: A seller's credits for payments that await delivery.
+    """
+
+    account_id: str
+    available_cents: int = 0
+    held_cents: int = 0
+    locked_cents: int = 0
+    is_suspended: bool = False
+
+
+class PaymentLine(msgspec.Struct, frozen=True):
+    """One seller's share of a payment, and the commitment that was quoted."""
+
+    seller_id: str
+    commitment_id: str
+    amount_cents: int
+
+
+class Payment(msgspec.Struct, frozen=True):
+    """The payment of one quote.
+
+    Attributes:
+        expires_at: When a payment that is still held may be voided.
+        receipt: The entry that gave the payment its `status`.
+        is_released: Whether delivery has unlocked the sellers' credits.
+        refunds: Cents that each seller returned to the buyer at delivery.
+    """
+
+    payment_id: str
+    quote_id: str
+    buyer_id: str
+    amount_cents: int
+    lines: tuple[PaymentLine, ...]
+    status: PaymentStatus
+    created_at: float
+    updated_at: float
+    expires_at: float
+    receipt: Receipt
+    void_reason: str | None = None
+    is_released: bool = False
+    refunds: dict[str, int] = {}
+
+    @property
+    def refunded_cents(self) -> int:
+        """The sum of `refunds`."""
+        return sum(self.refunds.values())
+
+
+class Transfer(msgspec.Struct, frozen=True):
+    """A deposit or withdrawal, with the account as that transfer left it."""
+
+    kind: EntryKind
+    amount_cents: int
+    account: Account
+    receipt: Receipt
+
+
+class Listing(msgspec.Struct, frozen=True):
+    """A seller's latest commitment.
+
+    Attributes:
+        version: The seller's counter of commitments, which only rises.
+        listing_sequence: Journal sequence at which this commitment was listed.
+        first_listing_sequence: Journal sequence of the seller's first listing.
+        change_sequence: Journal sequence of the latest change to this record.
+    """
+
+    seller_id: str
+    commitment_id: str
+    version: int
+    listing_sequence: int
+    first_listing_sequence: int
+    change_sequence: int
+    is_listed: bool = True
+    delisting_reason: str | None = None
+
+
+class Catalogue(msgspec.Struct, frozen=True):
+    """The listed commitments at one instant, by seller ID. `version` rises with every change."""
+
+    version: int
+    listings: Mapping[str, Listing]
+
+
+class Posting(msgspec.Struct, frozen=True, array_like=True):
+    """Signed changes to the three balances of one account."""
+
+    account_id: str
+    available_cents: int = 0
+    held_cents: int = 0
+    locked_cents: int = 0
+
+
+class JournalEntry(msgspec.Struct, frozen=True):
+    """One event. Its postings sum to zero, and the next entry contains its hash."""
+
+    version: int
+    sequence: int
+    previous_hash: str
+    timestamp: float
+    kind: EntryKind
+    reference: str
+    postings: tuple[Posting, ...]
+    details: dict[str, str]
+
+
+class StatementLine(msgspec.Struct, frozen=True, array_like=True):
+    """The effect of one journal entry on one account, and the balances after it.
+
+    `reference` is the payment ID, or the idempotency key of a deposit or withdrawal.
+    """
+
+    journal_sequence: int
+    timestamp: float
+    kind: EntryKind
+    reference: str
+    available_change_cents: int
+    held_change_cents: int
+    locked_change_cents: int
+    available_cents: int
+    held_cents: int
+    locked_cents: int
+
+
+class LedgerHead(msgspec.Struct):
+    """The end of the journal, the pause switch and running totals."""
+
+    version: int
+    journal_sequence: int = 0
+    journal_hash: str = GENESIS_HASH
+    is_paused: bool = False
+    deposited_cents: int = 0
+    withdrawn_cents: int = 0
+    settled_cents: int = 0
+    refunded_cents: int = 0
+    held_count: int = 0
+    settled_count: int = 0
+    voided_count: int = 0
+
+
+class Page(msgspec.Struct, Generic[T], frozen=True):
+    """Items, newest first. Pass `next_cursor` to continue; it is None on the last page."""
+
+    items: list[T]
+    next_cursor: str | None

@@ -1,0 +1,317 @@
+"""The storage contract that SQLite and MongoDB both implement."""
+
+import secrets
+from abc import ABC, abstractmethod
+from collections.abc import AsyncIterator, Callable, Collection, Iterable, Mapping, Sequence
+from typing import Protocol, TypeVar
+
+import msgspec
+
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+
+STORE_FORMAT_VERSION = 1
+MAX_VALUE_BYTES = 15 * 1024 * 1024
+# Keys under this prefix change only through `Store.run_transaction`.
+TRANSACTION_PREFIX = "ledger/"
+
+T = TypeVar("T")
+
+
+class StoreError(LatticeError):
+    """The store did not answer: `UNAVAILABLE` after a read, `OUTCOME_UNKNOWN` after a write."""
+
+
+class LeaseLostError(LatticeError):
+    """Another holder took the lease over. The fenced write changed nothing."""
+
+    def __init__(self, lease_key: str) -> None:
+        super().__init__(ErrorCode.UNAVAILABLE, f"lease {lease_key!r} has another holder")
+
+
+class Document(msgspec.Struct, frozen=True):
+    """A stored value. `revision` is opaque and differs after every write.
+
+    A document stays readable after `expires_at` (Unix seconds) until it is purged.
+    """
+
+    key: str
+    value: bytes
+    revision: str
+    expires_at: float | None = None
+
+    def decode(self, value_type: type[T]) -> T:
+        """Decode `value` as MessagePack."""
+        return msgspec.msgpack.decode(self.value, type=value_type)
+
+
+class Put(msgspec.Struct, frozen=True):
+    """A request to create or replace a document."""
+
+    key: str
+    value: bytes
+    expires_at: float | None = None
+
+
+class Fence(msgspec.Struct, frozen=True):
+    """Proof of holding a lease: the key and revision of its ownership document."""
+
+    key: str
+    revision: str
+
+
+class WriteBatch(msgspec.Struct, frozen=True):
+    """Writes that apply atomically if every key has its expected revision (None: absent)."""
+
+    revision: str
+    puts: Sequence[Put]
+    deletes: Sequence[str]
+    expected_revisions: Mapping[str, str | None]
+
+
+class RowChanges(msgspec.Struct, frozen=True):
+    """The writes of an exclusive transaction. Each key appears at most once."""
+
+    inserts: dict[str, bytes] = {}
+    updates: dict[str, bytes] = {}
+    deletes: list[str] = []
+
+
+class TransactionProgram(Protocol):
+    """The I/O-free body of an exclusive transaction. A retry runs it again from the start."""
+
+    def list_required_keys(self, rows: Mapping[str, bytes | None]) -> Collection[str]:
+        """Return the keys to read, given `rows`. Called until `rows` contains all of them."""
+
+    def compute_changes(self, rows: Mapping[str, bytes | None]) -> RowChanges:
+        """Return the writes to commit. An absent key has the value None in `rows`."""
+
+
+class ReplicaStatus(msgspec.Struct, frozen=True):
+    """One replica as a client sees it. `role` is primary, secondary or unavailable."""
+
+    address: str
+    role: str
+
+
+class StoreStatus(msgspec.Struct, frozen=True):
+    """Health of the store. `is_available` means that a quorum has just confirmed a read."""
+
+    engine: str
+    is_available: bool
+    replica_count: int
+    quorum_size: int
+    replicas: tuple[ReplicaStatus, ...]
+
+
+def create_revision() -> str:
+    """Return a revision that no earlier write has used."""
+    return secrets.token_hex(12)
+
+
+def compute_key_range(prefix: str, after: str | None, reverse: bool) -> tuple[str, str]:
+    """Return the inclusive lower and exclusive upper bound of the keys that a scan visits."""
+    start, end = prefix, prefix + "\U0010ffff"
+    if after is None:
+        return start, end
+    return (start, min(end, after)) if reverse else (max(start, after + "\0"), end)
+
+
+class Store(ABC):
+    """Durable documents, ordered by key.
+
+    A write returns once `quorum_size` of the `replica_count` replicas have it on disk. Reads are
+    linearizable for each key. With `allow_stale` they skip the quorum round trip and may miss
+    recent writes, but never return a write that can be rolled back. Every method raises
+    `StoreError` at its deadline. An instance belongs to one event loop.
+    """
+
+    replica_count: int
+    quorum_size: int
+
+    @abstractmethod
+    async def get_many(
+        self, keys: Iterable[str], *, allow_stale: bool = False
+    ) -> dict[str, Document]:
+        """Return the documents that exist among `keys`."""
+
+    @abstractmethod
+    async def scan(
+        self,
+        prefix: str,
+        *,
+        after: str | None = None,
+        limit: int = 1000,
+        reverse: bool = False,
+        allow_stale: bool = False,
+    ) -> list[Document]:
+        """Return up to `limit` documents under `prefix` that follow the key `after`."""
+
+    @abstractmethod
+    async def purge_expired(self, now: float) -> int:
+        """Delete the documents with `expires_at <= now` and return their count."""
+
+    @abstractmethod
+    async def run_transaction(self, program: TransactionProgram) -> None:
+        """Run `program` under the one exclusive lock, and commit its changes atomically.
+
+        After an interrupted commit the program may run again on rows that already contain its
+        changes, so it must be idempotent.
+        """
+
+    @abstractmethod
+    async def get_status(self) -> StoreStatus:
+        """Report the health of the store. Does not raise `StoreError`."""
+
+    @abstractmethod
+    async def close(self) -> None:
+        """Release connections and threads."""
+
+    @abstractmethod
+    async def _apply_batch(self, batch: WriteBatch) -> bool:
+        """Apply `batch` atomically. Return False if an expected revision does not match."""
+
+    @abstractmethod
+    async def _put_unordered(self, puts: Sequence[Put], revision: str) -> None:
+        """Write every element of `puts`, not necessarily atomically."""
+
+    async def get(self, key: str, *, allow_stale: bool = False) -> Document | None:
+        """Return the document at `key`, or None."""
+        return (await self.get_many([key], allow_stale=allow_stale)).get(key)
+
+    async def iterate(
+        self, prefix: str, *, page_size: int = 1000, allow_stale: bool = False
+    ) -> AsyncIterator[Document]:
+        """Yield every document under `prefix` in key order. The pages are not one snapshot."""
+        after = None
+        while True:
+            page = await self.scan(prefix, after=after, limit=page_size, allow_stale=allow_stale)
+            for document in page:
+                yield document
+            if len(page) < page_size:
+                return
+            after = page[-1].key
+
+    async def write(
+        self,
+        puts: Sequence[Put] = (),
+        deletes: Sequence[str] = (),
+        *,
+        expected_revisions: Mapping[str, str | None] | None = None,
+        fence: Fence | None = None,
+    ) -> str | None:
+        """Apply `puts` and `deletes` atomically.
+
+        Args:
+            puts: Documents to create or replace.
+            deletes: Keys to remove, which need not exist.
+            expected_revisions: Required revision by key. None requires that the key is absent.
+            fence: A lease that must still be held at the instant of the write.
+
+        Returns:
+            The new revision of all `puts`, or None if an expected revision did not match.
+
+        Raises:
+            LeaseLostError: `fence` is no longer the holder.
+        """
+        _validate_writes(puts, deletes)
+        conditions = dict(expected_revisions or {})
+        if fence is not None:
+            conditions[fence.key] = fence.revision
+        batch = WriteBatch(create_revision(), puts, deletes, conditions)
+        if await self._apply_batch(batch):
+            return batch.revision
+        if fence is not None:
+            owner = await self.get(fence.key)
+            if owner is None or owner.revision != fence.revision:
+                raise LeaseLostError(fence.key)
+        return None
+
+    async def put(
+        self, key: str, value: bytes, *, expires_at: float | None = None, fence: Fence | None = None
+    ) -> None:
+        """Create or replace the document at `key`."""
+        await self.write([Put(key, value, expires_at)], fence=fence)
+
+    async def put_many(self, puts: Sequence[Put]) -> None:
+        """Write independent documents in one round trip. After an error, any subset may exist."""
+        _validate_writes(puts, ())
+        if puts:
+            await self._put_unordered(puts, create_revision())
+
+    async def delete(self, key: str, *, fence: Fence | None = None) -> None:
+        """Remove the document at `key`, if any."""
+        await self.write(deletes=[key], fence=fence)
+
+    async def compare_and_swap(
+        self,
+        key: str,
+        expected_revision: str | None,
+        value: bytes,
+        *,
+        expires_at: float | None = None,
+        fence: Fence | None = None,
+    ) -> str | None:
+        """Write `value` if `key` has `expected_revision`. Return the new revision, or None."""
+        return await self.write(
+            [Put(key, value, expires_at)], expected_revisions={key: expected_revision}, fence=fence
+        )
+
+    async def put_if_absent(
+        self, key: str, value: bytes, *, expires_at: float | None = None, fence: Fence | None = None
+    ) -> bool:
+        """Create the document at `key`. Return False if it already exists."""
+        revision = await self.compare_and_swap(key, None, value, expires_at=expires_at, fence=fence)
+        return revision is not None
+
+    async def get_object(
+        self, key: str, value_type: type[T], *, allow_stale: bool = False
+    ) -> T | None:
+        """Return the MessagePack document at `key` as `value_type`, or None."""
+        document = await self.get(key, allow_stale=allow_stale)
+        return None if document is None else document.decode(value_type)
+
+    async def put_object(
+        self,
+        key: str,
+        value: object,
+        *,
+        expires_at: float | None = None,
+        fence: Fence | None = None,
+    ) -> None:
+        """Store `value` at `key` as MessagePack."""
+        await self.put(key, msgspec.msgpack.encode(value), expires_at=expires_at, fence=fence)
+
+    async def update_object(
+        self,
+        key: str,
+        value_type: type[T],
+        update: Callable[[T | None], T],
+        *,
+        expires_at: float | None = None,
+        fence: Fence | None = None,
+    ) -> T:
+        """Replace the object at `key` by `update(current)`, repeating after each conflict."""
+        while True:
+            document = await self.get(key)
+            updated = update(None if document is None else document.decode(value_type))
+            revision = None if document is None else document.revision
+            encoded = msgspec.msgpack.encode(updated)
+            if await self.compare_and_swap(
+                key, revision, encoded, expires_at=expires_at, fence=fence
+            ):
+                return updated
+
+
+def _validate_writes(puts: Sequence[Put], deletes: Sequence[str]) -> None:
+    keys = [put.key for put in puts] + list(deletes)
+    if len(set(keys)) != len(keys):
+        raise ValueError("a key appears more than once in one write")
+    for key in keys:
+        if key.startswith(TRANSACTION_PREFIX):
+            raise ValueError(f"{key=} can only be written by run_transaction")
+    for put in puts:
+        if len(put.value) > MAX_VALUE_BYTES:
+            raise ValueError(
+                f"value of {put.key!r} has {len(put.value)} bytes, over {MAX_VALUE_BYTES=}; "
+                "store it with put_blob"
+            )

@@ -1,0 +1,80 @@
+"""Group commit: concurrent requests share one round trip to the store."""
+
+import asyncio
+from collections import deque
+from collections.abc import Awaitable, Callable, Sequence
+from typing import Generic, TypeVar
+
+from lattice_exchange.protocol.errors import ErrorCode
+from lattice_exchange.store.base import StoreError
+
+RequestT = TypeVar("RequestT")
+ResultT = TypeVar("ResultT")
+
+
+class Batcher(Generic[RequestT, ResultT]):
+    """Passes queued requests to `process`, one batch at a time.
+
+    A request only joins a batch that starts after its submission, so batching preserves
+    linearizability. `process` returns one result for each request, in order.
+    """
+
+    def __init__(
+        self,
+        process: Callable[[list[RequestT]], Awaitable[Sequence[ResultT]]],
+        *,
+        max_batch_size: int,
+        max_queue_size: int = 10_000,
+    ) -> None:
+        self._process = process
+        self._max_batch_size = max_batch_size
+        self._max_queue_size = max_queue_size
+        self._queue: deque[tuple[RequestT, asyncio.Future[ResultT]]] = deque()
+        self._drain_task: asyncio.Task[None] | None = None
+
+    async def submit(self, request: RequestT) -> ResultT:
+        """Return the result of `request`, or raise the exception that failed its batch."""
+        if len(self._queue) >= self._max_queue_size:
+            raise StoreError(
+                ErrorCode.UNAVAILABLE, f"{self._max_queue_size} requests are waiting for the store"
+            )
+        future: asyncio.Future[ResultT] = asyncio.get_running_loop().create_future()
+        self._queue.append((request, future))
+        if self._drain_task is None or self._drain_task.done():
+            self._drain_task = asyncio.create_task(self._drain_queue())
+        return await future
+
+    async def close(self) -> None:
+        """Cancel every request that has no result yet."""
+        while self._queue:
+            self._queue.popleft()[1].cancel()
+        if self._drain_task is not None:
+            self._drain_task.cancel()
+            await asyncio.gather(self._drain_task, return_exceptions=True)
+
+    async def _drain_queue(self) -> None:
+        while self._queue:
+            batch_size = min(len(self._queue), self._max_batch_size)
+            items = [self._queue.popleft() for _ in range(batch_size)]
+            if batch := [(request, future) for request, future in items if not future.done()]:
+                await self._process_batch(batch)
+            # Callers that submit again at once can then join the next batch.
+            await asyncio.sleep(0)
+
+    async def _process_batch(self, batch: list[tuple[RequestT, asyncio.Future[ResultT]]]) -> None:
+        try:
+            results = await self._process([request for request, _ in batch])
+            for (_, future), result in zip(batch, results, strict=True):
+                if not future.done():
+                    future.set_result(result)
+        except Exception as error:
+            # The waiting requests fail too, or an outage would cost them two timeouts each.
+            if isinstance(error, StoreError):
+                batch.extend(self._queue)
+                self._queue.clear()
+            for _, future in batch:
+                if not future.done():
+                    future.set_exception(error)
+        finally:
+            for _, future in batch:
+                future.cancel()

@@ -1,0 +1,76 @@
+"""Values of any size, stored as chunks behind a manifest."""
+
+import hashlib
+
+import msgspec
+
+from lattice_exchange.protocol.errors import ErrorCode
+from lattice_exchange.store.base import Fence, Store, StoreError
+
+CHUNK_BYTES = 2 * 1024 * 1024
+
+
+class _Manifest(msgspec.Struct, frozen=True):
+    sha256: str
+    chunk_count: int
+    first_chunk: bytes
+    version: int = 1
+
+
+async def put_blob(
+    store: Store,
+    key: str,
+    data: bytes,
+    *,
+    expires_at: float | None = None,
+    fence: Fence | None = None,
+) -> None:
+    """Store `data` at `key`. Readers see all of it or none, because the manifest is written last.
+
+    Chunk keys contain the content hash, so a retry leaves no orphans and a replacement does not
+    disturb a reader. The chunks of a replaced value remain until they expire or `delete_blob`.
+    """
+    digest = hashlib.sha256(data).hexdigest()
+    offsets = range(0, max(len(data), 1), CHUNK_BYTES)
+    for index, offset in enumerate(offsets[1:], start=1):
+        chunk = data[offset : offset + CHUNK_BYTES]
+        await store.put(_build_chunk_key(key, digest, index), chunk, expires_at=expires_at)
+    manifest = _Manifest(digest, len(offsets), data[:CHUNK_BYTES])
+    await store.put_object(_build_manifest_key(key), manifest, expires_at=expires_at, fence=fence)
+
+
+async def get_blob(store: Store, key: str) -> bytes | None:
+    """Return the blob at `key`, or None if it is absent or being deleted."""
+    manifest = await store.get_object(_build_manifest_key(key), _Manifest)
+    if manifest is None:
+        return None
+    chunks = [manifest.first_chunk]
+    for index in range(1, manifest.chunk_count):
+        document = await store.get(_build_chunk_key(key, manifest.sha256, index))
+        if document is None:
+            return None
+        chunks.append(document.value)
+    data = b"".join(chunks)
+    if hashlib.sha256(data).hexdigest() != manifest.sha256:
+        raise StoreError(ErrorCode.INTERNAL_ERROR, f"blob {key!r} does not match its SHA-256 hash")
+    return data
+
+
+async def delete_blob(store: Store, key: str) -> None:
+    """Remove the blob at `key` and all of its chunks."""
+    await store.delete(_build_manifest_key(key))
+    async for chunk in store.iterate(_build_chunk_prefix(key), page_size=4):
+        await store.delete(chunk.key)
+
+
+def _build_manifest_key(key: str) -> str:
+    return f"blob/{key}"
+
+
+def _build_chunk_prefix(key: str) -> str:
+    # The hash keeps the chunks of "a" and "a/b" under disjoint prefixes.
+    return f"blob-chunk/{hashlib.sha256(key.encode()).hexdigest()}/"
+
+
+def _build_chunk_key(key: str, digest: str, index: int) -> str:
+    return f"{_build_chunk_prefix(key)}{digest}/{index:06d}"

@@ -1,0 +1,119 @@
+"""Fenced leases that never compare the clocks of two machines.
+
+A lease is an ownership document and a heartbeat document. A write that passes `fence=` commits
+only while the ownership document is unchanged, which is the whole safety argument. Time affects
+only when a takeover happens: a candidate must itself observe an unchanged heartbeat for the
+lease's duration, on its own monotonic clock.
+"""
+
+import asyncio
+import contextlib
+import time
+from collections import OrderedDict
+from collections.abc import Awaitable, Callable
+
+import msgspec
+
+from lattice_exchange.store.base import Fence, LeaseLostError, Put, Store, StoreError
+
+_MAX_OBSERVATION_COUNT = 100_000
+_RENEWALS_PER_DURATION = 4
+
+
+class _Owner(msgspec.Struct, frozen=True):
+    holder_id: str
+    duration_seconds: float
+    version: int = 1
+
+
+class LeaseManager:
+    """Acquires leases for one process. Keep one instance: it remembers observed heartbeats."""
+
+    def __init__(
+        self, store: Store, holder_id: str, clock: Callable[[], float] = time.monotonic
+    ) -> None:
+        self._store = store
+        self._holder_id = holder_id
+        self._clock = clock
+        self._observations: OrderedDict[str, tuple[str, float]] = OrderedDict()
+
+    async def try_acquire(self, name: str, duration_seconds: float = 8.0) -> Fence | None:
+        """Take the lease `name`, or return None while it has a holder, even in this process.
+
+        Taking over from a dead holder requires two calls at least its duration apart.
+        """
+        owner_key = f"lease/{name}"
+        heartbeat_key = _build_heartbeat_key(owner_key)
+        documents = await self._store.get_many([owner_key, heartbeat_key])
+        owner, heartbeat = documents.get(owner_key), documents.get(heartbeat_key)
+        expected_revisions: dict[str, str | None] = {owner_key: None}
+        if owner is not None and heartbeat is not None:
+            silence_seconds = self._measure_silence(name, heartbeat.revision)
+            if silence_seconds < owner.decode(_Owner).duration_seconds:
+                return None
+            expected_revisions = {owner_key: owner.revision, heartbeat_key: heartbeat.revision}
+        self._observations.pop(name, None)
+        encoded_owner = msgspec.msgpack.encode(_Owner(self._holder_id, duration_seconds))
+        revision = await self._store.write(
+            [Put(owner_key, encoded_owner), Put(heartbeat_key, b"")],
+            expected_revisions=expected_revisions,
+        )
+        return None if revision is None else Fence(owner_key, revision)
+
+    async def renew(self, fence: Fence) -> None:
+        """Postpone a takeover. Raises `LeaseLostError` if one has happened."""
+        await self._store.put(_build_heartbeat_key(fence.key), b"", fence=fence)
+
+    async def release(self, fence: Fence) -> None:
+        """Free the lease. If the store does not answer, the lease lapses instead."""
+        with contextlib.suppress(LeaseLostError, StoreError):
+            await self._store.write(
+                deletes=[fence.key, _build_heartbeat_key(fence.key)], fence=fence
+            )
+
+    async def run_exclusively(
+        self, name: str, work: Callable[[Fence], Awaitable[object]], duration_seconds: float = 8.0
+    ) -> bool:
+        """Run `work` under the lease `name`, renewing it meanwhile and releasing it afterwards.
+
+        Returns:
+            True if `work` finished. False if the lease was taken, or was lost and `work` cancelled.
+        """
+        fence = await self.try_acquire(name, duration_seconds)
+        if fence is None:
+            return False
+        work_task = asyncio.ensure_future(work(fence))
+        renewal_task = asyncio.create_task(self._renew_until_lost(fence, duration_seconds))
+        tasks = [work_task, renewal_task]
+        try:
+            await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            (work_task if work_task.done() else renewal_task).result()
+        except LeaseLostError:
+            return False
+        finally:
+            for task in tasks:
+                task.cancel()
+            await asyncio.gather(*tasks, return_exceptions=True)
+            await self.release(fence)
+        return True
+
+    async def _renew_until_lost(self, fence: Fence, duration_seconds: float) -> None:
+        while True:
+            await asyncio.sleep(duration_seconds / _RENEWALS_PER_DURATION)
+            # The work may continue through an outage, because its writes are fenced.
+            with contextlib.suppress(StoreError):
+                await self.renew(fence)
+
+    def _measure_silence(self, name: str, heartbeat_revision: str) -> float:
+        now = self._clock()
+        revision, first_seen = self._observations.get(name, ("", now))
+        if revision != heartbeat_revision:
+            first_seen = now
+        self._observations[name] = (heartbeat_revision, first_seen)
+        if len(self._observations) > _MAX_OBSERVATION_COUNT:
+            self._observations.popitem(last=False)
+        return now - first_seen
+
+
+def _build_heartbeat_key(owner_key: str) -> str:
+    return f"heartbeat-of-{owner_key}"

@@ -1,0 +1,236 @@
+"""The embedded store: one SQLite file, shared by any number of local processes."""
+
+import asyncio
+import os
+import sqlite3
+import time
+from collections.abc import Callable, Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Self, TypeVar
+
+import msgspec
+
+from lattice_exchange.protocol.errors import ErrorCode
+from lattice_exchange.store.base import (
+    STORE_FORMAT_VERSION,
+    Document,
+    Put,
+    ReplicaStatus,
+    Store,
+    StoreError,
+    StoreStatus,
+    TransactionProgram,
+    WriteBatch,
+    compute_key_range,
+)
+from lattice_exchange.store.batching import Batcher
+
+T = TypeVar("T")
+
+# SQLite's own busy handler backs off to 100 ms, so a waiter would starve behind a busy writer.
+_LOCK_POLL_SECONDS = 0.001
+_PURGE_BATCH_SIZE = 2000
+_SELECT = "SELECT key, value, revision, expires_at FROM documents"
+_UPSERT = (
+    "INSERT INTO documents VALUES (?, ?, ?, ?) ON CONFLICT (key) DO UPDATE SET "
+    "value = excluded.value, revision = excluded.revision, expires_at = excluded.expires_at"
+)
+_DELETE = "DELETE FROM documents WHERE key = ?"
+
+
+class _ConnectionThread:
+    """A connection and the only thread that uses it."""
+
+    def __init__(self, path: str, timeout_seconds: float, failure_code: ErrorCode) -> None:
+        self._connection = sqlite3.connect(
+            path, timeout=0, isolation_level=None, check_same_thread=False
+        )
+        self._executor = ThreadPoolExecutor(1, thread_name_prefix="sqlite")
+        self._timeout_seconds = timeout_seconds
+        self._failure_code = failure_code
+
+    async def run(self, operation: Callable[[sqlite3.Connection], T]) -> T:
+        deadline = time.monotonic() + self._timeout_seconds
+        loop = asyncio.get_running_loop()
+        return await loop.run_in_executor(self._executor, self._retry_if_busy, operation, deadline)
+
+    async def run_exclusively(self, operation: Callable[[sqlite3.Connection], T]) -> T:
+        def run_in_transaction(connection: sqlite3.Connection) -> T:
+            connection.execute("BEGIN IMMEDIATE")
+            with connection:
+                return operation(connection)
+
+        return await self.run(run_in_transaction)
+
+    async def close(self) -> None:
+        await asyncio.to_thread(self._executor.shutdown)
+        self._connection.close()
+
+    def _retry_if_busy(self, operation: Callable[[sqlite3.Connection], T], deadline: float) -> T:
+        while True:
+            try:
+                return operation(self._connection)
+            except sqlite3.OperationalError as error:
+                is_busy = error.sqlite_errorcode & 0xFF == sqlite3.SQLITE_BUSY
+                if not is_busy or time.monotonic() > deadline:
+                    raise StoreError(self._failure_code, f"SQLite failed: {error}") from error
+            time.sleep(_LOCK_POLL_SECONDS)
+
+
+class SqliteStore(Store):
+    """A single replica in write-ahead-log mode, synchronized to disk at every commit."""
+
+    replica_count = 1
+    quorum_size = 1
+
+    def __init__(self, path: str, timeout_seconds: float) -> None:
+        self._path = path
+        self._reader = _ConnectionThread(path, timeout_seconds, ErrorCode.UNAVAILABLE)
+        self._writer = _ConnectionThread(path, timeout_seconds, ErrorCode.OUTCOME_UNKNOWN)
+        self._batcher = Batcher(self._commit_batches, max_batch_size=256)
+
+    @classmethod
+    async def open(cls, path: str | Path, timeout_seconds: float = 10.0) -> Self:
+        """Open the database at `path`, creating it with owner-only permissions if necessary."""
+        _create_private_file(Path(path))
+        store = cls(str(path), timeout_seconds)
+        try:
+            await store._writer.run(_configure_connection)
+            await store._writer.run_exclusively(_create_schema)
+        except BaseException:
+            await store.close()
+            raise
+        return store
+
+    async def get_many(
+        self, keys: Iterable[str], *, allow_stale: bool = False
+    ) -> dict[str, Document]:
+        key_list = list(keys)
+        return await self._reader.run(lambda connection: _select_keys(connection, key_list))
+
+    async def scan(
+        self,
+        prefix: str,
+        *,
+        after: str | None = None,
+        limit: int = 1000,
+        reverse: bool = False,
+        allow_stale: bool = False,
+    ) -> list[Document]:
+        start, end = compute_key_range(prefix, after, reverse)
+        query = (
+            f"{_SELECT} WHERE key >= ? AND key < ? "
+            f"ORDER BY key {'DESC' if reverse else 'ASC'} LIMIT ?"
+        )
+        rows = await self._reader.run(
+            lambda connection: connection.execute(query, (start, end, limit)).fetchall()
+        )
+        return [Document(*row) for row in rows]
+
+    async def purge_expired(self, now: float) -> int:
+        def delete_batch(connection: sqlite3.Connection) -> int:
+            return connection.execute(
+                "DELETE FROM documents WHERE rowid IN "
+                "(SELECT rowid FROM documents WHERE expires_at <= ? LIMIT ?)",
+                (now, _PURGE_BATCH_SIZE),
+            ).rowcount
+
+        total_count = 0
+        while deleted_count := await self._writer.run_exclusively(delete_batch):
+            total_count += deleted_count
+        return total_count
+
+    async def run_transaction(self, program: TransactionProgram) -> None:
+        await self._writer.run_exclusively(lambda connection: _run_program(connection, program))
+
+    async def get_status(self) -> StoreStatus:
+        try:
+            await self.get("")
+        except StoreError:
+            return StoreStatus("sqlite", False, 1, 1, (ReplicaStatus("embedded", "unavailable"),))
+        return StoreStatus("sqlite", True, 1, 1, (ReplicaStatus("embedded", "primary"),))
+
+    async def close(self) -> None:
+        await self._batcher.close()
+        await self._reader.close()
+        await self._writer.close()
+
+    async def _apply_batch(self, batch: WriteBatch) -> bool:
+        return await self._batcher.submit(batch)
+
+    async def _put_unordered(self, puts: Sequence[Put], revision: str) -> None:
+        await self._apply_batch(WriteBatch(revision, puts, (), {}))
+
+    async def _commit_batches(self, batches: list[WriteBatch]) -> list[bool]:
+        return await self._writer.run_exclusively(
+            lambda connection: [_write_batch(connection, batch) for batch in batches]
+        )
+
+
+def _create_private_file(path: Path) -> None:
+    path.parent.mkdir(parents=True, exist_ok=True)
+    # Closing a descriptor of an existing database would drop this process's POSIX locks on it.
+    if not path.exists():
+        os.close(os.open(path, os.O_CREAT | os.O_WRONLY, 0o600))
+
+
+def _configure_connection(connection: sqlite3.Connection) -> None:
+    connection.execute("PRAGMA journal_mode = WAL")
+    connection.execute("PRAGMA synchronous = FULL")
+    connection.execute("PRAGMA fullfsync = ON")
+    connection.execute("PRAGMA cache_size = -32768")
+    connection.execute("PRAGMA wal_autocheckpoint = 8192")
+
+
+def _create_schema(connection: sqlite3.Connection) -> None:
+    (version,) = connection.execute("PRAGMA user_version").fetchone()
+    if version == 0:
+        connection.execute(
+            "CREATE TABLE documents (key TEXT PRIMARY KEY, value BLOB NOT NULL, "
+            "revision TEXT NOT NULL, expires_at REAL)"
+        )
+        connection.execute(
+            "CREATE INDEX expiry ON documents (expires_at) WHERE expires_at IS NOT NULL"
+        )
+        connection.execute(f"PRAGMA user_version = {STORE_FORMAT_VERSION}")
+    elif version != STORE_FORMAT_VERSION:
+        raise StoreError(
+            ErrorCode.UNSUPPORTED_VERSION,
+            f"the store has format version {version}, expected {STORE_FORMAT_VERSION}",
+        )
+
+
+def _select_keys(connection: sqlite3.Connection, keys: Sequence[str]) -> dict[str, Document]:
+    rows = connection.execute(
+        f"{_SELECT} WHERE key IN (SELECT value FROM json_each(?))",
+        (msgspec.json.encode(keys).decode(),),
+    )
+    return {row[0]: Document(*row) for row in rows.fetchall()}
+
+
+def _write_batch(connection: sqlite3.Connection, batch: WriteBatch) -> bool:
+    for key, expected_revision in batch.expected_revisions.items():
+        row = connection.execute("SELECT revision FROM documents WHERE key = ?", (key,)).fetchone()
+        if (row[0] if row else None) != expected_revision:
+            return False
+    connection.executemany(
+        _UPSERT, [(put.key, put.value, batch.revision, put.expires_at) for put in batch.puts]
+    )
+    connection.executemany(_DELETE, [(key,) for key in batch.deletes])
+    return True
+
+
+def _run_program(connection: sqlite3.Connection, program: TransactionProgram) -> None:
+    rows: dict[str, bytes | None] = {}
+    while missing_keys := [key for key in program.list_required_keys(rows) if key not in rows]:
+        rows.update(dict.fromkeys(missing_keys))
+        documents = _select_keys(connection, missing_keys)
+        rows.update({key: document.value for key, document in documents.items()})
+    changes = program.compute_changes(rows)
+    connection.executemany("INSERT INTO documents VALUES (?, ?, '', NULL)", changes.inserts.items())
+    connection.executemany(
+        "UPDATE documents SET value = ? WHERE key = ?",
+        [(value, key) for key, value in changes.updates.items()],
+    )
+    connection.executemany(_DELETE, [(key,) for key in changes.deletes])
