@@ -1,0 +1,183 @@
+"""The quantity that a quote predicts, measured by training on the full data with scikit-learn.
+
+This module shares no model or metric code with the exchange, so that it checks both.
+"""
+
+import math
+import warnings
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import msgspec
+import numpy as np
+from sklearn.exceptions import ConvergenceWarning
+from sklearn.linear_model import LogisticRegression
+from sklearn.metrics import roc_auc_score
+from sklearn.neural_network import MLPClassifier
+from sklearn.preprocessing import StandardScaler
+
+from lattice_exchange.protocol.arrays import FloatArray, IntArray
+from lattice_exchange.protocol.specs import Metric, ModelSpec
+
+LabelledRows = tuple[FloatArray, IntArray]
+"""Original features of shape (row_count, input_width), and class indices."""
+
+MLP_SEEDS = (0, 1, 2)
+_BATCH_SIZE = 256
+_MIN_EPOCH_COUNT = 12
+_MIN_STEP_COUNT = 1_500
+_INITIAL_LEARNING_RATE = 3e-3
+_FINAL_LEARNING_RATE = 3e-4
+_MAX_LBFGS_ITERATIONS = 1_000
+
+
+class Scores(msgspec.Struct, frozen=True):
+    """Validation scores in percentage points, over the classes in the validation set.
+
+    Attributes:
+        accuracy: Share of correct predictions.
+        balanced_accuracy: Mean of `class_recalls`.
+        auroc: Mean one-against-rest area under the ROC curve.
+        class_recalls: Recall by class index.
+    """
+
+    accuracy: float
+    balanced_accuracy: float
+    auroc: float
+    class_recalls: dict[int, float]
+
+    def get_score(self, metric: Metric) -> float:
+        """Return the score named `metric`."""
+        return float(getattr(self, metric))
+
+
+@dataclass(frozen=True)
+class TrueGain:
+    """Scores without and with the sellers' rows."""
+
+    baseline: Scores
+    combined: Scores
+
+    def get_gain(self, metric: Metric) -> float:
+        """Return the gain in `metric`, in percentage points."""
+        return self.combined.get_score(metric) - self.baseline.get_score(metric)
+
+
+def measure_true_gain(
+    train: LabelledRows,
+    validation: LabelledRows,
+    sellers: Sequence[LabelledRows],
+    model: ModelSpec,
+    *,
+    seller_weights: Sequence[float] | None = None,
+) -> TrueGain:
+    """Train without and with `sellers`. See `measure_scores` for the arguments."""
+    return TrueGain(
+        baseline=measure_scores(train, validation, (), model),
+        combined=measure_scores(train, validation, sellers, model, seller_weights=seller_weights),
+    )
+
+
+def measure_scores(
+    train: LabelledRows,
+    validation: LabelledRows,
+    sellers: Sequence[LabelledRows],
+    model: ModelSpec,
+    *,
+    seller_weights: Sequence[float] | None = None,
+    seeds: Sequence[int] = MLP_SEEDS,
+) -> Scores:
+    """Train `model` on the buyer's and the sellers' rows, and score it on `validation`.
+
+    Args:
+        train: The buyer's rows, on which the scaler is fitted.
+        validation: The rows to score.
+        sellers: Each seller's full table.
+        model: The buyer's model.
+        seller_weights: Each seller's share of the loss, as in a quote's lines; the buyer has the
+            rest. Sample weights sum to the row count. By default all rows count equally.
+        seeds: The MLP's scores are averaged over one fit for each seed.
+    """
+    scaler = StandardScaler().fit(train[0].astype(np.float32))
+    sources = [train, *sellers]
+    features = np.concatenate([source[0] for source in sources], dtype=np.float32)
+    features = scaler.transform(features, copy=False)
+    labels = np.concatenate([source[1] for source in sources])
+    sample_weight = None
+    if seller_weights is not None:
+        row_counts = np.array([len(source[1]) for source in sources])
+        shares = np.array([max(0.0, 1 - sum(seller_weights)), *seller_weights])
+        row_weights = shares / shares.sum() * len(labels) / row_counts
+        sample_weight = np.repeat(row_weights, row_counts).astype(np.float32)
+
+    if model.kind == "logistic_regression":
+        estimator = LogisticRegression(C=1 / model.l2_penalty, max_iter=_MAX_LBFGS_ITERATIONS)
+        estimators = [estimator.fit(features, labels, sample_weight=sample_weight)]
+    else:
+        estimators = [fit_mlp(features, labels, model, sample_weight, seed) for seed in seeds]
+    validation_features = scaler.transform(validation[0].astype(np.float32))
+    return _average_scores(
+        [
+            score_probabilities(fit.predict_proba(validation_features), fit.classes_, validation[1])
+            for fit in estimators
+        ]
+    )
+
+
+def fit_mlp(
+    features: FloatArray,
+    labels: IntArray,
+    model: ModelSpec,
+    sample_weight: FloatArray | None,
+    seed: int,
+) -> MLPClassifier:
+    """Fit with Adam for at least 12 epochs and 1,500 steps, the last quarter at a tenth the rate."""
+    batch_size = min(_BATCH_SIZE, len(labels))
+    steps_per_epoch = math.ceil(len(labels) / batch_size)
+    epoch_count = max(_MIN_EPOCH_COUNT, math.ceil(_MIN_STEP_COUNT / steps_per_epoch))
+    final_epoch_count = epoch_count // 4
+    estimator = MLPClassifier(
+        hidden_layer_sizes=(model.hidden_units,),
+        # scikit-learn divides `alpha` by the batch size, not by the number of rows.
+        alpha=model.l2_penalty * batch_size / len(labels),
+        batch_size=batch_size,
+        learning_rate_init=_INITIAL_LEARNING_RATE,
+        max_iter=epoch_count - final_epoch_count,
+        n_iter_no_change=epoch_count + 1,
+        warm_start=True,
+        random_state=np.random.RandomState(seed),
+    )
+    with warnings.catch_warnings():
+        warnings.simplefilter("ignore", ConvergenceWarning)  # The epoch count is fixed.
+        estimator.fit(features, labels, sample_weight=sample_weight)
+        estimator.set_params(learning_rate_init=_FINAL_LEARNING_RATE, max_iter=final_epoch_count)
+        return estimator.fit(features, labels, sample_weight=sample_weight)
+
+
+def score_probabilities(probabilities: FloatArray, classes: IntArray, labels: IntArray) -> Scores:
+    """Score `probabilities`, whose columns are `classes`. Other classes get probability 0."""
+    predictions = classes[probabilities.argmax(axis=1)]
+    recalls = {}
+    areas = []
+    for label in np.unique(labels):
+        is_positive = labels == label
+        recalls[int(label)] = 100 * float(np.mean(predictions[is_positive] == label))
+        areas.append(roc_auc_score(is_positive, probabilities[:, classes == label].sum(axis=1)))
+    return Scores(
+        accuracy=100 * float(np.mean(predictions == labels)),
+        balanced_accuracy=float(np.mean(list(recalls.values()))),
+        auroc=100 * float(np.mean(areas)),
+        class_recalls=recalls,
+    )
+
+
+def _average_scores(scores: Sequence[Scores]) -> Scores:
+    return Scores(
+        accuracy=float(np.mean([score.accuracy for score in scores])),
+        balanced_accuracy=float(np.mean([score.balanced_accuracy for score in scores])),
+        auroc=float(np.mean([score.auroc for score in scores])),
+        class_recalls={
+            label: float(np.mean([score.class_recalls[label] for score in scores]))
+            for label in scores[0].class_recalls
+        },
+    )
