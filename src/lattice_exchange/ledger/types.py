@@ -92,6 +92,7 @@ class Payment(msgspec.Struct, frozen=True):
 
     Attributes:
         expires_at: When a payment that is still held may be voided.
+        hold_sequence: Journal sequence of the hold.
         receipt: The entry that gave the payment its `status`.
         is_released: Whether delivery has unlocked the sellers' credits.
         refunds: Cents that each seller returned to the buyer at delivery.
@@ -106,6 +107,7 @@ class Payment(msgspec.Struct, frozen=True):
     created_at: float
     updated_at: float
     expires_at: float
+    hold_sequence: int
     receipt: Receipt
     void_reason: str | None = None
     is_released: bool = False

@@ -179,10 +179,14 @@ class Store(ABC):
         return (await self.get_many([key], allow_stale=allow_stale)).get(key)
 
     async def iterate(
-        self, prefix: str, *, page_size: int = 1000, allow_stale: bool = False
+        self,
+        prefix: str,
+        *,
+        after: str | None = None,
+        page_size: int = 1000,
+        allow_stale: bool = False,
     ) -> AsyncIterator[Document]:
         """Yield every document under `prefix` in key order. The pages are not one snapshot."""
-        after = None
         while True:
             page = await self.scan(prefix, after=after, limit=page_size, allow_stale=allow_stale)
             for document in page:

@@ -1,0 +1,122 @@
+"""Deposits, withdrawals, suspension of an account and the pause of settlement."""
+
+from collections.abc import Mapping
+from typing import Literal
+
+import msgspec
+from msgspec.structs import replace
+
+from lattice_exchange.ledger import keys
+from lattice_exchange.ledger.idempotency import Outcome, find_outcome, record_refusal
+from lattice_exchange.ledger.state import LedgerState
+from lattice_exchange.ledger.types import EXTERNAL_ACCOUNT_ID, Account, EntryKind, Posting, Transfer
+from lattice_exchange.ledger.validation import (
+    MAX_TOTAL_CENTS,
+    validate_account_id,
+    validate_integer,
+    validate_text,
+)
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+
+
+def require_spendable_funds(account: Account, amount_cents: int) -> None:
+    """Refuse unless `account` is active and has `amount_cents` available."""
+    if account.is_suspended:
+        raise LatticeError(ErrorCode.ACCOUNT_SUSPENDED, f"{account.account_id} is suspended")
+    if account.available_cents < amount_cents:
+        raise LatticeError(
+            ErrorCode.INSUFFICIENT_FUNDS,
+            f"{amount_cents=} exceeds available_cents={account.available_cents}",
+        )
+
+
+class TransferFunds(msgspec.Struct, frozen=True):
+    """Move money into or out of the market."""
+
+    kind: Literal[EntryKind.DEPOSIT, EntryKind.WITHDRAWAL]
+    account_id: str
+    amount_cents: int
+    idempotency_key: str
+
+    def __post_init__(self) -> None:
+        validate_account_id(self.account_id)
+        validate_integer("amount_cents", self.amount_cents, minimum=1)
+        validate_text(idempotency_key=self.idempotency_key)
+
+    def list_required_keys(self, rows: Mapping[str, bytes | None]) -> list[str]:
+        return [self._build_outcome_key(), keys.ACCOUNT_PREFIX + self.account_id]
+
+    def apply(self, state: LedgerState) -> Transfer:
+        outcome_key, request = self._build_outcome_key(), f"{self.kind} {self.amount_cents}"
+        outcome = find_outcome(state, outcome_key, request)
+        if outcome is not None and outcome.transfer is not None:
+            return outcome.transfer
+        try:
+            self._check_funds(state)
+        except LatticeError as refusal:
+            record_refusal(state, outcome_key, request, refusal)
+            raise
+        if self.kind is EntryKind.DEPOSIT:
+            change_cents = self.amount_cents
+            state.head.deposited_cents += self.amount_cents
+        else:
+            change_cents = -self.amount_cents
+            state.head.withdrawn_cents += self.amount_cents
+        postings = [
+            Posting(self.account_id, available_cents=change_cents),
+            Posting(EXTERNAL_ACCOUNT_ID, available_cents=-change_cents),
+        ]
+        receipt = state.append_entry(self.kind, self.idempotency_key, postings)
+        account = state.get_account(self.account_id)
+        transfer = Transfer(self.kind, self.amount_cents, account, receipt)
+        state.put(outcome_key, Outcome(request, transfer=transfer))
+        return transfer
+
+    def _check_funds(self, state: LedgerState) -> None:
+        if self.kind is EntryKind.WITHDRAWAL:
+            require_spendable_funds(state.get_account(self.account_id), self.amount_cents)
+        elif state.head.deposited_cents + self.amount_cents > MAX_TOTAL_CENTS:
+            raise LatticeError(
+                ErrorCode.LIMIT_EXCEEDED, f"total deposits would exceed {MAX_TOTAL_CENTS} cents"
+            )
+
+    def _build_outcome_key(self) -> str:
+        # The operator chooses these keys, so they do not share the buyer's namespace.
+        return keys.build_idempotency_key(f"transfer:{self.account_id}", self.idempotency_key)
+
+
+class SetAccountSuspended(msgspec.Struct, frozen=True):
+    """Block or unblock an account's payments and withdrawals. Refunds still reach it."""
+
+    account_id: str
+    is_suspended: bool
+
+    def __post_init__(self) -> None:
+        validate_account_id(self.account_id)
+
+    def list_required_keys(self, rows: Mapping[str, bytes | None]) -> list[str]:
+        return [keys.ACCOUNT_PREFIX + self.account_id]
+
+    def apply(self, state: LedgerState) -> Account:
+        account = state.get_account(self.account_id)
+        if account.is_suspended != self.is_suspended:
+            account = replace(account, is_suspended=self.is_suspended)
+            state.put(keys.ACCOUNT_PREFIX + self.account_id, account)
+            details = {"state": "suspended" if self.is_suspended else "active"}
+            state.append_entry(EntryKind.SUSPENSION, self.account_id, details=details)
+        return account
+
+
+class SetSettlementPaused(msgspec.Struct, frozen=True):
+    """Stop or resume all holds and payouts. Voids, releases and transfers continue."""
+
+    is_paused: bool
+
+    def list_required_keys(self, rows: Mapping[str, bytes | None]) -> list[str]:
+        return []
+
+    def apply(self, state: LedgerState) -> None:
+        if state.head.is_paused != self.is_paused:
+            state.head.is_paused = self.is_paused
+            details = {"state": "paused" if self.is_paused else "active"}
+            state.append_entry(EntryKind.PAUSE, "settlement", details=details)

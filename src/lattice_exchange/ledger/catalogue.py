@@ -1,0 +1,42 @@
+"""Linearizable reads of all current commitments that transfer only the changes."""
+
+from lattice_exchange.ledger import keys
+from lattice_exchange.ledger.types import Catalogue, Listing
+from lattice_exchange.store.base import Store
+from lattice_exchange.store.batching import Batcher
+
+_PAGE_SIZE = 2000
+
+
+class CatalogueReader:
+    """A local copy of the catalogue, which every read first brings up to date.
+
+    A change atomically deletes the seller's catalogue row and inserts one with a higher key than
+    all others. A scan that reaches the end has therefore seen every seller's latest row as of that
+    instant, even if rows moved while it ran. It takes no lock.
+    """
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        self._catalogue = Catalogue(version=0, listings={})
+        self._batcher: Batcher[None, Catalogue] = Batcher(self._refresh, max_batch_size=10_000)
+
+    async def get_catalogue(self) -> Catalogue:
+        """Return the commitments that were listed at some instant during this call."""
+        return await self._batcher.submit(None)
+
+    async def close(self) -> None:
+        """Cancel the pending reads."""
+        await self._batcher.close()
+
+    async def _refresh(self, requests: list[None]) -> list[Catalogue]:
+        if changes := await self._read_changes():
+            latest = {**self._catalogue.listings, **{item.seller_id: item for item in changes}}
+            listings = {seller_id: item for seller_id, item in latest.items() if item.is_listed}
+            self._catalogue = Catalogue(changes[-1].change_sequence, listings)
+        return [self._catalogue] * len(requests)
+
+    async def _read_changes(self) -> list[Listing]:
+        after = keys.build_sequence_key(keys.CATALOGUE_PREFIX, self._catalogue.version)
+        documents = self._store.iterate(keys.CATALOGUE_PREFIX, after=after, page_size=_PAGE_SIZE)
+        return [document.decode(Listing) async for document in documents]

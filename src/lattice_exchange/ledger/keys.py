@@ -1,0 +1,47 @@
+"""The layout of ledger rows in the store."""
+
+from urllib.parse import quote
+
+from lattice_exchange.store.base import TRANSACTION_PREFIX
+
+HEAD_KEY = f"{TRANSACTION_PREFIX}head"
+ACCOUNT_PREFIX = f"{TRANSACTION_PREFIX}account/"
+PAYMENT_PREFIX = f"{TRANSACTION_PREFIX}payment/"
+JOURNAL_PREFIX = f"{TRANSACTION_PREFIX}journal/"
+LISTING_PREFIX = f"{TRANSACTION_PREFIX}listing/"
+# One row for each seller, keyed by its latest change, so that readers fetch only the changes.
+CATALOGUE_PREFIX = f"{TRANSACTION_PREFIX}catalogue/"
+# Indexes of the payments that await audits, and of those that await delivery.
+HELD_PREFIX = f"{TRANSACTION_PREFIX}held/"
+UNDELIVERED_PREFIX = f"{TRANSACTION_PREFIX}undelivered/"
+
+
+def build_sequence_key(prefix: str, sequence: int) -> str:
+    """Return a key whose lexicographic order is the numeric order of `sequence`."""
+    return f"{prefix}{sequence:016d}"
+
+
+def build_idempotency_key(account_id: str, idempotency_key: str) -> str:
+    """Return the key of the stored outcome of an account's request."""
+    return f"{TRANSACTION_PREFIX}idempotency/{_escape(account_id)}/{idempotency_key}"
+
+
+def build_retired_key(seller_id: str, commitment_id: str) -> str:
+    """Return the key of the marker that keeps a replaced commitment from being listed again."""
+    return f"{TRANSACTION_PREFIX}retired/{_escape(seller_id)}/{commitment_id}"
+
+
+def build_statement_prefix(account_id: str) -> str:
+    """Return the prefix of an account's statement log."""
+    return f"{TRANSACTION_PREFIX}statement/{_escape(account_id)}/"
+
+
+def build_history_prefix(buyer_id: str | None) -> str:
+    """Return the prefix of the payment log of one buyer, or of all buyers for None."""
+    if buyer_id is None:
+        return f"{TRANSACTION_PREFIX}history/"
+    return f"{TRANSACTION_PREFIX}buyer-history/{_escape(buyer_id)}/"
+
+
+def _escape(identifier: str) -> str:
+    return quote(identifier, safe=":")

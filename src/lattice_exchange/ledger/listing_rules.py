@@ -1,0 +1,108 @@
+"""Listing, replacement and delisting of sellers' commitments."""
+
+from collections.abc import Mapping
+
+import msgspec
+from msgspec.structs import replace
+
+from lattice_exchange.ledger import keys
+from lattice_exchange.ledger.state import LedgerState
+from lattice_exchange.ledger.types import EntryKind, Listing
+from lattice_exchange.ledger.validation import validate_integer, validate_text
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+
+
+class ListCommitment(msgspec.Struct, frozen=True):
+    """Make a commitment the seller's current one. A `version` of None means the next one."""
+
+    seller_id: str
+    commitment_id: str
+    version: int | None
+
+    def __post_init__(self) -> None:
+        validate_text(seller_id=self.seller_id, commitment_id=self.commitment_id)
+        if self.version is not None:
+            validate_integer("version", self.version, minimum=0, maximum=2**62)
+
+    def list_required_keys(self, rows: Mapping[str, bytes | None]) -> list[str]:
+        retired_key = keys.build_retired_key(self.seller_id, self.commitment_id)
+        return [keys.LISTING_PREFIX + self.seller_id, retired_key]
+
+    def apply(self, state: LedgerState) -> Listing:
+        previous = state.get_listing(self.seller_id)
+        if previous is not None:
+            if previous.is_listed and previous.commitment_id == self.commitment_id:
+                return previous
+            self._check_succession(state, previous)
+            state.put(keys.build_retired_key(self.seller_id, previous.commitment_id), True)
+        sequence = state.head.journal_sequence + 1
+        next_version = previous.version + 1 if previous else 1
+        listing = Listing(
+            seller_id=self.seller_id,
+            commitment_id=self.commitment_id,
+            version=next_version if self.version is None else self.version,
+            listing_sequence=sequence,
+            first_listing_sequence=previous.first_listing_sequence if previous else sequence,
+            change_sequence=sequence,
+        )
+        return _store_listing(state, previous, listing)
+
+    def _check_succession(self, state: LedgerState, previous: Listing) -> None:
+        is_retired = state.get(keys.build_retired_key(self.seller_id, self.commitment_id), bool)
+        if is_retired or previous.commitment_id == self.commitment_id:
+            raise LatticeError(
+                ErrorCode.COMMITMENT_REPLACED,
+                f"commitment {self.commitment_id} of {self.seller_id} was replaced or delisted",
+            )
+        if self.version is not None and self.version <= previous.version:
+            raise LatticeError(
+                ErrorCode.COMMITMENT_REPLACED,
+                f"version={self.version} must exceed the current version {previous.version} "
+                f"of {self.seller_id}",
+            )
+
+
+class SetDelistingReason(msgspec.Struct, frozen=True):
+    """Delist a commitment, or reinstate it if `reason` is None. A replaced one is left alone."""
+
+    seller_id: str
+    commitment_id: str
+    reason: str | None
+
+    def __post_init__(self) -> None:
+        validate_text(seller_id=self.seller_id, commitment_id=self.commitment_id)
+        if self.reason is not None:
+            validate_text(reason=self.reason)
+
+    def list_required_keys(self, rows: Mapping[str, bytes | None]) -> list[str]:
+        return [keys.LISTING_PREFIX + self.seller_id]
+
+    def apply(self, state: LedgerState) -> Listing:
+        previous = state.get_listing(self.seller_id)
+        if previous is None:
+            raise LatticeError(
+                ErrorCode.UNKNOWN_SELLER, f"seller {self.seller_id} has never listed a commitment"
+            )
+        is_listed = self.reason is None
+        if previous.commitment_id != self.commitment_id or previous.is_listed == is_listed:
+            return previous
+        listing = replace(
+            previous,
+            is_listed=is_listed,
+            delisting_reason=self.reason,
+            change_sequence=state.head.journal_sequence + 1,
+        )
+        return _store_listing(state, previous, listing)
+
+
+def _store_listing(state: LedgerState, previous: Listing | None, listing: Listing) -> Listing:
+    details = {"commitment_id": listing.commitment_id}
+    if listing.delisting_reason is not None:
+        details["reason"] = listing.delisting_reason
+    kind = EntryKind.LISTING if listing.is_listed else EntryKind.DELISTING
+    state.append_entry(kind, listing.seller_id, details=details)
+    state.put(keys.LISTING_PREFIX + listing.seller_id, listing)
+    if previous is not None:
+        state.delete(keys.build_sequence_key(keys.CATALOGUE_PREFIX, previous.change_sequence))
+    state.put(keys.build_sequence_key(keys.CATALOGUE_PREFIX, listing.change_sequence), listing)
+    return listing

@@ -1,0 +1,284 @@
+"""The life of a payment: hold, then settle or void, then release at delivery."""
+
+from collections.abc import Mapping, Sequence
+
+import msgspec
+from msgspec.structs import replace
+
+from lattice_exchange.ledger import keys
+from lattice_exchange.ledger.account_rules import require_spendable_funds
+from lattice_exchange.ledger.idempotency import Outcome, find_outcome, record_refusal
+from lattice_exchange.ledger.state import LedgerState
+from lattice_exchange.ledger.types import (
+    EntryKind,
+    Payment,
+    PaymentLine,
+    PaymentStatus,
+    Posting,
+    build_buyer_account_id,
+    build_seller_account_id,
+    derive_payment_id,
+)
+from lattice_exchange.ledger.validation import MAX_LINE_COUNT, validate_integer, validate_text
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+
+
+class HoldPayment(msgspec.Struct, frozen=True):
+    """Move the price of a quote into escrow, unless that quote already has a payment."""
+
+    buyer_id: str
+    idempotency_key: str
+    quote_id: str
+    quote_expires_at: float
+    amount_cents: int
+    lines: tuple[PaymentLine, ...]
+    hold_seconds: float
+
+    def __post_init__(self) -> None:
+        validate_text(
+            buyer_id=self.buyer_id, idempotency_key=self.idempotency_key, quote_id=self.quote_id
+        )
+        validate_integer("amount_cents", self.amount_cents, minimum=0)
+        validate_integer("the number of lines", len(self.lines), 1, MAX_LINE_COUNT)
+        for line in self.lines:
+            validate_text(seller_id=line.seller_id, commitment_id=line.commitment_id)
+            validate_integer("amount_cents of a line", line.amount_cents, minimum=0)
+        if len({line.seller_id for line in self.lines}) != len(self.lines):
+            raise LatticeError(ErrorCode.INVALID_REQUEST, "lines name a seller_id more than once")
+        if (total_cents := sum(line.amount_cents for line in self.lines)) != self.amount_cents:
+            raise LatticeError(
+                ErrorCode.INVALID_REQUEST,
+                f"lines sum to {total_cents} cents, but amount_cents={self.amount_cents}",
+            )
+
+    def list_required_keys(self, rows: Mapping[str, bytes | None]) -> list[str]:
+        payment_key = keys.PAYMENT_PREFIX + derive_payment_id(self.quote_id)
+        party_keys = _list_party_keys(self.buyer_id, self.lines)
+        return [self._build_outcome_key(), payment_key, *party_keys]
+
+    def apply(self, state: LedgerState) -> Payment:
+        payment = state.get(keys.PAYMENT_PREFIX + derive_payment_id(self.quote_id), Payment)
+        if payment is not None and payment.buyer_id != self.buyer_id:
+            raise LatticeError(ErrorCode.FORBIDDEN, "the quote belongs to another buyer")
+        outcome_key = self._build_outcome_key()
+        is_new_key = find_outcome(state, outcome_key, self.quote_id) is None
+        if payment is None:
+            try:
+                self._check_conditions(state)
+            except LatticeError as refusal:
+                record_refusal(state, outcome_key, self.quote_id, refusal)
+                raise
+            payment = self._create_payment(state)
+        if is_new_key:
+            state.put(outcome_key, Outcome(self.quote_id))
+        return payment
+
+    def _check_conditions(self, state: LedgerState) -> None:
+        _require_unpaused(state)
+        if state.now >= self.quote_expires_at:
+            raise LatticeError(ErrorCode.QUOTE_EXPIRED, f"quote {self.quote_id} has expired")
+        _require_payable_lines(state, self.lines)
+        buyer_account = state.get_account(build_buyer_account_id(self.buyer_id))
+        require_spendable_funds(buyer_account, self.amount_cents)
+
+    def _create_payment(self, state: LedgerState) -> Payment:
+        payment_id = derive_payment_id(self.quote_id)
+        posting = Posting(
+            build_buyer_account_id(self.buyer_id),
+            available_cents=-self.amount_cents,
+            held_cents=self.amount_cents,
+        )
+        state.head.held_count += 1
+        receipt = state.append_entry(
+            EntryKind.HOLD, payment_id, [posting], {"quote_id": self.quote_id}
+        )
+        payment = Payment(
+            payment_id=payment_id,
+            quote_id=self.quote_id,
+            buyer_id=self.buyer_id,
+            amount_cents=self.amount_cents,
+            lines=self.lines,
+            status=PaymentStatus.HELD,
+            created_at=state.now,
+            updated_at=state.now,
+            expires_at=state.now + self.hold_seconds,
+            hold_sequence=receipt.journal_sequence,
+            receipt=receipt,
+        )
+        state.put(keys.HELD_PREFIX + payment_id, payment_id)
+        for owner_id in (self.buyer_id, None):
+            prefix = keys.build_history_prefix(owner_id)
+            state.append_to_log(prefix, receipt.journal_sequence, payment_id)
+        return _store_payment(state, payment)
+
+    def _build_outcome_key(self) -> str:
+        account_id = build_buyer_account_id(self.buyer_id)
+        return keys.build_idempotency_key(account_id, self.idempotency_key)
+
+
+class _PaymentCommand(msgspec.Struct, frozen=True):
+    """A command on an existing payment, whose row names the other rows to read."""
+
+    payment_id: str
+
+    def __post_init__(self) -> None:
+        validate_text(payment_id=self.payment_id)
+
+    def list_required_keys(self, rows: Mapping[str, bytes | None]) -> list[str]:
+        payment_key = keys.PAYMENT_PREFIX + self.payment_id
+        if (encoded := rows.get(payment_key)) is None:
+            # If a hold in this batch creates the payment, it reads the same parties.
+            return [payment_key]
+        payment = msgspec.msgpack.decode(encoded, type=Payment)
+        return [payment_key, *_list_party_keys(payment.buyer_id, payment.lines)]
+
+    def _get_payment(self, state: LedgerState) -> Payment:
+        payment = state.get(keys.PAYMENT_PREFIX + self.payment_id, Payment)
+        if payment is None:
+            raise LatticeError(ErrorCode.NOT_FOUND, f"payment {self.payment_id} does not exist")
+        return payment
+
+
+class SettlePayment(_PaymentCommand, frozen=True):
+    """Pay the sellers from escrow, or void the payment if a party is no longer eligible."""
+
+    audited_commitment_ids: frozenset[str]
+
+    def apply(self, state: LedgerState) -> Payment:
+        payment = self._get_payment(state)
+        if payment.status is not PaymentStatus.HELD:
+            return payment
+        buyer_account_id = build_buyer_account_id(payment.buyer_id)
+        try:
+            _require_payable_lines(state, payment.lines)
+            require_spendable_funds(state.get_account(buyer_account_id), 0)
+        except LatticeError as refusal:
+            return _void_payment(state, payment, refusal.code.value)
+        _require_unpaused(state)
+        self._require_audits(payment)
+        postings = [Posting(buyer_account_id, held_cents=-payment.amount_cents)] + [
+            Posting(build_seller_account_id(line.seller_id), locked_cents=line.amount_cents)
+            for line in payment.lines
+        ]
+        state.head.held_count -= 1
+        state.head.settled_count += 1
+        state.head.settled_cents += payment.amount_cents
+        details = {line.seller_id: line.commitment_id for line in payment.lines}
+        receipt = state.append_entry(EntryKind.SETTLEMENT, self.payment_id, postings, details)
+        state.delete(keys.HELD_PREFIX + self.payment_id)
+        state.put(keys.UNDELIVERED_PREFIX + self.payment_id, self.payment_id)
+        return _store_payment(
+            state, replace(payment, status=PaymentStatus.SETTLED, receipt=receipt)
+        )
+
+    def _require_audits(self, payment: Payment) -> None:
+        for line in payment.lines:
+            if line.commitment_id not in self.audited_commitment_ids:
+                raise LatticeError(
+                    ErrorCode.AUDIT_FAILED,
+                    f"audited_commitment_ids lacks the commitment of {line.seller_id}",
+                )
+
+
+class VoidPayment(_PaymentCommand, frozen=True):
+    """Return the escrow of a payment that is still held."""
+
+    reason: str
+
+    def __post_init__(self) -> None:
+        validate_text(payment_id=self.payment_id, reason=self.reason)
+
+    def apply(self, state: LedgerState) -> Payment:
+        payment = self._get_payment(state)
+        if payment.status is not PaymentStatus.HELD:
+            return payment
+        return _void_payment(state, payment, self.reason)
+
+
+class ReleaseCredits(_PaymentCommand, frozen=True):
+    """Refund the undelivered part of a settled payment, and unlock the rest for the sellers."""
+
+    refunds: dict[str, int]
+
+    def apply(self, state: LedgerState) -> Payment:
+        payment = self._get_payment(state)
+        if payment.is_released:
+            return payment
+        refunds = self._validate_refunds(payment)
+        if refunds:
+            _refund_buyer(state, payment, refunds)
+        postings = []
+        for line in payment.lines:
+            earned_cents = line.amount_cents - refunds.get(line.seller_id, 0)
+            account_id = build_seller_account_id(line.seller_id)
+            postings.append(Posting(account_id, earned_cents, locked_cents=-earned_cents))
+        state.append_entry(EntryKind.RELEASE, self.payment_id, postings)
+        state.delete(keys.UNDELIVERED_PREFIX + self.payment_id)
+        return _store_payment(state, replace(payment, is_released=True, refunds=refunds))
+
+    def _validate_refunds(self, payment: Payment) -> dict[str, int]:
+        if payment.status is not PaymentStatus.SETTLED:
+            raise LatticeError(
+                ErrorCode.INVALID_REQUEST,
+                f"payment {self.payment_id} is {payment.status}, expected settled",
+            )
+        credits = {line.seller_id: line.amount_cents for line in payment.lines}
+        for seller_id, refund_cents in self.refunds.items():
+            validate_integer(f"refunds[{seller_id!r}]", refund_cents, 0, credits.get(seller_id, 0))
+        return {seller_id: cents for seller_id, cents in self.refunds.items() if cents}
+
+
+def _list_party_keys(buyer_id: str, lines: Sequence[PaymentLine]) -> list[str]:
+    return [
+        keys.ACCOUNT_PREFIX + build_buyer_account_id(buyer_id),
+        *[keys.ACCOUNT_PREFIX + build_seller_account_id(line.seller_id) for line in lines],
+        *[keys.LISTING_PREFIX + line.seller_id for line in lines],
+    ]
+
+
+def _require_unpaused(state: LedgerState) -> None:
+    if state.head.is_paused:
+        raise LatticeError(ErrorCode.SETTLEMENT_PAUSED, "the operator has paused settlement")
+
+
+def _require_payable_lines(state: LedgerState, lines: Sequence[PaymentLine]) -> None:
+    for line in lines:
+        listing = state.get_listing(line.seller_id)
+        if listing is None or not listing.is_listed or listing.commitment_id != line.commitment_id:
+            raise LatticeError(
+                ErrorCode.COMMITMENT_REPLACED,
+                f"commitment {line.commitment_id} of {line.seller_id} is no longer listed",
+            )
+        if state.get_account(build_seller_account_id(line.seller_id)).is_suspended:
+            raise LatticeError(ErrorCode.ACCOUNT_SUSPENDED, f"seller {line.seller_id} is suspended")
+
+
+def _void_payment(state: LedgerState, payment: Payment, reason: str) -> Payment:
+    posting = Posting(
+        build_buyer_account_id(payment.buyer_id),
+        available_cents=payment.amount_cents,
+        held_cents=-payment.amount_cents,
+    )
+    state.head.held_count -= 1
+    state.head.voided_count += 1
+    receipt = state.append_entry(EntryKind.VOID, payment.payment_id, [posting], {"reason": reason})
+    state.delete(keys.HELD_PREFIX + payment.payment_id)
+    return _store_payment(
+        state, replace(payment, status=PaymentStatus.VOIDED, void_reason=reason, receipt=receipt)
+    )
+
+
+def _refund_buyer(state: LedgerState, payment: Payment, refunds: dict[str, int]) -> None:
+    total_cents = sum(refunds.values())
+    postings = [Posting(build_buyer_account_id(payment.buyer_id), available_cents=total_cents)] + [
+        Posting(build_seller_account_id(seller_id), locked_cents=-cents)
+        for seller_id, cents in refunds.items()
+    ]
+    state.head.refunded_cents += total_cents
+    state.append_entry(EntryKind.REFUND, payment.payment_id, postings)
+
+
+def _store_payment(state: LedgerState, payment: Payment) -> Payment:
+    payment = replace(payment, updated_at=state.now)
+    state.put(keys.PAYMENT_PREFIX + payment.payment_id, payment)
+    return payment

@@ -1,0 +1,134 @@
+"""Queries of the ledger. They are linearizable and do not take the ledger's lock."""
+
+from collections.abc import Sequence
+from typing import TypeVar
+
+import msgspec
+
+from lattice_exchange.ledger import keys
+from lattice_exchange.ledger.state import decode_head
+from lattice_exchange.ledger.types import (
+    Account,
+    JournalEntry,
+    LedgerHead,
+    Listing,
+    Page,
+    Payment,
+    PaymentStatus,
+    StatementLine,
+)
+from lattice_exchange.ledger.validation import validate_integer
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.store.base import Store
+
+T = TypeVar("T")
+
+MAX_PAGE_SIZE = 1000
+_END_OF_LOG = 10**16 - 1
+
+
+class LedgerReader:
+    """Read-only access to the ledger in `store`."""
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+
+    async def get_head(self) -> LedgerHead:
+        """Return the journal position, the pause switch and the totals."""
+        document = await self._store.get(keys.HEAD_KEY)
+        return decode_head(None if document is None else document.value)
+
+    async def get_account(self, account_id: str) -> Account:
+        """Return the balances of `account_id`, which are zero if it was never used."""
+        account = await self._store.get_object(keys.ACCOUNT_PREFIX + account_id, Account)
+        return account or Account(account_id)
+
+    async def list_accounts(self) -> list[Account]:
+        """Return every account that was ever used. The balances are not one snapshot."""
+        return [item.decode(Account) async for item in self._store.iterate(keys.ACCOUNT_PREFIX)]
+
+    async def get_listing(self, seller_id: str) -> Listing | None:
+        """Return the latest commitment of `seller_id`, listed or delisted."""
+        return await self._store.get_object(keys.LISTING_PREFIX + seller_id, Listing)
+
+    async def list_listings(self) -> list[Listing]:
+        """Return the latest commitment of every seller, listed or delisted."""
+        return [item.decode(Listing) async for item in self._store.iterate(keys.LISTING_PREFIX)]
+
+    async def get_payment(self, payment_id: str) -> Payment | None:
+        """Return a payment in its current state, or None."""
+        return await self._store.get_object(keys.PAYMENT_PREFIX + payment_id, Payment)
+
+    async def list_held_payments(self) -> list[Payment]:
+        """Return the payments that await settlement, oldest first."""
+        payments = await self._read_index(keys.HELD_PREFIX)
+        return [payment for payment in payments if payment.status is PaymentStatus.HELD]
+
+    async def list_undelivered_payments(self) -> list[Payment]:
+        """Return the settled payments whose credits are still locked, oldest first."""
+        payments = await self._read_index(keys.UNDELIVERED_PREFIX)
+        return [payment for payment in payments if not payment.is_released]
+
+    async def list_payments(
+        self, buyer_id: str | None = None, *, cursor: str | None = None, limit: int = 100
+    ) -> Page[Payment]:
+        """Return the payments of `buyer_id`, or of all buyers, newest hold first."""
+        prefix = keys.build_history_prefix(buyer_id)
+        page = await self._read_log(prefix, list[tuple[int, str]], cursor, limit)
+        return Page(await self._get_payments(page.items), page.next_cursor)
+
+    async def get_statement(
+        self, account_id: str, *, cursor: str | None = None, limit: int = 100
+    ) -> Page[StatementLine]:
+        """Return the changes to the balances of `account_id`, newest first."""
+        prefix = keys.build_statement_prefix(account_id)
+        return await self._read_log(prefix, list[tuple[int, StatementLine]], cursor, limit)
+
+    async def list_journal(
+        self, *, cursor: str | None = None, limit: int = 100
+    ) -> Page[JournalEntry]:
+        """Return journal entries, newest first."""
+        rows = await self._scan_backwards(keys.JOURNAL_PREFIX, _parse_cursor(cursor), limit)
+        entries = [msgspec.msgpack.decode(row, type=JournalEntry) for row in rows]
+        return _build_page([(entry.sequence, entry) for entry in entries], limit)
+
+    async def _read_log(
+        self, prefix: str, row_type: type[list[tuple[int, T]]], cursor: str | None, limit: int
+    ) -> Page[T]:
+        end_sequence = _parse_cursor(cursor)
+        items: list[tuple[int, T]] = []
+        for row in await self._scan_backwards(prefix, end_sequence, limit):
+            decoded = msgspec.msgpack.decode(row, type=row_type)
+            items.extend(item for item in reversed(decoded) if item[0] < end_sequence)
+            if len(items) > limit:
+                break
+        return _build_page(items, limit)
+
+    async def _scan_backwards(self, prefix: str, end_sequence: int, limit: int) -> list[bytes]:
+        validate_integer("limit", limit, 1, MAX_PAGE_SIZE)
+        after = keys.build_sequence_key(prefix, end_sequence)
+        documents = await self._store.scan(prefix, after=after, limit=limit + 1, reverse=True)
+        return [document.value for document in documents]
+
+    async def _read_index(self, prefix: str) -> list[Payment]:
+        payment_ids = [document.decode(str) async for document in self._store.iterate(prefix)]
+        payments = await self._get_payments(payment_ids)
+        return sorted(payments, key=lambda payment: payment.hold_sequence)
+
+    async def _get_payments(self, payment_ids: Sequence[str]) -> list[Payment]:
+        payment_keys = [keys.PAYMENT_PREFIX + payment_id for payment_id in payment_ids]
+        documents = await self._store.get_many(payment_keys)
+        return [documents[key].decode(Payment) for key in payment_keys]
+
+
+def _parse_cursor(cursor: str | None) -> int:
+    if cursor is None:
+        return _END_OF_LOG
+    if not (cursor.isascii() and cursor.isdigit() and len(cursor) <= 16):
+        raise LatticeError(ErrorCode.INVALID_REQUEST, "cursor must be the next_cursor of a page")
+    return int(cursor)
+
+
+def _build_page(items: list[tuple[int, T]], limit: int) -> Page[T]:
+    next_cursor = str(items[limit - 1][0]) if len(items) > limit else None
+    return Page([item for _, item in items[:limit]], next_cursor)

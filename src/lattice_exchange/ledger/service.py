@@ -1,0 +1,171 @@
+"""The ledger as an exchange node uses it."""
+
+import asyncio
+import time
+from collections.abc import Callable, Iterable, Mapping
+
+from lattice_exchange.ledger.account_rules import (
+    SetAccountSuspended,
+    SetSettlementPaused,
+    TransferFunds,
+)
+from lattice_exchange.ledger.catalogue import CatalogueReader
+from lattice_exchange.ledger.committer import MAX_BATCH_SIZE, Committer
+from lattice_exchange.ledger.listing_rules import ListCommitment, SetDelistingReason
+from lattice_exchange.ledger.payment_rules import (
+    HoldPayment,
+    ReleaseCredits,
+    SettlePayment,
+    VoidPayment,
+)
+from lattice_exchange.ledger.reader import LedgerReader
+from lattice_exchange.ledger.types import (
+    Account,
+    Catalogue,
+    EntryKind,
+    Listing,
+    Payment,
+    PaymentLine,
+    Transfer,
+)
+from lattice_exchange.store.base import Store
+
+EXPIRY_VOID_REASON = "hold_expired"
+
+
+class Ledger(LedgerReader):
+    """Commands and queries on the ledger in `store`. Any number of processes may share it.
+
+    Every command is idempotent and returns only after a quorum of replicas has it on disk. A
+    refusal is a `LatticeError`. `OUTCOME_UNKNOWN` means that the same call should be repeated.
+    """
+
+    def __init__(self, store: Store, clock: Callable[[], float] = time.time) -> None:
+        super().__init__(store)
+        self._clock = clock
+        self._committer = Committer(store, clock)
+        self._catalogue_reader = CatalogueReader(store)
+
+    async def close(self) -> None:
+        """Cancel pending calls. The store stays open."""
+        await self._committer.close()
+        await self._catalogue_reader.close()
+
+    async def deposit(
+        self, account_id: str, amount_cents: int, *, idempotency_key: str
+    ) -> Transfer:
+        """Add funds from outside the market, once for each `idempotency_key` of the account."""
+        command = TransferFunds(EntryKind.DEPOSIT, account_id, amount_cents, idempotency_key)
+        return await self._committer.submit(command)
+
+    async def withdraw(
+        self, account_id: str, amount_cents: int, *, idempotency_key: str
+    ) -> Transfer:
+        """Remove available funds from the market, once for each `idempotency_key`."""
+        command = TransferFunds(EntryKind.WITHDRAWAL, account_id, amount_cents, idempotency_key)
+        return await self._committer.submit(command)
+
+    async def hold_payment(
+        self,
+        *,
+        buyer_id: str,
+        idempotency_key: str,
+        quote_id: str,
+        quote_expires_at: float,
+        amount_cents: int,
+        lines: Iterable[PaymentLine],
+        hold_seconds: float = 600.0,
+    ) -> Payment:
+        """Move the price of a verified quote into escrow.
+
+        If the quote already has a payment, return that payment in its current state, also for a
+        new key and after the quote has expired.
+
+        Raises:
+            LatticeError: `QUOTE_EXPIRED`, `COMMITMENT_REPLACED`, `INSUFFICIENT_FUNDS`,
+                `ACCOUNT_SUSPENDED` or `SETTLEMENT_PAUSED`, each final for `idempotency_key`; or
+                `IDEMPOTENCY_CONFLICT` if the key was used for another quote.
+        """
+        command = HoldPayment(
+            buyer_id,
+            idempotency_key,
+            quote_id,
+            float(quote_expires_at),
+            amount_cents,
+            tuple(lines),
+            float(hold_seconds),
+        )
+        return await self._committer.submit(command)
+
+    async def settle_payment(
+        self, payment_id: str, audited_commitment_ids: Iterable[str]
+    ) -> Payment:
+        """Credit the sellers of a held payment, whose credits stay locked until delivery.
+
+        The result is voided instead if a commitment is no longer listed or a party is suspended.
+
+        Raises:
+            LatticeError: `SETTLEMENT_PAUSED`, or `AUDIT_FAILED` if a line's commitment is not in
+                `audited_commitment_ids`. The payment stays held.
+        """
+        command = SettlePayment(payment_id, frozenset(audited_commitment_ids))
+        return await self._committer.submit(command)
+
+    async def void_payment(self, payment_id: str, reason: str) -> Payment:
+        """Return the escrow to the buyer. A payment that is already final is returned as it is."""
+        return await self._committer.submit(VoidPayment(payment_id, str(reason)))
+
+    async def void_expired_payments(self) -> list[Payment]:
+        """Void the held payments past `expires_at`, and return them. Needs no lease."""
+        now = self._clock()
+        expired = [item for item in await self.list_held_payments() if item.expires_at <= now]
+        results: list[Payment] = []
+        for start in range(0, len(expired), MAX_BATCH_SIZE):
+            results += await asyncio.gather(
+                *[
+                    self.void_payment(payment.payment_id, EXPIRY_VOID_REASON)
+                    for payment in expired[start : start + MAX_BATCH_SIZE]
+                ]
+            )
+        return [payment for payment in results if payment.void_reason == EXPIRY_VOID_REASON]
+
+    async def release_credits(
+        self, payment_id: str, refunds: Mapping[str, int] | None = None
+    ) -> Payment:
+        """Record delivery: return `refunds` (cents by seller ID) to the buyer, unlock the rest.
+
+        Only the first call for a payment has an effect.
+        """
+        return await self._committer.submit(ReleaseCredits(payment_id, dict(refunds or {})))
+
+    async def list_commitment(
+        self, seller_id: str, commitment_id: str, version: int | None = None
+    ) -> Listing:
+        """List a commitment, replacing the seller's previous one.
+
+        Raises:
+            LatticeError: `COMMITMENT_REPLACED` if this commitment was replaced or delisted, or
+                `version` does not exceed the current one.
+        """
+        return await self._committer.submit(ListCommitment(seller_id, commitment_id, version))
+
+    async def delist_commitment(self, seller_id: str, commitment_id: str, reason: str) -> Listing:
+        """Stop sales of `commitment_id`. Has no effect if the seller has since replaced it."""
+        command = SetDelistingReason(seller_id, commitment_id, str(reason))
+        return await self._committer.submit(command)
+
+    async def reinstate_commitment(self, seller_id: str, commitment_id: str) -> Listing:
+        """Undo the delisting of `commitment_id`, unless the seller has since replaced it."""
+        return await self._committer.submit(SetDelistingReason(seller_id, commitment_id, None))
+
+    async def get_catalogue(self) -> Catalogue:
+        """Return the commitments listed at one instant of this call. Callers share one read."""
+        return await self._catalogue_reader.get_catalogue()
+
+    async def set_settlement_paused(self, is_paused: bool) -> None:
+        """Stop or resume all holds and payouts."""
+        await self._committer.submit(SetSettlementPaused(is_paused))
+
+    async def set_account_suspended(self, account_id: str, is_suspended: bool) -> Account:
+        """Block or unblock the payments and withdrawals of one account."""
+        return await self._committer.submit(SetAccountSuspended(account_id, is_suspended))
