@@ -1,1 +1,5 @@
-"""Column commitments and zero-knowledge audits."""
+"""Column commitments and the zero-knowledge proofs of enrollment and possession.
+
+The package does no I/O. Randomness, the noise sampler and the table are arguments. The protocol
+is specified in docs/audits.md.
+"""

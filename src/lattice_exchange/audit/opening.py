@@ -1,0 +1,74 @@
+"""The seller's secrets that open a manifest, together with the table itself."""
+
+import sys
+from collections.abc import Iterable
+
+import numpy as np
+from blake3 import blake3
+
+from lattice_exchange.audit.encoding import VersionedMessage, decode_message, encode_message
+from lattice_exchange.audit.errors import SelfCheckError
+from lattice_exchange.audit.layout import Layout
+from lattice_exchange.audit.parameters import VECTOR_LENGTH
+from lattice_exchange.audit.scalars import UNIFORM_SOURCE_SIZE, reduce_uniform_bytes
+from lattice_exchange.audit.types import RowSource, ScalarArray
+from lattice_exchange.protocol.arrays import IntArray
+from lattice_exchange.protocol.errors import ErrorCode
+
+
+class Opening(VersionedMessage, frozen=True):
+    """Secret. Whoever holds it can remove the noise from the sketch.
+
+    Attributes:
+        nonce: Preimage of the header's `nonce_hash`; revealed in the enrollment answer.
+        blinding_key: Key from which the blinding factor of each manifest commitment is derived.
+        table_hash: BLAKE3 hash of the table's rows.
+        noise: The padded noise vectors, as little-endian int64.
+    """
+
+    nonce: bytes
+    blinding_key: bytes
+    table_hash: bytes
+    noise: bytes
+
+    def __repr__(self) -> str:
+        return "Opening(<secret>)"
+
+    def get_noise_vectors(self) -> IntArray:
+        """Return the sum noise, then the second-moment noise: shape (vector_count, 1024)."""
+        return np.frombuffer(self.noise, "<i8").reshape(-1, VECTOR_LENGTH)
+
+
+def encode_opening(opening: Opening) -> bytes:
+    """Return `opening` in its storage format."""
+    return encode_message(opening)
+
+
+def decode_opening(encoded: bytes) -> Opening:
+    """Decode the output of `encode_opening`."""
+    return decode_message(encoded, Opening, max_size=sys.maxsize)
+
+
+def derive_blindings(blinding_key: bytes, commitment_indices: Iterable[int]) -> ScalarArray:
+    """Return the blinding factors of the manifest commitments at `commitment_indices`."""
+    key_stream = blake3(b"lattice-exchange/blinding", key=blinding_key)
+    size = UNIFORM_SOURCE_SIZE
+    return reduce_uniform_bytes(
+        b"".join(key_stream.digest(size, seek=size * index) for index in commitment_indices)
+    )
+
+
+def compute_table_hash(rows: RowSource) -> bytes:
+    """Return the BLAKE3 hash of `rows`, reading one block at a time."""
+    hasher = blake3()
+    row_count = rows.shape[0]
+    for start in range(0, row_count, VECTOR_LENGTH):
+        hasher.update(rows[start : min(start + VECTOR_LENGTH, row_count)].tobytes())
+    return hasher.digest()
+
+
+def check_table(rows: RowSource, layout: Layout, opening: Opening) -> None:
+    """Raise `SelfCheckError` unless `rows` is, bit for bit, the table that was committed."""
+    has_committed_shape = tuple(rows.shape) == (layout.row_count, layout.dimension)
+    if not has_committed_shape or compute_table_hash(rows) != opening.table_hash:
+        raise SelfCheckError(ErrorCode.AUDIT_FAILED, "the table differs from the committed table")

@@ -1,0 +1,115 @@
+"""Protocol constants, and the integers that prover and verifier must both derive exactly."""
+
+import math
+from dataclasses import dataclass
+from fractions import Fraction
+
+PROTOCOL_VERSION = 1
+SEED_SIZE = 32
+
+VECTOR_LENGTH = 1024
+NORM_BOUND = 127
+NORM_PADDING_COLUMN_COUNT = 4
+SLACK_ENTRY_COUNT = 16
+
+MAX_DIMENSION = 256
+MAX_CLASS_COUNT = 64
+MAX_ROW_COUNT = 2**21
+MIN_TESTED_COUNT = 32
+MAX_MANIFEST_SIZE = 24 * 2**20
+MAX_ANSWER_SIZE = 32 * 2**20
+
+# Shares of a sketch's rho. The manifest releases the counts, and the answer releases the others.
+COUNT_RHO_SHARE = Fraction(4, 100)
+SUM_RHO_SHARE = Fraction(32, 100)
+MOMENT_RHO_SHARE = Fraction(64, 100)
+# Covers the truncation of the noise and the verdict of the duplicate test.
+ENROLLMENT_DELTA = 3e-8
+
+PROJECTION_COUNT = 32
+RESIDUE_MODULUS = 4093
+RESIDUE_VARIANCE = (RESIDUE_MODULUS**2 - 1) // 12
+DUPLICATE_ALLOWANCES = (1.25, 2.5, 5.0, 10.0)
+DEFAULT_DUPLICATE_ALLOWANCE = DUPLICATE_ALLOWANCES[0]
+EXCESS_STEPS_PER_DEVIATION = 64
+
+# Entry C - 1 bounds the squared norm of the m = 32 C quantized excesses by
+# floor((64 sqrt(T) + sqrt(m))^2), where the squared positive parts of m standard normals sum to
+# more than T with probability 1e-8. A table keeps floating point out of the protocol.
+# fmt: off
+_EXCESS_BOUNDS = (
+    313_774, 442_700, 557_836, 665_759, 769_046, 869_029, 966_501, 1_061_982,
+    1_155_833, 1_248_319, 1_339_638, 1_429_945, 1_519_365, 1_607_997, 1_695_925, 1_783_216,
+    1_869_930, 1_956_118, 2_041_821, 2_127_078, 2_211_921, 2_296_380, 2_380_481, 2_464_247,
+    2_547_698, 2_630_853, 2_713_728, 2_796_340, 2_878_703, 2_960_828, 3_042_728, 3_124_413,
+    3_205_894, 3_287_180, 3_368_278, 3_449_198, 3_529_947, 3_610_531, 3_690_957, 3_771_230,
+    3_851_358, 3_931_344, 4_011_194, 4_090_912, 4_170_504, 4_249_973, 4_329_323, 4_408_558,
+    4_487_682, 4_566_697, 4_645_608, 4_724_417, 4_803_127, 4_881_742, 4_960_262, 5_038_692,
+    5_117_033, 5_195_289, 5_273_460, 5_351_549, 5_429_559, 5_507_491, 5_585_347, 5_663_129,
+)
+# fmt: on
+
+
+@dataclass(frozen=True)
+class NoiseParameters:
+    """Variances of the sketch noise, and the proven bounds on its squared norm.
+
+    Attributes:
+        sum_variance: Variance of each entry of the per-class sums.
+        moment_variance: Variance of each off-diagonal second moment; the diagonal has twice this.
+        sum_bound: Bound on the squared norm of the noise on all sums.
+        moment_bound: Bound on the squared norm of the noise on all upper triangles.
+    """
+
+    sum_variance: int
+    moment_variance: int
+    sum_bound: int
+    moment_bound: int
+
+
+def compute_count_variance(rho: float) -> int:
+    """Return the variance of the noise on each class's row count."""
+    return math.ceil(1 / (2 * COUNT_RHO_SHARE * _convert_decimal(rho)))
+
+
+def compute_count_margin(rho: float) -> int:
+    """Return the bound on the count noise: six standard deviations, rounded up."""
+    return _compute_ceiling_root(6**2 * compute_count_variance(rho))
+
+
+def compute_noise_parameters(rho: float, class_count: int, dimension: int) -> NoiseParameters:
+    """Calibrate the sketch noise to `rho`, for adding or removing one record.
+
+    The bounds are the chi-square tail bounds of Laurent and Massart (2000) at exp(-28).
+    """
+    sum_variance = math.ceil(NORM_BOUND**2 / (2 * SUM_RHO_SHARE * _convert_decimal(rho)))
+    moment_variance = math.ceil(NORM_BOUND**4 / (4 * MOMENT_RHO_SHARE * _convert_decimal(rho)))
+    sum_count = class_count * dimension
+    sum_tail = _compute_ceiling_root(112 * sum_count) + 56
+    moment_tail = _compute_ceiling_root(56 * sum_count * (dimension + 7)) + 112
+    return NoiseParameters(
+        sum_variance=sum_variance,
+        moment_variance=moment_variance,
+        sum_bound=sum_variance * (sum_count + sum_tail),
+        moment_bound=moment_variance * (sum_count * (dimension + 3) // 2 + moment_tail),
+    )
+
+
+def compute_excess_step(tested_count: int, duplicate_allowance: float) -> int:
+    """Return the unit of a class's excess: 1/64 of the allowed deviation of a residue sum."""
+    # The square of a uniform residue has variance RESIDUE_MODULUS**4 / 180.
+    variance = Fraction(duplicate_allowance) * tested_count * RESIDUE_MODULUS**4 / 180
+    return _compute_ceiling_root(math.ceil(variance / EXCESS_STEPS_PER_DEVIATION**2))
+
+
+def get_excess_bound(class_count: int) -> int:
+    """Return the duplicate test's limit on the squared norm of all excesses."""
+    return _EXCESS_BOUNDS[class_count - 1]
+
+
+def _convert_decimal(value: float) -> Fraction:
+    return Fraction(str(value))
+
+
+def _compute_ceiling_root(value: int) -> int:
+    return math.isqrt(value - 1) + 1

@@ -1,0 +1,29 @@
+"""Converts an audited sketch to the valuation's input."""
+
+import numpy as np
+
+from lattice_exchange.audit.sketch import Sketch
+from lattice_exchange.valuation.types import ReleasedSketch
+
+
+def build_released_sketch(sketch: Sketch, class_count: int) -> ReleasedSketch:
+    """Expand `sketch` to the market's `class_count` classes; classes not enrolled are zero."""
+    header = sketch.header
+    class_ids = np.array(header.class_ids)
+    counts = np.zeros(class_count)
+    counts[class_ids] = np.array(header.tested_counts) + header.count_margin
+    sums = np.zeros((class_count, header.dimension))
+    sums[class_ids] = sketch.get_sums()
+    second_moments = np.zeros((class_count, header.dimension, header.dimension))
+    rows, columns = np.triu_indices(header.dimension)
+    second_moments[class_ids[:, None], rows, columns] = sketch.get_upper_triangles()
+    second_moments[class_ids[:, None], columns, rows] = sketch.get_upper_triangles()
+    noise = header.compute_noise_parameters()
+    return ReleasedSketch(
+        counts=counts,
+        sums=sums,
+        second_moments=second_moments,
+        sum_noise_variance=float(noise.sum_variance),
+        moment_noise_variance=float(noise.moment_variance),
+        credited_row_count=header.credited_row_count,
+    )
