@@ -7,7 +7,7 @@ from typing import NamedTuple
 import typer
 
 from lattice_exchange.cli.output import print_error
-from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 
 class CommandGroup(NamedTuple):
@@ -51,6 +51,12 @@ def main() -> None:
         build_app(group_name)(prog_name="lattice")
     except LatticeError as error:
         print_error(error, as_json="--json" in sys.argv)
+        sys.exit(1)
+    except OSError as error:
+        if error.filename is None:
+            raise
+        message = f"{error.filename}: {error.strerror}"
+        print_error(LatticeError(ErrorCode.INVALID_FILE, message), as_json="--json" in sys.argv)
         sys.exit(1)
     except ModuleNotFoundError as error:
         if group_name not in COMMAND_GROUPS or str(error.name).startswith("lattice_exchange"):

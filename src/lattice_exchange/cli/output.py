@@ -16,6 +16,7 @@ from rich.progress import BarColumn, Progress, TaskProgressColumn, TextColumn, T
 from rich.table import Table
 
 from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.protocol.formatting import format_time
 
 JsonOption = Annotated[bool, typer.Option("--json", help="Print the result as JSON.")]
 
@@ -28,15 +29,22 @@ def create_console(*, stderr: bool = False) -> Console:
     return Console(stderr=stderr, markup=False, emoji=False, highlight=False)
 
 
-def print_result(result: object, *, as_json: bool) -> None:
-    """Print a struct, dataclass or mapping as fields, or a sequence of them as a table."""
+def print_result(result: object, *, as_json: bool, text_fields: Sequence[str] = ()) -> None:
+    """Print a struct, dataclass or mapping as fields, or a sequence of them as a table.
+
+    Args:
+        result: What to print.
+        as_json: Print all of `result` as JSON instead.
+        text_fields: The fields to print as text. Defaults to all.
+    """
     value = msgspec.to_builtins(result, enc_hook=_encode_path, str_keys=True)
     if as_json:
         print(msgspec.json.format(msgspec.json.encode(value)).decode())
     elif isinstance(value, Mapping):
-        print_fields(value)
+        print_fields({name: _get_field(value, name) for name in text_fields or value})
     elif value:
-        print_table(list(value[0]), [list(row.values()) for row in value])
+        names = text_fields or list(value[0])
+        print_table(names, ([_get_field(row, name) for name in names] for row in value))
     else:
         print("No entries.")
 
@@ -92,6 +100,12 @@ def show_progress(description: str) -> Iterator[ProgressCallback]:
         yield update_progress
 
 
+def _get_field(fields: Mapping[str, object], name: str) -> object:
+    """Return a field, as a date if it is a Unix time."""
+    value = fields.get(name)
+    return format_time(value) if name.endswith("_at") and isinstance(value, float) else value
+
+
 def _encode_path(value: Any) -> str:
     if isinstance(value, PurePath):
         return str(value)
@@ -99,7 +113,7 @@ def _encode_path(value: Any) -> str:
 
 
 def _format_value(value: object) -> str:
-    if value is None:
+    if value is None or value in ("", [], {}):
         return "-"
     if isinstance(value, float):
         return f"{value:.6g}"

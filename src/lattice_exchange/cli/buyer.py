@@ -1,0 +1,253 @@
+"""`lattice buyer`: tasks, quotes, payments and models."""
+
+import sys
+from itertools import islice
+from pathlib import Path
+from typing import Annotated, Literal
+
+import msgspec
+import typer
+
+from lattice_exchange.cli.connection import (
+    DEFAULT_LIMIT,
+    LimitOption,
+    connect_client,
+    store_connection_options,
+)
+from lattice_exchange.cli.output import JsonOption, print_result, show_progress
+from lattice_exchange.client import Client, Quote, verify_quote, verify_receipt, write_statement_csv
+from lattice_exchange.protocol.api_quotes import Ranking
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.signatures import SignedDocument
+from lattice_exchange.protocol.specs import Metric, ModelKind, ModelSpec, Weighting
+
+app = typer.Typer(callback=store_connection_options)
+
+SellersOption = Annotated[
+    list[str] | None, typer.Option("--seller", help="Repeat for each seller. Default: all.")
+]
+SubmitOption = Annotated[
+    bool, typer.Option("--submit", help="Print a job ID at once, for `lattice buyer wait`.")
+]
+_DEFAULT_MODEL = ModelSpec()
+_HISTORY_FIELDS = {
+    "tasks": ("task_id", "name", "metric", "train_row_count", "validation_row_count"),
+    "quotes": ("quote_id", "task_id", "status", "predicted_gain", "price_cents"),
+    "payments": ("payment_id", "quote_id", "status", "amount_cents", "refunded_cents"),
+}
+
+
+class SavedResult(msgspec.Struct):
+    """The signed part of the `--json` output of `quote` or `pay`."""
+
+    signed: SignedDocument | None = None
+    receipt: SignedDocument | None = None
+
+
+@app.command("schema")
+def show_schema(context: typer.Context, as_json: JsonOption = False) -> None:
+    """Show the encoder, feature width and classes that datasets must have."""
+    print_result(connect_client(context, Client).get_schema(), as_json=as_json)
+
+
+@app.command("sellers")
+def list_sellers(context: typer.Context, as_json: JsonOption = False) -> None:
+    """List the sellers, with their audited sizes."""
+    sellers = connect_client(context, Client).list_sellers()
+    columns = ("seller_id", "display_name", "row_count", "pilot_count", "unavailable_reason")
+    print_result(sellers, as_json=as_json, text_fields=columns)
+
+
+@app.command("create-task")
+def create_task(
+    context: typer.Context,
+    train: Annotated[Path, typer.Option(help="An NPZ, NPY, CSV or Parquet file.")],
+    validation: Annotated[Path, typer.Option(help="The rows on which gains are measured.")],
+    model: ModelKind = _DEFAULT_MODEL.kind,
+    hidden_units: int = _DEFAULT_MODEL.hidden_units,
+    l2_penalty: float = _DEFAULT_MODEL.l2_penalty,
+    metric: Metric = "accuracy",
+    weighting: Weighting = "pooled",
+    name: str = "",
+    label_column: Annotated[str | None, typer.Option(help="Default: inferred.")] = None,
+    group_column: Annotated[str | None, typer.Option(help="Report gains by this column.")] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Upload a training set, a validation set and a model specification."""
+    with show_progress("Uploading the task"):
+        task = connect_client(context, Client).create_task(
+            train=train,
+            validation=validation,
+            model=ModelSpec(model, hidden_units, l2_penalty),
+            metric=metric,
+            weighting=weighting,
+            name=name,
+            label_column=label_column,
+            group_column=group_column,
+        )
+    print_result(task, as_json=as_json)
+
+
+@app.command("rank")
+def rank_sellers(
+    context: typer.Context,
+    task_id: str,
+    seller_ids: SellersOption = None,
+    submit: SubmitOption = False,
+    as_json: JsonOption = False,
+) -> None:
+    """Value each seller alone, best first."""
+    client = connect_client(context, Client)
+    if submit:
+        job = client.submit_ranking(task_id, seller_ids)
+        print_result(job, as_json=as_json, text_fields=("job_id", "status"))
+        return
+    with show_progress("Ranking sellers"):
+        ranking = client.rank_sellers(task_id, seller_ids)
+    _print_valuation(ranking, as_json=as_json)
+
+
+@app.command("quote")
+def request_quote(
+    context: typer.Context,
+    task_id: str,
+    seller_ids: SellersOption = None,
+    max_seller_count: Annotated[
+        int | None, typer.Option("--max-sellers", help="Search for a mix of at most this size.")
+    ] = None,
+    budget_cents: Annotated[
+        int | None, typer.Option(help="Search for a mix of at most this price.")
+    ] = None,
+    require_all: Annotated[
+        bool, typer.Option("--require-all", help="Fail instead of returning a partial quote.")
+    ] = False,
+    submit: SubmitOption = False,
+    as_json: JsonOption = False,
+) -> None:
+    """Request a signed quote for a named mix, or search for the best mix."""
+    client = connect_client(context, Client)
+    with show_progress("Valuing"):
+        result = (client.submit_quote if submit else client.request_quote)(
+            task_id,
+            seller_ids,
+            max_seller_count=max_seller_count,
+            budget_cents=budget_cents,
+            require_all=require_all,
+        )
+    if isinstance(result, Quote):
+        _print_valuation(result, as_json=as_json)
+    else:
+        print_result(result, as_json=as_json, text_fields=("job_id", "status"))
+
+
+@app.command("wait")
+def wait_for_job(context: typer.Context, job_id: str, as_json: JsonOption = False) -> None:
+    """Wait for a submitted quote or ranking, and print it."""
+    with show_progress("Valuing"):
+        result = connect_client(context, Client).wait_for_job(job_id)
+    _print_valuation(result, as_json=as_json)
+
+
+@app.command("pay")
+def settle_quote(
+    context: typer.Context,
+    quote_id: str,
+    idempotency_key: Annotated[
+        str | None, typer.Option(help="Default: random. A quote is paid once, whatever the key.")
+    ] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Pay for a quote from escrow. Exits with 3 if the payment is voided."""
+    client = connect_client(context, Client)
+    with show_progress("Auditing sellers"):
+        payment = client.settle_quote(client.get_quote(quote_id), idempotency_key)
+    fields = ("payment_id", "status", "amount_cents", "void_reason")
+    print_result(payment, as_json=as_json, text_fields=fields)
+    if payment.status == "voided":
+        raise typer.Exit(3)
+
+
+@app.command("download")
+def download_model(
+    context: typer.Context,
+    payment_id: str,
+    output_file: Annotated[Path, typer.Option("--output", help="Where to write the model.")],
+    as_json: JsonOption = False,
+) -> None:
+    """Wait for the purchased model, save it, and show its realized gain."""
+    with show_progress("Training the model"):
+        delivery = connect_client(context, Client).download_model(payment_id, output_file)
+    print_result(delivery, as_json=as_json)
+
+
+@app.command("account")
+def show_account(context: typer.Context, as_json: JsonOption = False) -> None:
+    """Show the balance."""
+    print_result(connect_client(context, Client).get_account(), as_json=as_json)
+
+
+@app.command("statement")
+def export_statement(context: typer.Context, as_json: JsonOption = False) -> None:
+    """Print every debit and credit as CSV, newest first."""
+    entries = connect_client(context, Client).iterate_statement()
+    if as_json:
+        print_result(list(entries), as_json=True)
+    else:
+        write_statement_csv(entries, sys.stdout)
+
+
+@app.command("history")
+def list_history(
+    context: typer.Context,
+    kind: Literal["tasks", "quotes", "payments"],
+    limit: LimitOption = DEFAULT_LIMIT,
+    as_json: JsonOption = False,
+) -> None:
+    """List earlier tasks, quotes or payments."""
+    client = connect_client(context, Client)
+    iterators = {
+        "tasks": client.iterate_tasks(),
+        "quotes": client.iterate_quotes(),
+        "payments": client.iterate_payments(),
+    }
+    entries = list(islice(iterators[kind], limit))
+    print_result(entries, as_json=as_json, text_fields=_HISTORY_FIELDS[kind])
+
+
+@app.command("public-key")
+def print_public_key(context: typer.Context) -> None:
+    """Print the key that signs quotes and receipts, in hexadecimal."""
+    print(connect_client(context, Client).get_public_key().hex())
+
+
+@app.command("verify")
+def verify_file(
+    file: Annotated[Path, typer.Argument(help="The --json output of `quote` or `pay`.")],
+    public_key: Annotated[
+        bytes, typer.Option(parser=bytes.fromhex, metavar="HEX", help="From `public-key`.")
+    ],
+    as_json: JsonOption = False,
+) -> None:
+    """Verify a saved quote or receipt offline, and print what was signed."""
+    try:
+        saved = msgspec.json.decode(file.read_bytes(), type=SavedResult)
+    except msgspec.DecodeError as error:
+        raise LatticeError(ErrorCode.INVALID_FILE, f"{file}: {error}") from None
+    if saved.signed is not None:
+        _print_valuation(verify_quote(saved.signed, public_key), as_json=as_json)
+    elif saved.receipt is not None:
+        print_result(verify_receipt(saved.receipt, public_key), as_json=as_json)
+    else:
+        raise LatticeError(ErrorCode.INVALID_FILE, f"{file} holds no signed quote or receipt")
+
+
+def _print_valuation(valuation: Quote | Ranking, *, as_json: bool) -> None:
+    if as_json:
+        print_result(valuation, as_json=True)
+    elif isinstance(valuation, Quote):
+        print(valuation)
+    else:
+        columns = ("seller_id", "predicted_gain", "gain_interval", "priced_gain", "price_cents")
+        print_result(valuation.sellers, as_json=False, text_fields=columns)
+        for seller in valuation.omitted:
+            print(f"omitted {seller.seller_id}: {seller.reason}")

@@ -1,0 +1,227 @@
+"""`lattice operator`: the schema, parties, funds, settings and audits."""
+
+from itertools import islice
+from pathlib import Path
+from typing import Annotated, Literal
+
+import msgspec
+import typer
+
+from lattice_exchange.cli.connection import (
+    DEFAULT_LIMIT,
+    LimitOption,
+    connect_client,
+    store_connection_options,
+)
+from lattice_exchange.cli.output import JsonOption, print_result, show_progress
+from lattice_exchange.client import OperatorClient
+from lattice_exchange.protocol.api_operator import PartyStatus, SettingsUpdate
+
+app = typer.Typer(callback=store_connection_options)
+
+AmountOption = Annotated[int, typer.Option(min=1)]
+TransferKeyOption = Annotated[
+    str, typer.Option(help="Such as the bank reference. A repeat changes nothing.")
+]
+
+
+@app.command("publish-schema")
+def publish_schema(
+    context: typer.Context,
+    reference: Annotated[Path, typer.Argument(help="The public reference set.")],
+    encoder: Annotated[str, typer.Option(help="The model that computes the features.")],
+    encoder_version: str = "1",
+    class_names: Annotated[
+        list[str] | None, typer.Option("--class", help="Repeat. Default: the reference's labels.")
+    ] = None,
+    max_dimension: Annotated[int | None, typer.Option(help="Columns after projection.")] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Fit the market's public transform on a reference set. A market has one schema."""
+    with show_progress("Fitting the transform"):
+        schema = connect_client(context, OperatorClient).publish_schema(
+            reference,
+            class_names=class_names,
+            encoder=encoder,
+            encoder_version=encoder_version,
+            max_dimension=max_dimension,
+        )
+    print_result(schema, as_json=as_json)
+
+
+@app.command("admit")
+def admit_party(
+    context: typer.Context,
+    role: Literal["buyer", "seller"],
+    party_id: str,
+    display_name: Annotated[str, typer.Option("--name")] = "",
+    as_json: JsonOption = False,
+) -> None:
+    """Issue an API key, and a join token to a seller. A repeat replaces both."""
+    admission = connect_client(context, OperatorClient).admit_party(party_id, role, display_name)
+    print_result(admission, as_json=as_json, text_fields=("api_key", "join_token"))
+
+
+@app.command("parties")
+def list_parties(context: typer.Context, as_json: JsonOption = False) -> None:
+    """List the buyers and sellers."""
+    parties = connect_client(context, OperatorClient).list_parties()
+    columns = ("party_id", "role", "display_name", "status", "paused", "quota")
+    print_result(parties, as_json=as_json, text_fields=columns)
+
+
+@app.command("set-status")
+def set_party_status(
+    context: typer.Context, party_id: str, status: PartyStatus, as_json: JsonOption = False
+) -> None:
+    """Suspend, reactivate or revoke a party, with immediate effect. Revocation is final."""
+    party = connect_client(context, OperatorClient).update_party(party_id, status=status)
+    print_result(party, as_json=as_json)
+
+
+@app.command("pause-seller")
+def pause_seller(context: typer.Context, seller_id: str, as_json: JsonOption = False) -> None:
+    """Omit a seller from new quotes. It stays connected."""
+    party = connect_client(context, OperatorClient).update_party(seller_id, paused=True)
+    print_result(party, as_json=as_json)
+
+
+@app.command("resume-seller")
+def resume_seller(context: typer.Context, seller_id: str, as_json: JsonOption = False) -> None:
+    """Undo `pause-seller`."""
+    party = connect_client(context, OperatorClient).update_party(seller_id, paused=False)
+    print_result(party, as_json=as_json)
+
+
+@app.command("set-quota")
+def set_quota(
+    context: typer.Context,
+    buyer_id: Annotated[str | None, typer.Argument(help="Default: the market's default.")] = None,
+    tasks_per_day: Annotated[int | None, typer.Option(help="New tasks in 24 hours.")] = None,
+    pending_valuation_count: Annotated[
+        int | None, typer.Option("--pending-valuations", help="Concurrent valuations.")
+    ] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Change one buyer's quota, or the default. Limits that are not given stay."""
+    client = connect_client(context, OperatorClient)
+    quota_by_id = {party.party_id: party.quota for party in client.list_parties()}
+    limits = {"tasks_per_day": tasks_per_day, "pending_valuation_count": pending_valuation_count}
+    quota = msgspec.structs.replace(
+        quota_by_id.get(buyer_id or "") or client.get_settings().default_quota,
+        **{name: limit for name, limit in limits.items() if limit is not None},
+    )
+    if buyer_id is None:
+        client.update_settings(SettingsUpdate(default_quota=quota))
+    else:
+        client.update_party(buyer_id, quota=quota)
+    print_result(quota, as_json=as_json)
+
+
+@app.command("deposit")
+def record_deposit(
+    context: typer.Context,
+    party_id: str,
+    amount_cents: AmountOption,
+    idempotency_key: TransferKeyOption,
+    as_json: JsonOption = False,
+) -> None:
+    """Record money that entered the market."""
+    client = connect_client(context, OperatorClient)
+    account = client.record_deposit(party_id, amount_cents, idempotency_key=idempotency_key)
+    print_result(account, as_json=as_json)
+
+
+@app.command("withdraw")
+def record_withdrawal(
+    context: typer.Context,
+    party_id: str,
+    amount_cents: AmountOption,
+    idempotency_key: TransferKeyOption,
+    as_json: JsonOption = False,
+) -> None:
+    """Record money that left the market."""
+    client = connect_client(context, OperatorClient)
+    account = client.record_withdrawal(party_id, amount_cents, idempotency_key=idempotency_key)
+    print_result(account, as_json=as_json)
+
+
+@app.command("account")
+def show_account(context: typer.Context, party_id: str, as_json: JsonOption = False) -> None:
+    """Show the balance of a buyer or seller."""
+    print_result(connect_client(context, OperatorClient).get_account(party_id), as_json=as_json)
+
+
+@app.command("settings")
+def update_settings(
+    context: typer.Context,
+    cents_per_point: Annotated[int | None, typer.Option(help="The tariff.")] = None,
+    reserve_share: Annotated[float | None, typer.Option(help="Between 0 and 1.")] = None,
+    quote_lifetime_seconds: float | None = None,
+    min_validation_row_count: Annotated[int | None, typer.Option("--min-validation-rows")] = None,
+    settlement_paused: Annotated[
+        bool | None, typer.Option("--pause-settlement/--resume-settlement")
+    ] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Show the market's settings, after changing those that are given."""
+    client = connect_client(context, OperatorClient)
+    update = SettingsUpdate(
+        cents_per_point=cents_per_point,
+        reserve_share=reserve_share,
+        quote_lifetime_seconds=quote_lifetime_seconds,
+        min_validation_row_count=min_validation_row_count,
+        settlement_paused=settlement_paused,
+    )
+    is_empty = update == SettingsUpdate()
+    settings = client.get_settings() if is_empty else client.update_settings(update)
+    print_result(settings, as_json=as_json)
+
+
+@app.command("failed-audits")
+def list_failed_audits(
+    context: typer.Context, limit: LimitOption = DEFAULT_LIMIT, as_json: JsonOption = False
+) -> None:
+    """List the failed audits."""
+    audits = list(islice(connect_client(context, OperatorClient).iterate_failed_audits(), limit))
+    columns = ("audit_id", "seller_id", "kind", "reason", "review_decision")
+    print_result(audits, as_json=as_json, text_fields=columns)
+
+
+@app.command("review-audit")
+def review_audit(
+    context: typer.Context,
+    audit_id: str,
+    decision: Literal["uphold", "reinstate"],
+    note: str = "",
+    as_json: JsonOption = False,
+) -> None:
+    """Record a decision on a failed audit."""
+    report = connect_client(context, OperatorClient).review_audit(audit_id, decision, note)
+    print_result(report, as_json=as_json)
+
+
+@app.command("actions")
+def list_actions(
+    context: typer.Context, limit: LimitOption = DEFAULT_LIMIT, as_json: JsonOption = False
+) -> None:
+    """List the logged operator actions."""
+    actions = list(islice(connect_client(context, OperatorClient).iterate_actions(), limit))
+    columns = ("created_at", "action", "target", "parameters")
+    print_result(actions, as_json=as_json, text_fields=columns)
+
+
+@app.command("status")
+def show_status(context: typer.Context, as_json: JsonOption = False) -> None:
+    """Show every node, replica and seller."""
+    status = connect_client(context, OperatorClient).get_cluster_status()
+    if as_json:
+        print_result(status, as_json=True)
+        return
+    node_columns = ("node_id", "api_url", "worker_count", "queued_job_count")
+    seller_columns = ("seller_id", "state", "online", "quotable", "row_count", "reason")
+    print_result(status.nodes, as_json=False, text_fields=node_columns)
+    print()
+    print_result(status.replicas, as_json=False)
+    print()
+    print_result(status.sellers, as_json=False, text_fields=seller_columns)

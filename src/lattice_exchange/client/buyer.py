@@ -1,0 +1,285 @@
+"""The buyer's SDK: tasks, quotes, payments and delivered models."""
+
+import time
+import uuid
+from collections.abc import Callable, Iterable, Iterator
+from pathlib import Path
+from typing import Any, TypeVar
+
+from lattice_exchange.client.base import AccountHolderClient
+from lattice_exchange.client.errors import OutcomeUnknownError, UnavailableError, build_error
+from lattice_exchange.client.estimators import build_model_spec
+from lattice_exchange.client.inputs import DataSource, build_dataset
+from lattice_exchange.client.quote import Quote, require_unmodified, verify_quote
+from lattice_exchange.client.transport import iterate_backoff_delays
+from lattice_exchange.protocol import api_routes
+from lattice_exchange.protocol.api import CatalogueEntry
+from lattice_exchange.protocol.api_payments import Delivery, Payment, PaymentRequest
+from lattice_exchange.protocol.api_quotes import (
+    QuoteRequest,
+    Ranking,
+    RankingRequest,
+    Task,
+    TaskRequest,
+    ValuationJob,
+    ValuationJobRequest,
+)
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.files import write_private_file
+from lattice_exchange.protocol.signatures import SignedDocument
+from lattice_exchange.protocol.specs import Metric, ModelSpec, Weighting
+
+StateT = TypeVar("StateT", ValuationJob, Delivery)
+
+# Longer than an escrow hold, so that a payment always reaches its final state first.
+DEFAULT_WAIT_SECONDS = 900.0
+LONG_POLL_SECONDS = 10
+
+
+class Client(AccountHolderClient):
+    """A buyer's connection. Methods that take a task, job or payment also take its ID."""
+
+    def list_sellers(self) -> list[CatalogueEntry]:
+        """Return the listed sellers, with their audited sizes and classes."""
+        return list(self.transport.iterate_items(api_routes.LIST_SELLERS))
+
+    def create_task(
+        self,
+        *,
+        train: DataSource,
+        validation: DataSource,
+        model: Any = None,
+        metric: Metric = "accuracy",
+        weighting: Weighting = "pooled",
+        name: str = "",
+        label_column: str | None = None,
+        group_column: str | None = None,
+    ) -> Task:
+        """Upload a task. The same arguments always give the same task.
+
+        Args:
+            train: `(features, labels)`, a data frame, or the path of a feature file.
+            validation: Like `train`. A tuple may have a third array of subgroup names.
+            model: A `ModelSpec`, or a scikit-learn estimator. Defaults to logistic regression.
+            metric: What a gain is measured in.
+            weighting: `pooled` counts all rows equally; `optimized` also weights each source.
+            name: A label for the buyer's own use.
+            label_column: The label column of a data frame or file, if it cannot be inferred.
+            group_column: The subgroup column of a data frame or file.
+        """
+        train_set = build_dataset(train, "train", label_column, group_column)
+        validation_set = build_dataset(validation, "validation", label_column, group_column)
+        if model is None:
+            model = ModelSpec()
+        elif not isinstance(model, ModelSpec):
+            model = build_model_spec(model, train_row_count=len(train_set.labels))
+        request = TaskRequest(train_set, validation_set, model, metric, weighting, name)
+        return self.transport.call(api_routes.CREATE_TASK, request)
+
+    def get_task(self, task_id: str) -> Task:
+        """Return a stored task."""
+        return self.transport.call(api_routes.GET_TASK, task_id=task_id)
+
+    def iterate_tasks(self) -> Iterator[Task]:
+        """Yield the buyer's tasks."""
+        return self.transport.iterate_items(api_routes.LIST_TASKS)
+
+    def request_quote(
+        self,
+        task: Task | str,
+        seller_ids: Iterable[str] | None = None,
+        *,
+        max_seller_count: int | None = None,
+        budget_cents: int | None = None,
+        require_all: bool = False,
+    ) -> Quote:
+        """Value the mix `seller_ids`, or search for the best mix if a limit is set.
+
+        Args:
+            task: The task to improve.
+            seller_ids: The mix, or the candidates of a search. Defaults to all listed sellers.
+            max_seller_count: The most sellers that the search may choose.
+            budget_cents: The highest price that the search may reach.
+            require_all: Raise `seller_unavailable` instead of returning a partial quote.
+        """
+        request = QuoteRequest(
+            _get_task_id(task), _list_ids(seller_ids), max_seller_count, budget_cents, require_all
+        )
+        return self._verify_quote(self.transport.call(api_routes.CREATE_QUOTE, request))
+
+    def get_quote(self, quote_id: str) -> Quote:
+        """Return a stored quote. Unsold quotes are purged some time after they expire."""
+        return self._verify_quote(self.transport.call(api_routes.GET_QUOTE, quote_id=quote_id))
+
+    def iterate_quotes(self) -> Iterator[Quote]:
+        """Yield the buyer's stored quotes."""
+        return map(self._verify_quote, self.transport.iterate_items(api_routes.LIST_QUOTES))
+
+    def rank_sellers(self, task: Task | str, seller_ids: Iterable[str] | None = None) -> Ranking:
+        """Value each seller alone, best first. `seller_ids` defaults to all listed sellers."""
+        request = RankingRequest(_get_task_id(task), _list_ids(seller_ids))
+        return self.transport.call(api_routes.RANK_SELLERS, request)
+
+    def submit_quote(
+        self,
+        task: Task | str,
+        seller_ids: Iterable[str] | None = None,
+        *,
+        max_seller_count: int | None = None,
+        budget_cents: int | None = None,
+        require_all: bool = False,
+        idempotency_key: str | None = None,
+    ) -> ValuationJob:
+        """Start `request_quote` as a job that survives the loss of the client or of a node."""
+        request = QuoteRequest(
+            _get_task_id(task), _list_ids(seller_ids), max_seller_count, budget_cents, require_all
+        )
+        job_request = ValuationJobRequest(_ensure_key(idempotency_key), quote=request)
+        return self.transport.call(api_routes.SUBMIT_VALUATION, job_request)
+
+    def submit_ranking(
+        self,
+        task: Task | str,
+        seller_ids: Iterable[str] | None = None,
+        *,
+        idempotency_key: str | None = None,
+    ) -> ValuationJob:
+        """Start `rank_sellers` as a job that survives the loss of the client or of a node."""
+        request = RankingRequest(_get_task_id(task), _list_ids(seller_ids))
+        job_request = ValuationJobRequest(_ensure_key(idempotency_key), ranking=request)
+        return self.transport.call(api_routes.SUBMIT_VALUATION, job_request)
+
+    def get_job(self, job: ValuationJob | str) -> ValuationJob:
+        """Return the current state of a submitted job."""
+        job_id = job if isinstance(job, str) else job.job_id
+        return self.transport.call(api_routes.GET_VALUATION, job_id=job_id)
+
+    def wait_for_job(
+        self, job: ValuationJob | str, *, timeout_seconds: float = DEFAULT_WAIT_SECONDS
+    ) -> Quote | Ranking:
+        """Return the result of a submitted job, or raise its error."""
+        finished = _poll_state(lambda: self.get_job(job), ("succeeded", "failed"), timeout_seconds)
+        match finished:
+            case ValuationJob(quote=SignedDocument() as signed):
+                return self._verify_quote(signed)
+            case ValuationJob(ranking=Ranking() as ranking):
+                return ranking
+            case ValuationJob(error=error) if error is not None:
+                raise build_error(error.code, error.message)
+        raise LatticeError(ErrorCode.INTERNAL_ERROR, f"job {finished.job_id} has no result")
+
+    def settle_quote(
+        self,
+        quote: Quote | SignedDocument,
+        idempotency_key: str | None = None,
+        *,
+        timeout_seconds: float = DEFAULT_WAIT_SECONDS,
+    ) -> Payment:
+        """Pay for `quote` from escrow, and wait until the payment is `settled` or `voided`.
+
+        A quote is paid at most once, whatever the key. A refusal is final for its key only.
+
+        Raises:
+            PaymentError: The payment was refused, and no funds moved.
+            OutcomeUnknownError: No final state was seen. Repeat the call with the same key.
+        """
+        deadline = time.monotonic() + timeout_seconds
+        wait_seconds = min(LONG_POLL_SECONDS, int(timeout_seconds))
+        payment = self.submit_payment(quote, idempotency_key, wait_seconds=wait_seconds)
+        try:
+            while payment.status == "held" and (remaining := deadline - time.monotonic()) > 0:
+                wait_seconds = min(LONG_POLL_SECONDS, int(remaining) + 1)
+                payment = self.get_payment(payment, wait_seconds=wait_seconds)
+        except LatticeError as error:
+            raise _build_unresolved_error(payment, str(error)) from error
+        if payment.status == "held":
+            raise _build_unresolved_error(payment, f"{timeout_seconds=} elapsed")
+        return payment
+
+    def submit_payment(
+        self,
+        quote: Quote | SignedDocument,
+        idempotency_key: str | None = None,
+        *,
+        wait_seconds: int = 0,
+    ) -> Payment:
+        """Move the price of `quote` into escrow. The payment may still be `held` on return."""
+        if isinstance(quote, Quote):
+            require_unmodified(quote)
+            quote = quote.signed
+        request = PaymentRequest(quote, _ensure_key(idempotency_key))
+        query = {"wait_seconds": wait_seconds}
+        return self.transport.call(api_routes.CREATE_PAYMENT, request, query=query)
+
+    def get_payment(self, payment: Payment | str, *, wait_seconds: int = 0) -> Payment:
+        """Return the current state of a payment, after up to `wait_seconds` while it is held."""
+        return self.transport.call(
+            api_routes.GET_PAYMENT,
+            query={"wait_seconds": wait_seconds},
+            payment_id=_get_payment_id(payment),
+        )
+
+    def iterate_payments(self) -> Iterator[Payment]:
+        """Yield the buyer's payments, newest first."""
+        return self.transport.iterate_items(api_routes.LIST_PAYMENTS)
+
+    def get_delivery(self, payment: Payment | str) -> Delivery:
+        """Return the progress of a settled payment's model, and its realized gain when done."""
+        return self.transport.call(api_routes.GET_DELIVERY, payment_id=_get_payment_id(payment))
+
+    def wait_for_delivery(
+        self, payment: Payment | str, *, timeout_seconds: float = DEFAULT_WAIT_SECONDS
+    ) -> Delivery:
+        """Wait until the model of a settled payment can be downloaded."""
+        return _poll_state(lambda: self.get_delivery(payment), ("delivered",), timeout_seconds)
+
+    def download_model(self, payment: Payment | str, path: str | Path) -> Delivery:
+        """Wait for delivery, then write the model to `path`. Read it with `load_model`."""
+        delivery = self.wait_for_delivery(payment)
+        content = self.transport.call(api_routes.GET_MODEL, payment_id=delivery.payment_id)
+        write_private_file(Path(path), content)
+        return delivery
+
+    def _verify_quote(self, signed: SignedDocument) -> Quote:
+        return verify_quote(signed, self.get_public_key())
+
+
+def _poll_state(
+    get_state: Callable[[], StateT], final_statuses: tuple[str, ...], timeout_seconds: float
+) -> StateT:
+    deadline = time.monotonic() + timeout_seconds
+    delays = iterate_backoff_delays()
+    while (state := get_state()).status not in final_statuses:
+        if time.monotonic() >= deadline:
+            raise UnavailableError(
+                ErrorCode.UNAVAILABLE,
+                f"the status is still {state.status} after {timeout_seconds=}",
+            )
+        time.sleep(next(delays))
+    return state
+
+
+def _build_unresolved_error(payment: Payment, cause: str) -> OutcomeUnknownError:
+    return OutcomeUnknownError(
+        ErrorCode.OUTCOME_UNKNOWN,
+        f"payment {payment.payment_id} was last seen held ({cause}); "
+        "retry with the same idempotency_key",
+    )
+
+
+def _ensure_key(idempotency_key: str | None) -> str:
+    return uuid.uuid4().hex if idempotency_key is None else idempotency_key
+
+
+def _list_ids(seller_ids: Iterable[str] | None) -> list[str] | None:
+    if seller_ids is None:
+        return None
+    return [seller_ids] if isinstance(seller_ids, str) else list(map(str, seller_ids))
+
+
+def _get_task_id(task: Task | str) -> str:
+    return task if isinstance(task, str) else task.task_id
+
+
+def _get_payment_id(payment: Payment | str) -> str:
+    return payment if isinstance(payment, str) else payment.payment_id

@@ -1,0 +1,69 @@
+"""The `ModelSpec` that corresponds to a scikit-learn estimator. Imports no scikit-learn."""
+
+import math
+from collections.abc import Iterable
+from typing import Any
+
+from lattice_exchange.client.errors import InputError
+from lattice_exchange.protocol.errors import ErrorCode
+from lattice_exchange.protocol.specs import ModelSpec
+
+_AUTO_BATCH_SIZE = 200  # MLPClassifier's value of batch_size="auto".
+
+
+def build_model_spec(estimator: Any, *, train_row_count: int) -> ModelSpec:
+    """Describe a `LogisticRegression` or `MLPClassifier`, alone or after a `StandardScaler`.
+
+    Only the architecture and the penalty carry over. The exchange always standardizes features
+    and chooses the optimizer.
+
+    Args:
+        estimator: Fitted or not.
+        train_row_count: Size of the buyer's training set. `MLPClassifier` applies `alpha` to each
+            batch, so the equivalent penalty on the summed loss depends on it.
+
+    Raises:
+        InputError: The exchange would value a different model than `estimator`.
+    """
+    type_name = type(estimator).__name__
+    if type_name == "Pipeline":
+        *preprocessors, (_, classifier) = estimator.steps
+        step_names = [type(step).__name__ for _, step in preprocessors]
+        _require(step_names in ([], ["StandardScaler"]), f"the pipeline steps {step_names}")
+        return build_model_spec(classifier, train_row_count=train_row_count)
+    if type_name == "LogisticRegression":
+        return _build_logistic_spec(estimator.get_params())
+    _require(type_name == "MLPClassifier", f"the type {type_name}")
+    return _build_mlp_spec(estimator.get_params(), train_row_count)
+
+
+def _build_logistic_spec(parameters: dict[str, Any]) -> ModelSpec:
+    penalty = parameters.get("penalty", "l2")
+    _require(penalty in ("l2", "deprecated"), f"{penalty=}")
+    _require(not parameters.get("l1_ratio"), f"l1_ratio={parameters.get('l1_ratio')}")
+    _require(parameters["class_weight"] is None, "class_weight")
+    _require(parameters["fit_intercept"], "fit_intercept=False")
+    _require(0 < parameters["C"] < math.inf, f"C={parameters['C']}")
+    return ModelSpec(kind="logistic_regression", l2_penalty=float(1 / parameters["C"]))
+
+
+def _build_mlp_spec(parameters: dict[str, Any], train_row_count: int) -> ModelSpec:
+    sizes = parameters["hidden_layer_sizes"]
+    layer_sizes = list(sizes) if isinstance(sizes, Iterable) else [sizes]
+    _require(len(layer_sizes) == 1, f"hidden_layer_sizes={sizes}")
+    _require(parameters["activation"] == "relu", f"activation={parameters['activation']!r}")
+    _require(parameters["alpha"] > 0, f"alpha={parameters['alpha']}")
+    batch_size = train_row_count if parameters["solver"] == "lbfgs" else parameters["batch_size"]
+    batch_size = _AUTO_BATCH_SIZE if batch_size == "auto" else batch_size
+    batch_count = max(1.0, train_row_count / max(batch_size, 1))
+    l2_penalty = float(parameters["alpha"] * batch_count)
+    return ModelSpec(kind="mlp", hidden_units=int(layer_sizes[0]), l2_penalty=l2_penalty)
+
+
+def _require(is_supported: bool, description: str) -> None:
+    if not is_supported:
+        raise InputError(
+            ErrorCode.INVALID_REQUEST,
+            f"model does not support {description}; expected a ModelSpec, an L2-penalized "
+            "LogisticRegression or an MLPClassifier with one ReLU layer",
+        )

@@ -1,0 +1,118 @@
+"""The operator's SDK: the schema, parties, funds, settings and audits."""
+
+from collections.abc import Iterator, Sequence
+from typing import Literal
+
+import numpy as np
+
+from lattice_exchange.client.base import BaseClient
+from lattice_exchange.client.inputs import DataSource, build_dataset
+from lattice_exchange.datasets.labels import infer_class_names
+from lattice_exchange.protocol import api_routes
+from lattice_exchange.protocol.api import SchemaInfo
+from lattice_exchange.protocol.api_operator import (
+    Admission,
+    AdmissionRequest,
+    AuditReport,
+    AuditReview,
+    ClusterStatus,
+    MarketSettings,
+    OperatorAction,
+    Party,
+    PartyStatus,
+    PartyUpdate,
+    Quota,
+    SchemaRequest,
+    SettingsUpdate,
+    TransferRequest,
+)
+from lattice_exchange.protocol.api_payments import Account, Payment
+
+
+class OperatorClient(BaseClient):
+    """The operator's connection. The exchange logs every change that it makes."""
+
+    def publish_schema(
+        self,
+        reference: DataSource,
+        *,
+        class_names: Sequence[str] | None = None,
+        encoder: str = "unspecified",
+        encoder_version: str = "1",
+        max_dimension: int | None = None,
+    ) -> SchemaInfo:
+        """Fit the public transform on `reference`, whose labels are the default classes."""
+        dataset = build_dataset(reference, "reference")
+        class_names = class_names or infer_class_names(np.asarray(dataset.labels))
+        request = SchemaRequest(dataset, list(class_names), encoder, encoder_version, max_dimension)
+        return self.transport.call(api_routes.PUBLISH_SCHEMA, request)
+
+    def admit_party(
+        self, party_id: str, role: Literal["buyer", "seller"], display_name: str = ""
+    ) -> Admission:
+        """Issue an API key, and a join token to a seller. A repeat replaces both."""
+        request = AdmissionRequest(party_id, role, display_name)
+        return self.transport.call(api_routes.ADMIT_PARTY, request)
+
+    def update_party(
+        self,
+        party_id: str,
+        *,
+        status: PartyStatus | None = None,
+        paused: bool | None = None,
+        quota: Quota | None = None,
+    ) -> Party:
+        """Suspend, reactivate or revoke a party, pause a seller, or set a buyer's quota."""
+        update = PartyUpdate(status, paused, quota)
+        return self.transport.call(api_routes.UPDATE_PARTY, update, party_id=party_id)
+
+    def list_parties(self) -> list[Party]:
+        """Return every admitted buyer and seller."""
+        return list(self.transport.iterate_items(api_routes.LIST_PARTIES))
+
+    def get_account(self, party_id: str) -> Account:
+        """Return the balance of a buyer or seller."""
+        return self.transport.call(api_routes.GET_PARTY_ACCOUNT, party_id=party_id)
+
+    def get_payment(self, payment_id: str) -> Payment:
+        """Return any buyer's payment."""
+        return self.transport.call(api_routes.GET_PAYMENT, payment_id=payment_id)
+
+    def record_deposit(self, party_id: str, amount_cents: int, *, idempotency_key: str) -> Account:
+        """Credit money that entered the market. A repeat with the same key changes nothing."""
+        request = TransferRequest(party_id, amount_cents, idempotency_key)
+        return self.transport.call(api_routes.RECORD_DEPOSIT, request)
+
+    def record_withdrawal(
+        self, party_id: str, amount_cents: int, *, idempotency_key: str
+    ) -> Account:
+        """Debit money that left the market. A repeat with the same key changes nothing."""
+        request = TransferRequest(party_id, amount_cents, idempotency_key)
+        return self.transport.call(api_routes.RECORD_WITHDRAWAL, request)
+
+    def get_settings(self) -> MarketSettings:
+        """Return the tariff, the default quota and the settlement switch."""
+        return self.transport.call(api_routes.GET_SETTINGS)
+
+    def update_settings(self, update: SettingsUpdate) -> MarketSettings:
+        """Change the settings that `update` sets."""
+        return self.transport.call(api_routes.UPDATE_SETTINGS, update)
+
+    def iterate_failed_audits(self) -> Iterator[AuditReport]:
+        """Yield the failed audits, reviewed or not."""
+        return self.transport.iterate_items(api_routes.LIST_FAILED_AUDITS)
+
+    def review_audit(
+        self, audit_id: str, decision: Literal["uphold", "reinstate"], note: str = ""
+    ) -> AuditReport:
+        """Record a decision on a failed audit."""
+        review = AuditReview(decision, note)
+        return self.transport.call(api_routes.REVIEW_AUDIT, review, audit_id=audit_id)
+
+    def iterate_actions(self) -> Iterator[OperatorAction]:
+        """Yield the log of operator actions."""
+        return self.transport.iterate_items(api_routes.LIST_ACTIONS)
+
+    def get_cluster_status(self) -> ClusterStatus:
+        """Return the state of every node, replica and seller."""
+        return self.transport.call(api_routes.GET_CLUSTER_STATUS)

@@ -1,0 +1,95 @@
+"""Verified quotes and receipts."""
+
+from html import escape
+
+import msgspec
+
+from lattice_exchange.client.errors import PaymentError
+from lattice_exchange.protocol import api_quotes
+from lattice_exchange.protocol.api_payments import Receipt
+from lattice_exchange.protocol.errors import ErrorCode
+from lattice_exchange.protocol.formatting import format_cents, format_time
+from lattice_exchange.protocol.signatures import SignedDocument, verify_document
+
+LINE_COLUMN_NAMES = ("Seller", "Commitment", "Weight", "Distance", "Amount")
+
+
+class Quote(api_quotes.Quote, frozen=True, kw_only=True):
+    """A quote whose signature was verified. `signed` holds the bytes that the exchange signed."""
+
+    signed: SignedDocument
+
+    def __str__(self) -> str:
+        text_lines = [f"{name:<18}{value}" for name, value in self._list_summary_fields()]
+        if self.lines:
+            rows = [LINE_COLUMN_NAMES, *self._list_line_rows()]
+            widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
+            text_lines += ["", *("  ".join(map(str.ljust, row, widths)).rstrip() for row in rows)]
+        return "\n".join(text_lines)
+
+    def _repr_html_(self) -> str:
+        """Render the quote in a notebook."""
+        summary = "".join(_render_row("td", field) for field in self._list_summary_fields())
+        lines = "".join(_render_row("td", row) for row in self._list_line_rows())
+        return (
+            f"<table>{summary}</table><table>{_render_row('th', LINE_COLUMN_NAMES)}{lines}</table>"
+        )
+
+    def _list_summary_fields(self) -> list[tuple[str, str]]:
+        lower, upper = self.gain_interval
+        interval = f"90% interval {lower:+.2f} to {upper:+.2f}"
+        return [
+            ("Quote", f"{self.quote_id} ({self.status})"),
+            ("Baseline", f"{self.baseline_score:.2f}% {self.metric}"),
+            ("Predicted gain", f"{self.predicted_gain:+.2f} points ({interval})"),
+            ("Deliverable gain", f"{self.deliverable_gain:+.2f} points"),
+            ("Priced gain", f"{self.priced_gain:+.2f} points"),
+            ("Price", format_cents(self.price_cents)),
+            ("Expires", format_time(self.expires_at)),
+            *(("Omitted", f"{seller.seller_id}: {seller.reason}") for seller in self.omitted),
+        ]
+
+    def _list_line_rows(self) -> list[tuple[str, ...]]:
+        return [
+            (
+                line.seller_id,
+                line.commitment_id[:12],
+                f"{line.weight:.3f}",
+                f"{line.distance:.3g}",
+                format_cents(line.amount_cents),
+            )
+            for line in self.lines
+        ]
+
+
+def verify_quote(signed: SignedDocument, public_key: bytes) -> Quote:
+    """Verify and decode an untrusted quote, offline.
+
+    Raises:
+        LatticeError: `invalid_signature` if `public_key` did not sign it.
+    """
+    payload = verify_document(signed, api_quotes.Quote, public_key)
+    return Quote(**msgspec.structs.asdict(payload), signed=signed)
+
+
+def verify_receipt(signed: SignedDocument, public_key: bytes) -> Receipt:
+    """Verify and decode an untrusted receipt, offline.
+
+    Raises:
+        LatticeError: `invalid_signature` if `public_key` did not sign it.
+    """
+    return verify_document(signed, Receipt, public_key)
+
+
+def require_unmodified(quote: Quote) -> None:
+    """Refuse a quote whose fields differ from `quote.signed`, which is what a payment pays for."""
+    fields = msgspec.structs.asdict(quote)
+    signed = fields.pop("signed")
+    if api_quotes.Quote(**fields) != msgspec.json.decode(signed.payload, type=api_quotes.Quote):
+        raise PaymentError(
+            ErrorCode.INVALID_SIGNATURE, "the fields of quote differ from its signed payload"
+        )
+
+
+def _render_row(cell_tag: str, cells: tuple[str, ...]) -> str:
+    return f"<tr>{''.join(f'<{cell_tag}>{escape(cell)}</{cell_tag}>' for cell in cells)}</tr>"

@@ -1,0 +1,237 @@
+"""HTTPS requests with failover between exchange nodes.
+
+Every route is safe to repeat: tasks are identified by content, payments and transfers carry an
+idempotency key, and a duplicate quote commits nobody to anything.
+"""
+
+import itertools
+import random
+import ssl
+import time
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import TypeVar, cast
+
+import httpx
+import msgspec
+
+from lattice_exchange.client.errors import InputError, OutcomeUnknownError, build_error
+from lattice_exchange.protocol import api_routes
+from lattice_exchange.protocol.api import MESSAGEPACK_MEDIA_TYPE, ErrorResponse, Page, RequestBody
+from lattice_exchange.protocol.api_routes import Route
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+
+ResponseT = TypeVar("ResponseT")
+ItemT = TypeVar("ItemT")
+
+CONNECT_TIMEOUT_SECONDS = 5.0
+# Deadline for a response while another node has not been tried. A paused or partitioned node
+# keeps its connections open, so only a timeout reveals it.
+FAILOVER_TIMEOUT_SECONDS = 20.0
+INITIAL_BACKOFF_SECONDS = 0.1
+MAX_BACKOFF_SECONDS = 2.0
+PAGE_SIZE = 500
+
+_FUND_MOVING_ROUTES = (
+    api_routes.CREATE_PAYMENT,
+    api_routes.RECORD_DEPOSIT,
+    api_routes.RECORD_WITHDRAWAL,
+)
+_RETRYABLE_CODES = (ErrorCode.UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN, ErrorCode.RATE_LIMITED)
+# These refusals precede the ledger, so they say nothing about an earlier attempt.
+_INCONCLUSIVE_CODES = (
+    *_RETRYABLE_CODES,
+    ErrorCode.UNAUTHENTICATED,
+    ErrorCode.FORBIDDEN,
+    ErrorCode.INTERNAL_ERROR,
+)
+
+
+@dataclass(frozen=True)
+class _Request:
+    route: Route[object]
+    path: str
+    query: Mapping[str, str | float]
+    content: bytes | None
+
+
+@dataclass(frozen=True)
+class _Failure:
+    """An unsuccessful attempt. `is_ambiguous` means that the node may have acted on it."""
+
+    code: ErrorCode
+    message: str
+    is_ambiguous: bool = False
+    retry_after_seconds: float = 0.0
+
+
+class Transport:
+    """A thread-safe connection pool that stays with one node until that node fails."""
+
+    def __init__(
+        self,
+        api_urls: str | Sequence[str],
+        *,
+        api_key: str,
+        ca_file: str | Path | None,
+        timeout_seconds: float,
+        retry_seconds: float,
+        http_transport: httpx.BaseTransport | None = None,
+    ) -> None:
+        self._api_urls = _parse_api_urls(api_urls)
+        self._node_index = random.randrange(len(self._api_urls))
+        self._timeout_seconds = timeout_seconds
+        self._retry_seconds = retry_seconds
+        api_key = api_key.strip()
+        if not (api_key and api_key.isascii() and api_key.isprintable()):
+            raise InputError(ErrorCode.INVALID_REQUEST, "api_key must be printable ASCII text")
+        self._http = httpx.Client(
+            headers={"Authorization": f"Bearer {api_key}"},
+            verify=_create_tls_context(ca_file),
+            transport=http_transport,
+        )
+
+    def close(self) -> None:
+        """Close the pooled connections."""
+        self._http.close()
+
+    def call(
+        self,
+        route: Route[ResponseT],
+        body: RequestBody | None = None,
+        *,
+        query: Mapping[str, str | float] | None = None,
+        **path_parameters: str,
+    ) -> ResponseT:
+        """Send one request, with retries, and return its decoded response."""
+        encode = msgspec.msgpack.encode if route.is_upload else msgspec.json.encode
+        content = self._send_with_retries(
+            _Request(
+                cast(Route[object], route),
+                route.format_path(**path_parameters),
+                query or {},
+                None if body is None else encode(body, enc_hook=_encode_array_value),
+            )
+        )
+        if route.response_type is bytes:
+            return cast(ResponseT, content)
+        return msgspec.json.decode(content, type=route.response_type)
+
+    def iterate_items(self, route: Route[Page[ItemT]]) -> Iterator[ItemT]:
+        """Yield the items of a paged route, requesting each page when it is reached."""
+        query: dict[str, str | float] = {"limit": PAGE_SIZE}
+        while True:
+            page = self.call(route, query=query)
+            yield from page.items
+            if page.next_cursor is None:
+                return
+            query["cursor"] = page.next_cursor
+
+    def _send_with_retries(self, request: _Request) -> bytes:
+        """Try each node in turn, then repeat with backoff for `retry_seconds`."""
+        node_count = len(self._api_urls)
+        first_node_index = self._node_index
+        delays = iterate_backoff_delays()
+        deadline = None
+        is_ambiguous = False
+        for attempt_index in itertools.count():
+            node_index = (first_node_index + attempt_index) % node_count
+            has_untried_node = attempt_index < node_count - 1
+            result = self._send_once(self._api_urls[node_index], request, has_untried_node)
+            if isinstance(result, bytes):
+                self._node_index = node_index
+                return result
+            is_ambiguous |= result.is_ambiguous
+            if result.code not in _RETRYABLE_CODES:
+                self._node_index = node_index
+                break
+            deadline = deadline or time.monotonic() + self._retry_seconds
+            if (attempt_index + 1) % node_count == 0:
+                delay_seconds = result.retry_after_seconds + next(delays)
+                if time.monotonic() + delay_seconds > deadline:
+                    break
+                time.sleep(delay_seconds)
+        raise _build_final_error(request.route, cast(_Failure, result), is_ambiguous)
+
+    def _send_once(
+        self, api_url: str, request: _Request, has_untried_node: bool
+    ) -> bytes | _Failure:
+        timeout_seconds = self._timeout_seconds
+        if has_untried_node:
+            timeout_seconds = min(timeout_seconds, FAILOVER_TIMEOUT_SECONDS)
+        media_type = MESSAGEPACK_MEDIA_TYPE if request.route.is_upload else "application/json"
+        try:
+            response = self._http.request(
+                request.route.method,
+                api_url + request.path,
+                params=request.query,
+                content=request.content,
+                headers={"Content-Type": media_type} if request.content else None,
+                timeout=httpx.Timeout(timeout_seconds, connect=CONNECT_TIMEOUT_SECONDS),
+            )
+        except httpx.TransportError as error:
+            was_sent = not isinstance(error, httpx.ConnectError | httpx.ConnectTimeout)
+            message = f"no response from {api_url}: {type(error).__name__}: {error}"
+            return _Failure(ErrorCode.UNAVAILABLE, message, is_ambiguous=was_sent)
+        return response.content if response.is_success else _parse_failure(api_url, response)
+
+
+def iterate_backoff_delays() -> Iterator[float]:
+    """Yield exponentially growing delays in seconds, with jitter."""
+    delay_seconds = INITIAL_BACKOFF_SECONDS
+    while True:
+        yield random.uniform(delay_seconds / 2, delay_seconds)
+        delay_seconds = min(2 * delay_seconds, MAX_BACKOFF_SECONDS)
+
+
+def _parse_failure(api_url: str, response: httpx.Response) -> _Failure:
+    try:
+        error = msgspec.json.decode(response.content, type=ErrorResponse)
+    except msgspec.DecodeError:  # A proxy answered instead of the exchange.
+        code = ErrorCode.UNAVAILABLE if response.is_server_error else ErrorCode.INVALID_REQUEST
+        error = ErrorResponse(code, f"{api_url} answered HTTP {response.status_code}")
+    retry_after = response.headers.get("Retry-After", "")
+    return _Failure(
+        error.code,
+        error.message,
+        is_ambiguous=response.is_server_error and error.code != ErrorCode.SETTLEMENT_PAUSED,
+        retry_after_seconds=float(retry_after) if retry_after.isdecimal() else 0.0,
+    )
+
+
+def _build_final_error(route: Route[object], failure: _Failure, is_ambiguous: bool) -> LatticeError:
+    if is_ambiguous and route in _FUND_MOVING_ROUTES and failure.code in _INCONCLUSIVE_CODES:
+        return OutcomeUnknownError(
+            ErrorCode.OUTCOME_UNKNOWN, f"{failure.message}; retry with the same idempotency_key"
+        )
+    return build_error(failure.code, failure.message)
+
+
+def _parse_api_urls(api_urls: str | Sequence[str]) -> list[str]:
+    urls = [url.rstrip("/") for url in ([api_urls] if isinstance(api_urls, str) else api_urls)]
+    try:
+        is_valid = all(url.scheme == "https" and url.host for url in map(httpx.URL, urls))
+    except httpx.InvalidURL:
+        is_valid = False
+    if not (urls and is_valid):
+        raise InputError(
+            ErrorCode.INVALID_REQUEST, f"api_urls must be one or more https URLs, got {urls}"
+        )
+    return urls
+
+
+def _create_tls_context(ca_file: str | Path | None) -> ssl.SSLContext:
+    try:
+        return ssl.create_default_context(cafile=ca_file)
+    except OSError as error:
+        raise InputError(ErrorCode.INVALID_FILE, f"ca_file {ca_file}: {error}") from None
+
+
+def _encode_array_value(value: object) -> object:
+    """Convert the NumPy scalars and arrays that callers pass for numbers and lists."""
+    if not hasattr(value, "tolist"):
+        raise InputError(
+            ErrorCode.INVALID_REQUEST, f"cannot send a value of type {type(value).__name__}"
+        )
+    return value.tolist()

@@ -1,0 +1,189 @@
+"""The life cycle of a local cluster."""
+
+import asyncio
+import os
+import signal
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any, Literal, Self
+
+from filelock import FileLock
+
+from lattice_exchange.client import Client, OperatorClient, SellerClient
+from lattice_exchange.protocol.api_operator import SellerStatus
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.simulation.cluster import processes, readiness
+from lattice_exchange.simulation.cluster.configuration import (
+    REPLICA_DIRECTORY_NAME,
+    configure_cluster,
+)
+from lattice_exchange.simulation.cluster.options import ClusterOptions
+from lattice_exchange.simulation.cluster.readiness import ProgressCallback
+from lattice_exchange.simulation.cluster.state import (
+    ClusterState,
+    ProcessRecord,
+    read_state,
+    write_state,
+)
+from lattice_exchange.simulation.market_directory import MarketDirectory
+
+LOCK_FILE_NAME = "cluster.lock"
+ADMISSION_THREAD_COUNT = 8
+
+
+class LocalCluster:
+    """The processes of one market. As a context manager, it starts and stops them.
+
+    Attributes:
+        state: The content of `cluster.json`. Set by `start`.
+    """
+
+    state: ClusterState
+
+    def __init__(
+        self,
+        market_directory: str | Path,
+        state_directory: str | Path,
+        options: ClusterOptions | None = None,
+    ) -> None:
+        self.market = MarketDirectory(Path(market_directory).resolve())
+        self.state_directory = Path(state_directory).resolve()
+        self.options = options or ClusterOptions()
+
+    def __enter__(self) -> Self:
+        self.start()
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.stop()
+
+    def start(self, report_progress: ProgressCallback = lambda *_: None) -> list[SellerStatus]:
+        """Start whatever is not running, and wait until each seller is listed or rejected.
+
+        Sellers and buyers that were added to the market directory are admitted too. If this fails
+        and nothing was running before, everything is stopped again.
+        """
+        if not self.market.reference_path.is_file():
+            raise LatticeError(
+                ErrorCode.INVALID_FILE, f"the market has no file {self.market.reference_path}"
+            )
+        self.state_directory.mkdir(parents=True, exist_ok=True, mode=0o700)
+        with FileLock(self.state_directory / LOCK_FILE_NAME):
+            self.state = configure_cluster(self.market, self.state_directory, self.options)
+            was_running = any(map(processes.is_running, self.state.processes))
+            try:
+                self._start_servers()
+                self._admit_parties()
+                self._start_processes(self._list_sellers_by_descending_size())
+                return readiness.wait_for_sellers(self.state, self.options, report_progress)
+            except BaseException:
+                if not was_running:
+                    _stop_all_processes(self.state)
+                raise
+
+    def stop(self) -> None:
+        """Stop every process. The data stays, and `start` resumes from it."""
+        stop_cluster(self.state_directory)
+
+    def start_process(self, process_id: str) -> None:
+        """Start one process unless it is running, without waiting for it."""
+        self._start_processes([self.state.get_process(process_id)])
+
+    def stop_process(self, process_id: str) -> None:
+        """Shut one process down, and wait for its exit."""
+        processes.stop_processes([self.state.get_process(process_id)])
+
+    def kill_process(self, process_id: str) -> None:
+        """Send SIGKILL to one process and its descendants, and wait for their exit."""
+        processes.kill_processes([self.state.get_process(process_id)])
+
+    def signal_process(self, process_id: str, signal_number: signal.Signals) -> None:
+        """Send a signal, such as SIGSTOP or SIGCONT, to one process and its descendants."""
+        record = self.state.get_process(process_id)
+        if record.pid is not None and processes.is_running(record):
+            os.killpg(record.pid, signal_number)
+
+    def create_client(self, buyer_id: str, **client_options: Any) -> Client:
+        """Return a new client for `buyer_id`. `client_options` may also replace `api_urls`."""
+        return Client(**self._get_connection(self.state.buyer_api_keys[buyer_id]) | client_options)
+
+    def create_seller_client(self, seller_id: str, **client_options: Any) -> SellerClient:
+        """Return a new client for the account of `seller_id`."""
+        connection = self._get_connection(self.state.seller_api_keys[seller_id])
+        return SellerClient(**connection | client_options)
+
+    def create_operator_client(self, **client_options: Any) -> OperatorClient:
+        """Return a new client with the operator's key."""
+        return OperatorClient(**self._get_connection(self.state.operator_api_key) | client_options)
+
+    def _get_connection(self, api_key: str) -> dict[str, Any]:
+        return {"api_urls": self.state.api_urls, "api_key": api_key, "ca_file": self.state.ca_file}
+
+    def _start_servers(self) -> None:
+        replicas = self.state.list_processes("replica")
+        nodes = self.state.list_processes("exchange")
+        self._start_processes(replicas)
+        # Only a replica set that no node ever used is initialized: empty disks are no reason to.
+        if replicas and all(node.pid is None for node in nodes):
+            from lattice_exchange.store.replication.provisioning import initialize_replica_set
+
+            asyncio.run(initialize_replica_set(self.state_directory / REPLICA_DIRECTORY_NAME))
+        self._start_processes(nodes)
+        readiness.wait_for_nodes(self.state)
+
+    def _start_processes(self, records: Sequence[ProcessRecord]) -> None:
+        exited_records = [record for record in records if not processes.is_running(record)]
+        processes.kill_processes(exited_records)  # Orphaned children may still hold files or ports.
+        try:
+            for record in exited_records:
+                command = self.options.commands.get(record.id)
+                processes.start_process(record, command, self.options.environment)
+        finally:
+            write_state(self.state_directory, self.state)
+
+    def _admit_parties(self) -> None:
+        """Publish the schema, then admit each party that has no key yet."""
+        buyer_ids = set(self.market.list_buyer_ids()) - self.state.buyer_api_keys.keys()
+        seller_ids = set(self.market.list_seller_ids()) - self.state.seller_api_keys.keys()
+        with self.create_operator_client(retry_seconds=60.0) as operator:
+
+            def admit_party(party_id: str, role: Literal["buyer", "seller"]) -> str:
+                api_key = operator.admit_party(party_id, role).api_key
+                if role == "buyer" and self.options.deposit_cents:
+                    operator.record_deposit(
+                        party_id, self.options.deposit_cents, idempotency_key=f"initial-{party_id}"
+                    )
+                return api_key
+
+            if not (self.state.buyer_api_keys or self.state.seller_api_keys):
+                operator.publish_schema(self.market.reference_path)
+            with ThreadPoolExecutor(ADMISSION_THREAD_COUNT) as pool:
+                buyers = {id_: pool.submit(admit_party, id_, "buyer") for id_ in sorted(buyer_ids)}
+                sellers = {
+                    id_: pool.submit(admit_party, id_, "seller") for id_ in sorted(seller_ids)
+                }
+        self.state.buyer_api_keys |= {id_: key.result() for id_, key in buyers.items()}
+        self.state.seller_api_keys |= {id_: key.result() for id_, key in sellers.items()}
+
+    def _list_sellers_by_descending_size(self) -> list[ProcessRecord]:
+        """Order the sellers so that the longest enrollments start first."""
+
+        def get_file_size(record: ProcessRecord) -> int:
+            path = self.market.get_seller_path(record.id)
+            return path.stat().st_size if path.exists() else 0
+
+        return sorted(self.state.list_processes("seller"), key=get_file_size, reverse=True)
+
+
+def stop_cluster(state_directory: Path) -> None:
+    """Stop every process that `cluster.json` in `state_directory` lists."""
+    read_state(state_directory)  # Refuses another directory before a lock file is created in it.
+    with FileLock(state_directory / LOCK_FILE_NAME):
+        _stop_all_processes(read_state(state_directory))
+
+
+def _stop_all_processes(state: ClusterState) -> None:
+    # Nodes release their leases on shutdown, so the store outlives them.
+    processes.stop_processes(state.list_processes("seller") + state.list_processes("exchange"))
+    processes.stop_processes(state.list_processes("replica"))

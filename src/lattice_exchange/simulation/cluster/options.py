@@ -1,0 +1,54 @@
+"""The options of a local cluster, and their defaults for this machine."""
+
+import os
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import Any
+
+DEFAULT_REPLICA_COUNT = 3
+DEFAULT_DEPOSIT_CENTS = 1_000_000_000
+# One event loop keeps about this many workers busy.
+WORKERS_PER_NODE = 8
+MIN_WORKER_COUNT = 4
+
+
+@dataclass(frozen=True, kw_only=True)
+class ClusterOptions:
+    """How to build a cluster. Settings apply only when a process is first configured.
+
+    Attributes:
+        node_count: Exchange nodes. Defaults to the existing nodes, or to one for every 8 workers.
+        replica_count: 3 for MongoDB, or 1 for SQLite. Defaults to the existing store, or to 3.
+        worker_count: Valuation processes in each node. By default the nodes share the cores.
+        deposit_cents: The one-time deposit of each buyer.
+        wait_for_pilots: Also wait for the first pilots, without which MLP quotes are less accurate.
+        stall_timeout_seconds: How long start-up may make no progress before it fails.
+        exchange_settings: Further fields of `ExchangeConfig`, such as `{"market": {...}}`.
+        seller_settings: Further fields of `SellerConfig`.
+        commands: By process ID, the interpreter arguments that replace `-m <the role's module>`,
+            to run modified code. The configuration file is appended.
+        environment: Variables to add to the environment of each process.
+    """
+
+    node_count: int | None = None
+    replica_count: int | None = None
+    worker_count: int | None = None
+    deposit_cents: int = DEFAULT_DEPOSIT_CENTS
+    wait_for_pilots: bool = True
+    stall_timeout_seconds: float = 900.0
+    exchange_settings: Mapping[str, Any] = field(default_factory=dict)
+    seller_settings: Mapping[str, Any] = field(default_factory=dict)
+    commands: Mapping[str, Sequence[str]] = field(default_factory=dict)
+    environment: Mapping[str, str] = field(default_factory=dict)
+
+
+def get_core_count() -> int:
+    """Return the number of cores that this process may run on."""
+    if hasattr(os, "sched_getaffinity"):
+        return len(os.sched_getaffinity(0))
+    return os.cpu_count() or 1
+
+
+def compute_total_worker_count(seller_count: int) -> int:
+    """Return one worker for each core, or fewer for a market too small to occupy them."""
+    return min(get_core_count(), max(MIN_WORKER_COUNT, seller_count))

@@ -1,0 +1,132 @@
+"""Waiting until the nodes of a local cluster answer and its sellers can be quoted."""
+
+import time
+from collections.abc import Callable, Sequence
+from contextlib import ExitStack
+
+from lattice_exchange.client import OperatorClient, UnavailableError
+from lattice_exchange.protocol import api_routes
+from lattice_exchange.protocol.api_operator import SellerStatus
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.simulation.cluster import processes
+from lattice_exchange.simulation.cluster.options import ClusterOptions
+from lattice_exchange.simulation.cluster.state import ClusterState, ProcessRecord
+
+POLL_INTERVAL_SECONDS = 0.2
+NODE_START_TIMEOUT_SECONDS = 300.0
+
+ProgressCallback = Callable[[int, int], None]
+
+
+def wait_for_nodes(state: ClusterState) -> None:
+    """Wait until each exchange node that is not paused reaches the store."""
+    deadline = time.monotonic() + NODE_START_TIMEOUT_SECONDS
+    for api_url in _list_unpaused_api_urls(state):
+        with _connect_to_node(state, api_url, retry_seconds=0.0) as client:
+            while not _is_node_ready(client):
+                require_running(state.list_processes("replica") + state.list_processes("exchange"))
+                if time.monotonic() > deadline:
+                    raise LatticeError(
+                        ErrorCode.UNAVAILABLE,
+                        f"{api_url} is not ready after {NODE_START_TIMEOUT_SECONDS} s",
+                    )
+                time.sleep(POLL_INTERVAL_SECONDS)
+
+
+def wait_for_sellers(
+    state: ClusterState, options: ClusterOptions, report_progress: ProgressCallback
+) -> list[SellerStatus]:
+    """Wait until every node sees each seller as quotable or rejected, and return the statuses."""
+    with ExitStack() as stack:
+        clients = [
+            stack.enter_context(_connect_to_node(state, api_url, retry_seconds=60.0))
+            for api_url in _list_unpaused_api_urls(state)
+        ]
+        statuses = [_wait_at_node(client, state, options, report_progress) for client in clients]
+    return statuses[-1]
+
+
+def require_running(records: Sequence[ProcessRecord]) -> None:
+    """Raise `unavailable`, with the end of its log, if a process of `records` has exited."""
+    for record in records:
+        if not processes.is_running(record):
+            raise LatticeError(
+                ErrorCode.UNAVAILABLE,
+                f"{record.id} exited; {record.log_file} ends with:\n"
+                + processes.read_log_tail(record),
+            )
+
+
+def _wait_at_node(
+    client: OperatorClient,
+    state: ClusterState,
+    options: ClusterOptions,
+    report_progress: ProgressCallback,
+) -> list[SellerStatus]:
+    active_ids = {party.party_id for party in client.list_parties() if party.status == "active"}
+    records = [record for record in state.list_processes("seller") if record.id in active_ids]
+    previous_progress, progress_time = None, time.monotonic()
+    while True:
+        require_running(state.list_processes("exchange"))
+        cluster_status = client.get_cluster_status()
+        status_by_id = {status.seller_id: status for status in cluster_status.sellers}
+        statuses = [_include_exit(status_by_id[record.id], record) for record in records]
+        pending_ids = [
+            record.id
+            for record, status in zip(records, statuses, strict=True)
+            if not _is_seller_ready(status, options) and not processes.is_paused(record)
+        ]
+        joint_pilot_count = cluster_status.pending_joint_pilot_count * options.wait_for_pilots
+        report_progress(len(records) - len(pending_ids), len(records))
+        if not pending_ids and not joint_pilot_count:
+            return statuses
+        progress = [joint_pilot_count, *((s.state, s.completed_pilot_count) for s in statuses)]
+        if progress != previous_progress:
+            previous_progress, progress_time = progress, time.monotonic()
+        elif time.monotonic() - progress_time > options.stall_timeout_seconds:
+            raise LatticeError(
+                ErrorCode.UNAVAILABLE,
+                f"no progress for {options.stall_timeout_seconds} s; waiting for "
+                f"{joint_pilot_count} joint pilots and the sellers {pending_ids[:10]}",
+            )
+        # A status response grows with the market, so a large market is polled less often.
+        time.sleep(POLL_INTERVAL_SECONDS * max(1.0, len(records) / 50))
+
+
+def _include_exit(status: SellerStatus, record: ProcessRecord) -> SellerStatus:
+    """Report a seller that exited before its listing, as for an invalid file, as rejected."""
+    if status.state in ("rejected", "delisted") or processes.is_running(record):
+        return status
+    if status.state == "listed":
+        require_running([record])
+    reason = f"exited: {processes.read_log_tail(record, 1)}"
+    return SellerStatus(seller_id=status.seller_id, state="rejected", reason=reason)
+
+
+def _is_seller_ready(status: SellerStatus, options: ClusterOptions) -> bool:
+    if status.state != "listed":
+        return status.state in ("rejected", "delisted")
+    has_pending_pilots = options.wait_for_pilots and status.pending_pilot_count > 0
+    return status.paused or (status.quotable and not has_pending_pilots)
+
+
+def _is_node_ready(client: OperatorClient) -> bool:
+    try:
+        client.transport.call(api_routes.GET_READINESS)
+    except UnavailableError:
+        return False
+    return True
+
+
+def _list_unpaused_api_urls(state: ClusterState) -> list[str]:
+    nodes = zip(state.list_processes("exchange"), state.api_urls, strict=True)
+    api_urls = [api_url for record, api_url in nodes if not processes.is_paused(record)]
+    if not api_urls:
+        raise LatticeError(ErrorCode.UNAVAILABLE, "every exchange node is paused")
+    return api_urls
+
+
+def _connect_to_node(state: ClusterState, api_url: str, retry_seconds: float) -> OperatorClient:
+    return OperatorClient(
+        api_url, api_key=state.operator_api_key, ca_file=state.ca_file, retry_seconds=retry_seconds
+    )

@@ -1,0 +1,71 @@
+"""`cluster.json`: the addresses, keys and processes of a local cluster."""
+
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.files import write_private_file
+
+STATE_FILE_NAME = "cluster.json"
+
+ProcessRole = Literal["exchange", "replica", "seller"]
+
+
+class ProcessRecord(msgspec.Struct, kw_only=True):
+    """One supervised process.
+
+    Attributes:
+        pid: Of the latest start, or null before the first. The process leads its own session.
+        data_directory: Holds no configuration or key, so it can be emptied to simulate a new disk.
+    """
+
+    role: ProcessRole
+    id: str
+    pid: int | None = None
+    data_directory: str
+    config_file: str
+    log_file: str
+
+
+class ClusterState(msgspec.Struct, kw_only=True):
+    """The content of `cluster.json`, which only its owner can read."""
+
+    format_version: Literal[1] = 1
+    api_urls: list[str] = []
+    gateway_urls: list[str] = []
+    ca_file: str
+    operator_api_key: str
+    buyer_api_keys: dict[str, str] = {}
+    seller_api_keys: dict[str, str] = {}
+    replica_count: int
+    processes: list[ProcessRecord] = []
+
+    def list_processes(self, role: ProcessRole) -> list[ProcessRecord]:
+        """Return the processes that have `role`."""
+        return [process for process in self.processes if process.role == role]
+
+    def get_process(self, process_id: str) -> ProcessRecord:
+        """Return the process whose `id` is `process_id`."""
+        for process in self.processes:
+            if process.id == process_id:
+                return process
+        raise LatticeError(ErrorCode.NOT_FOUND, f"the cluster has no process {process_id!r}")
+
+
+def read_state(state_directory: Path) -> ClusterState:
+    """Read `cluster.json` in `state_directory`."""
+    state_file = state_directory / STATE_FILE_NAME
+    try:
+        return msgspec.json.decode(state_file.read_bytes(), type=ClusterState)
+    except FileNotFoundError:
+        raise LatticeError(ErrorCode.NOT_FOUND, f"{state_file} does not exist") from None
+    except (OSError, msgspec.DecodeError) as error:
+        raise LatticeError(ErrorCode.INVALID_FILE, f"{state_file}: {error}") from None
+
+
+def write_state(state_directory: Path, state: ClusterState) -> None:
+    """Atomically replace `cluster.json` in `state_directory`."""
+    content = msgspec.json.format(msgspec.json.encode(state))
+    write_private_file(state_directory / STATE_FILE_NAME, content)
