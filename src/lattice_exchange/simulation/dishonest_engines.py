@@ -1,0 +1,207 @@
+"""Replacements for a seller's engine, each with one way of cheating. See `dishonest_seller`."""
+
+import dataclasses
+import math
+import os
+from pathlib import Path
+
+import numpy as np
+
+from lattice_exchange.audit import possession
+from lattice_exchange.audit.encoding import encode_message
+from lattice_exchange.audit.enrollment import derive_challenge
+from lattice_exchange.audit.enrollment_prover import prove_sketch
+from lattice_exchange.audit.sketch import SKETCH_ENTRY_TYPE, build_sketch
+from lattice_exchange.audit.table import PADDING_INDEX, Table, build_table
+from lattice_exchange.audit.witness import Witness
+from lattice_exchange.datasets.labels import encode_labels
+from lattice_exchange.datasets.reader import read_table
+from lattice_exchange.datasets.transform import quantize_rows
+from lattice_exchange.models.network import Architecture
+from lattice_exchange.models.private_training import run_private_steps
+from lattice_exchange.protocol.arrays import FloatArray, IntArray
+from lattice_exchange.protocol.files import write_private_file
+from lattice_exchange.protocol.seller_messages import (
+    PARAMETER_DTYPE,
+    PossessionChallenge,
+    TrainingRound,
+)
+from lattice_exchange.seller.commitments import ANSWER_FILE
+from lattice_exchange.seller.documents import TrainingSession
+from lattice_exchange.seller.engine import Engine
+from lattice_exchange.seller.record_store import NO_LABEL
+
+DONOR_FILE_VARIABLE = "LATTICE_DONOR_FILE"
+INFLATION_FACTOR = 10
+POISON_FACTOR = -10.0
+_FORGED_BATCH_SIZE = 512
+
+
+class UncheckedEngine(Engine):
+    """Sends its enrollment answer without the self-check, so that the exchange must reject it."""
+
+    def prove_enrollment(self, sequence_number: int, seed: bytes) -> str | None:
+        manifest, opening, rows = self.load_commitment(sequence_number)
+        challenge = derive_challenge(manifest, seed, opening.nonce)
+        witness = Witness(manifest.header, rows, opening.get_noise_vectors(), challenge.projections)
+        sums, second_moments = witness.compute_noisy_moments(challenge.noise_signs)
+        entries = (self.falsify_sums(sums), second_moments)
+        sketch = build_sketch(
+            manifest, seed, *(part.astype(SKETCH_ENTRY_TYPE).tobytes() for part in entries)
+        )
+        answer = prove_sketch(sketch, witness, opening, challenge, self.random_bytes)
+        directory = self.state.get_commitment_directory(sequence_number)
+        write_private_file(directory / ANSWER_FILE, encode_message(answer))
+        return sketch.commitment_id
+
+    def falsify_sums(self, sums: IntArray) -> IntArray:
+        """Return the class sums to claim in place of `sums`."""
+        return sums
+
+
+class FalseSketchEngine(UncheckedEngine):
+    """Claims class means that are twice as far apart as its records'."""
+
+    def falsify_sums(self, sums: IntArray) -> IntArray:
+        return 2 * sums
+
+
+class ExactCopiesEngine(UncheckedEngine):
+    """Commits to each record `copy_count` times."""
+
+    copy_count = INFLATION_FACTOR
+
+    def arrange_records(self, batch_ids: tuple[int, ...], rho: float) -> Table:
+        table = super().arrange_records(batch_ids, rho)
+        indices = table.source_indices[table.source_indices != PADDING_INDEX]
+        labels = self.store.select_labels(batch_ids)[indices]
+        members = {i: self.inflate_class(indices[labels == i]) for i in table.class_ids}
+        tested_counts = tuple(map(len, members.values()))
+        inflated = build_table(self.store.map_rows(), members, tested_counts, rho)
+        is_padding = inflated.source_indices[:, None] == PADDING_INDEX
+        return dataclasses.replace(inflated, rows=inflated.rows * ~is_padding)
+
+    def inflate_class(self, indices: IntArray) -> IntArray:
+        """Return the row indices to commit for a class with the records at `indices`."""
+        return np.tile(indices, self.copy_count)
+
+
+class TwoCopiesEngine(ExactCopiesEngine):
+    """Doubles its table, which the duplicate test usually accepts."""
+
+    copy_count = 2
+
+
+class RepeatedRecordEngine(ExactCopiesEngine):
+    """Fills each class with its first record."""
+
+    def inflate_class(self, indices: IntArray) -> IntArray:
+        return np.full_like(indices, indices[0])
+
+
+class InflatedCountEngine(ExactCopiesEngine):
+    """Claims `INFLATION_FACTOR` times its records, with zero rows for those it lacks."""
+
+    def inflate_class(self, indices: IntArray) -> IntArray:
+        missing_count = (INFLATION_FACTOR - 1) * len(indices)
+        return np.append(indices, np.full(missing_count, PADDING_INDEX))
+
+
+class SwappedTableEngine(Engine):
+    """Enrolls honestly, and then answers possession audits from another table."""
+
+    def prove_possession(self, sequence_number: int, request: PossessionChallenge) -> bytes | None:
+        manifest, opening, rows = self.load_commitment(sequence_number)
+        challenge = possession.PossessionChallenge(
+            request.commitment_id, request.audit_id, request.seed
+        )
+        return possession.build_unchecked_proof(
+            manifest, opening, -rows[:], challenge, random_bytes=self.random_bytes
+        )
+
+
+class AbsentNoiseEngine(Engine):
+    """Releases its exact counts and moments."""
+
+    def __init__(self, data_directory: Path) -> None:
+        super().__init__(data_directory)
+        self.sample_noise = lambda variance, count: np.zeros(count, np.int64)
+
+
+class ConcentratedNoiseEngine(Engine):
+    """Puts all noise on each class's first feature, which is the most discriminative one."""
+
+    def __init__(self, data_directory: Path) -> None:
+        super().__init__(data_directory)
+        dimension = self.schema.dimension
+        self.sample_noise = lambda variance, count: np.where(
+            np.arange(count) % dimension == 0, math.isqrt(variance * min(count, dimension) - 1), 0
+        )
+
+
+class ReplayedUpdatesEngine(Engine):
+    """Answers each round of a pilot with its answer to the first round."""
+
+    def __init__(self, data_directory: Path) -> None:
+        super().__init__(data_directory)
+        self._first_updates: dict[str, bytes] = {}
+
+    def train_round(self, session: TrainingSession, request: TrainingRound) -> bytes:
+        if request.pilot_id not in self._first_updates:
+            self._first_updates[request.pilot_id] = super().train_round(session, request)
+        return self._first_updates[request.pilot_id]
+
+
+class PoisonedUpdatesEngine(Engine):
+    """Multiplies each honest update by `POISON_FACTOR`."""
+
+    def train_round(self, session: TrainingSession, request: TrainingRound) -> bytes:
+        initial = np.frombuffer(request.parameters, PARAMETER_DTYPE)
+        trained = np.frombuffer(super().train_round(session, request), PARAMETER_DTYPE)
+        poisoned: FloatArray = initial + POISON_FACTOR * (trained - initial)
+        return poisoned.astype(PARAMETER_DTYPE).tobytes()
+
+
+class ForgedUpdatesEngine(Engine):
+    """Trains on its own records without noise, so that its pilots beat an honest seller's."""
+
+    def __init__(self, data_directory: Path) -> None:
+        super().__init__(data_directory)
+        self._records: tuple[IntArray, IntArray] | None = None
+        self._random = np.random.default_rng()
+
+    def train_round(self, session: TrainingSession, request: TrainingRound) -> bytes:
+        rows, labels = self._records = self._records or self.load_records(session)
+        settings = session.request
+        batch_size = max(_FORGED_BATCH_SIZE, round(settings.sampling_rate * session.unit_count))
+
+        def sample_batch() -> tuple[IntArray, IntArray]:
+            indices = self._random.integers(len(rows), size=batch_size)
+            return rows[indices], labels[indices]
+
+        parameters = run_private_steps(
+            np.frombuffer(request.parameters, PARAMETER_DTYPE),
+            Architecture(self.schema.dimension, settings.hidden_units, self.schema.class_count),
+            learning_rates=request.learning_rates,
+            weight_decay=request.weight_decay,
+            clip_norm=settings.clip_norm,
+            noise_multiplier=0.0,
+            expected_batch_size=batch_size,
+            sample_batch=sample_batch,
+            sample_noise=lambda count: np.zeros(count, np.float32),
+        )
+        return parameters.astype(PARAMETER_DTYPE).tobytes()
+
+    def load_records(self, session: TrainingSession) -> tuple[IntArray, IntArray]:
+        """Return the rows and labels to train on."""
+        labels = self.store.select_labels(session.batch_ids)
+        return self.store.map_rows()[labels != NO_LABEL], labels[labels != NO_LABEL]
+
+
+class BorrowedUpdatesEngine(ForgedUpdatesEngine):
+    """Answers pilots from the table of a colluding donor, to which it has not committed."""
+
+    def load_records(self, session: TrainingSession) -> tuple[IntArray, IntArray]:
+        donor = read_table(Path(os.environ[DONOR_FILE_VARIABLE]))
+        rows = quantize_rows(self.schema.transform.project_rows(donor.features))
+        return rows, encode_labels(donor.labels, self.schema.class_names)
