@@ -1,0 +1,1 @@
+"""Possession audits, outcome audits and the log of their results."""

@@ -1,0 +1,206 @@
+"""Manifests, audited sketches and pilot results, which cost privacy and are never deleted.
+
+Every result is appended to a numbered log in the write that stores it, so one scan past the last
+known entry tells a node what is new. A reissued commitment has a new ID for the same table: all
+evidence is stored under the table's original ID, and the log records the alias.
+"""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Callable, Sequence
+from typing import Literal
+
+import msgspec
+
+from lattice_exchange.audit.sketch import Sketch
+from lattice_exchange.exchange.background import CoalescedCall
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.store.base import Fence, Put, Store
+from lattice_exchange.store.blobs import get_blob, put_blob
+from lattice_exchange.valuation.pilots import PilotResult
+
+PilotKind = Literal["solo", "joint", "outcome", "training_job"]
+
+_LOG_PREFIX = "evidence/log/"
+
+
+class SketchEntry(msgspec.Struct, frozen=True, tag="sketch"):
+    """A table that passed its enrollment audit, and its credited size."""
+
+    commitment_id: str
+    row_count: int
+    format_version: int = 1
+
+
+class PilotEntry(msgspec.Struct, frozen=True, tag="pilot"):
+    """A pilot that has ended. One without checkpoints is not evidence, and is not run again."""
+
+    pilot_id: str
+    kind: PilotKind
+    commitment_ids: tuple[str, ...]
+    hidden_units: int
+    has_checkpoints: bool
+    format_version: int = 1
+
+
+class ReissueEntry(msgspec.Struct, frozen=True, tag="reissue"):
+    """`commitment_id` is a new name of the table that was enrolled as `original_id`."""
+
+    original_id: str
+    commitment_id: str
+    format_version: int = 1
+
+
+_Entry = SketchEntry | PilotEntry | ReissueEntry
+_ENTRY_DECODER = msgspec.msgpack.Decoder(_Entry)
+
+
+class EvidenceStore:
+    """Reads and writes evidence. The synchronous methods answer as of the latest `refresh`.
+
+    Attributes:
+        version: The number of log entries read. It rises whenever any result changes.
+    """
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        self.version = 0
+        self._row_counts: dict[str, int] = {}
+        self._pilots: dict[str, PilotEntry] = {}
+        self._solo_pilot_ids: defaultdict[str, tuple[str, ...]] = defaultdict(tuple)
+        self._joint_pilot_ids: tuple[str, ...] = ()
+        self._original_ids: dict[str, str] = {}
+        self._latest_ids: dict[str, str] = {}
+        self._shared_read = CoalescedCall(self._read_log)
+        self._append_lock = asyncio.Lock()
+
+    async def refresh(self) -> int:
+        """Read the entries committed before this call, and return `version`."""
+        return await self._shared_read()
+
+    def get_original_id(self, commitment_id: str) -> str:
+        """Return the ID under which the table of `commitment_id` was enrolled."""
+        return self._original_ids.get(commitment_id, commitment_id)
+
+    def get_latest_id(self, commitment_id: str) -> str:
+        """Return the most recently issued ID of the table of `commitment_id`."""
+        original_id = self.get_original_id(commitment_id)
+        return self._latest_ids.get(original_id, original_id)
+
+    def get_row_count(self, commitment_id: str) -> int:
+        """Return the credited size of a commitment, or 0 if it is not known yet."""
+        return self._row_counts.get(self.get_original_id(commitment_id), 0)
+
+    def get_pilot_entry(self, pilot_id: str) -> PilotEntry | None:
+        """Return the log entry of `pilot_id`, or None if that pilot has not ended."""
+        return self._pilots.get(pilot_id)
+
+    def get_solo_pilot_ids(self, commitment_id: str) -> tuple[str, ...]:
+        """Return the usable pilots that trained on this commitment alone, oldest first."""
+        return self._solo_pilot_ids.get(self.get_original_id(commitment_id), ())
+
+    def get_joint_pilot_ids(self) -> tuple[str, ...]:
+        """Return the usable joint pilots, outcome audits and training jobs, oldest first."""
+        return self._joint_pilot_ids
+
+    async def get_sketch(self, commitment_id: str) -> Sketch:
+        """Return the audited sketch of a commitment that is or was listed."""
+        return msgspec.msgpack.decode(await self._get_blob("sketch", commitment_id), type=Sketch)
+
+    async def get_manifest(self, commitment_id: str) -> bytes:
+        """Return the encoded manifest of a commitment that is or was listed."""
+        return await self._get_blob("manifest", commitment_id)
+
+    async def get_pilot_results(self, pilot_ids: Sequence[str]) -> list[PilotResult]:
+        """Return the results of ended pilots, each naming the latest IDs of its commitments."""
+        documents = await self._store.get_many(map(_build_result_key, pilot_ids))
+        results = [documents[_build_result_key(key)].decode(PilotResult) for key in pilot_ids]
+        return [
+            msgspec.structs.replace(
+                result, commitment_ids=tuple(map(self.get_latest_id, result.commitment_ids))
+            )
+            for result in results
+        ]
+
+    async def record_table(self, manifest: bytes, sketch: Sketch) -> None:
+        """Store a table's manifest and audited sketch, before its commitment is listed."""
+        for kind, data in (("manifest", manifest), ("sketch", msgspec.msgpack.encode(sketch))):
+            await put_blob(self._store, _build_blob_key(kind, sketch.commitment_id), data)
+        entry = SketchEntry(sketch.commitment_id, sketch.header.credited_row_count)
+        await self._append_entry(entry, lambda: entry.commitment_id in self._row_counts)
+
+    async def record_reissue(self, commitment_id: str, reissued_id: str) -> None:
+        """Make the evidence of `commitment_id` apply to `reissued_id`, before that is listed."""
+        await self.refresh()
+        entry = ReissueEntry(self.get_original_id(commitment_id), reissued_id)
+        await self._append_entry(entry, lambda: reissued_id in self._original_ids)
+
+    async def record_pilot(self, kind: PilotKind, result: PilotResult, fence: Fence) -> None:
+        """Store `result`, unless its pilot already has one."""
+        entry = PilotEntry(
+            result.pilot_id,
+            kind,
+            result.commitment_ids,
+            result.architecture.hidden_units,
+            has_checkpoints=bool(result.checkpoints),
+        )
+        put = Put(_build_result_key(result.pilot_id), msgspec.msgpack.encode(result))
+        await self._append_entry(entry, lambda: result.pilot_id in self._pilots, [put], fence)
+
+    async def _get_blob(self, kind: str, commitment_id: str) -> bytes:
+        if self.get_original_id(commitment_id) not in self._row_counts:
+            await self.refresh()
+        key = _build_blob_key(kind, self.get_original_id(commitment_id))
+        if (data := await get_blob(self._store, key)) is None:
+            raise LatticeError(ErrorCode.NOT_FOUND, f"no {kind} is stored for {commitment_id=}")
+        return data
+
+    async def _append_entry(
+        self,
+        entry: _Entry,
+        is_recorded: Callable[[], bool],
+        puts: Sequence[Put] = (),
+        fence: Fence | None = None,
+    ) -> None:
+        """Claim the next entry number, and try again if another node claimed it first."""
+        async with self._append_lock:
+            while not is_recorded():
+                key = _build_log_key(self.version + 1)
+                await self._store.write(
+                    [Put(key, msgspec.msgpack.encode(entry)), *puts],
+                    expected_revisions={key: None},
+                    fence=fence,
+                )
+                await self.refresh()
+
+    async def _read_log(self) -> int:
+        async for document in self._store.iterate(_LOG_PREFIX, after=_build_log_key(self.version)):
+            self._index_entry(_ENTRY_DECODER.decode(document.value))
+            self.version += 1
+        return self.version
+
+    def _index_entry(self, entry: _Entry) -> None:
+        if isinstance(entry, SketchEntry):
+            self._row_counts[entry.commitment_id] = entry.row_count
+            return
+        if isinstance(entry, ReissueEntry):
+            self._original_ids[entry.commitment_id] = entry.original_id
+            self._latest_ids[entry.original_id] = entry.commitment_id
+            return
+        self._pilots[entry.pilot_id] = entry
+        if entry.has_checkpoints and entry.kind == "solo":
+            self._solo_pilot_ids[entry.commitment_ids[0]] += (entry.pilot_id,)
+        elif entry.has_checkpoints:
+            self._joint_pilot_ids += (entry.pilot_id,)
+
+
+def _build_log_key(number: int) -> str:
+    return f"{_LOG_PREFIX}{number:012d}"
+
+
+def _build_blob_key(kind: str, original_id: str) -> str:
+    return f"evidence/{kind}/{original_id}"
+
+
+def _build_result_key(pilot_id: str) -> str:
+    return f"evidence/pilot/{pilot_id}"

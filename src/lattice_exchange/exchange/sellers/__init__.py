@@ -1,0 +1,1 @@
+"""Seller connections: the gateway, presence, routing between nodes and enrollment."""

@@ -1,0 +1,192 @@
+"""The websocket listener that sellers and other nodes dial.
+
+The client certificate alone decides what a connection may do: a seller gets a session, another node
+may relay requests to this node's sellers, and a client without a certificate may only join.
+"""
+
+import asyncio
+import logging
+import ssl
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from functools import partial
+
+import structlog
+from cryptography import x509
+from websockets.asyncio.server import Server, ServerConnection, serve
+
+from lattice_exchange.exchange.audits.possession import PossessionAuditor
+from lattice_exchange.exchange.node_context import NodeContext
+from lattice_exchange.exchange.sellers import relay_messages
+from lattice_exchange.exchange.sellers.credentials import SellerCredentials, hash_certificate_key
+from lattice_exchange.exchange.sellers.requests import SellerRequestHandler
+from lattice_exchange.exchange.sellers.router import (
+    SellerRouter,
+    get_node_tls_files,
+    log_handler_error,
+)
+from lattice_exchange.exchange.sellers.session import SellerSession, send_request
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.seller_channel import Channel, RefusedError
+from lattice_exchange.protocol.seller_messages import (
+    MAX_FRAME_BYTES,
+    Heartbeat,
+    Join,
+    Message,
+    RefusalCode,
+)
+from lattice_exchange.protocol.tls import create_server_context, get_peer_identity
+
+MONITOR_INTERVAL_SECONDS = 0.5
+
+_ANONYMOUS_FRAME_BYTES = 32 * 1024
+_JOIN_TIMEOUT_SECONDS = 30.0
+_DISCONNECT_SILENCE_SECONDS = 60.0
+_LISTEN_BACKLOG = 4_096
+_REFUSAL_CODES = {
+    ErrorCode.INVALID_REQUEST: RefusalCode.INVALID_REQUEST,
+    ErrorCode.UNAUTHENTICATED: RefusalCode.UNAUTHENTICATED,
+    ErrorCode.FORBIDDEN: RefusalCode.UNAUTHENTICATED,
+}
+
+_logger = structlog.get_logger()
+# The library logs every connection, and a traceback for every client that fails its handshake.
+_websockets_logger = logging.getLogger(f"{__name__}.websockets")
+_websockets_logger.setLevel(logging.CRITICAL)
+
+
+class Gateway:
+    """Accepts connections and keeps `router.sessions` and this node's presence current."""
+
+    def __init__(self, node: NodeContext, router: SellerRouter, auditor: PossessionAuditor) -> None:
+        self._node = node
+        self._router = router
+        self._auditor = auditor
+        self._credentials = SellerCredentials(node)
+        self._requests = SellerRequestHandler(node, self._credentials)
+        self._connections: dict[SellerSession, ServerConnection] = {}
+
+    def create_server(self) -> Server:
+        """Return the listener, which runs while it is entered as an asynchronous context."""
+        return serve(
+            self._serve_connection,
+            self._node.config.listen_host,
+            self._node.config.gateway_port,
+            ssl=create_server_context(get_node_tls_files(self._node), ssl.CERT_OPTIONAL),
+            backlog=_LISTEN_BACKLOG,
+            compression=None,
+            max_size=_ANONYMOUS_FRAME_BYTES,
+            max_queue=2,
+            ping_interval=None,  # Sellers send heartbeats, and nodes ping the nodes they dial.
+            close_timeout=1.0,
+            logger=_websockets_logger,
+            process_request=_raise_frame_limit,
+        )
+
+    async def monitor_sessions(self) -> None:
+        """Act on silence and on revocation. Call it every `MONITOR_INTERVAL_SECONDS`."""
+        config = self._node.config.market
+        max_silence_seconds = max(_DISCONNECT_SILENCE_SECONDS, 2 * config.presence_timeout_seconds)
+        for session, connection in self._connections.items():
+            session.silent_seconds += MONITOR_INTERVAL_SECONDS
+            session.replenish_requests(MONITOR_INTERVAL_SECONDS)
+            if session.silent_seconds > max_silence_seconds or not self._credentials.is_authorized(
+                session.seller_id, session.key_hash
+            ):
+                connection.transport.abort()
+            elif session.silent_seconds > config.presence_timeout_seconds:
+                session.update_presence(is_responsive=False)
+
+    async def _serve_connection(self, connection: ServerConnection) -> None:
+        ssl_object = connection.transport.get_extra_info("ssl_object")
+        identity = None if ssl_object is None else get_peer_identity(ssl_object)
+        try:
+            if identity is None:
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(_JOIN_TIMEOUT_SECONDS):
+                        channel = Channel(connection, max_concurrent_requests=1)
+                        await _serve_channel(channel, self._handle_join)
+            elif identity.role == "exchange":
+                await self._serve_peer(connection)
+            elif identity.role == "seller":
+                certificate = x509.load_der_x509_certificate(ssl_object.getpeercert(True))
+                await self._serve_seller(connection, identity.name, certificate)
+        except LatticeError as error:
+            _logger.warning("gateway_connection_refused", identity=identity, error=str(error))
+        except Exception:
+            _logger.exception("gateway_connection_failed", identity=identity)
+
+    async def _serve_seller(
+        self, connection: ServerConnection, seller_id: str, certificate: x509.Certificate
+    ) -> None:
+        key_hash = hash_certificate_key(certificate)
+        await self._node.directory.refresh()
+        if not self._credentials.is_authorized(seller_id, key_hash):
+            raise LatticeError(ErrorCode.FORBIDDEN, "the seller or its key is not active")
+        session = SellerSession(self._node, seller_id, key_hash, Channel(connection))
+        if (superseded := self._router.sessions.get(seller_id)) is not None:
+            superseded.withdraw_presence()
+            self._connections[superseded].transport.abort()
+        self._router.sessions[seller_id], self._connections[session] = session, connection
+        try:
+            await _serve_channel(session.channel, partial(self._handle_seller_message, session))
+        finally:
+            session.withdraw_presence()
+            del self._connections[session]
+            if self._router.sessions.get(seller_id) is session:
+                del self._router.sessions[seller_id]
+            await session.tasks.close()
+
+    async def _serve_peer(self, connection: ServerConnection) -> None:
+        channel = Channel(
+            connection,
+            decode=relay_messages.decode_relay_message,
+            max_concurrent_requests=relay_messages.MAX_CONCURRENT_RELAYS,
+        )
+        await _serve_channel(channel, self._handle_peer_request)
+
+    async def _handle_join(self, request: Message) -> Message:
+        if not isinstance(request, Join):
+            raise RefusedError(RefusalCode.UNAUTHENTICATED)
+        return await self._credentials.redeem_token(request)
+
+    async def _handle_seller_message(
+        self, session: SellerSession, message: Message
+    ) -> Message | None:
+        if isinstance(message, Heartbeat):
+            session.record_heartbeat(message)
+            return None
+        session.admit_request()
+        return await self._requests.handle_request(session, message)
+
+    async def _handle_peer_request(self, request: Message) -> Message:
+        match request:
+            case relay_messages.AuditRequest():
+                return await self._auditor.audit_locally(request)
+            case relay_messages.RelayedRequest():
+                channel = self._router.get_session(request.seller_id).channel
+                return await send_request(
+                    channel, request.request, Message, request.timeout_seconds
+                )
+        raise RefusedError(RefusalCode.INVALID_REQUEST)
+
+
+def _raise_frame_limit(connection: ServerConnection, _: object) -> None:
+    """Allow large frames only from clients with a certificate, before any frame is read."""
+    ssl_object = connection.transport.get_extra_info("ssl_object")
+    if ssl_object is not None and get_peer_identity(ssl_object) is not None:
+        connection.protocol.max_message_size = MAX_FRAME_BYTES
+
+
+async def _serve_channel(
+    channel: Channel, handler: Callable[[Message], Awaitable[Message | None]]
+) -> None:
+    """Serve `channel`, answering each `LatticeError` of `handler` with a refusal."""
+
+    async def handle_message(message: Message) -> Message | None:
+        try:
+            return await handler(message)
+        except LatticeError as error:
+            raise RefusedError(_REFUSAL_CODES.get(error.code, RefusalCode.UNAVAILABLE)) from None
+
+    await channel.serve(handle_message, log_handler_error)

@@ -1,0 +1,60 @@
+"""Requests from one exchange node to the node that holds a seller's connection.
+
+They travel in the frames of `protocol.seller_channel`, over the gateway port, and are accepted only
+from a client certificate with the role `exchange`.
+"""
+
+from typing import Literal
+
+import msgspec
+
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.seller_messages import (
+    AnyMessage,
+    CloseTraining,
+    Message,
+    OpenTraining,
+    TrainingRound,
+)
+
+MAX_CONCURRENT_RELAYS = 10_000
+
+TrainingRequest = OpenTraining | TrainingRound | CloseTraining
+AuditOutcome = Literal["passed", "failed", "replaced", "silent", "verifying"]
+
+
+class RelayedRequest(Message, frozen=True):
+    """Forward `request` to `seller_id`. Reply: the seller's reply."""
+
+    seller_id: str
+    request: TrainingRequest
+    timeout_seconds: float
+
+
+class AuditRequest(Message, frozen=True):
+    """Audit a commitment with a seed drawn after the hold at `hold_sequence` of the journal.
+
+    Reply: `AuditVerdict`, within a few seconds. Repeating the request joins the same audit.
+    """
+
+    seller_id: str
+    commitment_id: str
+    hold_sequence: int
+
+
+class AuditVerdict(Message, frozen=True):
+    """`silent` and `verifying` are not final: the first waits for the seller, the second for us."""
+
+    outcome: AuditOutcome
+
+
+_DECODER = msgspec.msgpack.Decoder(AnyMessage | RelayedRequest | AuditRequest | AuditVerdict)
+
+
+def decode_relay_message(body: bytes | msgspec.Raw) -> Message:
+    """Decode a message from another node, or raise `LatticeError`."""
+    try:
+        message: Message = _DECODER.decode(body)
+    except msgspec.DecodeError as error:
+        raise LatticeError(ErrorCode.INVALID_REQUEST, f"invalid relay message: {error}") from None
+    return message

@@ -1,0 +1,1 @@
+"""Payments, from the hold to the delivery of the purchased model."""

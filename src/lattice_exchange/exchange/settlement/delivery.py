@@ -1,0 +1,169 @@
+"""Turns a settled payment into a model, and releases the sellers' credits.
+
+The model from stored evidence can always be built, so delivery does not depend on any seller. A
+training job, where there is one, only adds to that evidence.
+"""
+
+import asyncio
+
+from lattice_exchange.exchange import worker_state
+from lattice_exchange.exchange.cache_files import FilePath
+from lattice_exchange.exchange.keyed_tasks import KeyedTasks
+from lattice_exchange.exchange.node_context import NodeContext
+from lattice_exchange.exchange.settlement.purchases import (
+    DeliveryResult,
+    Purchase,
+    PurchasedModel,
+    PurchaseStore,
+)
+from lattice_exchange.exchange.settlement.refunds import compute_refunds
+from lattice_exchange.exchange.training.runner import PilotJob, PilotRunner, build_candidate
+from lattice_exchange.exchange.worker_state import MarketFiles
+from lattice_exchange.ledger.types import Payment, PaymentStatus
+from lattice_exchange.models import export
+from lattice_exchange.models.network import split_layers
+from lattice_exchange.protocol.api_payments import Delivery
+from lattice_exchange.protocol.api_quotes import Quote
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.valuation.context import get_input_scale
+from lattice_exchange.valuation.delivery import build_deliverable_model
+from lattice_exchange.valuation.pilot_planning import get_pilot_width, plan_training_job
+from lattice_exchange.valuation.pilots import decode_parameters, encode_parameters
+
+# A job spends privacy that the sellers never get back, so it must have this many points to gain.
+_MIN_JOB_HEADROOM = 0.5
+_GAIN_DECIMALS = 1
+
+
+class DeliveryService:
+    """Plans training jobs, delivers models and reports on both."""
+
+    def __init__(self, node: NodeContext, runner: PilotRunner) -> None:
+        self._node = node
+        self._runner = runner
+        self._purchases = PurchaseStore(node.store)
+        self._deliveries: KeyedTasks[None] = KeyedTasks("delivery")
+        self._job_slots = asyncio.Semaphore(node.config.market.max_concurrent_pilots)
+
+    async def plan_job(self, payment_id: str, quote: Quote) -> PilotJob | None:
+        """Return a training job for `quote`, or None if it is unaffordable or would add nothing."""
+        if quote.predicted_gain - quote.deliverable_gain < _MIN_JOB_HEADROOM:
+            return None
+        node, schema = self._node, self._node.schemas.get_schema()
+        task = await node.tasks.get_task(quote.buyer_id, quote.task_id)
+        await node.evidence.refresh()
+        plan = await asyncio.to_thread(
+            plan_training_job,
+            payment_id,
+            [build_candidate(node, x.seller_id, x.commitment_id, "training") for x in quote.lines],
+            dimension=schema.dimension,
+            class_count=schema.class_count,
+            hidden_units=get_pilot_width(task.model),
+        )
+        return None if plan is None else PilotJob("training_job", plan, quote.buyer_id)
+
+    async def reserve_budgets(self, purchase: Purchase) -> None:
+        """Have the sellers set aside the privacy cost of the purchase's job, if it has one."""
+        if purchase.job is not None:
+            await self._runner.reserve_budgets(purchase.job)
+
+    async def cancel_job(self, purchase: Purchase) -> None:
+        """Release the sellers from the job of a purchase whose payment was voided."""
+        if purchase.job is not None:
+            await self._runner.cancel_job(purchase.job)
+
+    def start_delivery(self, payment: Payment) -> None:
+        """Deliver the settled `payment` in the background, unless this node already does."""
+        self._deliveries.start_task(payment.payment_id, self._deliver_model, payment)
+
+    async def get_delivery(self, payment: Payment) -> Delivery:
+        """Return the progress of delivery. It is `delivered` once the credits are released."""
+        purchase = await self._purchases.get_purchase(_require_not_voided(payment).payment_id)
+        quote, job = purchase.decode_quote(), purchase.job
+        result = purchase.result if payment.is_released else None
+        round_count = completed_round_count = 0 if job is None else job.plan.round_count
+        if job is not None and self._node.evidence.get_pilot_entry(job.plan.pilot_id) is None:
+            completed_round_count = await self._runner.count_completed_rounds(job)
+        is_training = job is not None and payment.status is PaymentStatus.SETTLED
+        return Delivery(
+            payment_id=payment.payment_id,
+            status="delivered" if result else "training" if is_training else "pending",
+            predicted_gain=quote.predicted_gain,
+            deliverable_gain=quote.deliverable_gain,
+            priced_gain=quote.priced_gain,
+            realized_gain=None if result is None else result.realized_gain,
+            model_source=None if result is None else result.model_source,
+            refunded_cents=payment.refunded_cents,
+            completed_round_count=round_count if result else completed_round_count,
+            round_count=round_count,
+        )
+
+    async def export_model(self, payment: Payment) -> bytes:
+        """Return the delivered model in the format of `models.export`."""
+        model = await self._purchases.get_model(_require_not_voided(payment).payment_id)
+        if model is None:
+            raise LatticeError(
+                ErrorCode.NOT_FOUND, f"the model of {payment.payment_id} is not delivered yet"
+            )
+        schema = await self._node.schemas.wait_for_schema()
+
+        def encode_model() -> bytes:
+            layers = export.fold_transform(
+                split_layers(decode_parameters(model.parameters), model.architecture),
+                schema.transform.mean,
+                get_input_scale(schema.dimension) * schema.transform.projection,
+            )
+            return export.encode_model(export.ExportedModel(schema.class_names, tuple(layers)))
+
+        return await asyncio.to_thread(encode_model)
+
+    async def close(self) -> None:
+        """Stop delivering, which another node resumes."""
+        await self._deliveries.close()
+
+    async def _deliver_model(self, payment: Payment) -> None:
+        purchase = await self._purchases.get_purchase(payment.payment_id)
+        if (result := purchase.result) is None:
+            quote = purchase.decode_quote()
+            if purchase.job is not None:
+                async with self._job_slots:
+                    await self._runner.run_job(purchase.job)
+            model, gain, pilot_id = await self._build_model(quote)
+            is_trained = purchase.job is not None and pilot_id == purchase.job.plan.pilot_id
+            result = DeliveryResult(
+                "training_job" if is_trained else "surrogate",
+                round(gain, _GAIN_DECIMALS),
+                compute_refunds(quote, gain),
+            )
+            result = await self._purchases.record_delivery(
+                payment.payment_id, purchase, result, model
+            )
+        await self._node.ledger.release_credits(payment.payment_id, result.refunds)
+
+    async def _build_model(self, quote: Quote) -> tuple[PurchasedModel, float, str | None]:
+        commitment_ids = {line.seller_id: line.commitment_id for line in quote.lines}
+        files = await self._node.market_cache.get_purchase_files(commitment_ids)
+        task_file = await self._node.tasks.get_task_file(quote.buyer_id, quote.task_id)
+        return await self._node.workers.run(_train_model, files, task_file, tuple(commitment_ids))
+
+
+def _train_model(
+    files: MarketFiles, task_file: FilePath, seller_ids: tuple[str, ...]
+) -> tuple[PurchasedModel, float, str | None]:
+    """Return the best model that the evidence gives, its gain, and the pilot that it came from."""
+    model = build_deliverable_model(
+        worker_state.load_context(files),
+        worker_state.load_task(task_file),
+        worker_state.load_market(files),
+        seller_ids,
+    )
+    purchased = PurchasedModel(model.architecture, encode_parameters(model.parameters))
+    return purchased, model.gain, model.pilot_id
+
+
+def _require_not_voided(payment: Payment) -> Payment:
+    if payment.status is PaymentStatus.VOIDED:
+        raise LatticeError(
+            ErrorCode.NOT_FOUND, f"payment {payment.payment_id} was voided and has no delivery"
+        )
+    return payment

@@ -1,0 +1,119 @@
+"""What the exchange stores about a purchase beside its payment in the ledger."""
+
+from typing import Literal
+
+import msgspec
+
+from lattice_exchange.exchange.training.runner import PilotJob
+from lattice_exchange.models.network import Architecture
+from lattice_exchange.protocol.api_quotes import Quote
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.signatures import SignedDocument, decode_document
+from lattice_exchange.store.base import Put, Store
+
+# An unconfirmed purchase outlives any hold that its quote can still get by this much.
+_UNCONFIRMED_RETENTION_SECONDS = 7 * 86_400
+
+ModelSource = Literal["surrogate", "training_job"]
+
+
+class PurchasedModel(msgspec.Struct, frozen=True):
+    """A model on the market's transformed features. `parameters` are float32 bytes."""
+
+    architecture: Architecture
+    parameters: bytes
+    format_version: int = 1
+
+
+class DeliveryResult(msgspec.Struct, frozen=True):
+    """The delivered model's gain on the task, and the cents that each seller returns."""
+
+    model_source: ModelSource
+    realized_gain: float
+    refunds: dict[str, int]
+
+
+class Purchase(msgspec.Struct, frozen=True):
+    """Written before the hold, confirmed before the payout, and completed at delivery.
+
+    Attributes:
+        needs_outcome_audit: Drawn once, so that a retry is not a second draw.
+        is_confirmed: Whether the audits have passed and `job` has been decided.
+        job: The training job, if the purchase gets one.
+    """
+
+    signed_quote: SignedDocument
+    needs_outcome_audit: bool
+    is_confirmed: bool = False
+    job: PilotJob | None = None
+    result: DeliveryResult | None = None
+    format_version: int = 1
+
+    def decode_quote(self) -> Quote:
+        """Return the quote, whose signature was verified before the purchase was stored."""
+        return decode_document(self.signed_quote, Quote)
+
+
+class PurchaseStore:
+    """Purchases by payment ID. Each step is taken once: a later writer gets the first's value."""
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+
+    async def create_purchase(self, payment_id: str, purchase: Purchase, quote: Quote) -> Purchase:
+        """Store `purchase` unless the payment has one. It is purged if it is never confirmed."""
+        is_created = await self._store.put_if_absent(
+            _build_key(payment_id),
+            msgspec.msgpack.encode(purchase),
+            expires_at=quote.expires_at + _UNCONFIRMED_RETENTION_SECONDS,
+        )
+        return purchase if is_created else await self.get_purchase(payment_id)
+
+    async def get_purchase(self, payment_id: str) -> Purchase:
+        """Return the purchase of a held or settled payment."""
+        return _require_purchase(
+            payment_id, await self._store.get_object(_build_key(payment_id), Purchase)
+        )
+
+    async def confirm_purchase(self, payment_id: str, job: PilotJob | None) -> Purchase:
+        """Make the purchase permanent, with `job` as its training job."""
+
+        def confirm(stored: Purchase | None) -> Purchase:
+            purchase = _require_purchase(payment_id, stored)
+            if purchase.is_confirmed:
+                return purchase
+            return msgspec.structs.replace(purchase, is_confirmed=True, job=job)
+
+        return await self._store.update_object(_build_key(payment_id), Purchase, confirm)
+
+    async def record_delivery(
+        self, payment_id: str, purchase: Purchase, result: DeliveryResult, model: PurchasedModel
+    ) -> DeliveryResult:
+        """Store `model` and `result` in one write, and return the result that stands."""
+        model_key = _build_model_key(payment_id)
+        completed = msgspec.structs.replace(purchase, result=result)
+        puts = [
+            Put(model_key, msgspec.msgpack.encode(model)),
+            Put(_build_key(payment_id), msgspec.msgpack.encode(completed)),
+        ]
+        if await self._store.write(puts, expected_revisions={model_key: None}):
+            return result
+        return (await self.get_purchase(payment_id)).result or result
+
+    async def get_model(self, payment_id: str) -> PurchasedModel | None:
+        """Return the delivered model, or None before delivery."""
+        return await self._store.get_object(_build_model_key(payment_id), PurchasedModel)
+
+
+def _require_purchase(payment_id: str, purchase: Purchase | None) -> Purchase:
+    if purchase is None:
+        raise LatticeError(ErrorCode.NOT_FOUND, f"payment {payment_id} has no purchase")
+    return purchase
+
+
+def _build_key(payment_id: str) -> str:
+    return f"purchase/{payment_id}"
+
+
+def _build_model_key(payment_id: str) -> str:
+    return f"purchased-model/{payment_id}"

@@ -1,0 +1,23 @@
+"""The refund for gain that was priced and not delivered."""
+
+from lattice_exchange.protocol.api_quotes import Quote
+
+# Quoted gains are rounded to a tenth of a point.
+_TOLERANCE_POINTS = 0.1
+
+
+def compute_paid_gain(quote: Quote) -> float:
+    """Return the gain over the baseline that the price stands for.
+
+    The priced gain excludes what the public reference set gives, so that part is added back.
+    """
+    return min(quote.deliverable_gain, quote.priced_gain + max(quote.reference_gain, 0.0))
+
+
+def compute_refunds(quote: Quote, realized_gain: float) -> dict[str, int]:
+    """Return the cents that each seller gives back: its amount times the undelivered share."""
+    shortfall = compute_paid_gain(quote) - realized_gain
+    if shortfall <= _TOLERANCE_POINTS:
+        return {}
+    share = shortfall / max(quote.priced_gain, shortfall)
+    return {line.seller_id: round(share * line.amount_cents) for line in quote.lines}

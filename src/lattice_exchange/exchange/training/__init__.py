@@ -1,0 +1,1 @@
+"""Federated pilots and training jobs: scheduling and resumable execution."""

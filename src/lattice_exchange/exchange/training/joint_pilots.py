@@ -1,0 +1,142 @@
+"""Pilots across several large sellers, for the model widths that tasks use."""
+
+import asyncio
+import time
+
+import msgspec
+
+from lattice_exchange.exchange.keyed_tasks import KeyedTasks
+from lattice_exchange.exchange.node_context import NodeContext
+from lattice_exchange.exchange.training.runner import (
+    PilotJob,
+    PilotRunner,
+    build_candidate,
+    choose_attempt,
+)
+from lattice_exchange.protocol.specs import ModelSpec
+from lattice_exchange.store.base import Fence
+from lattice_exchange.valuation.pilot_planning import (
+    SOLO_WIDTH,
+    PilotCandidate,
+    get_pilot_width,
+    plan_joint_pilot,
+)
+from lattice_exchange.valuation.pilots import PilotPlan, PilotResult
+
+SCHEDULE_INTERVAL_SECONDS = 1.0
+
+_DAY_SECONDS = 86_400
+# A market that never stops enrolling gets its joint pilots after this long.
+_MAX_DEFERRAL_SECONDS = 1_800.0
+_REQUEST_PREFIX = "pilot/requested-width/"
+
+
+class _QuotaUsage(msgspec.Struct, frozen=True):
+    request_times: tuple[float, ...]
+    format_version: int = 1
+
+
+class JointPilotScheduler:
+    """Any node records requests. The holder of the scheduling lease plans and runs the pilots."""
+
+    def __init__(self, node: NodeContext, runner: PilotRunner) -> None:
+        self._node = node
+        self._runner = runner
+        self._running: KeyedTasks[object] = KeyedTasks("joint pilot")
+        self._finished: dict[str, PilotResult] = {}
+        self._requested_widths = {0, SOLO_WIDTH}
+        self._idle_at = time.monotonic()
+
+    async def request_coverage(self, buyer_id: str, model: ModelSpec) -> None:
+        """Ask for a pilot of `model`'s width, unless one was requested or the quota is used up."""
+        store, width = self._node.store, get_pilot_width(model)
+        if width in self._requested_widths or width in await self._read_requested_widths():
+            return
+        now, limit = time.time(), self._node.config.market.pilot_requests_per_day
+
+        def charge_quota(usage: _QuotaUsage | None) -> _QuotaUsage:
+            times = () if usage is None else usage.request_times
+            recent_times = [moment for moment in times if moment > now - _DAY_SECONDS]
+            return _QuotaUsage((*recent_times, now)[:limit])
+
+        usage = await store.update_object(f"pilot/quota/{buyer_id}", _QuotaUsage, charge_quota)
+        if now in usage.request_times:
+            await store.put(f"{_REQUEST_PREFIX}{width}", b"")
+
+    async def count_pending(self) -> int:
+        """Return the number of joint pilots that are running, plus one if another is due."""
+        if jobs := await self._runner.list_jobs("joint"):
+            return len(jobs)
+        return int(await self._plan_next_pilot() is not None)
+
+    async def schedule_pilots(self, fence: Fence) -> None:
+        """Resume the stored pilot, or plan the next. One runs at a time, as they share budgets."""
+        jobs = await self._runner.list_jobs("joint")
+        if not jobs and not self._should_defer() and (plan := await self._plan_next_pilot()):
+            jobs = [await self._runner.submit_job(PilotJob("joint", plan), fence)]
+        for job in jobs:
+            self._running.start_task(job.plan.pilot_id, self._runner.run_job, job)
+
+    async def close(self) -> None:
+        """Stop running pilots, which another node resumes."""
+        await self._running.close()
+
+    def _should_defer(self) -> bool:
+        """Return whether to wait for sellers that are still enrolling, which may be larger."""
+        is_busy = any(
+            presence.is_responsive and (presence.heartbeat.is_enrolling or presence.has_pilots_due)
+            for presence in self._node.presence.sellers.values()
+        )
+        if not is_busy:
+            self._idle_at = time.monotonic()
+        return is_busy and time.monotonic() - self._idle_at < _MAX_DEFERRAL_SECONDS
+
+    async def _read_requested_widths(self) -> set[int]:
+        for document in await self._node.store.scan(_REQUEST_PREFIX):
+            self._requested_widths.add(int(document.key.removeprefix(_REQUEST_PREFIX)))
+        return self._requested_widths
+
+    async def _plan_next_pilot(self) -> PilotPlan | None:
+        if not (candidates := await self._list_candidates()):
+            return None
+        schema = self._node.schemas.get_schema()
+        finished = await self._load_finished()
+        for width in sorted(await self._read_requested_widths()):
+            plan = await asyncio.to_thread(
+                plan_joint_pilot,
+                candidates,
+                dimension=schema.dimension,
+                class_count=schema.class_count,
+                hidden_units=width,
+                finished=finished,
+            )
+            plan = plan and choose_attempt(self._node, plan)
+            if plan is not None and self._node.evidence.get_pilot_entry(plan.pilot_id) is None:
+                return plan
+        return None
+
+    async def _list_candidates(self) -> list[PilotCandidate]:
+        node = self._node
+        listings = (await node.ledger.get_catalogue()).listings
+        await node.evidence.refresh()
+        return [
+            build_candidate(node, seller_id, listing.commitment_id, "pilot")
+            for seller_id, listing in listings.items()
+            if node.presence.get_unavailable_reason(seller_id, listing.commitment_id) is None
+            and not node.presence.sellers[seller_id].has_pilots_due
+        ]
+
+    async def _load_finished(self) -> list[PilotResult]:
+        evidence = self._node.evidence
+        new_ids = [
+            pilot_id
+            for pilot_id in evidence.get_joint_pilot_ids()
+            if pilot_id not in self._finished
+            and (entry := evidence.get_pilot_entry(pilot_id)) is not None
+            and entry.kind == "joint"
+        ]
+        if new_ids:
+            self._finished.update(
+                zip(new_ids, await evidence.get_pilot_results(new_ids), strict=True)
+            )
+        return list(self._finished.values())

@@ -1,0 +1,135 @@
+"""The network side of federated training: one round's requests, with a deadline and a quorum."""
+
+import asyncio
+import time
+from contextlib import suppress
+
+from lattice_exchange.exchange.keyed_tasks import KeyedTasks
+from lattice_exchange.exchange.node_context import NodeContext
+from lattice_exchange.exchange.sellers.router import SellerRouter
+from lattice_exchange.exchange.sellers.session import SellerSilentError
+from lattice_exchange.protocol import seller_messages as messages
+from lattice_exchange.protocol.seller_channel import RefusedError
+from lattice_exchange.valuation.pilots import Participant, PilotPlan, RoundRequest
+
+_MIN_GRACE_SECONDS = 10.0
+_GRACE_FACTOR = 4.0
+_CLOSE_TIMEOUT_SECONDS = 2.0
+
+
+class Federation:
+    """The participants of one running pilot.
+
+    A participant that misses a round's deadline is not asked again until it has answered or timed
+    out, so a stalled seller delays the pilot once for each timeout instead of in every round.
+
+    Attributes:
+        refusals: The final refusal of each seller that has left the pilot.
+    """
+
+    def __init__(
+        self, node: NodeContext, router: SellerRouter, plan: PilotPlan, buyer_id: str | None
+    ) -> None:
+        self._node = node
+        self._router = router
+        self._plan = plan
+        self._buyer_id = buyer_id
+        self._opened_ids: set[str] = set()
+        self._requests: KeyedTasks[bytes | None] = KeyedTasks("training round")
+        self.refusals: dict[str, messages.RefusalCode] = {}
+
+    def can_reach_quorum(self) -> bool:
+        """Return whether enough participants have not refused."""
+        return len(self._plan.participants) - len(self.refusals) >= self._plan.quorum
+
+    async def reserve_budgets(self) -> None:
+        """Have each participant that can be reached charge the pilot's whole privacy cost."""
+
+        async def try_open(participant: Participant) -> None:
+            with suppress(SellerSilentError, RefusedError):
+                await self._open_session(participant, _MIN_GRACE_SECONDS)
+
+        await asyncio.gather(*map(try_open, self._plan.participants))
+
+    async def collect_updates(self, request: RoundRequest) -> dict[str, bytes]:
+        """Return the untrusted updates that arrive in time, by seller ID."""
+        started_at = time.monotonic()
+        tasks = {
+            self._requests.start_task(p.seller_id, self._request_update, p, request): p.seller_id
+            for p in self._plan.participants
+            if p.seller_id not in self.refusals and p.seller_id not in self._requests
+        }
+        updates: dict[str, bytes] = {}
+        pending, grace_deadline = set(tasks), None
+        while pending:
+            timeout_seconds = None if grace_deadline is None else grace_deadline - time.monotonic()
+            done, pending = await asyncio.wait(
+                pending, timeout=timeout_seconds, return_when=asyncio.FIRST_COMPLETED
+            )
+            if not done:
+                break
+            updates |= {tasks[task]: update for task in done if (update := task.result())}
+            if grace_deadline is None and len(updates) >= self._plan.quorum:
+                now = time.monotonic()
+                grace_deadline = now + max(_MIN_GRACE_SECONDS, _GRACE_FACTOR * (now - started_at))
+        return updates
+
+    async def cancel_requests(self) -> None:
+        """Stop waiting for late updates."""
+        await self._requests.close()
+
+    async def close_sessions(self) -> None:
+        """Let the participants that can be reached delete their state for this pilot."""
+        request = messages.CloseTraining(self._plan.pilot_id)
+
+        async def try_close(participant: Participant) -> None:
+            with suppress(SellerSilentError, RefusedError):
+                await self._router.request_seller(
+                    participant.seller_id, request, messages.Acknowledgement, _CLOSE_TIMEOUT_SECONDS
+                )
+
+        await asyncio.gather(*map(try_close, self._plan.participants))
+
+    async def _request_update(
+        self, participant: Participant, request: RoundRequest
+    ) -> bytes | None:
+        timeout_seconds = self._node.config.market.round_timeout_seconds
+        message = messages.TrainingRound(
+            self._plan.pilot_id,
+            request.round_index,
+            request.parameters,
+            request.learning_rates,
+            request.weight_decay,
+        )
+        try:
+            await self._open_session(participant, timeout_seconds)
+            update = await self._router.request_seller(
+                participant.seller_id, message, messages.TrainingUpdate, timeout_seconds
+            )
+        except SellerSilentError:
+            return None
+        except RefusedError as error:
+            self.refusals[participant.seller_id] = error.code
+            return None
+        return update.parameters
+
+    async def _open_session(self, participant: Participant, timeout_seconds: float) -> None:
+        if participant.seller_id in self._opened_ids:
+            return
+        plan = self._plan
+        request = messages.OpenTraining(
+            pilot_id=plan.pilot_id,
+            commitment_id=participant.commitment_id,
+            purpose=plan.purpose,
+            hidden_units=plan.architecture.hidden_units,
+            round_count=plan.round_count,
+            steps_per_round=plan.steps_per_round,
+            sampling_rate=participant.sampling_rate,
+            noise_multiplier=participant.noise_multiplier,
+            clip_norm=plan.clip_norm,
+            buyer_id=self._buyer_id,
+        )
+        await self._router.request_seller(
+            participant.seller_id, request, messages.TrainingOpened, timeout_seconds
+        )
+        self._opened_ids.add(participant.seller_id)

@@ -1,0 +1,174 @@
+"""Runs a pilot or a training job to its end, across crashes.
+
+The plan is stored before any seller is charged, and the state after each round is stored, under
+the pilot's lease, before the next round is sent. A node that takes over therefore repeats at most
+the latest round, which a seller answers from its stored update at no further privacy cost.
+"""
+
+import asyncio
+from functools import partial
+
+import msgspec
+import structlog
+
+from lattice_exchange.exchange.evidence import PilotEntry, PilotKind
+from lattice_exchange.exchange.node_context import NodeContext
+from lattice_exchange.exchange.sellers.router import SellerRouter
+from lattice_exchange.exchange.training.rounds import Federation
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.seller_messages import TrainingPurpose
+from lattice_exchange.store.base import Fence, StoreError
+from lattice_exchange.valuation import pilots
+from lattice_exchange.valuation.pilot_planning import PilotCandidate
+
+_LEASE_SECONDS = 4.0
+_RETRY_DELAY_SECONDS = 0.5
+_MAX_PILOT_ATTEMPT_COUNT = 8
+# Attempts at one round without a quorum, after which a pilot ends with what it has. A buyer waits
+# for an outcome audit or a training job; nobody waits for the other kinds.
+_MAX_ROUND_ATTEMPT_COUNTS: dict[PilotKind, int] = {
+    "solo": 240,
+    "joint": 240,
+    "outcome": 40,
+    "training_job": 60,
+}
+
+_logger = structlog.get_logger()
+
+
+class PilotJob(msgspec.Struct, frozen=True):
+    """A plan that has been committed to. Its participants name their tables' original IDs."""
+
+    kind: PilotKind
+    plan: pilots.PilotPlan
+    buyer_id: str | None = None
+    format_version: int = 1
+
+    @property
+    def key(self) -> str:
+        """The job's key in the store, which exists until the job has ended."""
+        seller_id = self.plan.participants[0].seller_id if self.kind == "solo" else None
+        return _build_job_prefix(self.kind, seller_id) + self.plan.pilot_id
+
+
+def build_candidate(
+    node: NodeContext, seller_id: str, commitment_id: str, purpose: TrainingPurpose
+) -> PilotCandidate:
+    """Describe a commitment to the planner. A seller that is offline has no budget."""
+    presence = node.presence.sellers.get(seller_id)
+    return PilotCandidate(
+        seller_id,
+        node.evidence.get_original_id(commitment_id),
+        node.evidence.get_row_count(commitment_id),
+        0.0 if presence is None else presence.get_remaining_rho(purpose),
+    )
+
+
+def choose_attempt(node: NodeContext, plan: pilots.PilotPlan) -> pilots.PilotPlan | None:
+    """Give `plan` a new ID if earlier attempts ended without evidence; None after too many."""
+    for attempt_index in range(_MAX_PILOT_ATTEMPT_COUNT):
+        pilot_id = f"{plan.pilot_id}.{attempt_index}" if attempt_index else plan.pilot_id
+        entry = node.evidence.get_pilot_entry(pilot_id)
+        if entry is None or entry.has_checkpoints:
+            return msgspec.structs.replace(plan, pilot_id=pilot_id)
+    return None
+
+
+class PilotRunner:
+    """Stores jobs and runs them. Any node may run any job."""
+
+    def __init__(self, node: NodeContext, router: SellerRouter) -> None:
+        self._node = node
+        self._router = router
+
+    async def submit_job(self, job: PilotJob, fence: Fence | None = None) -> PilotJob:
+        """Store `job`, or return the stored job with its pilot ID, whose settings may differ."""
+        store = self._node.store
+        if await store.put_if_absent(job.key, msgspec.msgpack.encode(job), fence=fence):
+            return job
+        return await store.get_object(job.key, PilotJob) or job
+
+    async def list_jobs(self, kind: PilotKind, seller_id: str | None = None) -> list[PilotJob]:
+        """Return the stored jobs of `kind`. Solo pilots are listed for one `seller_id`."""
+        prefix = _build_job_prefix(kind, seller_id)
+        return [document.decode(PilotJob) async for document in self._node.store.iterate(prefix)]
+
+    async def reserve_budgets(self, job: PilotJob) -> None:
+        """Have the participants of a stored job set its privacy cost aside before it runs."""
+        await Federation(self._node, self._router, job.plan, job.buyer_id).reserve_budgets()
+
+    async def count_completed_rounds(self, job: PilotJob) -> int:
+        """Return the progress of a job that has not ended."""
+        key = _build_state_key(job.plan.pilot_id)
+        state = await self._node.store.get_object(key, pilots.PilotState, allow_stale=True)
+        return 0 if state is None else state.round_index
+
+    async def cancel_job(self, job: PilotJob) -> None:
+        """Tell the participants that a job for which they reserved budget will not run."""
+        await Federation(self._node, self._router, job.plan, job.buyer_id).close_sessions()
+
+    async def run_job(self, job: PilotJob) -> PilotEntry:
+        """Run a stored job, or wait while another node does, and return its evidence entry."""
+        pilot_id = job.plan.pilot_id
+        while True:
+            try:
+                await self._node.leases.run_exclusively(
+                    f"pilot/{pilot_id}", partial(self._run_under_lease, job), _LEASE_SECONDS
+                )
+                await self._node.evidence.refresh()
+                if (entry := self._node.evidence.get_pilot_entry(pilot_id)) is not None:
+                    return entry
+            except StoreError as error:
+                _logger.warning("pilot_interrupted", pilot_id=pilot_id, error=str(error))
+            await asyncio.sleep(_RETRY_DELAY_SECONDS)
+
+    async def _run_under_lease(self, job: PilotJob, fence: Fence) -> None:
+        store, evidence, plan = self._node.store, self._node.evidence, job.plan
+        state_key = _build_state_key(plan.pilot_id)
+        federation = Federation(self._node, self._router, plan, job.buyer_id)
+        await evidence.refresh()
+        if evidence.get_pilot_entry(plan.pilot_id) is None:
+            state = await store.get_object(state_key, pilots.PilotState) or pilots.start_pilot(plan)
+            try:
+                while state.round_index < plan.round_count:
+                    if (next_state := await _run_round(job, state, federation)) is None:
+                        break
+                    state = next_state
+                    await store.put_object(state_key, state, fence=fence)
+            finally:
+                await federation.cancel_requests()
+            await evidence.record_pilot(job.kind, pilots.finish_pilot(plan, state), fence)
+            _logger.info(
+                "pilot_ended",
+                pilot_id=plan.pilot_id,
+                round_count=state.round_index,
+                refusals=federation.refusals,
+            )
+        await federation.close_sessions()
+        await store.write(deletes=[job.key, state_key], fence=fence)
+
+
+async def _run_round(
+    job: PilotJob, state: pilots.PilotState, federation: Federation
+) -> pilots.PilotState | None:
+    """Return the state after the next round, or None if its quorum cannot be reached."""
+    request = pilots.build_round(job.plan, state)
+    for _ in range(_MAX_ROUND_ATTEMPT_COUNTS[job.kind]):
+        updates = await federation.collect_updates(request)
+        try:
+            return pilots.apply_round(job.plan, state, updates)
+        except LatticeError as error:
+            if error.code is not ErrorCode.SELLER_UNAVAILABLE:
+                raise
+        if not federation.can_reach_quorum():
+            break
+        await asyncio.sleep(_RETRY_DELAY_SECONDS)
+    return None
+
+
+def _build_job_prefix(kind: PilotKind, seller_id: str | None) -> str:
+    return f"pilot/job/{kind}/" if seller_id is None else f"pilot/job/{kind}/{seller_id}/"
+
+
+def _build_state_key(pilot_id: str) -> str:
+    return f"pilot/state/{pilot_id}"
