@@ -5,6 +5,7 @@ from typing import Annotated
 
 import msgspec
 
+from lattice_exchange.exchange.market_config import MarketConfig
 from lattice_exchange.protocol.api import Identifier
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.config import StoreConfig
@@ -43,6 +44,7 @@ class ExchangeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     signing_key_file: str
     operator_key_hash: str
     store: StoreConfig
+    market: MarketConfig = MarketConfig()
     worker_count: PositiveInt = 2
     max_queue_seconds: PositiveFloat = 5.0
     request_timeout_seconds: PositiveFloat = 120.0

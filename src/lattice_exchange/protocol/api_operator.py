@@ -1,4 +1,4 @@
-"""HTTP wire types for operator actions, seller onboarding and cluster status."""
+"""HTTP wire types for operator actions and cluster status."""
 
 from typing import Annotated, Literal
 
@@ -131,22 +131,6 @@ class AuditReview(RequestBody, frozen=True):
 
     decision: Literal["uphold", "reinstate"]
     note: Name = ""
-
-
-class JoinRequest(RequestBody, frozen=True):
-    """Exchange a one-time token and a PEM certificate signing request for a certificate."""
-
-    join_token: Name
-    certificate_request_pem: Annotated[str, msgspec.Meta(max_length=8_192)]
-
-
-class JoinResponse(msgspec.Struct, frozen=True):
-    """What a seller node needs to dial the gateways."""
-
-    seller_id: str
-    certificate_pem: str
-    ca_certificate_pem: str
-    gateway_urls: list[str]
 
 
 class SellerStatus(msgspec.Struct, frozen=True, kw_only=True):

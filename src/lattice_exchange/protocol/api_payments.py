@@ -89,10 +89,19 @@ class Account(msgspec.Struct, frozen=True):
 
 
 class StatementEntry(msgspec.Struct, frozen=True):
-    """One debit (negative `amount_cents`) or credit. `reference` is a payment ID or transfer key."""
+    """One change to an account, and the balances after it.
+
+    Attributes:
+        amount_cents: Negative for a debit, positive for a credit, and zero for an entry that only
+            moves funds between the account's balances, such as a hold.
+        reference: The payment ID, or the idempotency key of a deposit or withdrawal.
+    """
 
     journal_sequence: int
     created_at: float
     kind: str
     amount_cents: int
     reference: str
+    available_cents: int = 0
+    held_cents: int = 0
+    pending_cents: int = 0

@@ -77,9 +77,6 @@ LIST_STATEMENT = Route(
     "GET", "/v1/account/statement", BUYER + SELLER, Page[api_payments.StatementEntry]
 )
 
-JOIN_SELLER = Route(
-    "POST", "/v1/seller/join", PUBLIC, api_operator.JoinResponse, api_operator.JoinRequest
-)
 GET_SELLER_STATUS = Route("GET", "/v1/seller/status", SELLER, api_operator.SellerStatus)
 LIST_SELLER_AUDITS = Route("GET", "/v1/seller/audits", SELLER, Page[api_operator.AuditReport])
 

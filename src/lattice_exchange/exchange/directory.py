@@ -1,0 +1,232 @@
+"""Parties, their keys and the market's settings.
+
+The operator's action log is the source of truth: an entry holds an action and its effect, and each
+node replays the entries that it has not seen. One empty scan therefore proves that a node's copy is
+current, which is how a revocation takes effect at once on every node.
+"""
+
+import asyncio
+import hmac
+import time
+from collections.abc import Callable
+
+import msgspec
+from msgspec.structs import replace
+
+from lattice_exchange.exchange.api_keys import generate_secret, hash_secret
+from lattice_exchange.exchange.background import CoalescedCall
+from lattice_exchange.exchange.paging import scan_page
+from lattice_exchange.protocol.api import Identity, Page
+from lattice_exchange.protocol.api_operator import (
+    Admission,
+    AdmissionRequest,
+    MarketSettings,
+    OperatorAction,
+    Party,
+    PartyUpdate,
+    Quota,
+    SettingsUpdate,
+)
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.store.base import Store
+
+OPERATOR_IDENTITY = Identity(role="operator", party_id="operator")
+
+_LOG_PREFIX = "directory/log/"
+
+
+class _PartyRecord(msgspec.Struct, frozen=True):
+    """A party and the hashes of its secrets. `seller_key_hash` is the key that last joined."""
+
+    party: Party
+    api_key_hash: str
+    join_token_hash: str | None = None
+    is_join_token_redeemed: bool = False
+    seller_key_hash: str | None = None
+
+
+class _LogEntry(msgspec.Struct, frozen=True):
+    action: OperatorAction
+    record: _PartyRecord | None = None
+    settings: MarketSettings | None = None
+
+
+class Directory:
+    """One node's copy. The synchronous methods answer as of the latest `refresh`.
+
+    Attributes:
+        version: The number of log entries applied.
+    """
+
+    def __init__(self, store: Store, operator_key_hash: str) -> None:
+        self._store = store
+        self._operator_key_hash = operator_key_hash
+        self._records: dict[str, _PartyRecord] = {}
+        self._party_ids_by_key_hash: dict[str, str] = {}
+        self._shared_read = CoalescedCall(self._read_log)
+        self._append_lock = asyncio.Lock()
+        self.version = 0
+        self.settings = MarketSettings()
+
+    async def refresh(self) -> None:
+        """Apply every action that was committed before this call."""
+        await self._shared_read()
+
+    def get_party(self, party_id: str) -> Party | None:
+        """Return the party, or None if it was never admitted."""
+        record = self._records.get(party_id)
+        return None if record is None else record.party
+
+    def require_party(self, party_id: str) -> Party:
+        """Return the party, or raise `not_found`."""
+        if (party := self.get_party(party_id)) is None:
+            raise LatticeError(ErrorCode.NOT_FOUND, f"{party_id=} was never admitted")
+        return party
+
+    def list_parties(self) -> list[Party]:
+        """Return all parties in order of their IDs."""
+        return [self._records[party_id].party for party_id in sorted(self._records)]
+
+    def get_quota(self, buyer_id: str) -> Quota:
+        """Return the buyer's own quota, or the market's default."""
+        return self.require_party(buyer_id).quota or self.settings.default_quota
+
+    def get_seller_key_hash(self, seller_id: str) -> str | None:
+        """Return the hash of the public key that last redeemed a join token of the seller."""
+        record = self._records.get(seller_id)
+        return None if record is None else record.seller_key_hash
+
+    async def authenticate(self, api_key: str) -> Identity:
+        """Return the active owner of `api_key`, or raise `unauthenticated` or `forbidden`."""
+        key_hash = hash_secret(api_key)
+        if hmac.compare_digest(key_hash, self._operator_key_hash):
+            return OPERATOR_IDENTITY
+        await self.refresh()
+        party = self.get_party(self._party_ids_by_key_hash.get(key_hash, ""))
+        if party is None or party.status == "revoked":
+            raise LatticeError(ErrorCode.UNAUTHENTICATED, "the API key is unknown or revoked")
+        if party.status == "suspended":
+            raise LatticeError(ErrorCode.FORBIDDEN, f"{party.role} {party.party_id} is suspended")
+        return Identity(party.role, party.party_id)
+
+    async def admit_party(self, request: AdmissionRequest) -> Admission:
+        """Create a party, or replace the API key and join token of an existing one."""
+        api_key = generate_secret("lxk")
+        join_token = generate_secret("lxj") if request.role == "seller" else None
+
+        def build_entry() -> _LogEntry:
+            party = self.get_party(request.party_id) or Party(
+                request.party_id, request.role, request.party_id, "active", time.time()
+            )
+            if party.role != request.role or party.status == "revoked":
+                raise LatticeError(
+                    ErrorCode.INVALID_REQUEST,
+                    f"party_id={party.party_id!r} belongs to a {party.role} that is {party.status}",
+                )
+            record = _PartyRecord(
+                party=replace(party, display_name=request.display_name or party.display_name),
+                api_key_hash=hash_secret(api_key),
+                join_token_hash=join_token and hash_secret(join_token),
+                seller_key_hash=self.get_seller_key_hash(party.party_id),
+            )
+            return _LogEntry(_build_action("admit_party", party.party_id, role=party.role), record)
+
+        await self._append_entry(build_entry)
+        return Admission(self.require_party(request.party_id), api_key, join_token)
+
+    async def update_party(self, party_id: str, update: PartyUpdate) -> Party:
+        """Apply `update`. A revoked party cannot be reactivated."""
+        changes = _get_changed_fields(update)
+
+        def build_entry() -> _LogEntry:
+            party = self.require_party(party_id)
+            if party.status == "revoked" and update.status not in (None, "revoked"):
+                raise LatticeError(ErrorCode.INVALID_REQUEST, f"{party_id=} is permanently revoked")
+            record = replace(self._records[party_id], party=replace(party, **changes))
+            return _LogEntry(_build_action("update_party", party_id, **changes), record)
+
+        await self._append_entry(build_entry)
+        return self.require_party(party_id)
+
+    async def update_settings(self, update: SettingsUpdate) -> MarketSettings:
+        """Apply `update` and return the resulting settings."""
+        changes = _get_changed_fields(update)
+        action = _build_action("update_settings", "market", **changes)
+        await self._append_entry(
+            lambda: _LogEntry(action, settings=replace(self.settings, **changes))
+        )
+        return self.settings
+
+    async def redeem_join_token(self, join_token: str, public_key_hash: str) -> str:
+        """Bind the token to one key and return its seller's ID. That key may repeat the call."""
+        token_hash = hash_secret(join_token)
+
+        def find_record() -> _PartyRecord:
+            for record in self._records.values():
+                if (
+                    record.join_token_hash == token_hash
+                    and record.party.status == "active"
+                    and (
+                        not record.is_join_token_redeemed
+                        or record.seller_key_hash == public_key_hash
+                    )
+                ):
+                    return record
+            raise LatticeError(ErrorCode.UNAUTHENTICATED, "the join token is unknown or used")
+
+        def build_entry() -> _LogEntry:
+            record = replace(
+                find_record(), is_join_token_redeemed=True, seller_key_hash=public_key_hash
+            )
+            return _LogEntry(_build_action("redeem_join_token", record.party.party_id), record)
+
+        await self.refresh()
+        if not find_record().is_join_token_redeemed:
+            await self._append_entry(build_entry)
+        return find_record().party.party_id
+
+    async def log_action(self, action: str, target: str, **parameters: object) -> None:
+        """Log an action whose effect is stored elsewhere."""
+        await self._append_entry(lambda: _LogEntry(_build_action(action, target, **parameters)))
+
+    async def list_actions(self, cursor: str | None, limit: int) -> Page[OperatorAction]:
+        """Return a page of the action log, newest first."""
+        page = await scan_page(self._store, _LOG_PREFIX, _LogEntry, cursor, limit)
+        return Page([entry.action for entry in page.items], page.next_cursor)
+
+    async def _append_entry(self, build_entry: Callable[[], _LogEntry]) -> None:
+        """Claim the next entry number, and rebuild the entry if another node claimed it first."""
+        async with self._append_lock:
+            await self.refresh()
+            is_stored = False
+            while not is_stored:
+                is_stored = await self._store.put_if_absent(
+                    _build_log_key(self.version + 1), msgspec.msgpack.encode(build_entry())
+                )
+                await self.refresh()
+
+    async def _read_log(self) -> None:
+        async for document in self._store.iterate(_LOG_PREFIX, after=_build_log_key(self.version)):
+            entry = document.decode(_LogEntry)
+            self.settings = entry.settings or self.settings
+            if entry.record is not None:
+                party_id = entry.record.party.party_id
+                if previous := self._records.get(party_id):
+                    del self._party_ids_by_key_hash[previous.api_key_hash]
+                self._records[party_id] = entry.record
+                self._party_ids_by_key_hash[entry.record.api_key_hash] = party_id
+            self.version += 1
+
+
+def _get_changed_fields(update: msgspec.Struct) -> dict[str, object]:
+    fields = msgspec.structs.asdict(update)
+    return {name: value for name, value in fields.items() if value is not None}
+
+
+def _build_action(action: str, target: str, **parameters: object) -> OperatorAction:
+    texts = {name: str(value) for name, value in parameters.items()}
+    return OperatorAction(time.time(), action, target, texts)
+
+
+def _build_log_key(number: int) -> str:
+    return f"{_LOG_PREFIX}{number:012d}"

@@ -1,0 +1,64 @@
+"""How a function declares that it implements a route of `protocol.api_routes`."""
+
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from typing import TYPE_CHECKING, Annotated, Any, TypeVar
+
+from litestar.enums import RequestEncodingType
+from litestar.params import Body, Parameter
+
+from lattice_exchange.exchange.node_context import NodeContext
+from lattice_exchange.protocol.api import MAX_PAGE_SIZE, Identity
+from lattice_exchange.protocol.api_routes import Route
+
+if TYPE_CHECKING:
+    from lattice_exchange.exchange.market_services import MarketServices
+
+Handler = Callable[..., Awaitable[Any]]
+BodyT = TypeVar("BodyT")
+
+Upload = Annotated[BodyT, Body(media_type=RequestEncodingType.MESSAGEPACK)]
+Cursor = Annotated[
+    str | None, Parameter(max_length=200, description="`next_cursor` of the previous page.")
+]
+PageSize = Annotated[int, Parameter(ge=1, le=MAX_PAGE_SIZE)]
+WaitSeconds = Annotated[
+    float, Parameter(ge=0, le=30, description="How long to wait for a final state.")
+]
+
+
+class ApiCall:
+    """The `call` argument of a handler: the node, and the caller that the route admitted."""
+
+    def __init__(
+        self, node: NodeContext, market: "MarketServices", identity: Identity | None
+    ) -> None:
+        self.node = node
+        self.market = market
+        self._identity = identity
+
+    @property
+    def identity(self) -> Identity:
+        """The authenticated caller. A public route has none."""
+        if self._identity is None:
+            raise RuntimeError("a public route has no identity")
+        return self._identity
+
+
+@dataclass(frozen=True)
+class Endpoint:
+    """A route and its handler, whose docstring is the route's OpenAPI description.
+
+    The handler receives `call`, the decoded body as `data`, and path and query parameters by name.
+    """
+
+    route: Route[Any]
+    handler: Handler
+    media_type: str | None = None
+
+
+def implement_route(
+    route: Route[Any], media_type: str | None = None
+) -> Callable[[Handler], Endpoint]:
+    """Return a decorator that binds a handler to `route`. `media_type` describes a bytes body."""
+    return lambda handler: Endpoint(route, handler, media_type)

@@ -1,0 +1,1 @@
+"""The HTTP API: the application, its request handling, and the handlers by role."""

@@ -1,0 +1,101 @@
+"""Builds the Litestar application and its OpenAPI description from the endpoints."""
+
+import re
+from collections.abc import Sequence
+from http import HTTPStatus
+from typing import Any, cast
+
+from litestar import Litestar, Request
+from litestar.connection import ASGIConnection
+from litestar.di import Provide
+from litestar.handlers import BaseRouteHandler, HTTPRouteHandler
+from litestar.openapi import OpenAPIConfig, ResponseSpec
+from litestar.openapi.plugins import JsonRenderPlugin
+from litestar.openapi.spec import Components, SecurityScheme
+from litestar.types import ASGIApp, ControllerRouterHandler
+
+from lattice_exchange import __version__
+from lattice_exchange.exchange.endpoints import ApiCall, Endpoint
+from lattice_exchange.exchange.http import buyer_routes, common_routes, operator_routes
+from lattice_exchange.exchange.http.middleware import UploadBudget, record_latency
+from lattice_exchange.exchange.http.requests import TypedRequest, authorize_request
+from lattice_exchange.exchange.http.responses import build_error_response
+from lattice_exchange.exchange.market_services import MARKET_ENDPOINTS, MarketServices
+from lattice_exchange.exchange.node_context import NodeContext
+from lattice_exchange.protocol.api import ErrorResponse, Identity
+
+MAX_JSON_BODY_BYTES = 2**20
+
+ENDPOINTS: list[Endpoint] = [
+    *common_routes.ENDPOINTS,
+    *buyer_routes.ENDPOINTS,
+    *operator_routes.ENDPOINTS,
+    *MARKET_ENDPOINTS,
+]
+
+_CONCURRENT_UPLOAD_COUNT = 4
+_ERROR_RESPONSES = {
+    status: ResponseSpec(ErrorResponse, generate_examples=False, description=status.phrase)
+    for status in map(HTTPStatus, (400, 401, 402, 403, 404, 409, 413, 422, 429, 500, 503))
+}
+
+
+def create_app(
+    node: NodeContext,
+    market: MarketServices,
+    extra_handlers: Sequence[ControllerRouterHandler] = (),
+) -> ASGIApp:
+    """Return the ASGI application of one node. `extra_handlers` are served beside the API."""
+
+    def provide_call(request: Request[Any, Any, Any]) -> ApiCall:
+        return ApiCall(node, market, cast(Identity | None, request.scope.get("user")))
+
+    upload_budget = UploadBudget(node.config.max_upload_bytes, _CONCURRENT_UPLOAD_COUNT)
+    app = Litestar(
+        route_handlers=[
+            *(_build_handler(endpoint, node, upload_budget) for endpoint in ENDPOINTS),
+            *extra_handlers,
+        ],
+        dependencies={"call": Provide(provide_call, sync_to_thread=False)},
+        exception_handlers={Exception: build_error_response},
+        request_max_body_size=MAX_JSON_BODY_BYTES,
+        logging_config=None,
+        openapi_config=OpenAPIConfig(
+            title="Lattice Exchange",
+            version=__version__,
+            path="/v1",
+            render_plugins=[JsonRenderPlugin()],
+            use_handler_docstrings=True,
+            components=Components(
+                security_schemes={"apiKey": SecurityScheme(type="http", scheme="bearer")}
+            ),
+        ),
+    )
+    return record_latency(app, node.metrics)
+
+
+def _build_handler(
+    endpoint: Endpoint, node: NodeContext, upload_budget: UploadBudget
+) -> HTTPRouteHandler:
+    route = endpoint.route
+
+    async def guard(connection: ASGIConnection[Any, Any, Any, Any], _: BaseRouteHandler) -> None:
+        await authorize_request(connection, node.directory, route.roles)
+
+    return HTTPRouteHandler(
+        path=re.sub(r"{(\w+)}", r"{\1:str}", route.path),
+        http_method=route.method,
+        status_code=HTTPStatus.OK,
+        media_type=endpoint.media_type,
+        guards=[guard] if route.roles else [],
+        middleware=[upload_budget.wrap_app] if route.is_upload else [],
+        request_class=TypedRequest,
+        request_max_body_size=(
+            node.config.max_upload_bytes if route.is_upload else MAX_JSON_BODY_BYTES
+        ),
+        opt={"route": route},
+        operation_id=endpoint.handler.__name__,
+        tags=list(route.roles) or ["public"],
+        security=[{"apiKey": []}] if route.roles else None,
+        responses={int(status): spec for status, spec in _ERROR_RESPONSES.items()},
+    )(endpoint.handler)

@@ -1,0 +1,117 @@
+"""Handlers for a buyer's tasks, quotes, rankings and accepted valuations."""
+
+import asyncio
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+
+from lattice_exchange.exchange.endpoints import (
+    ApiCall,
+    Cursor,
+    PageSize,
+    Upload,
+    implement_route,
+)
+from lattice_exchange.protocol import api_routes
+from lattice_exchange.protocol.api import Page
+from lattice_exchange.protocol.api_quotes import (
+    QuoteRequest,
+    Ranking,
+    RankingRequest,
+    Task,
+    TaskRequest,
+    ValuationJob,
+    ValuationJobRequest,
+)
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.signatures import SignedDocument
+
+
+@implement_route(api_routes.CREATE_TASK)
+async def create_task(call: ApiCall, data: Upload[TaskRequest]) -> Task:
+    """Store a task and train its baseline. The same request returns the same task."""
+    async with _admit_request(call) as buyer_id:
+        task = await call.node.tasks.create_task(buyer_id, data)
+    await call.market.joint_pilots.request_coverage(buyer_id, task.model)
+    return task
+
+
+@implement_route(api_routes.LIST_TASKS)
+async def list_tasks(call: ApiCall, cursor: Cursor = None, limit: PageSize = 100) -> Page[Task]:
+    """List the caller's tasks, newest first."""
+    return await call.node.tasks.list_tasks(call.identity.party_id, cursor, limit)
+
+
+@implement_route(api_routes.GET_TASK)
+async def get_task(call: ApiCall, task_id: str) -> Task:
+    """Return one of the caller's tasks."""
+    return await call.node.tasks.get_task(call.identity.party_id, task_id)
+
+
+@implement_route(api_routes.CREATE_QUOTE)
+async def create_quote(call: ApiCall, data: QuoteRequest) -> SignedDocument:
+    """Value one seller, a named mix or the best mix, and return a signed `Quote`."""
+    async with _admit_request(call) as buyer_id:
+        return await call.node.quote_service.create_quote(buyer_id, data)
+
+
+@implement_route(api_routes.LIST_QUOTES)
+async def list_quotes(
+    call: ApiCall, cursor: Cursor = None, limit: PageSize = 100
+) -> Page[SignedDocument]:
+    """List the caller's sold quotes and those not yet purged, newest first."""
+    return await call.node.quotes.list_quotes(call.identity.party_id, cursor, limit)
+
+
+@implement_route(api_routes.GET_QUOTE)
+async def get_quote(call: ApiCall, quote_id: str) -> SignedDocument:
+    """Return one of the caller's quotes."""
+    return await call.node.quotes.get_quote(call.identity.party_id, quote_id)
+
+
+@implement_route(api_routes.RANK_SELLERS)
+async def rank_sellers(call: ApiCall, data: RankingRequest) -> Ranking:
+    """Value each seller alone, in descending order of predicted gain."""
+    async with _admit_request(call) as buyer_id:
+        return await call.node.quote_service.rank_sellers(buyer_id, data)
+
+
+@implement_route(api_routes.SUBMIT_VALUATION)
+async def submit_valuation(call: ApiCall, data: ValuationJobRequest) -> ValuationJob:
+    """Accept a quote or ranking request durably, and return a job to poll."""
+    return await call.node.valuation_jobs.submit_job(call.identity.party_id, data)
+
+
+@implement_route(api_routes.GET_VALUATION)
+async def get_valuation(call: ApiCall, job_id: str) -> ValuationJob:
+    """Return one of the caller's jobs, with its result once it has finished."""
+    return await call.node.valuation_jobs.get_job(call.identity.party_id, job_id)
+
+
+@asynccontextmanager
+async def _admit_request(call: ApiCall) -> AsyncIterator[str]:
+    """Yield the buyer's ID, after admission control and under the request timeout."""
+    node, buyer_id = call.node, call.identity.party_id
+    max_pending_count = node.directory.get_quota(buyer_id).pending_valuation_count
+    timeout_seconds = node.config.request_timeout_seconds
+    try:
+        with node.workers.admit_request(buyer_id, max_pending_count):
+            async with asyncio.timeout(timeout_seconds):
+                yield buyer_id
+    except TimeoutError:
+        raise LatticeError(
+            ErrorCode.UNAVAILABLE,
+            f"no result within {timeout_seconds:g} s; retry, or submit it as a valuation job",
+        ) from None
+
+
+ENDPOINTS = [
+    create_task,
+    list_tasks,
+    get_task,
+    create_quote,
+    list_quotes,
+    get_quote,
+    rank_sellers,
+    submit_valuation,
+    get_valuation,
+]

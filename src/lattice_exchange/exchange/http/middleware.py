@@ -1,0 +1,55 @@
+"""ASGI middleware: latency metrics, and a bound on the memory that uploads hold."""
+
+import time
+
+from litestar.datastructures import Headers
+from litestar.types import ASGIApp, Message, Receive, Scope, Send
+
+from lattice_exchange.exchange.errors import RateLimitError
+from lattice_exchange.exchange.metrics import NodeMetrics
+
+
+def record_latency(app: ASGIApp, metrics: NodeMetrics) -> ASGIApp:
+    """Record each response under its route's template, which keeps the label set finite."""
+
+    async def handle_request(scope: Scope, receive: Receive, send: Send) -> None:
+        started_at = time.monotonic()
+
+        async def send_message(message: Message) -> None:
+            if message["type"] == "http.response.start":
+                is_routed = "route_handler" in scope
+                metrics.request_seconds.labels(
+                    scope.get("method") if is_routed else "",
+                    scope["path_template"] if is_routed else "",
+                    message["status"],
+                ).observe(time.monotonic() - started_at)
+            await send(message)
+
+        await app(scope, receive, send_message)
+
+    return handle_request
+
+
+class UploadBudget:
+    """Refuses an upload while others hold `upload_count` times `max_upload_bytes`."""
+
+    def __init__(self, max_upload_bytes: int, upload_count: int) -> None:
+        self._max_upload_bytes = max_upload_bytes
+        self._free_bytes = upload_count * max_upload_bytes
+
+    def wrap_app(self, app: ASGIApp) -> ASGIApp:
+        """Return `app` with each request's size reserved until it has been answered."""
+
+        async def handle_request(scope: Scope, receive: Receive, send: Send) -> None:
+            # A chunked body has no declared length, so it reserves the maximum.
+            declared_bytes = Headers.from_scope(scope).get("content-length", self._max_upload_bytes)
+            reserved_bytes = min(int(declared_bytes), self._max_upload_bytes)
+            if reserved_bytes > self._free_bytes:
+                raise RateLimitError("too many uploads are in progress", retry_after_seconds=2)
+            self._free_bytes -= reserved_bytes
+            try:
+                await app(scope, receive, send)
+            finally:
+                self._free_bytes += reserved_bytes
+
+        return handle_request

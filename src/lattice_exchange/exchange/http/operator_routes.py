@@ -1,0 +1,190 @@
+"""Handlers for the operator. Each one that changes something adds to the action log."""
+
+from collections.abc import Awaitable, Callable
+
+from msgspec.structs import replace
+from prometheus_client import generate_latest
+
+from lattice_exchange.exchange.accounts import build_account_id, describe_account
+from lattice_exchange.exchange.endpoints import (
+    ApiCall,
+    Cursor,
+    PageSize,
+    Upload,
+    implement_route,
+)
+from lattice_exchange.exchange.paging import slice_page
+from lattice_exchange.exchange.schemas import describe_schema
+from lattice_exchange.ledger.types import Transfer
+from lattice_exchange.protocol import api_routes
+from lattice_exchange.protocol.api import Page, SchemaInfo
+from lattice_exchange.protocol.api_operator import (
+    Admission,
+    AdmissionRequest,
+    ClusterStatus,
+    MarketSettings,
+    OperatorAction,
+    Party,
+    PartyUpdate,
+    ReplicaStatus,
+    SchemaRequest,
+    SellerStatus,
+    SettingsUpdate,
+    TransferRequest,
+)
+from lattice_exchange.protocol.api_payments import Account
+
+
+@implement_route(api_routes.PUBLISH_SCHEMA)
+async def publish_schema(call: ApiCall, data: Upload[SchemaRequest]) -> SchemaInfo:
+    """Fit the public transform on a reference set, and publish the market's schema."""
+    schema = describe_schema(await call.node.schemas.publish_schema(data))
+    await call.node.directory.log_action("publish_schema", schema.schema_hash)
+    return schema
+
+
+@implement_route(api_routes.ADMIT_PARTY)
+async def admit_party(call: ApiCall, data: AdmissionRequest) -> Admission:
+    """Admit a buyer or seller, or replace its secrets. The secrets are shown only here."""
+    return await call.node.directory.admit_party(data)
+
+
+@implement_route(api_routes.LIST_PARTIES)
+async def list_parties(call: ApiCall, cursor: Cursor = None, limit: PageSize = 100) -> Page[Party]:
+    """List the buyers and sellers in order of their IDs."""
+    await call.node.directory.refresh()
+    parties = call.node.directory.list_parties()
+    return slice_page(parties, lambda party: party.party_id, cursor, limit)
+
+
+@implement_route(api_routes.UPDATE_PARTY)
+async def update_party(call: ApiCall, party_id: str, data: PartyUpdate) -> Party:
+    """Suspend, reactivate, revoke or pause a party, or set its quota, on every node at once."""
+    party = await call.node.directory.update_party(party_id, data)
+    # The ledger has its own switch, so that it also stops the payments that are already held.
+    # If another update overtakes this one, the loop applies the newer status.
+    applied_status = None
+    while (status := call.node.directory.require_party(party_id).status) != applied_status:
+        await call.node.ledger.set_account_suspended(build_account_id(party), status != "active")
+        applied_status = status
+        await call.node.directory.refresh()
+    return party
+
+
+@implement_route(api_routes.GET_PARTY_ACCOUNT)
+async def get_party_account(call: ApiCall, party_id: str) -> Account:
+    """Return a party's balances."""
+    await call.node.directory.refresh()
+    party = call.node.directory.require_party(party_id)
+    return describe_account(party, await call.node.ledger.get_account(build_account_id(party)))
+
+
+@implement_route(api_routes.RECORD_DEPOSIT)
+async def record_deposit(call: ApiCall, data: TransferRequest) -> Account:
+    """Credit a party once for each idempotency key, and return the balances after the credit."""
+    return await _record_transfer(call, data, call.node.ledger.deposit)
+
+
+@implement_route(api_routes.RECORD_WITHDRAWAL)
+async def record_withdrawal(call: ApiCall, data: TransferRequest) -> Account:
+    """Debit a party once for each idempotency key, and return the balances after the debit."""
+    return await _record_transfer(call, data, call.node.ledger.withdraw)
+
+
+@implement_route(api_routes.GET_SETTINGS)
+async def get_settings(call: ApiCall) -> MarketSettings:
+    """Return the tariff, the default quota and the state of settlement."""
+    await call.node.directory.refresh()
+    head = await call.node.ledger.get_head()
+    return replace(call.node.directory.settings, settlement_paused=head.is_paused)
+
+
+@implement_route(api_routes.UPDATE_SETTINGS)
+async def update_settings(call: ApiCall, data: SettingsUpdate) -> MarketSettings:
+    """Change the tariff or the default quota, or pause settlement. Issued quotes stay valid."""
+    settings = await call.node.directory.update_settings(data)
+    if data.settlement_paused is not None:
+        await call.node.ledger.set_settlement_paused(data.settlement_paused)
+    return replace(settings, settlement_paused=(await call.node.ledger.get_head()).is_paused)
+
+
+@implement_route(api_routes.LIST_ACTIONS)
+async def list_actions(
+    call: ApiCall, cursor: Cursor = None, limit: PageSize = 100
+) -> Page[OperatorAction]:
+    """List the operator's actions, newest first."""
+    return await call.node.directory.list_actions(cursor, limit)
+
+
+@implement_route(api_routes.GET_CLUSTER_STATUS)
+async def get_cluster_status(call: ApiCall) -> ClusterStatus:
+    """Return the live nodes, the replicas, and each seller's enrollment and pilot progress."""
+    store_status = await call.node.store.get_status()
+    return ClusterStatus(
+        nodes=await call.node.list_nodes(),
+        replicas=[ReplicaStatus(item.address, item.role) for item in store_status.replicas],
+        sellers=await list_seller_statuses(call),
+        pending_joint_pilot_count=await call.market.count_pending_joint_pilots(),
+    )
+
+
+@implement_route(api_routes.GET_METRICS, media_type="text/plain")
+async def get_metrics(call: ApiCall) -> bytes:
+    """Return this node's metrics in the Prometheus text format."""
+    return generate_latest(call.node.metrics.registry)
+
+
+async def list_seller_statuses(call: ApiCall) -> list[SellerStatus]:
+    """Return every seller's status, with what only this node's cache and directory know."""
+    node = call.node
+    await node.directory.refresh()
+    sellers = [party for party in node.directory.list_parties() if party.role == "seller"]
+    statuses = await call.market.list_seller_statuses([party.party_id for party in sellers])
+    listings = (await node.ledger.get_catalogue()).listings
+    await node.evidence.refresh()
+    quotable_ids = {
+        seller_id
+        for seller_id, listing in listings.items()
+        if node.market_cache.is_up_to_date(listing)
+        and not node.selector.get_unavailable_reason(listing, node.market_cache.snapshot, None)
+    }
+    return [
+        replace(
+            status, paused=status.paused or party.paused, quotable=party.party_id in quotable_ids
+        )
+        for party, status in zip(sellers, statuses, strict=True)
+    ]
+
+
+async def _record_transfer(
+    call: ApiCall, request: TransferRequest, submit: Callable[..., Awaitable[Transfer]]
+) -> Account:
+    await call.node.directory.refresh()
+    party = call.node.directory.require_party(request.party_id)
+    transfer = await submit(
+        build_account_id(party), request.amount_cents, idempotency_key=request.idempotency_key
+    )
+    await call.node.directory.log_action(
+        f"record_{transfer.kind}",
+        party.party_id,
+        amount_cents=request.amount_cents,
+        idempotency_key=request.idempotency_key,
+        journal_sequence=transfer.receipt.journal_sequence,
+    )
+    return describe_account(party, transfer.account)
+
+
+ENDPOINTS = [
+    publish_schema,
+    admit_party,
+    list_parties,
+    update_party,
+    get_party_account,
+    record_deposit,
+    record_withdrawal,
+    get_settings,
+    update_settings,
+    list_actions,
+    get_cluster_status,
+    get_metrics,
+]

@@ -1,0 +1,56 @@
+"""Authentication and decoding. A request is authenticated before its body is read."""
+
+from collections.abc import Callable, Collection
+from typing import Any
+
+import msgspec
+from litestar import Request
+from litestar.connection import ASGIConnection
+
+from lattice_exchange.exchange.directory import Directory
+from lattice_exchange.protocol.api import Role
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+
+
+class TypedRequest(Request[Any, Any, Any]):
+    """Decodes a body straight into the route's type.
+
+    Litestar's default builds untyped objects first and then converts them leniently. A typed
+    decoder rejects `"5"` for an integer, and checks a MessagePack length before it allocates.
+    """
+
+    async def json(self) -> Any:
+        """Decode a JSON body."""
+        return await self._decode_body(msgspec.json.decode, "JSON")
+
+    async def msgpack(self) -> Any:
+        """Decode a MessagePack body."""
+        return await self._decode_body(msgspec.msgpack.decode, "MessagePack")
+
+    async def _decode_body(self, decode: Callable[..., Any], format_name: str) -> Any:
+        try:
+            return decode(await self.body(), type=self.route_handler.opt["route"].request_type)
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+            is_over_limit = "length <=" in str(error) or str(error).endswith(".width`")
+            raise LatticeError(
+                ErrorCode.LIMIT_EXCEEDED if is_over_limit else ErrorCode.INVALID_REQUEST,
+                f"invalid {format_name} body: {error}"[:500],
+            ) from None
+
+
+async def authorize_request(
+    connection: ASGIConnection[Any, Any, Any, Any], directory: Directory, roles: Collection[Role]
+) -> None:
+    """Store the caller's identity in the scope, or raise unless it has one of `roles`."""
+    scheme, _, api_key = connection.headers.get("authorization", "").partition(" ")
+    if scheme.lower() != "bearer":
+        raise LatticeError(
+            ErrorCode.UNAUTHENTICATED, "expected the header 'Authorization: Bearer <api_key>'"
+        )
+    identity = await directory.authenticate(api_key.strip())
+    if identity.role not in roles:
+        raise LatticeError(
+            ErrorCode.FORBIDDEN,
+            f"this route requires the role {' or '.join(roles)}, got {identity.role}",
+        )
+    connection.scope["user"] = identity

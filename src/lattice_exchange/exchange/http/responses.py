@@ -1,0 +1,46 @@
+"""Turns every exception into an `ErrorResponse` with a stable code."""
+
+import math
+from http import HTTPStatus
+from typing import Any
+
+import structlog
+from litestar import Request, Response
+from litestar.exceptions import HTTPException
+
+from lattice_exchange.exchange.errors import RateLimitError, get_http_status
+from lattice_exchange.protocol.api import ErrorResponse
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+
+_logger = structlog.get_logger()
+
+
+def build_error_response(
+    request: Request[Any, Any, Any], exception: Exception
+) -> Response[ErrorResponse]:
+    """Return the response for `exception`. Only a `LatticeError` reaches the client verbatim."""
+    error = _convert_exception(request, exception)
+    status = get_http_status(error.code)
+    headers = {}
+    if status in (HTTPStatus.TOO_MANY_REQUESTS, HTTPStatus.SERVICE_UNAVAILABLE):
+        delay_seconds = error.retry_after_seconds if isinstance(error, RateLimitError) else 1
+        headers["Retry-After"] = str(max(1, math.ceil(delay_seconds)))
+    if status is HTTPStatus.UNAUTHORIZED:
+        headers["WWW-Authenticate"] = "Bearer"
+    return Response(ErrorResponse(error.code, error.message), status_code=status, headers=headers)
+
+
+def _convert_exception(request: Request[Any, Any, Any], exception: Exception) -> LatticeError:
+    if isinstance(exception, LatticeError):
+        return exception
+    if not isinstance(exception, HTTPException) or exception.status_code >= 500:
+        _logger.error("request_failed", path=request.scope["path"], exc_info=exception)
+        return LatticeError(ErrorCode.INTERNAL_ERROR, "see the log of the exchange node")
+    if exception.status_code == HTTPStatus.REQUEST_ENTITY_TOO_LARGE:
+        max_bytes = request.route_handler.resolve_request_max_body_size()
+        return LatticeError(ErrorCode.BODY_TOO_LARGE, f"the body exceeds {max_bytes} bytes")
+    if exception.status_code in (HTTPStatus.NOT_FOUND, HTTPStatus.METHOD_NOT_ALLOWED):
+        return LatticeError(ErrorCode.NOT_FOUND, "no route has this method and path")
+    problems = exception.extra if isinstance(exception.extra, list) else []
+    causes = "; ".join(f"{problem.get('key')}: {problem['message']}" for problem in problems)
+    return LatticeError(ErrorCode.INVALID_REQUEST, causes or exception.detail)

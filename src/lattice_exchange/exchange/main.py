@@ -1,0 +1,84 @@
+"""Runs one exchange node until it receives SIGINT or SIGTERM."""
+
+import logging
+import resource
+import signal
+import sys
+from pathlib import Path
+
+import structlog
+import uvicorn
+import uvloop
+from filelock import FileLock, Timeout
+
+from lattice_exchange.exchange.config import ExchangeConfig
+from lattice_exchange.exchange.http.app import create_app
+from lattice_exchange.exchange.market_services import open_market_services
+from lattice_exchange.exchange.node_context import open_node
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+
+# Longer than the idle timeout of common clients, so that the client closes a connection first.
+_KEEP_ALIVE_SECONDS = 120
+_SHUTDOWN_TIMEOUT_SECONDS = 3
+
+
+def run_node(config: ExchangeConfig) -> None:
+    """Run the node in this process. Only one process can use `config.data_directory`."""
+    _configure_logging(config.node_id)
+    _raise_file_descriptor_limit()
+    Path(config.data_directory).mkdir(mode=0o700, parents=True, exist_ok=True)
+    try:
+        with FileLock(Path(config.data_directory) / "node.lock", timeout=0):
+            uvloop.run(_serve(config))
+    except Timeout:
+        message = f"another node is using data_directory={config.data_directory!r}"
+        raise LatticeError(ErrorCode.INVALID_REQUEST, message) from None
+
+
+async def _serve(config: ExchangeConfig) -> None:
+    async with open_node(config) as node, open_market_services(node) as market:
+        server = uvicorn.Server(
+            uvicorn.Config(
+                create_app(node, market),
+                host=config.listen_host,
+                port=config.api_port,
+                ssl_certfile=config.certificate_file,
+                ssl_keyfile=config.key_file,
+                interface="asgi3",
+                lifespan="off",
+                ws="none",
+                log_level="warning",
+                access_log=False,
+                server_header=False,
+                proxy_headers=False,
+                timeout_keep_alive=_KEEP_ALIVE_SECONDS,
+                timeout_graceful_shutdown=_SHUTDOWN_TIMEOUT_SECONDS,
+            )
+        )
+        # Uvicorn raises a caught signal again when it returns, which would skip the cleanup.
+        for signal_number in (signal.SIGINT, signal.SIGTERM):
+            signal.signal(signal_number, server.handle_exit)
+        structlog.get_logger().info("node_started", api_url=config.api_url)
+        await server.serve()
+
+
+def _configure_logging(node_id: str) -> None:
+    """Log JSON lines to stderr. Tracebacks omit local variables, which hold buyers' data."""
+    structlog.configure(
+        processors=[
+            structlog.processors.add_log_level,
+            structlog.processors.TimeStamper(fmt="iso"),
+            lambda _logger, _method, event: {**event, "node_id": node_id},
+            structlog.processors.format_exc_info,
+            structlog.processors.JSONRenderer(),
+        ],
+        wrapper_class=structlog.make_filtering_bound_logger(logging.INFO),
+        logger_factory=structlog.WriteLoggerFactory(sys.stderr),
+    )
+
+
+def _raise_file_descriptor_limit() -> None:
+    """Each seller costs one descriptor in the node, and one mapped file in every worker."""
+    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    limit = 65_536 if hard_limit == resource.RLIM_INFINITY else hard_limit
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft_limit, limit), hard_limit))

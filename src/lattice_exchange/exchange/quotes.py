@@ -1,0 +1,147 @@
+"""The main job: a valuation request becomes a signed quote."""
+
+import time
+from dataclasses import dataclass
+
+from lattice_exchange.exchange import worker_jobs
+from lattice_exchange.exchange.directory import Directory
+from lattice_exchange.exchange.metrics import NodeMetrics
+from lattice_exchange.exchange.quote_store import QuoteStore, generate_quote_id
+from lattice_exchange.exchange.schemas import SchemaRegistry
+from lattice_exchange.exchange.seller_selection import SellerSelector
+from lattice_exchange.exchange.tasks import TaskService
+from lattice_exchange.exchange.worker_pool import WorkerPool
+from lattice_exchange.protocol.api_quotes import (
+    MAX_MIX_SIZE,
+    OmittedSeller,
+    Quote,
+    QuoteLine,
+    QuoteRequest,
+    RankedSeller,
+    Ranking,
+    RankingRequest,
+    Task,
+)
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.signatures import DocumentSigner, SignedDocument
+from lattice_exchange.valuation.types import Tariff, Valuation, ValuationRequest
+from lattice_exchange.valuation.valuator import ESTIMATOR_VERSION
+
+
+@dataclass(frozen=True)
+class QuoteService:
+    """Values requests from stored evidence. It never waits for a seller."""
+
+    directory: Directory
+    schemas: SchemaRegistry
+    tasks: TaskService
+    selector: SellerSelector
+    workers: WorkerPool
+    signer: DocumentSigner
+    quote_store: QuoteStore
+    metrics: NodeMetrics
+
+    async def create_quote(self, buyer_id: str, request: QuoteRequest) -> SignedDocument:
+        """Value `request`, and return the signed quote once it is stored."""
+        validate_quote_request(request)
+        cached = await self.tasks.load_task(buyer_id, request.task_id)
+        selection = await self.selector.select_sellers(buyer_id, request.seller_ids)
+        if request.require_all and selection.omitted:
+            raise selection.build_refusal()
+        valuation = await self.workers.run_for_buyer(
+            buyer_id,
+            request.task_id,
+            worker_jobs.value_request,
+            selection.snapshot.files,
+            cached.file,
+            ValuationRequest(
+                selection.available_ids, request.max_seller_count, request.budget_cents
+            ),
+            self._get_tariff(),
+        )
+        quote = self._build_quote(cached.task, valuation, selection.omitted)
+        signed = self.signer.sign_document(quote)
+        await self.quote_store.save_quote(quote, signed)
+        self.metrics.quotes.labels(quote.status).inc()
+        return signed
+
+    async def rank_sellers(self, buyer_id: str, request: RankingRequest) -> Ranking:
+        """Value each available seller alone."""
+        cached = await self.tasks.load_task(buyer_id, request.task_id)
+        selection = await self.selector.select_sellers(buyer_id, request.seller_ids)
+        results = await self.workers.run_for_buyer(
+            buyer_id,
+            request.task_id,
+            worker_jobs.rank_sellers,
+            selection.snapshot.files,
+            cached.file,
+            selection.available_ids,
+            self._get_tariff(),
+        )
+        sellers = [
+            RankedSeller(
+                seller_id=seller_id,
+                commitment_id=selection.snapshot.profiles[seller_id].inputs.commitment_id,
+                distance=distance,
+                predicted_gain=result.predicted_gain,
+                gain_interval=result.gain_interval,
+                priced_gain=result.priced_gain,
+                price_cents=result.price_cents,
+            )
+            for seller_id, (result, distance) in zip(selection.available_ids, results, strict=True)
+        ]
+        sellers.sort(key=lambda seller: -seller.predicted_gain)
+        return Ranking(request.task_id, results[0][0].baseline_score, sellers, selection.omitted)
+
+    def _get_tariff(self) -> Tariff:
+        settings = self.directory.settings
+        return Tariff(settings.cents_per_point, settings.reserve_share)
+
+    def _build_quote(
+        self, task: Task, valuation: Valuation, unavailable: list[OmittedSeller]
+    ) -> Quote:
+        issued_at = time.time()
+        class_names = self.schemas.get_schema().class_names
+        return Quote(
+            quote_id=generate_quote_id(issued_at),
+            buyer_id=task.buyer_id,
+            task_id=task.task_id,
+            metric=task.metric,
+            estimator_version=ESTIMATOR_VERSION,
+            issued_at=issued_at,
+            expires_at=issued_at + self.directory.settings.quote_lifetime_seconds,
+            status="partial" if unavailable else "complete",
+            baseline_score=valuation.baseline_score,
+            predicted_gain=valuation.predicted_gain,
+            gain_interval=valuation.gain_interval,
+            deliverable_gain=valuation.deliverable_gain,
+            priced_gain=valuation.priced_gain,
+            surrogate_gain=valuation.surrogate_gain,
+            reference_gain=valuation.reference_gain,
+            price_cents=valuation.price_cents,
+            lines=[QuoteLine(**vars(line)) for line in valuation.lines],
+            omitted=unavailable + [OmittedSeller(*excluded) for excluded in valuation.excluded],
+            pilot_ids=list(valuation.pilot_ids),
+            class_gains={class_names[key]: gain for key, gain in valuation.class_gains.items()},
+            group_gains={
+                task.group_names[key]: gain for key, gain in valuation.group_gains.items()
+            },
+            learning_curve=list(valuation.learning_curve),
+        )
+
+
+def validate_quote_request(request: QuoteRequest) -> None:
+    """Check the constraints between fields, which the wire type cannot express."""
+    if request.is_search:
+        return
+    if request.seller_ids is None:
+        raise LatticeError(
+            ErrorCode.INVALID_REQUEST,
+            "set seller_ids to value a mix, or max_seller_count or budget_cents to search",
+        )
+    if len(set(request.seller_ids)) > MAX_MIX_SIZE:
+        raise LatticeError(
+            ErrorCode.LIMIT_EXCEEDED,
+            f"seller_ids names {len(set(request.seller_ids))} sellers, and a mix holds at most "
+            f"{MAX_MIX_SIZE}; set max_seller_count to search among them",
+        )

@@ -1,0 +1,102 @@
+"""The market's schema and public reference set, which are published once and never change."""
+
+import asyncio
+
+import msgspec
+import numpy as np
+
+from lattice_exchange.datasets.schema import Schema, build_schema
+from lattice_exchange.exchange.task_validation import decode_dataset
+from lattice_exchange.exchange.worker_pool import WorkerPool
+from lattice_exchange.protocol.api import Dataset, SchemaInfo
+from lattice_exchange.protocol.api_operator import SchemaRequest
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.store.base import Store
+from lattice_exchange.store.blobs import get_blob, put_blob
+
+_SCHEMA_KEY = "schema/current"
+_POLL_INTERVAL_SECONDS = 0.25
+
+
+class SchemaRegistry:
+    """Publishes the schema, and keeps it in memory once any node has published it."""
+
+    def __init__(self, store: Store, workers: WorkerPool) -> None:
+        self._store = store
+        self._workers = workers
+        self._schema: Schema | None = None
+
+    def get_schema(self) -> Schema:
+        """Return the schema that this node has loaded, or raise `unavailable`."""
+        if self._schema is None:
+            raise LatticeError(ErrorCode.UNAVAILABLE, "this node has not loaded a schema")
+        return self._schema
+
+    async def find_schema(self) -> Schema | None:
+        """Return the schema, or None if the operator has not published one."""
+        if self._schema is None:
+            self._schema = await self._store.get_object(_SCHEMA_KEY, Schema) or self._schema
+        return self._schema
+
+    async def require_schema(self) -> Schema:
+        """Return the schema, or raise `not_found`."""
+        if (schema := await self.find_schema()) is None:
+            raise LatticeError(ErrorCode.NOT_FOUND, "the operator has not published a schema")
+        return schema
+
+    async def wait_for_schema(self) -> Schema:
+        """Return the schema once the node's periodic refresh has loaded it."""
+        while self._schema is None:  # noqa: ASYNC110
+            await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+        return self._schema
+
+    async def publish_schema(self, request: SchemaRequest) -> Schema:
+        """Fit and store the schema, or raise `idempotency_conflict` if another one exists."""
+        schema = await self._workers.run(fit_schema, request)
+        if await self.find_schema() is None:
+            reference = msgspec.msgpack.encode(request.reference)
+            await put_blob(self._store, _build_reference_key(schema), reference)
+            await self._store.put_if_absent(_SCHEMA_KEY, msgspec.msgpack.encode(schema))
+        if (published := await self.require_schema()) != schema:
+            raise LatticeError(
+                ErrorCode.IDEMPOTENCY_CONFLICT,
+                f"schema {published.hash} is already published, and commitments depend on it",
+            )
+        return schema
+
+    async def get_reference_set(self) -> Dataset:
+        """Return the reference set on which the schema was fitted."""
+        encoded = await get_blob(self._store, _build_reference_key(await self.require_schema()))
+        if encoded is None:
+            raise LatticeError(ErrorCode.INTERNAL_ERROR, "the store has lost the reference set")
+        return msgspec.msgpack.decode(encoded, type=Dataset)
+
+
+def fit_schema(request: SchemaRequest) -> Schema:
+    """Validate the reference set and fit the public transform on it. Runs in a worker."""
+    reference = request.reference
+    features, labels = decode_dataset(reference, "reference", reference.width, request.class_names)
+    return build_schema(
+        features,
+        np.array(request.class_names)[labels],
+        class_names=request.class_names,
+        encoder=request.encoder,
+        encoder_version=request.encoder_version,
+        **({"max_dimension": request.max_dimension} if request.max_dimension else {}),
+    )
+
+
+def describe_schema(schema: Schema) -> SchemaInfo:
+    """Return the wire form of `schema`, without the transform."""
+    return SchemaInfo(
+        schema_hash=schema.hash,
+        encoder=schema.encoder,
+        encoder_version=schema.encoder_version,
+        class_names=list(schema.class_names),
+        input_width=schema.input_width,
+        dimension=schema.dimension,
+    )
+
+
+def _build_reference_key(schema: Schema) -> str:
+    return f"schema/reference/{schema.hash}"

@@ -1,0 +1,192 @@
+"""The processes that do a node's numerical work."""
+
+import asyncio
+import time
+from collections import Counter
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
+from contextlib import asynccontextmanager, contextmanager
+from dataclasses import dataclass
+from typing import Any, TypeVar, TypeVarTuple
+
+import structlog
+
+from lattice_exchange.exchange.background import run_in_background
+from lattice_exchange.exchange.errors import RateLimitError
+from lattice_exchange.exchange.metrics import NodeMetrics
+from lattice_exchange.exchange.scheduler import SPILL_DELAY_SECONDS, Job, Scheduler
+from lattice_exchange.exchange.worker_process import WorkerExitedError, WorkerProcess
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+
+ArgumentsT = TypeVarTuple("ArgumentsT")
+ResultT = TypeVar("ResultT")
+
+_JOB_TIMEOUT_SECONDS = 600.0
+_MAX_ATTEMPT_COUNT = 3
+
+_logger = structlog.get_logger()
+
+
+@dataclass
+class _Call:
+    function: Callable[..., Any]
+    arguments: tuple[Any, ...]
+    outcome: asyncio.Future[Any]
+    attempt_count: int = 0
+
+
+class WorkerPool:
+    """Runs picklable functions in worker processes, and reruns them if a worker exits."""
+
+    def __init__(self, worker_count: int, max_queue_seconds: float, metrics: NodeMetrics) -> None:
+        self.worker_count = worker_count
+        self._max_queue_seconds = max_queue_seconds
+        self._metrics = metrics
+        self._scheduler: Scheduler[_Call] = Scheduler(worker_count)
+        self._idle_workers: dict[int, asyncio.Future[Job[_Call]]] = {}
+        self._pending_request_counts: Counter[str] = Counter()
+        self._spill_timer: asyncio.TimerHandle | None = None
+        metrics.queued_jobs.set_function(self.count_queued_jobs)
+
+    @asynccontextmanager
+    async def start_workers(self, preloaded_modules: Sequence[str] = ()) -> AsyncIterator[None]:
+        """Keep the worker processes running while the context is open."""
+        async with run_in_background(
+            *(self._supervise(index, preloaded_modules) for index in range(self.worker_count))
+        ):
+            yield
+
+    def count_queued_jobs(self) -> int:
+        """Return the number of jobs that wait for a worker."""
+        return self._scheduler.count_queued_jobs()
+
+    @contextmanager
+    def admit_request(self, buyer_id: str, max_pending_count: int) -> Iterator[None]:
+        """Count a request of `buyer_id` as pending while the context is open.
+
+        Raises:
+            RateLimitError: The buyer has too many pending requests, or too long a queue. A buyer
+                with none pending is always admitted, whatever other buyers send.
+        """
+        if pending_count := self._pending_request_counts[buyer_id]:
+            delay_seconds = self._scheduler.estimate_delay_seconds(buyer_id)
+            if pending_count >= max_pending_count or delay_seconds > self._max_queue_seconds:
+                raise RateLimitError(
+                    f"{pending_count} requests of buyer {buyer_id} are pending (limit "
+                    f"{max_pending_count}), with an estimated delay of {delay_seconds:.1f} s "
+                    f"(limit {self._max_queue_seconds:g} s)",
+                    retry_after_seconds=delay_seconds,
+                )
+        self._pending_request_counts[buyer_id] += 1
+        try:
+            yield
+        finally:
+            self._pending_request_counts[buyer_id] -= 1
+
+    async def run(
+        self, function: Callable[[*ArgumentsT], ResultT], *arguments: *ArgumentsT
+    ) -> ResultT:
+        """Run `function(*arguments)` as background work. Each function has its own flow."""
+        flow_id = f"background/{function.__name__}"
+        result: ResultT = await self._submit(function, arguments, flow_id, None, is_background=True)
+        return result
+
+    async def run_for_buyer(
+        self,
+        buyer_id: str,
+        affinity_key: str | None,
+        function: Callable[[*ArgumentsT], ResultT],
+        *arguments: *ArgumentsT,
+    ) -> ResultT:
+        """Run `function(*arguments)`, preferably on a worker that has run `affinity_key`."""
+        result: ResultT = await self._submit(function, arguments, buyer_id, affinity_key)
+        return result
+
+    async def _submit(
+        self,
+        function: Callable[..., Any],
+        arguments: tuple[Any, ...],
+        flow_id: str,
+        affinity_key: str | None,
+        *,
+        is_background: bool = False,
+    ) -> Any:
+        call = _Call(function, arguments, asyncio.get_running_loop().create_future())
+        job = Job(call, flow_id, time.monotonic(), affinity_key, is_background)
+        self._scheduler.enqueue_job(job)
+        self._dispatch_jobs()
+        try:
+            outcome = await call.outcome
+        finally:
+            self._scheduler.remove_job(job)
+        if isinstance(outcome, LatticeError):
+            raise outcome
+        return outcome
+
+    def _dispatch_jobs(self) -> None:
+        now = time.monotonic()
+        while self._idle_workers and (
+            assignment := self._scheduler.assign_job(list(self._idle_workers), now)
+        ):
+            job, worker_index = assignment
+            self._idle_workers.pop(worker_index).set_result(job)
+        if self._idle_workers and self._spill_timer is None and self.count_queued_jobs():
+            self._spill_timer = asyncio.get_running_loop().call_later(
+                SPILL_DELAY_SECONDS / 4, self._handle_spill_timer
+            )
+
+    def _handle_spill_timer(self) -> None:
+        self._spill_timer = None
+        self._dispatch_jobs()
+
+    async def _supervise(self, worker_index: int, preloaded_modules: Sequence[str]) -> None:
+        while True:
+            worker = await WorkerProcess.start(*preloaded_modules)
+            try:
+                while True:
+                    await self._execute_job(worker, await self._wait_for_job(worker_index))
+            except WorkerExitedError:
+                _logger.warning("worker_restarting", worker_index=worker_index)
+                self._metrics.worker_restarts.inc()
+                self._scheduler.clear_worker_cache(worker_index)
+            finally:
+                await worker.stop()
+
+    async def _wait_for_job(self, worker_index: int) -> Job[_Call]:
+        assignment = self._idle_workers[worker_index] = asyncio.get_running_loop().create_future()
+        self._dispatch_jobs()
+        try:
+            return await asyncio.shield(assignment)
+        finally:
+            self._idle_workers.pop(worker_index, None)
+
+    async def _execute_job(self, worker: WorkerProcess, job: Job[_Call]) -> None:
+        call = job.payload
+        call.attempt_count += 1
+        started_at = time.monotonic()
+        try:
+            async with asyncio.timeout(_JOB_TIMEOUT_SECONDS):
+                outcome = await worker.call_function(call.function, call.arguments)
+        except (WorkerExitedError, TimeoutError) as error:
+            self._retry_job(job)
+            raise WorkerExitedError from error
+        except Exception:
+            _logger.exception("worker_call_not_serializable", function=call.function.__name__)
+            outcome = LatticeError(ErrorCode.INTERNAL_ERROR, "a worker call is not serializable")
+        finally:
+            elapsed_seconds = time.monotonic() - started_at
+            self._scheduler.finish_job(job, elapsed_seconds)
+            self._metrics.record_job(
+                call.function.__name__, started_at - job.queued_at, elapsed_seconds
+            )
+        if not call.outcome.done():
+            call.outcome.set_result(outcome)
+
+    def _retry_job(self, job: Job[_Call]) -> None:
+        call = job.payload
+        if call.outcome.done():
+            return
+        if call.attempt_count < _MAX_ATTEMPT_COUNT:
+            self._scheduler.enqueue_job(job)
+        else:
+            message = f"{call.attempt_count} workers exited while running {call.function.__name__}"
+            call.outcome.set_result(LatticeError(ErrorCode.UNAVAILABLE, message))

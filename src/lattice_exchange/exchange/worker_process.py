@@ -1,0 +1,107 @@
+"""A worker process and the node's handle to it.
+
+The node sends pickled calls to its own child over a private socket pair. No client input is ever
+unpickled.
+"""
+
+import asyncio
+import importlib
+import os
+import pickle
+import signal
+import socket
+import struct
+import sys
+import threading
+import traceback
+from collections.abc import Callable
+from contextlib import suppress
+from typing import Any, Self
+
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+
+_LENGTH_PREFIX = struct.Struct("<Q")
+_SINGLE_THREAD_ENVIRONMENT = dict.fromkeys(
+    ["OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS"], "1"
+)
+
+
+class WorkerExitedError(Exception):
+    """The worker process exited before it answered."""
+
+
+class WorkerProcess:
+    """A child process that runs one call at a time."""
+
+    def __init__(
+        self,
+        process: asyncio.subprocess.Process,
+        reader: asyncio.StreamReader,
+        writer: asyncio.StreamWriter,
+    ) -> None:
+        self._process = process
+        self._reader = reader
+        self._writer = writer
+
+    @classmethod
+    async def start(cls, *preloaded_modules: str) -> Self:
+        """Start a worker with one BLAS thread, which imports `preloaded_modules` first."""
+        node_socket, worker_socket = socket.socketpair()
+        with worker_socket:
+            process = await asyncio.create_subprocess_exec(
+                *(sys.executable, "-m", __name__, str(worker_socket.fileno()), *preloaded_modules),
+                stdin=asyncio.subprocess.PIPE,
+                pass_fds=[worker_socket.fileno()],
+                env=os.environ | _SINGLE_THREAD_ENVIRONMENT,
+            )
+        return cls(process, *await asyncio.open_unix_connection(sock=node_socket, limit=2**22))
+
+    async def call_function(self, function: Callable[..., Any], arguments: tuple[Any, ...]) -> Any:
+        """Return `function(*arguments)`, or the `LatticeError` that it raised."""
+        request = pickle.dumps((function, arguments), protocol=pickle.HIGHEST_PROTOCOL)
+        try:
+            self._writer.writelines([_LENGTH_PREFIX.pack(len(request)), request])
+            (size,) = _LENGTH_PREFIX.unpack(await self._reader.readexactly(_LENGTH_PREFIX.size))
+            return pickle.loads(await self._reader.readexactly(size))
+        except (asyncio.IncompleteReadError, OSError, RuntimeError) as error:
+            raise WorkerExitedError from error
+
+    async def stop(self) -> None:
+        """Kill the process and reap it."""
+        self._writer.close()
+        with suppress(ProcessLookupError):
+            self._process.kill()
+        await self._process.wait()
+
+
+def _exit_with_node() -> None:
+    """Exit when the node's end of stdin closes, even in the middle of a call."""
+    os.read(sys.stdin.fileno(), 1)
+    os._exit(0)
+
+
+def _execute_request(request: bytes) -> bytes:
+    try:
+        function, arguments = pickle.loads(request)
+        return pickle.dumps(function(*arguments), protocol=pickle.HIGHEST_PROTOCOL)
+    except LatticeError as error:
+        return pickle.dumps(LatticeError(error.code, error.message))
+    except Exception as error:
+        traceback.print_exc()
+        message = f"a worker raised {type(error).__name__}; see the log of the exchange node"
+        return pickle.dumps(LatticeError(ErrorCode.INTERNAL_ERROR, message))
+
+
+def _serve_calls(socket_descriptor: int, preloaded_modules: list[str]) -> None:
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    threading.Thread(target=_exit_with_node, daemon=True).start()
+    for module_name in preloaded_modules:
+        importlib.import_module(module_name)
+    with socket.socket(fileno=socket_descriptor) as connection, connection.makefile("rb") as stream:
+        while prefix := stream.read(_LENGTH_PREFIX.size):
+            response = _execute_request(stream.read(*_LENGTH_PREFIX.unpack(prefix)))
+            connection.sendall(_LENGTH_PREFIX.pack(len(response)) + response)
+
+
+if __name__ == "__main__":
+    _serve_calls(int(sys.argv[1]), sys.argv[2:])
