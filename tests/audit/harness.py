@@ -20,6 +20,8 @@ from lattice_exchange.datasets.transform import quantize_rows
 
 DIMENSION = 32
 RHO = 0.25
+# Of the small tables that most tests use.
+VECTOR_LENGTH = 256
 SEED = bytes(range(32))
 WITHIN_CLASS_NORM = 96
 

@@ -83,7 +83,7 @@ def test_lookup_commitment_equals_the_generic_commitment(dtype, bound):
 def test_generators_are_distinct():
     generators = np.concatenate(
         [
-            pedersen.get_vector_generators(),
+            pedersen.get_vector_generators(1024),
             pedersen.get_scalar_generator(),
             pedersen.get_blinding_generator(),
         ]
@@ -98,7 +98,7 @@ def test_four_square_table_covers_every_deficit():
 
 @pytest.mark.parametrize("squared_norm", [25, 32, 2**40 - 1, 2**64 - 1])
 def test_padding_reaches_the_exact_squared_norm(squared_norm):
-    vectors = pad_to_squared_norm(np.array([3, -4]), squared_norm)
+    vectors = pad_to_squared_norm(np.array([3, -4]), squared_norm, vector_length=16)
     assert (vectors.astype(object) ** 2).sum() == squared_norm
 
 

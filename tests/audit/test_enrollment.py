@@ -43,11 +43,20 @@ def test_released_sketch_is_the_true_moments_plus_the_stated_noise():
     ("class_sizes", "dimension", "rho"),
     [
         ((2_500, 130, 1_100), 64, 0.25),
+        ((30_000,), 32, 0.25),
+        ((60_000, 30_000), 32, 0.125),
         ((120,), 256, 0.25),
         ((90,) * 36, 25, 0.25),
         ((900,), 8, 0.002),
     ],
-    ids=["uneven", "widest", "many-classes", "smallest-rho"],
+    ids=[
+        "uneven",
+        "vector-length-512",
+        "vector-length-1024",
+        "widest",
+        "many-classes",
+        "smallest-rho",
+    ],
 )
 def test_honest_table_enrolls(class_sizes, dimension, rho):
     rows, _ = harness.generate_records(sum(class_sizes), dimension=dimension)

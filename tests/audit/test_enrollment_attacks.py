@@ -188,7 +188,7 @@ def test_one_row_just_above_the_norm_bound_is_rejected(row_index):
 
 def test_understated_excess_is_rejected():
     def substitute_honest_excesses(witness):
-        witness.excess_vectors = build_excess_vectors(np.zeros((2, 32), int))
+        witness.excess_vectors = build_excess_vectors(np.zeros((2, 32), int), harness.VECTOR_LENGTH)
 
     prover = create_unfiltered_prover(*copy_records(*generate_records(20), 100))
     with pytest.raises(LatticeError, match="duplicate proof"):
@@ -216,8 +216,8 @@ def build_wrapped_slack_attack():
     def wrap_slacks(witness):
         # Claims an excess of 1 everywhere, which needs negative slacks.
         limit = 1_000 * RESIDUE_VARIANCE + compute_excess_step(1_000, 1.25)
-        witness.excess_vectors = build_excess_vectors(np.ones((2, 32), int))
-        witness.slack_vectors = np.zeros((64, 1024), object)
+        witness.excess_vectors = build_excess_vectors(np.ones((2, 32), int), harness.VECTOR_LENGTH)
+        witness.slack_vectors = np.zeros((64, harness.VECTOR_LENGTH), object)
         for vector, square_sum in zip(witness.slack_vectors, get_square_sums(witness), strict=True):
             wrap_squared_norm(vector, limit - square_sum)
 
@@ -237,7 +237,11 @@ def test_only_the_range_proof_stops_a_wraparound(build_attack, monkeypatch):
 
     def discard_range_equations(transcript, proof, batch):
         points = curve.allocate_points(batch.commitment_count)
-        verify_range(transcript, proof, OpeningBatch(points, harness.create_random_bytes(0)))
+        verify_range(
+            transcript,
+            proof,
+            OpeningBatch(points, batch.vector_length, harness.create_random_bytes(0)),
+        )
 
     monkeypatch.setattr(enrollment_verifier, "verify_range", discard_range_equations)
     assert prover.verify_answer(answer).header == prover.manifest.header

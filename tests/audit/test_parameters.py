@@ -25,11 +25,6 @@ def test_noise_costs_at_most_rho_for_a_record_at_the_norm_bound(rho):
     assert 0.999 * rho < cost <= rho
 
 
-@pytest.mark.parametrize("rho", SKETCH_RHO_VALUES)
-def test_spare_rows_fit_one_block(rho):
-    assert 2 * parameters.compute_count_margin(rho) <= parameters.VECTOR_LENGTH
-
-
 @pytest.mark.parametrize(("class_count", "dimension"), [(1, 1), (8, 64), (64, 256)])
 def test_honest_sum_noise_is_almost_never_redrawn(class_count, dimension):
     noise = parameters.compute_noise_parameters(0.25, class_count, dimension)

@@ -14,6 +14,7 @@ from lattice_exchange.audit.scalars import build_scalars, decode_scalars
 from lattice_exchange.protocol.errors import LatticeError
 from tests.audit import harness
 
+RESPONSE_LENGTH = harness.VECTOR_LENGTH + 1
 CHALLENGE = possession.PossessionChallenge("commitment", "audit-1", harness.SEED)
 
 
@@ -44,8 +45,8 @@ def test_honest_proofs_verify_and_share_no_response_scalar():
     for proof in proofs:
         verify_proof(proof)
         response = msgspec.msgpack.decode(proof)["response"]
-        response_scalars.update(decode_scalars("response", response, 1025))
-    assert len(response_scalars) == 2 * 1025
+        response_scalars.update(decode_scalars("response", response, RESPONSE_LENGTH))
+    assert len(response_scalars) == 2 * RESPONSE_LENGTH
 
 
 @pytest.mark.parametrize("row_index", [0, 1_023, 1_024, 1_199, 2_000])
@@ -85,7 +86,7 @@ def test_proof_sent_without_the_self_check_reveals_a_lost_feature():
     proof = msgspec.msgpack.decode(build_proof(possession.build_unchecked_proof, rows=rows))
 
     # From public values alone, the verifier's residual is a known point times the lost value.
-    response = decode_scalars("response", proof["response"], 1025)
+    response = decode_scalars("response", proof["response"], RESPONSE_LENGTH)
     sample.transcript.absorb_messages(proof["mask"])
     scalars = sample.scalars * sample.transcript.draw_scalar()
     count = Layout(prover.manifest.header).manifest_commitment_count
@@ -100,7 +101,7 @@ def test_proof_sent_without_the_self_check_reveals_a_lost_feature():
         np.append(scalars, build_scalars([1, -1])), np.concatenate(points)
     )
     coefficient = scalars[np.flatnonzero(sample.feature_indices[0] == feature_index)].sum()
-    generator = pedersen.get_vector_generators()[row_index : row_index + 1]
+    generator = pedersen.get_vector_generators(harness.VECTOR_LENGTH)[row_index : row_index + 1]
     recovered_values = [
         value
         for value in range(-127, 128)

@@ -50,11 +50,12 @@ def commit_table(
         nonce_hash=blake3(nonce).digest(),
     )
     layout = Layout(header)
-    noise_vectors = _draw_noise_vectors(header, sample_noise)
+    noise_vectors = _draw_noise_vectors(header, layout.vector_length, sample_noise)
     opening = Opening(
         nonce=nonce,
         blinding_key=random_bytes(SEED_SIZE),
         table_hash=compute_table_hash(table.rows),
+        vector_length=layout.vector_length,
         noise=noise_vectors.astype("<i8").tobytes(),
     )
     blindings = derive_blindings(opening.blinding_key, range(layout.manifest_commitment_count))
@@ -67,7 +68,9 @@ def commit_table(
     return build_manifest(header, encode_points(np.concatenate(commitments))), opening
 
 
-def _draw_noise_vectors(header: ManifestHeader, sample_noise: NoiseSampler) -> IntArray:
+def _draw_noise_vectors(
+    header: ManifestHeader, vector_length: int, sample_noise: NoiseSampler
+) -> IntArray:
     noise = header.compute_noise_parameters()
     class_count = len(header.class_ids)
     diagonal_count = class_count * header.dimension
@@ -82,12 +85,16 @@ def _draw_noise_vectors(header: ManifestHeader, sample_noise: NoiseSampler) -> I
         values[~is_diagonal] = sample_noise(noise.moment_variance, len(values) - diagonal_count)
         return values
 
-    sum_vectors = _draw_padded_noise(draw_sum_noise, noise.sum_bound)
-    return np.concatenate([sum_vectors, _draw_padded_noise(draw_moment_noise, noise.moment_bound)])
+    sum_vectors = _draw_padded_noise(draw_sum_noise, noise.sum_bound, vector_length)
+    return np.concatenate(
+        [sum_vectors, _draw_padded_noise(draw_moment_noise, noise.moment_bound, vector_length)]
+    )
 
 
-def _draw_padded_noise(draw_noise: Callable[[], IntArray], bound: int) -> IntArray:
+def _draw_padded_noise(
+    draw_noise: Callable[[], IntArray], bound: int, vector_length: int
+) -> IntArray:
     while True:
         values = draw_noise()
         if compute_squared_norm(values) <= bound:
-            return pad_to_squared_norm(values, bound)
+            return pad_to_squared_norm(values, bound, vector_length)

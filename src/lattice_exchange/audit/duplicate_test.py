@@ -11,12 +11,12 @@ from dataclasses import dataclass
 import numpy as np
 
 from lattice_exchange.audit.header import ManifestHeader
+from lattice_exchange.audit.layout import Block
 from lattice_exchange.audit.padding import pad_to_squared_norm
 from lattice_exchange.audit.parameters import (
     PROJECTION_COUNT,
     RESIDUE_MODULUS,
     RESIDUE_VARIANCE,
-    VECTOR_LENGTH,
     compute_excess_step,
     get_excess_bound,
 )
@@ -40,15 +40,17 @@ class Projections:
     directions: IntArray
     offsets: IntArray
 
-    def divide_records(self, class_index: int, records: IntArray) -> tuple[IntArray, IntArray]:
-        """Return the quotients and centered residues of up to 1024 projected `records`.
+    def divide_records(self, block: Block, records: IntArray) -> tuple[IntArray, IntArray]:
+        """Return the quotients and centered residues of the projected `records` of `block`.
 
-        Both have shape (PROJECTION_COUNT, 1024), and are zero past the last record.
+        Both have shape (PROJECTION_COUNT, vector_length), and are zero past the last record.
         """
         # float32 is exact here: no partial sum exceeds 256 * 280 * 128 < 2**24.
-        products = self.directions[class_index].astype(np.float32) @ records.T.astype(np.float32)
-        values = np.zeros((PROJECTION_COUNT, VECTOR_LENGTH), np.int32)
-        values[:, : len(records)] = products + self.offsets[class_index, :, None]
+        products = self.directions[block.class_index].astype(np.float32) @ records.T.astype(
+            np.float32
+        )
+        values = np.zeros((PROJECTION_COUNT, block.vector_length), np.int32)
+        values[:, : len(records)] = products + self.offsets[block.class_index, :, None]
         quotients = (values + RESIDUE_MODULUS // 2) // RESIDUE_MODULUS
         return quotients, values - RESIDUE_MODULUS * quotients
 
@@ -80,12 +82,14 @@ def compute_excesses(header: ManifestHeader, square_sums: IntArray) -> tuple[Int
     return excesses, steps * excesses - deviations
 
 
-def build_excess_vectors(excesses: IntArray) -> IntArray:
+def build_excess_vectors(excesses: IntArray, vector_length: int) -> IntArray:
     """Return the vectors that show the squared norm of `excesses` to be within its bound."""
-    return pad_to_squared_norm(excesses.ravel(), get_excess_bound(len(excesses)))
+    return pad_to_squared_norm(excesses.ravel(), get_excess_bound(len(excesses)), vector_length)
 
 
-def build_slack_vectors(slacks: IntArray) -> IntArray:
+def build_slack_vectors(slacks: IntArray, vector_length: int) -> IntArray:
     """Return, for each of `slacks`, a vector with that squared norm: it shows it non-negative."""
     no_values = np.zeros(0, np.int64)
-    return np.concatenate([pad_to_squared_norm(no_values, int(slack)) for slack in slacks.flat])
+    return np.concatenate(
+        [pad_to_squared_norm(no_values, int(slack), vector_length) for slack in slacks.flat]
+    )

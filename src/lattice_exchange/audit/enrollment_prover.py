@@ -83,7 +83,7 @@ def prove_sketch(
         [derive_blindings(opening.blinding_key, manifest_indices), answer_blindings]
     )
     vectors = itertools.chain(witness.iterate_manifest_vectors(), witness.iterate_answer_vectors())
-    range_proof = prove_range(transcript, vectors, blindings, random_bytes)
+    range_proof = prove_range(transcript, vectors, layout.vector_length, blindings, random_bytes)
     grids = (
         NormGrid(NormStatement(transcript, layout), witness),
         MomentGrid(MomentStatement(transcript, layout, sketch, challenge.noise_signs), witness),

@@ -38,7 +38,7 @@ def verify_enrollment(
         decode_points("manifest", manifest.commitments, layout.manifest_commitment_count),
         decode_points("commitments", answer.commitments, layout.answer_commitment_count),
     ]
-    batch = OpeningBatch(np.concatenate(commitments), random_bytes)
+    batch = OpeningBatch(np.concatenate(commitments), layout.vector_length, random_bytes)
     sketch = build_sketch(manifest, seed, answer.sums, answer.second_moments)
     challenge = derive_challenge(manifest, seed, answer.nonce)
     transcript = challenge.transcript

@@ -8,23 +8,24 @@ from lattice_exchange.audit.parameters import (
     NORM_PADDING_COLUMN_COUNT,
     PROJECTION_COUNT,
     SLACK_ENTRY_COUNT,
-    VECTOR_LENGTH,
+    choose_vector_length,
 )
 
 
 @dataclass(frozen=True)
 class Block:
-    """Up to `VECTOR_LENGTH` consecutive rows of one class.
+    """Up to `vector_length` consecutive rows of one class.
 
     Attributes:
         class_index: Position of the block's class among the enrolled classes.
-        is_tested: False for a class's spare block, which the duplicate test leaves out.
+        is_tested: False for a class's spare rows, which the duplicate test leaves out.
     """
 
     class_index: int
     start_row: int
     row_count: int
     is_tested: bool
+    vector_length: int
 
     @property
     def row_range(self) -> slice:
@@ -51,17 +52,19 @@ class Layout:
         self.dimension = header.dimension
         self.class_count = len(header.class_ids)
         self.column_count = self.dimension + NORM_PADDING_COLUMN_COUNT
-        self.blocks = _cut_blocks(header.tested_counts, 2 * header.count_margin)
-        self.tested_blocks = [block for block in self.blocks if block.is_tested]
-        self.row_count = self.blocks[-1].row_range.stop
         self.sum_entry_count = self.class_count * self.dimension
         self.moment_entry_count = self.sum_entry_count * (self.dimension + 1) // 2
+        row_entry_count = sum(header.tested_counts) * (self.column_count + PROJECTION_COUNT)
+        self.vector_length = choose_vector_length(row_entry_count + self.moment_entry_count)
+        self.blocks = _cut_blocks(header, self.vector_length)
+        self.tested_blocks = [block for block in self.blocks if block.is_tested]
+        self.row_count = self.blocks[-1].row_range.stop
         group_sizes = (
             len(self.blocks) * self.column_count,
-            count_padded_vectors(self.sum_entry_count),
-            count_padded_vectors(self.moment_entry_count),
+            count_padded_vectors(self.sum_entry_count, self.vector_length),
+            count_padded_vectors(self.moment_entry_count, self.vector_length),
             len(self.tested_blocks) * PROJECTION_COUNT,
-            count_padded_vectors(self.class_count * PROJECTION_COUNT),
+            count_padded_vectors(self.class_count * PROJECTION_COUNT, self.vector_length),
             self.class_count * PROJECTION_COUNT,
         )
         boundaries = itertools.accumulate(group_sizes, initial=0)
@@ -78,19 +81,19 @@ class Layout:
         self.answer_commitment_count = self.commitment_count - self.manifest_commitment_count
 
 
-def count_padded_vectors(entry_count: int) -> int:
+def count_padded_vectors(entry_count: int, vector_length: int) -> int:
     """Return how many vectors hold `entry_count` entries and their slack entries."""
-    return -(-(entry_count + SLACK_ENTRY_COUNT) // VECTOR_LENGTH)
+    return -(-(entry_count + SLACK_ENTRY_COUNT) // vector_length)
 
 
-def _cut_blocks(tested_counts: tuple[int, ...], spare_count: int) -> list[Block]:
+def _cut_blocks(header: ManifestHeader, vector_length: int) -> list[Block]:
     blocks = []
-    class_start = 0
-    for class_index, tested_count in enumerate(tested_counts):
-        for offset in range(0, tested_count, VECTOR_LENGTH):
-            row_count = min(VECTOR_LENGTH, tested_count - offset)
-            blocks.append(Block(class_index, class_start + offset, row_count, is_tested=True))
-        spare_start = class_start + tested_count
-        blocks.append(Block(class_index, spare_start, spare_count, is_tested=False))
-        class_start = spare_start + spare_count
+    start_row = 0
+    spare_count = 2 * header.count_margin
+    for class_index, tested_count in enumerate(header.tested_counts):
+        for group_size, is_tested in ((tested_count, True), (spare_count, False)):
+            for offset in range(0, group_size, vector_length):
+                row_count = min(vector_length, group_size - offset)
+                blocks.append(Block(class_index, start_row, row_count, is_tested, vector_length))
+                start_row += row_count
     return blocks

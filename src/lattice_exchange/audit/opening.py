@@ -9,7 +9,7 @@ from blake3 import blake3
 from lattice_exchange.audit.encoding import VersionedMessage, decode_message, encode_message
 from lattice_exchange.audit.errors import SelfCheckError
 from lattice_exchange.audit.layout import Layout
-from lattice_exchange.audit.parameters import VECTOR_LENGTH
+from lattice_exchange.audit.parameters import MAX_VECTOR_LENGTH
 from lattice_exchange.audit.scalars import UNIFORM_SOURCE_SIZE, reduce_uniform_bytes
 from lattice_exchange.audit.types import RowSource, ScalarArray
 from lattice_exchange.protocol.arrays import IntArray
@@ -29,14 +29,15 @@ class Opening(VersionedMessage, frozen=True):
     nonce: bytes
     blinding_key: bytes
     table_hash: bytes
+    vector_length: int
     noise: bytes
 
     def __repr__(self) -> str:
         return "Opening(<secret>)"
 
     def get_noise_vectors(self) -> IntArray:
-        """Return the sum noise, then the second-moment noise: shape (vector_count, 1024)."""
-        return np.frombuffer(self.noise, "<i8").reshape(-1, VECTOR_LENGTH)
+        """Return the sum noise, then the second-moment noise: one vector in each row."""
+        return np.frombuffer(self.noise, "<i8").reshape(-1, self.vector_length)
 
 
 def encode_opening(opening: Opening) -> bytes:
@@ -62,8 +63,8 @@ def compute_table_hash(rows: RowSource) -> bytes:
     """Return the BLAKE3 hash of `rows`, reading one block at a time."""
     hasher = blake3()
     row_count = rows.shape[0]
-    for start in range(0, row_count, VECTOR_LENGTH):
-        hasher.update(rows[start : min(start + VECTOR_LENGTH, row_count)].tobytes())
+    for start in range(0, row_count, MAX_VECTOR_LENGTH):
+        hasher.update(rows[start : min(start + MAX_VECTOR_LENGTH, row_count)].tobytes())
     return hasher.digest()
 
 

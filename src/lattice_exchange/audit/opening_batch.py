@@ -3,7 +3,6 @@
 import numpy as np
 
 from lattice_exchange.audit.errors import build_audit_error
-from lattice_exchange.audit.parameters import VECTOR_LENGTH
 from lattice_exchange.audit.pedersen import is_vector_opening
 from lattice_exchange.audit.scalars import GROUP_ORDER, draw_challenge_scalars
 from lattice_exchange.audit.types import PointArray, RandomBytes, ScalarArray
@@ -16,10 +15,13 @@ class OpeningBatch:
     weights, so a false equation survives with probability 2**-128.
     """
 
-    def __init__(self, commitments: PointArray, random_bytes: RandomBytes) -> None:
+    def __init__(
+        self, commitments: PointArray, vector_length: int, random_bytes: RandomBytes
+    ) -> None:
         self.commitment_count = len(commitments)
+        self.vector_length = vector_length
         self._random_bytes = random_bytes
-        self._vector = np.zeros(VECTOR_LENGTH, object)
+        self._vector = np.zeros(vector_length, object)
         self._blinding = 0
         self._points = [commitments]
         self._scalars = [np.zeros(len(commitments), object)]

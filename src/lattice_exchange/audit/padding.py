@@ -12,7 +12,6 @@ from lattice_exchange.audit.parameters import (
     NORM_BOUND,
     NORM_PADDING_COLUMN_COUNT,
     SLACK_ENTRY_COUNT,
-    VECTOR_LENGTH,
 )
 from lattice_exchange.audit.types import RowSource
 from lattice_exchange.protocol.arrays import IntArray
@@ -28,19 +27,21 @@ def compute_row_squared_norms(rows: IntArray) -> IntArray:
     return np.asarray(np.einsum("ij,ij->i", rows, rows, dtype=np.int32))
 
 
-def split_into_vectors(values: NDArray[Any]) -> NDArray[Any]:
-    """Extend `values` with zeros, past its slack entries, to shape (vector_count, 1024)."""
-    vectors = np.zeros((count_padded_vectors(len(values)), VECTOR_LENGTH), values.dtype)
+def split_into_vectors(values: NDArray[Any], vector_length: int) -> NDArray[Any]:
+    """Extend `values` with zeros, past its slack entries, into rows of `vector_length`."""
+    vectors = np.zeros(
+        (count_padded_vectors(len(values), vector_length), vector_length), values.dtype
+    )
     vectors.reshape(-1)[: len(values)] = values
     return vectors
 
 
-def pad_to_squared_norm(values: IntArray, squared_norm: int) -> IntArray:
+def pad_to_squared_norm(values: IntArray, squared_norm: int, vector_length: int) -> IntArray:
     """Return `values` and slack entries, as vectors whose squares sum to `squared_norm`.
 
     If `values` already exceeds `squared_norm`, the slack is zero and the proof will not verify.
     """
-    vectors: IntArray = split_into_vectors(values.astype(np.int64))
+    vectors: IntArray = split_into_vectors(values.astype(np.int64), vector_length)
     deficit = max(squared_norm - compute_squared_norm(values), 0)
     for index in range(len(values), len(values) + SLACK_ENTRY_COUNT):
         root = math.isqrt(deficit)
@@ -50,7 +51,7 @@ def pad_to_squared_norm(values: IntArray, squared_norm: int) -> IntArray:
 
 
 def read_block_columns(rows: RowSource, block: Block) -> IntArray:
-    """Return the committed int8 columns of `block`: shape (dimension + 4, 1024).
+    """Return the committed int8 columns of `block`: shape (dimension + 4, vector_length).
 
     The last four columns raise each record's squared norm to exactly `NORM_BOUND**2`. Entries
     past `block.row_count` are zero.
@@ -58,7 +59,7 @@ def read_block_columns(rows: RowSource, block: Block) -> IntArray:
     records = rows[block.row_range]
     deficits = np.maximum(NORM_BOUND**2 - compute_row_squared_norms(records), 0)
     dimension = records.shape[1]
-    columns = np.zeros((dimension + NORM_PADDING_COLUMN_COUNT, VECTOR_LENGTH), np.int8)
+    columns = np.zeros((dimension + NORM_PADDING_COLUMN_COUNT, block.vector_length), np.int8)
     columns[:dimension, : block.row_count] = records.T
     columns[dimension:, : block.row_count] = get_four_square_table()[deficits].T
     return columns

@@ -7,7 +7,7 @@ from fractions import Fraction
 PROTOCOL_VERSION = 1
 SEED_SIZE = 32
 
-VECTOR_LENGTH = 1024
+MAX_VECTOR_LENGTH = 1024
 NORM_BOUND = 127
 NORM_PADDING_COLUMN_COUNT = 4
 SLACK_ENTRY_COUNT = 16
@@ -65,6 +65,17 @@ class NoiseParameters:
     moment_variance: int
     sum_bound: int
     moment_bound: int
+
+
+def choose_vector_length(entry_count: int) -> int:
+    """Return the length of the vectors into which `entry_count` committed entries are cut.
+
+    The fixed cost of an enrollment is proportional to the length, and the number of commitments
+    to its inverse. The limits are where the two balance (journal/audit-speed.md).
+    """
+    if entry_count < 1_500_000:
+        return 256
+    return 512 if entry_count < 6_000_000 else MAX_VECTOR_LENGTH
 
 
 def compute_count_variance(rho: float) -> int:

@@ -11,16 +11,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lattice_exchange.audit import curve
-from lattice_exchange.audit.parameters import VECTOR_LENGTH
 from lattice_exchange.audit.scalars import build_scalars
 from lattice_exchange.audit.types import PointArray, ScalarArray
 from lattice_exchange.protocol.arrays import IntArray
 
 
 @cache
-def get_vector_generators() -> PointArray:
+def get_vector_generators(vector_length: int) -> PointArray:
     """Return G, the generators of the vector entries."""
-    return np.concatenate([curve.hash_to_point(f"G{index}") for index in range(VECTOR_LENGTH)])
+    return np.concatenate([curve.hash_to_point(f"G{index}") for index in range(vector_length)])
 
 
 @cache
@@ -36,9 +35,9 @@ def get_blinding_generator() -> PointArray:
 
 
 @cache
-def _get_multiple_table() -> curve.MultipleTable:
-    # 16 MiB. Only enrollment commits to integer vectors, so an idle seller never builds it.
-    return curve.MultipleTable(get_vector_generators())
+def _get_multiple_table(vector_length: int) -> curve.MultipleTable:
+    # Up to 16 MiB. Only an enrollment commits to integer vectors, so only it builds the table.
+    return curve.MultipleTable(get_vector_generators(vector_length))
 
 
 def commit_scalar(value: int, blinding: int) -> PointArray:
@@ -50,19 +49,19 @@ def commit_scalar(value: int, blinding: int) -> PointArray:
 
 def commit_scalar_vector(vector: ScalarArray, blinding: int) -> PointArray:
     """Return the commitment to one vector of full-size scalars."""
-    unblinded = curve.sum_products(vector, get_vector_generators())
+    unblinded = curve.sum_products(vector, get_vector_generators(len(vector)))
     return _add_blindings(unblinded, build_scalars([blinding]))
 
 
 def commit_integer_vectors(vectors: NDArray[Any], blindings: ScalarArray) -> PointArray:
-    """Return a commitment to each row of the integer array `vectors`, shape (count, 1024)."""
+    """Return a commitment to each row of the integer array `vectors`."""
     digit_planes = [vectors] if vectors.dtype == np.int8 else split_signed_digits(vectors)
     return commit_digit_planes(digit_planes, blindings)
 
 
 def commit_digit_planes(digit_planes: list[IntArray], blindings: ScalarArray) -> PointArray:
     """Commit to the rows of `sum(256**i * digit_planes[i])`, where each plane is int8."""
-    table = _get_multiple_table()
+    table = _get_multiple_table(digit_planes[0].shape[1])
     total = table.sum_multiples(digit_planes[-1])
     for digits in reversed(digit_planes[:-1]):
         total = curve.add_points(curve.scale_points(total, 256), table.sum_multiples(digits))
@@ -83,7 +82,7 @@ def is_vector_opening(
     vector: ScalarArray, blinding: int, scalars: ScalarArray, points: PointArray
 ) -> bool:
     """Return whether (`vector`, `blinding`) opens the commitment `scalars @ points`."""
-    return _is_opening(vector, get_vector_generators(), blinding, scalars, points)
+    return _is_opening(vector, get_vector_generators(len(vector)), blinding, scalars, points)
 
 
 def is_scalar_opening(value: int, blinding: int, scalars: ScalarArray, points: PointArray) -> bool:

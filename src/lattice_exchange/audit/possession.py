@@ -16,7 +16,7 @@ from lattice_exchange.audit.errors import SelfCheckError, build_audit_error, che
 from lattice_exchange.audit.layout import Layout
 from lattice_exchange.audit.manifest import Manifest
 from lattice_exchange.audit.opening import Opening, check_table, derive_blindings
-from lattice_exchange.audit.parameters import SEED_SIZE, VECTOR_LENGTH
+from lattice_exchange.audit.parameters import SEED_SIZE
 from lattice_exchange.audit.pedersen import commit_scalar_vector, is_vector_opening
 from lattice_exchange.audit.scalars import (
     build_scalars,
@@ -104,7 +104,7 @@ def build_unchecked_proof(
     vector = _combine_sampled_columns(rows, layout, sample)
     blindings = derive_blindings(opening.blinding_key, sample.commitment_indices)
     secrets = np.append(vector, build_scalars([compute_dot_product(sample.scalars, blindings)]))
-    masks = draw_uniform_scalars(random_bytes, VECTOR_LENGTH + 1)
+    masks = draw_uniform_scalars(random_bytes, layout.vector_length + 1)
     encoded_mask = encode_points(commit_scalar_vector(masks[:-1], masks[-1]))
     sample.transcript.absorb_messages(encoded_mask)
     response = encode_scalars(masks + sample.transcript.draw_scalar() * secrets)
@@ -121,8 +121,9 @@ def verify_possession(
     """
     proof = decode_message(encoded_proof, PossessionProof, MAX_PROOF_SIZE)
     mask = decode_points("mask", proof.mask, 1)
-    response = decode_scalars("response", proof.response, VECTOR_LENGTH + 1)
-    sample = sample_columns(Layout(manifest.header), challenge)
+    layout = Layout(manifest.header)
+    response = decode_scalars("response", proof.response, layout.vector_length + 1)
+    sample = sample_columns(layout, challenge)
     encoded_columns = b"".join(
         manifest.commitments[POINT_SIZE * index : POINT_SIZE * (index + 1)]
         for index in sample.commitment_indices
@@ -152,12 +153,12 @@ def sample_columns(layout: Layout, challenge: PossessionChallenge) -> ColumnSamp
 
 
 def _combine_sampled_columns(rows: RowSource, layout: Layout, sample: ColumnSample) -> ScalarArray:
-    columns = np.zeros((*sample.feature_indices.shape, VECTOR_LENGTH), np.int8)
+    columns = np.zeros((*sample.feature_indices.shape, layout.vector_length), np.int8)
     for index, block in enumerate(layout.blocks):
         records = rows[block.row_range]
         columns[index, :, : block.row_count] = records[:, sample.feature_indices[index]].T
-    flat_columns = columns.reshape(-1, VECTOR_LENGTH)
-    vector = np.zeros(VECTOR_LENGTH, object)
+    flat_columns = columns.reshape(-1, layout.vector_length)
+    vector = np.zeros(layout.vector_length, object)
     for start in range(0, len(flat_columns), _COLUMN_BATCH_SIZE):
         batch = slice(start, start + _COLUMN_BATCH_SIZE)
         vector += combine_rows(sample.scalars[batch], flat_columns[batch])

@@ -13,7 +13,6 @@ import numpy as np
 from lattice_exchange.audit.curve import decode_points, encode_points
 from lattice_exchange.audit.errors import check_length
 from lattice_exchange.audit.opening_batch import OpeningBatch
-from lattice_exchange.audit.parameters import VECTOR_LENGTH
 from lattice_exchange.audit.pedersen import commit_digit_planes
 from lattice_exchange.audit.scalars import (
     combine_rows,
@@ -28,7 +27,6 @@ from lattice_exchange.protocol.arrays import IntArray
 
 REPETITION_COUNT = 128
 DIGIT_COUNT = 12
-_DIGITS_SHAPE = (DIGIT_COUNT, REPETITION_COUNT, VECTOR_LENGTH)
 
 
 class RangeProof(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -36,8 +34,8 @@ class RangeProof(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     Attributes:
         masks: One commitment for each repetition.
-        responses: The masked sums as int8 base-256 digits, shape (12, 128, 1024), least
-            significant first. Any bytes of this length are in range.
+        responses: The masked sums as int8 base-256 digits, least significant first:
+            shape (12, 128, vector_length). Any bytes of this length are in range.
         blindings: The blinding factor of each masked sum.
     """
 
@@ -49,18 +47,19 @@ class RangeProof(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 def prove_range(
     transcript: Transcript,
     vector_groups: Iterable[IntArray],
+    vector_length: int,
     blindings: ScalarArray,
     random_bytes: RandomBytes,
 ) -> RangeProof:
     """Prove the range of the rows of `vector_groups`, which `blindings` lists in the same order."""
-    mask_bytes = random_bytes(DIGIT_COUNT * REPETITION_COUNT * VECTOR_LENGTH)
-    digits = np.frombuffer(mask_bytes, np.int8).reshape(_DIGITS_SHAPE).copy()
+    mask_bytes = random_bytes(DIGIT_COUNT * REPETITION_COUNT * vector_length)
+    digits = np.frombuffer(mask_bytes, np.int8).reshape(DIGIT_COUNT, REPETITION_COUNT, -1).copy()
     # Masks are uniform on 2**95 values, which leaves the top digit room for the sums.
     digits[-1] >>= 1
     mask_blindings = draw_uniform_scalars(random_bytes, REPETITION_COUNT)
     masks = encode_points(commit_digit_planes(list(digits), mask_blindings))
     subset_bits = _draw_subset_bits(transcript, masks, len(blindings))
-    carry = _sum_subsets(subset_bits, vector_groups)
+    carry = _sum_subsets(subset_bits, vector_groups, vector_length)
     for plane in digits:
         shifted = carry + plane + 128
         plane[...] = (shifted & 255) - 128
@@ -75,12 +74,13 @@ def verify_range(transcript: Transcript, proof: RangeProof, batch: OpeningBatch)
     """Add the equations of the untrusted `proof` to `batch`, which the caller must check."""
     masks = decode_points("range_proof.masks", proof.masks, REPETITION_COUNT)
     blindings = decode_scalars("range_proof.blindings", proof.blindings, REPETITION_COUNT)
-    check_length("range_proof.responses", len(proof.responses), int(np.prod(_DIGITS_SHAPE)))
+    response_size = DIGIT_COUNT * REPETITION_COUNT * batch.vector_length
+    check_length("range_proof.responses", len(proof.responses), response_size)
     subset_bits = _draw_subset_bits(transcript, proof.masks, batch.commitment_count)
     transcript.absorb_messages(proof.responses, proof.blindings)
     weights = batch.draw_weights(REPETITION_COUNT)
     digit_weights = np.concatenate([weights * 256**index for index in range(DIGIT_COUNT)])
-    digits = np.frombuffer(proof.responses, np.int8).reshape(-1, VECTOR_LENGTH)
+    digits = np.frombuffer(proof.responses, np.int8).reshape(-1, batch.vector_length)
     batch.add_equation(
         vector=combine_rows(digit_weights, digits),
         blinding=compute_dot_product(weights, blindings),
@@ -95,9 +95,11 @@ def _draw_subset_bits(transcript: Transcript, masks: bytes, commitment_count: in
     return transcript.draw_bits((REPETITION_COUNT, commitment_count))
 
 
-def _sum_subsets(subset_bits: IntArray, vector_groups: Iterable[IntArray]) -> IntArray:
+def _sum_subsets(
+    subset_bits: IntArray, vector_groups: Iterable[IntArray], vector_length: int
+) -> IntArray:
     # float64 is exact here: honest entries are below 2**28, and there are fewer than 2**20.
-    sums = np.zeros((REPETITION_COUNT, VECTOR_LENGTH))
+    sums = np.zeros((REPETITION_COUNT, vector_length))
     start = 0
     for vectors in vector_groups:
         group_bits = subset_bits[:, start : start + len(vectors)]

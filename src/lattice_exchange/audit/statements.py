@@ -4,7 +4,7 @@ Each class draws its challenges from the transcript, and merges many equations i
 squares. A false equation makes that sum a nonzero polynomial in the challenges.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 import numpy as np
 
@@ -17,7 +17,6 @@ from lattice_exchange.audit.parameters import (
     PROJECTION_COUNT,
     RESIDUE_MODULUS,
     RESIDUE_VARIANCE,
-    VECTOR_LENGTH,
     get_excess_bound,
 )
 from lattice_exchange.audit.scalars import (
@@ -45,7 +44,7 @@ class NormStatement:
         self.row_count = len(layout.blocks)
         self.column_count = layout.column_count
         self.block_scalars = transcript.draw_scalars(self.row_count)
-        self.position_weights = transcript.draw_scalars(VECTOR_LENGTH)
+        self.position_weights = transcript.draw_scalars(layout.vector_length)
         self.weights: ScalarArray | None = self.position_weights
         occupancy = _combine_indicators(layout.blocks, self.block_scalars**2)
         self.claimed_sum = NORM_BOUND**2 * compute_dot_product(self.position_weights, occupancy)
@@ -57,7 +56,7 @@ class NormStatement:
         scalars = np.zeros(self._layout.commitment_count, object)
         block_scalars = row_scalars * self.block_scalars % GROUP_ORDER
         scalars[self._layout.table_columns] = np.outer(block_scalars, column_scalars).ravel()
-        return scalars, np.zeros(VECTOR_LENGTH, object)
+        return scalars, np.zeros(self._layout.vector_length, object)
 
 
 class MomentStatement:
@@ -103,7 +102,7 @@ class MomentStatement:
                 + scalar**2 * bound
                 + compute_dot_product(offsets, offsets)
             )
-            noise_offsets.append(split_into_vectors(offsets * signs))
+            noise_offsets.append(split_into_vectors(offsets * signs, layout.vector_length))
             noise_scalars += [scalar] * len(noise_offsets[-1])
         self.noise_scalars = build_scalars(noise_scalars)
         self.noise_offsets: ScalarArray = np.concatenate(noise_offsets)
@@ -156,7 +155,7 @@ class DuplicateStatement:
         squares = self.projection_scalars**2
         half_steps = compute_excess_steps(header).astype(object) * pow(2, -1, GROUP_ORDER)
         offsets = (-squares * half_steps[:, None]).ravel() % GROUP_ORDER
-        self.excess_offsets: ScalarArray = split_into_vectors(offsets)
+        self.excess_offsets: ScalarArray = split_into_vectors(offsets, layout.vector_length)
         self.row_count = len(layout.tested_blocks) + layout.class_count + len(self.excess_offsets)
         means = RESIDUE_VARIANCE * build_scalars(header.tested_counts)
         self.claimed_sum = (
@@ -198,9 +197,9 @@ def _get_class_indices(blocks: Iterable[Block]) -> IntArray:
     return np.array([block.class_index for block in blocks])
 
 
-def _combine_indicators(blocks: Iterable[Block], scalars: ScalarArray) -> ScalarArray:
+def _combine_indicators(blocks: Sequence[Block], scalars: ScalarArray) -> ScalarArray:
     """Return the sum of `scalars[k]` times the vector that is one at the rows of block k."""
-    sums_by_last_row = np.zeros(VECTOR_LENGTH, object)
+    sums_by_last_row = np.zeros(blocks[0].vector_length, object)
     for block, scalar in zip(blocks, scalars, strict=True):
         sums_by_last_row[block.row_count - 1] += scalar
     return reduce_scalars(np.cumsum(sums_by_last_row[::-1])[::-1])

@@ -15,7 +15,6 @@ from lattice_exchange.audit import pedersen
 from lattice_exchange.audit.curve import decode_points, encode_points
 from lattice_exchange.audit.errors import build_audit_error, check_length
 from lattice_exchange.audit.opening_batch import OpeningBatch
-from lattice_exchange.audit.parameters import VECTOR_LENGTH
 from lattice_exchange.audit.scalars import (
     GROUP_ORDER,
     build_scalars,
@@ -33,7 +32,7 @@ class Statement(Protocol):
     """A grid whose vectors are public affine functions of the committed vectors.
 
     Attributes:
-        weights: The weight of each of the 1024 positions, or None for all ones.
+        weights: The weight of each position in a vector, or None for all ones.
         claimed_sum: The claimed sum of the weighted squared norms over the grid.
     """
 
@@ -112,7 +111,7 @@ class SumOfSquaresProver:
         challenges = []
         while len(rows) > 1:
             if len(rows) % 2:
-                rows.append(np.zeros(VECTOR_LENGTH, object))
+                rows.append(np.zeros_like(rows[0]))
             square_sum = cross_sum = 0
             for left, right in zip(rows[::2], rows[1::2], strict=True):
                 weighted_left = _apply_weights(self._statement, left)
@@ -141,7 +140,7 @@ class SumOfSquaresProver:
         return challenge
 
     def _open_vector(self, vector: ScalarArray, vector_blinding: int) -> SumOfSquaresProof:
-        mask = draw_uniform_scalars(self._random_bytes, VECTOR_LENGTH)
+        mask = draw_uniform_scalars(self._random_bytes, len(vector))
         mask_blinding, square_blinding, cross_blinding = draw_uniform_scalars(self._random_bytes, 3)
         weighted_mask = _apply_weights(self._statement, mask)
         commitments = [
@@ -170,8 +169,8 @@ def verify_sum_of_squares(
     check_length(f"{name} rounds", len(proof.rounds), round_count)
     round_points = [decode_points(f"{name} round", message, 2) for message in proof.rounds]
     masks = decode_points(f"{name} masks", proof.masks, 3)
-    response = decode_scalars(f"{name} response", proof.response, VECTOR_LENGTH + 2)
-    vector, (vector_blinding, norm_blinding) = response[:VECTOR_LENGTH], response[VECTOR_LENGTH:]
+    response = decode_scalars(f"{name} response", proof.response, batch.vector_length + 2)
+    vector, (vector_blinding, norm_blinding) = response[:-2], response[-2:]
     challenges = [_draw_challenge(transcript, message) for message in proof.rounds]
     challenge = _draw_challenge(transcript, proof.masks)
     transcript.absorb_messages(proof.response)

@@ -12,7 +12,7 @@ from lattice_exchange.audit import duplicate_test
 from lattice_exchange.audit.header import ManifestHeader
 from lattice_exchange.audit.layout import Block, Layout
 from lattice_exchange.audit.padding import read_block_columns
-from lattice_exchange.audit.parameters import PROJECTION_COUNT, VECTOR_LENGTH
+from lattice_exchange.audit.parameters import PROJECTION_COUNT
 from lattice_exchange.audit.scalars import (
     WeightedGram,
     build_scalars,
@@ -49,12 +49,14 @@ class Witness:
             self.residue_grams[block.class_index] += _compute_gram(self.divide_block(block)[1])
         square_sums = np.diagonal(self.residue_grams, axis1=1, axis2=2)
         excesses, slacks = duplicate_test.compute_excesses(header, square_sums)
-        self.excess_vectors = duplicate_test.build_excess_vectors(excesses)
-        self.slack_vectors = duplicate_test.build_slack_vectors(slacks)
+        self.excess_vectors = duplicate_test.build_excess_vectors(
+            excesses, self.layout.vector_length
+        )
+        self.slack_vectors = duplicate_test.build_slack_vectors(slacks, self.layout.vector_length)
 
     def divide_block(self, block: Block) -> tuple[IntArray, IntArray]:
         """Return the quotient columns and residue columns of the tested `block`."""
-        return self._projections.divide_records(block.class_index, self.rows[block.row_range])
+        return self._projections.divide_records(block, self.rows[block.row_range])
 
     def iterate_manifest_vectors(self) -> Iterator[IntArray]:
         """Yield the vectors that the manifest commits to, in groups and in order."""
@@ -134,7 +136,7 @@ class MomentGrid:
         affine_map = np.concatenate([build_scalars([1]), statement.direction]) * column_scalars
         rows = []
         for block in layout.blocks:
-            columns = np.zeros((1 + layout.dimension, VECTOR_LENGTH), np.int8)
+            columns = np.zeros((1 + layout.dimension, layout.vector_length), np.int8)
             columns[0, : block.row_count] = 1
             columns[1:, : block.row_count] = self.witness.rows[block.row_range].T
             class_scalar = statement.class_scalars[block.class_index]
@@ -175,7 +177,9 @@ class DuplicateGrid:
         return [*residue_rows, *slack_rows, *(self._shift_excesses() * column_scalars[0])]
 
     def _get_class_slack_vectors(self) -> IntArray:
-        return self.witness.slack_vectors.reshape(-1, PROJECTION_COUNT, VECTOR_LENGTH)
+        return self.witness.slack_vectors.reshape(
+            self.witness.layout.class_count, PROJECTION_COUNT, -1
+        )
 
     def _shift_excesses(self) -> ScalarArray:
         return reduce_scalars(self.statement.excess_offsets + self.witness.excess_vectors)

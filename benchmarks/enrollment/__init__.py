@@ -1,0 +1,1 @@
+"""CPU time, memory and message sizes of the audits, beside their roofline."""
