@@ -16,7 +16,7 @@ DEFAULT_ORDER = 4  # The result of `select_order(DEFAULT_EPSILON, DEFAULT_DELTA)
 MIN_NOISE_MULTIPLIER = 0.3
 
 # The part of delta that covers the enrollment's noise redraws and its duplicate verdict.
-RESERVED_DELTA_SHARE = 0.2
+RESERVED_DELTA_SHARE = 0.5
 
 Curve = tuple[float, ...]
 ZERO_CURVE: Curve = (0.0,) * len(ORDERS)

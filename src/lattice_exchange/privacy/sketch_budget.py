@@ -3,6 +3,10 @@
 # A sketch uses one of these values. Those below 0.03 serve repeated enrollments, low ceilings and
 # privacy units of several records.
 SKETCH_RHO_VALUES = (0.25, 0.125, 0.06, 0.03, 0.015, 0.008, 0.004, 0.002)
+MIN_SKETCH_RHO = SKETCH_RHO_VALUES[-1]
+
+# Each enrollment takes up to 3e-8 of the reserved part of delta.
+MAX_ENROLLMENTS_PER_BATCH = 16
 
 # The cost of the noisy row count of an ingestion batch: a standard deviation of 71 units.
 ROW_COUNT_RHO = 1e-4
@@ -20,15 +24,9 @@ def get_published_rho(noisy_row_count: int) -> float:
     return next(rhos, _LARGE_SELLER_RHO)
 
 
-def select_sketch_rho(
-    noisy_row_count: int, remaining_rho: float, records_per_unit: int = 1
-) -> float | None:
-    """Return the per-record rho of the next sketch, or None if `remaining_rho` is too small.
-
-    A privacy unit with `records_per_unit` records bears `records_per_unit ** 2` times the result.
-    """
-    affordable_rho = remaining_rho / records_per_unit**2
-    if affordable_rho < SKETCH_RHO_VALUES[-1]:
-        return None
+def select_sketch_rho(noisy_row_count: int, affordable_rho: float) -> float:
+    """Return the rho of the next sketch, given the per-record rho that is left for sketches."""
+    if affordable_rho < MIN_SKETCH_RHO:
+        raise ValueError(f"affordable_rho must be at least {MIN_SKETCH_RHO}, got {affordable_rho}")
     limit = min(get_published_rho(noisy_row_count), _MAX_SHARE_OF_REMAINING * affordable_rho)
-    return next((rho for rho in SKETCH_RHO_VALUES if rho <= limit), SKETCH_RHO_VALUES[-1])
+    return next((rho for rho in SKETCH_RHO_VALUES if rho <= limit), MIN_SKETCH_RHO)

@@ -85,8 +85,16 @@ def decode_frame(data: str | bytes) -> Frame:
 class Channel:
     """One end of a connection. `serve` must be running for `request` to receive its reply."""
 
-    def __init__(self, socket: Socket) -> None:
+    def __init__(
+        self,
+        socket: Socket,
+        *,
+        decode: Callable[[msgspec.Raw], Message] = decode_message,
+        max_concurrent_requests: int = MAX_CONCURRENT_REQUESTS,
+    ) -> None:
         self._socket = socket
+        self._decode = decode
+        self._max_concurrent_requests = max_concurrent_requests
         self._request_ids = itertools.count(1)
         self._replies: dict[int, asyncio.Future[Frame | None]] = {}
         self._handler_tasks: set[asyncio.Task[None]] = set()
@@ -113,7 +121,7 @@ class Channel:
             del self._replies[request_id]
         if frame is None:
             raise ConnectionError("the connection closed before the reply")
-        reply = decode_message(frame.body)
+        reply = self._decode(frame.body)
         if isinstance(reply, Refusal):
             raise RefusedError(reply.code, reply.retry_after_seconds)
         if not isinstance(reply, reply_type):
@@ -167,7 +175,7 @@ class Channel:
             future = self._replies.get(frame.request_id)
             if future is not None and not future.done():
                 future.set_result(frame)
-        elif len(self._handler_tasks) >= MAX_CONCURRENT_REQUESTS:
+        elif len(self._handler_tasks) >= self._max_concurrent_requests:
             await self._reply(frame, Refusal(RefusalCode.RATE_LIMITED, retry_after_seconds=1.0))
         else:
             task = asyncio.create_task(self._handle(frame, handler, on_error))
@@ -178,7 +186,7 @@ class Channel:
         self, frame: Frame, handler: Handler, on_error: Callable[[Exception], None]
     ) -> None:
         try:
-            message = decode_message(frame.body)
+            message = self._decode(frame.body)
         except LatticeError:
             await self._reply(frame, Refusal(RefusalCode.INVALID_REQUEST))
             return

@@ -19,8 +19,8 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 PROTOCOL_VERSION = 1
 
-# The largest message is the manifest of 2,097,152 rows of 256 dimensions, about 17 MB.
-MAX_FRAME_BYTES = 24 * 2**20
+# The largest message is an enrollment answer of up to 32 MiB.
+MAX_FRAME_BYTES = 33 * 2**20
 MAX_HIDDEN_UNITS = 512
 MAX_ROUND_COUNT = 2_000
 MAX_STEP_COUNT = 20_000
@@ -121,6 +121,7 @@ class Spending(Part, frozen=True):
     batch_id: Annotated[int, Meta(ge=1, le=MAX_BATCH_COUNT)]
     purpose: Purpose
     divergences: Annotated[tuple[Rho, ...], Meta(max_length=64)]
+    release_count: Count = 0
 
 
 class Checkpoint(Message, frozen=True):
@@ -183,11 +184,17 @@ class Welcome(Message, frozen=True):
 
 
 class Heartbeat(Message, frozen=True):
-    """The seller's status, sent periodically and after each change. It has no reply."""
+    """The seller's status, sent periodically and after each change. It has no reply.
+
+    `is_enrolling` is true while the seller is preparing or proving a commitment, and
+    `has_enrollment_problem` once its latest attempt has ended without a listing.
+    """
 
     commitment_id: Identifier | None
     policy: Policy
     budget: Budget
+    is_enrolling: bool = False
+    has_enrollment_problem: bool = False
 
 
 class ManifestOffer(Message, frozen=True):

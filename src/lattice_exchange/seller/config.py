@@ -26,6 +26,14 @@ class SellerConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit
             `max_concurrent_enrollments` ingestions or enrollments at a time.
         max_concurrent_enrollments: See `enrollment_lock_directory`.
         worker_idle_seconds: How long the subprocess that reads records outlives its last job.
+        duplicate_allowance: 1.25, 2.5, 5 or 10. A higher value lets clustered records pass the
+            duplicate test, and lowers the size that the exchange credits in proportion.
+        checkpoint_file: A second copy of the spent budget, on storage that is not restored with
+            `data_directory`. With it, recovery from an old disk does not rely on the exchange.
+        keep_sent_messages: Keep the bytes of each sent message, not only its fields and digest.
+            Off by default, because a pilot sends up to 15 MB; turn it on for an outside audit
+            (journal/seller-node.md).
+        proxy_url: An HTTP proxy through which to reach the gateways.
         version: The version of this format.
     """
 
@@ -37,6 +45,10 @@ class SellerConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit
     enrollment_lock_directory: str | None = None
     max_concurrent_enrollments: Annotated[int, Meta(ge=1)] = 1
     worker_idle_seconds: Annotated[float, Meta(ge=0)] = 10.0
+    duplicate_allowance: Annotated[float, Meta(ge=1.25, le=10)] = 1.25
+    checkpoint_file: str | None = None
+    keep_sent_messages: bool = False
+    proxy_url: str | None = None
     version: Annotated[int, Meta(ge=1, le=1)] = 1
 
 
