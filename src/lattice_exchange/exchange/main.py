@@ -12,6 +12,7 @@ import uvloop
 from filelock import FileLock, Timeout
 
 from lattice_exchange.exchange.config import ExchangeConfig
+from lattice_exchange.exchange.console.router import build_console_router
 from lattice_exchange.exchange.http.app import create_app
 from lattice_exchange.exchange.market_services import open_market_services
 from lattice_exchange.exchange.node_context import open_node
@@ -39,7 +40,7 @@ async def _serve(config: ExchangeConfig) -> None:
     async with open_node(config) as node, open_market_services(node) as market:
         server = uvicorn.Server(
             uvicorn.Config(
-                create_app(node, market),
+                create_app(node, market, [build_console_router(node)]),
                 host=config.listen_host,
                 port=config.api_port,
                 ssl_certfile=config.certificate_file,

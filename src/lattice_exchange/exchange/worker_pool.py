@@ -152,7 +152,8 @@ class WorkerPool:
                 await worker.stop()
 
     async def _wait_for_job(self, worker_index: int) -> Job[_Call]:
-        assignment = self._idle_workers[worker_index] = asyncio.get_running_loop().create_future()
+        assignment: asyncio.Future[Job[_Call]] = asyncio.get_running_loop().create_future()
+        self._idle_workers[worker_index] = assignment
         self._dispatch_jobs()
         try:
             return await asyncio.shield(assignment)

@@ -1,0 +1,93 @@
+"""Two nodes' directories on one store."""
+
+import asyncio
+
+import pytest
+
+from lattice_exchange.exchange.api_keys import hash_secret
+from lattice_exchange.exchange.directory import Directory
+from lattice_exchange.protocol.api_operator import AdmissionRequest, PartyUpdate, SettingsUpdate
+from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.store.config import SqliteConfig, open_store
+
+
+@pytest.fixture
+def run_scenario(tmp_path):
+    async def run_on_new_store(scenario):
+        store = await open_store(SqliteConfig(str(tmp_path / "store.db")))
+        try:
+            await scenario(store, *(Directory(store, hash_secret("operator")) for _ in range(2)))
+        finally:
+            await store.close()
+
+    return lambda scenario: asyncio.run(run_on_new_store(scenario))
+
+
+def test_suspension_revocation_and_key_replacement_apply_at_once_on_another_node(run_scenario):
+    async def change_party(_, first, second):
+        old_key = (await first.admit_party(AdmissionRequest("b", "buyer"))).api_key
+        assert (await second.authenticate(old_key)).party_id == "b"
+        new_key = (await first.admit_party(AdmissionRequest("b", "buyer"))).api_key
+        with pytest.raises(LatticeError, match=r"^unauthenticated"):
+            await second.authenticate(old_key)
+
+        await first.update_party("b", PartyUpdate(status="suspended"))
+        with pytest.raises(LatticeError, match=r"^forbidden"):
+            await second.authenticate(new_key)
+        await first.update_party("b", PartyUpdate(status="active"))
+        assert (await second.authenticate(new_key)).role == "buyer"
+
+        await first.update_party("b", PartyUpdate(status="revoked"))
+        with pytest.raises(LatticeError, match=r"^unauthenticated"):
+            await second.authenticate(new_key)
+        with pytest.raises(LatticeError, match="permanently revoked"):
+            await second.update_party("b", PartyUpdate(status="active"))
+        with pytest.raises(LatticeError, match="revoked"):
+            await second.admit_party(AdmissionRequest("b", "buyer"))
+
+    run_scenario(change_party)
+
+
+def test_concurrent_updates_on_two_nodes_both_apply_and_are_logged(run_scenario):
+    async def update_concurrently(_, first, second):
+        await asyncio.gather(
+            first.update_settings(SettingsUpdate(cents_per_point=7)),
+            second.update_settings(SettingsUpdate(reserve_share=0.5)),
+        )
+        await first.refresh()
+
+        assert (first.settings.cents_per_point, first.settings.reserve_share) == (7, 0.5)
+        assert len((await first.list_actions(None, 10)).items) == 2
+
+    run_scenario(update_concurrently)
+
+
+def test_join_token_binds_exactly_one_key(run_scenario):
+    async def redeem_concurrently(_, first, second):
+        token = (await first.admit_party(AdmissionRequest("s", "seller"))).join_token
+
+        outcomes = await asyncio.gather(
+            first.redeem_join_token(token, "key-0"),
+            second.redeem_join_token(token, "key-1"),
+            return_exceptions=True,
+        )
+
+        assert outcomes.count("s") == 1
+        accepted_key = f"key-{outcomes.index('s')}"
+        assert await first.redeem_join_token(token, accepted_key) == "s"
+        assert first.get_seller_key_hash("s") == accepted_key
+
+    run_scenario(redeem_concurrently)
+
+
+def test_store_holds_no_secret(run_scenario):
+    async def admit_seller(store, first, _):
+        admission = await first.admit_party(AdmissionRequest("s", "seller"))
+
+        stored = b"".join([document.value async for document in store.iterate("")])
+
+        assert hash_secret(admission.api_key).encode() in stored
+        assert admission.api_key.encode() not in stored
+        assert admission.join_token.encode() not in stored
+
+    run_scenario(admit_seller)

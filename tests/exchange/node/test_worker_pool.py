@@ -1,0 +1,126 @@
+"""The pool with real worker processes."""
+
+import asyncio
+import os
+import signal
+import subprocess
+import sys
+import time
+from contextlib import ExitStack
+
+import psutil
+import pytest
+
+from lattice_exchange.exchange.errors import RateLimitError
+from lattice_exchange.exchange.metrics import NodeMetrics
+from lattice_exchange.exchange.worker_pool import WorkerPool
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.specs import ModelSpec
+from tests.support.waiting import wait_until
+
+BUSY_NODE_PROGRAM = """
+import asyncio, os, time
+from lattice_exchange.exchange.worker_process import WorkerProcess
+
+async def start_long_call():
+    worker = await WorkerProcess.start()
+    pid = await worker.call_function(os.getpid, ())
+    call = asyncio.create_task(worker.call_function(time.sleep, (3600,)))
+    await asyncio.sleep(0)
+    print(pid, flush=True)
+    await call
+
+asyncio.run(start_long_call())
+"""
+
+
+def run_with_pool(scenario):
+    async def run_scenario():
+        pool = WorkerPool(worker_count=1, max_queue_seconds=5.0, metrics=NodeMetrics())
+        async with pool.start_workers():
+            await scenario(pool)
+
+    asyncio.run(run_scenario())
+
+
+def test_errors_propagate_and_the_worker_survives():
+    async def check_errors(pool):
+        pid = await pool.run(os.getpid)
+        with pytest.raises(LatticeError) as refusal:
+            await pool.run(ModelSpec, "forest")
+        with pytest.raises(LatticeError) as defect:
+            await pool.run(int, "record value")
+
+        assert refusal.value.code is ErrorCode.INVALID_REQUEST
+        assert defect.value.code is ErrorCode.INTERNAL_ERROR
+        assert "record value" not in defect.value.message
+        assert await pool.run(os.getpid) == pid
+        assert await pool.run(os.getenv, "OPENBLAS_NUM_THREADS") == "1"
+
+    run_with_pool(check_errors)
+
+
+def test_job_is_rerun_after_its_worker_is_killed():
+    async def kill_worker(pool):
+        pid = await pool.run(os.getpid)
+        os.kill(pid, signal.SIGSTOP)
+        job = asyncio.create_task(pool.run(os.getpid))
+        await asyncio.sleep(0.01)
+        os.kill(pid, signal.SIGKILL)
+
+        assert await job != pid
+
+    run_with_pool(kill_worker)
+
+
+def test_job_that_kills_every_worker_is_refused_and_the_pool_recovers():
+    async def crash_workers(pool):
+        with pytest.raises(LatticeError) as error:
+            await pool.run(os._exit, 1)
+
+        assert error.value.code is ErrorCode.UNAVAILABLE
+        assert await pool.run(abs, -3) == 3
+
+    run_with_pool(crash_workers)
+
+
+def test_cancelled_job_leaves_the_queue():
+    async def cancel_job(pool):
+        jobs = [asyncio.create_task(pool.run(time.sleep, 3600)) for _ in range(3)]
+        await asyncio.sleep(0)
+        assert pool.count_queued_jobs() >= 2
+
+        for job in jobs:
+            job.cancel()
+        await asyncio.gather(*jobs, return_exceptions=True)
+
+        assert pool.count_queued_jobs() == 0
+
+    run_with_pool(cancel_job)
+
+
+def test_admission_limits_each_buyer_separately():
+    pool = WorkerPool(worker_count=1, max_queue_seconds=5.0, metrics=NodeMetrics())
+    with ExitStack() as stack:
+        for _ in range(2):
+            stack.enter_context(pool.admit_request("flood", max_pending_count=2))
+        with pytest.raises(RateLimitError):
+            stack.enter_context(pool.admit_request("flood", max_pending_count=2))
+        stack.enter_context(pool.admit_request("other", max_pending_count=2))
+    with pool.admit_request("flood", max_pending_count=1):
+        pass
+
+
+def test_busy_worker_exits_when_its_node_is_killed():
+    command = [sys.executable, "-c", BUSY_NODE_PROGRAM]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as node:
+        worker = psutil.Process(int(node.stdout.readline()))
+        node.kill()
+
+    def has_exited():
+        try:
+            return worker.status() == psutil.STATUS_ZOMBIE
+        except psutil.NoSuchProcess:
+            return True
+
+    assert wait_until(has_exited, "the worker has exited")
