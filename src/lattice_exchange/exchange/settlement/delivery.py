@@ -142,9 +142,11 @@ class DeliveryService:
 
     async def _build_model(self, quote: Quote) -> tuple[PurchasedModel, float, str | None]:
         commitment_ids = {line.seller_id: line.commitment_id for line in quote.lines}
-        files = await self._node.market_cache.get_purchase_files(commitment_ids)
+        snapshot = await self._node.market_cache.get_purchase_snapshot(commitment_ids)
         task_file = await self._node.tasks.get_task_file(quote.buyer_id, quote.task_id)
-        return await self._node.workers.run(_train_model, files, task_file, tuple(commitment_ids))
+        return await self._node.workers.run(
+            _train_model, snapshot.files, task_file, tuple(commitment_ids)
+        )
 
 
 def _train_model(

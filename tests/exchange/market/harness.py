@@ -1,0 +1,370 @@
+"""Exchange nodes and scripted sellers in one event loop, over real TLS sockets and SQLite."""
+
+import asyncio
+import functools
+import inspect
+import os
+import secrets
+import time
+from collections import Counter
+from contextlib import AsyncExitStack, asynccontextmanager
+
+import msgspec
+import numpy as np
+from websockets.asyncio.client import connect
+
+from lattice_exchange.audit import possession
+from lattice_exchange.audit.commitment import commit_table
+from lattice_exchange.audit.enrollment_prover import prove_enrollment
+from lattice_exchange.exchange.background import run_in_background, run_periodically
+from lattice_exchange.exchange.config import load_config
+from lattice_exchange.exchange.market_services import open_market_services
+from lattice_exchange.exchange.node_context import NodeContext
+from lattice_exchange.exchange.provisioning import MarketKeys, NodeEndpoint, provision_node
+from lattice_exchange.ledger.types import build_buyer_account_id
+from lattice_exchange.privacy.noise import sample_discrete_gaussian
+from lattice_exchange.protocol import seller_messages as messages
+from lattice_exchange.protocol.api import encode_dataset
+from lattice_exchange.protocol.api_operator import AdmissionRequest, SchemaRequest
+from lattice_exchange.protocol.api_payments import PaymentRequest
+from lattice_exchange.protocol.api_quotes import Quote, QuoteLine
+from lattice_exchange.protocol.seller_channel import Channel
+from lattice_exchange.protocol.tls import create_client_context
+from lattice_exchange.simulation.cluster.ports import LOOPBACK_HOST, reserve_port
+from lattice_exchange.store.config import SqliteConfig, open_store
+from tests.audit.harness import arrange_honestly, generate_records
+from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS
+
+BUYER_ID = "buyer"
+DEPOSIT_CENTS = 1_000_000
+LINE_CENTS = 700
+DIMENSION = 8
+BUDGET = messages.Budget(4, 0.25, 0.75, 0.2, 0.75, 0.2, 3.5, 10.0, 1e-6)
+NO_PILOTS = messages.Policy(approved_purposes=())
+MARKET_SETTINGS = {
+    "heartbeat_interval_seconds": 0.1,
+    "presence_timeout_seconds": DEFAULT_TIMEOUT_SECONDS,
+    "audit_timeout_seconds": DEFAULT_TIMEOUT_SECONDS,
+    "random_audit_interval_seconds": 1e12,
+}
+
+
+def run_with_market(node_count=1, **settings):
+    """Make an asynchronous test that takes a `TestMarket` into a synchronous one."""
+
+    def decorate(test):
+        @functools.wraps(test)
+        def run_test(tmp_path, **arguments):
+            async def run():
+                async with (
+                    asyncio.timeout(DEFAULT_TIMEOUT_SECONDS),
+                    open_market(tmp_path, node_count, settings) as market,
+                ):
+                    await test(market, **arguments)
+
+            asyncio.run(run())
+
+        market, *others = inspect.signature(test).parameters.values()
+        run_test.__signature__ = inspect.Signature([market.replace(name="tmp_path"), *others])
+        return run_test
+
+    return decorate
+
+
+async def wait_until(predicate):
+    """Return the first truthy result of `predicate`, which may be asynchronous."""
+    while True:
+        result = predicate()
+        if result := await result if inspect.isawaitable(result) else result:
+            return result
+        await asyncio.sleep(0.02)
+
+
+@asynccontextmanager
+async def open_market(directory, node_count, settings):
+    market = TestMarket(directory, MARKET_SETTINGS | settings)
+    try:
+        for _ in range(node_count):
+            await market.start_node()
+        await market.prepare()
+        yield market
+    finally:
+        await market.close()
+
+
+class TestMarket:
+    """`nodes[i]` is a node's context and `services[i]` its market services."""
+
+    __test__ = False
+
+    def __init__(self, directory, settings):
+        self.directory = directory
+        self.keys = MarketKeys.load_or_create(directory / "keys")
+        self.nodes, self.services, self.sellers = [], [], []
+        self._settings = settings
+        self._stacks = []
+
+    @property
+    def ledger(self):
+        return self.nodes[-1].ledger
+
+    async def start_node(self):
+        node_id = f"node-{len(self.nodes)}"
+        endpoint = NodeEndpoint(LOOPBACK_HOST, reserve_port(), reserve_port(), LOOPBACK_HOST)
+        store_config = SqliteConfig(str(self.directory / "store.db"))
+        config_file = provision_node(
+            self.directory / node_id,
+            *(node_id, endpoint, self.keys, store_config, {"market": self._settings}),
+        )
+        stack = AsyncExitStack()
+        self._stacks.append(stack)
+        store = await open_store(store_config)
+        stack.push_async_callback(store.close)
+        node = NodeContext(load_config(config_file), store)
+        node.workers.run = asyncio.to_thread
+        stack.push_async_callback(node.ledger.close)
+        refreshes = (node.directory.refresh, node.evidence.refresh, node.schemas.find_schema)
+        await stack.enter_async_context(
+            run_in_background(*(run_periodically(refresh, 0.1) for refresh in refreshes))
+        )
+        self.services.append(await stack.enter_async_context(open_market_services(node)))
+        self.nodes.append(node)
+
+    async def crash_node(self, index):
+        """Stop a node without letting it release its leases."""
+
+        async def keep_lease(_):
+            pass
+
+        self.nodes[index].leases.release = keep_lease
+        await self._stacks[index].aclose()
+
+    def configure(self, **settings):
+        for node in self.nodes:
+            market_config = msgspec.structs.replace(node.config.market, **settings)
+            node.config = msgspec.structs.replace(node.config, market=market_config)
+
+    async def prepare(self):
+        node = self.nodes[0]
+        rows, labels = generate_records(200, dimension=DIMENSION)
+        request = SchemaRequest(encode_dataset(rows, labels), ["0", "1"])
+        self.schema = await node.schemas.publish_schema(request)
+        await node.directory.admit_party(AdmissionRequest(BUYER_ID, "buyer"))
+        account_id = build_buyer_account_id(BUYER_ID)
+        await node.ledger.deposit(account_id, DEPOSIT_CENTS, idempotency_key="initial")
+
+    async def add_seller(self, node_index=0, policy=NO_PILOTS):
+        """Admit a seller and connect it to a node."""
+        seller = ScriptedSeller(self, f"seller-{len(self.sellers)}", policy)
+        self.sellers.append(seller)
+        await self.nodes[-1].directory.admit_party(AdmissionRequest(seller.seller_id, "seller"))
+        await seller.connect(node_index)
+        return seller
+
+    async def add_listed_seller(self, node_index=0, policy=NO_PILOTS):
+        """Return an enrolled seller, once every node offers it."""
+        seller = await self.add_seller(node_index, policy)
+        assert await seller.enroll() is not None
+        await self.wait_for_reason(seller, None)
+        return seller
+
+    async def wait_for_reason(self, seller, expected_reason, node_indices=None):
+        """Wait until nodes give `expected_reason` for omitting `seller` from a quote."""
+        views = [self.nodes[index].presence for index in node_indices or range(len(self.nodes))]
+        await wait_until(
+            lambda: all(
+                view.get_unavailable_reason(seller.seller_id, seller.commitment_id, BUYER_ID)
+                == expected_reason
+                for view in views
+            )
+        )
+
+    def build_payment_request(self, sellers, **changes):
+        """Sign a quote that needs neither a training job nor an outcome audit."""
+        lines = [QuoteLine(s.seller_id, s.commitment_id, 0.5, 1.0, LINE_CENTS) for s in sellers]
+        gains = ("predicted_gain", "deliverable_gain", "priced_gain", "surrogate_gain")
+        fields = dict.fromkeys(gains, 5.0) | {
+            "quote_id": f"quote_{secrets.token_hex(8)}",
+            "buyer_id": BUYER_ID,
+            "task_id": "task",
+            "metric": "accuracy",
+            "estimator_version": "test",
+            "issued_at": time.time(),
+            "expires_at": time.time() + 3_600,
+            "status": "complete",
+            "baseline_score": 50.0,
+            "gain_interval": (4.0, 6.0),
+            "reference_gain": 0.0,
+            "price_cents": LINE_CENTS * len(lines),
+            "lines": lines,
+            "omitted": [],
+            "pilot_ids": [],
+            "class_gains": {},
+            "group_gains": {},
+            "learning_curve": [],
+        }
+        signed = self.nodes[0].signer.sign_document(Quote(**fields | changes))
+        return PaymentRequest(signed, idempotency_key=fields["quote_id"])
+
+    async def hold_payment(self, sellers, node_index=0):
+        request = self.build_payment_request(sellers)
+        return await self.services[node_index].payments.create_payment(BUYER_ID, request)
+
+    async def wait_for_payment(self, payment):
+        return await self.services[-1].payments.wait_until_final(payment, DEFAULT_TIMEOUT_SECONDS)
+
+    async def pay(self, sellers, node_index=0):
+        return await self.wait_for_payment(await self.hold_payment(sellers, node_index))
+
+    async def get_status(self, seller):
+        (status,) = await self.services[-1].list_seller_statuses([seller.seller_id])
+        return status
+
+    async def close(self):
+        for seller in self.sellers:
+            await seller.disconnect()
+        for stack in self._stacks:
+            await stack.aclose()
+
+
+class ScriptedSeller:
+    """Gives real proofs about a small table, and keeps the protocol's rules for training.
+
+    Attributes:
+        requests: Everything that a gateway has sent.
+        overrides: By request type, a coroutine function that is awaited first. A result other
+            than None replaces the honest reply.
+        computed_rounds: How often each (pilot_id, round_index) was computed, and so released.
+    """
+
+    def __init__(self, market, seller_id, policy):
+        self._market = market
+        self.seller_id = seller_id
+        self.policy = policy
+        self.tls = market.keys.authority.issue_files(
+            market.directory / seller_id, "seller", seller_id
+        )
+        self.commitment_id = None
+        self.is_sending_heartbeats = True
+        self.requests, self.overrides = [], {}
+        self.opened_sessions, self.computed_rounds, self._latest_rounds = {}, Counter(), {}
+        self._verdicts = {}
+        self._sequence_number = 0
+        self._stack = AsyncExitStack()
+
+    async def connect(self, node_index=0):
+        await self.disconnect()
+        url = self._market.nodes[node_index].config.gateway_url
+        self.connection = await self._stack.enter_async_context(
+            connect(url, ssl=create_client_context(self.tls), max_size=None, proxy=None)
+        )
+        self.channel = Channel(self.connection)
+        await self._stack.enter_async_context(
+            run_in_background(self.channel.serve(self._handle_request, _raise_error))
+        )
+        self.welcome = await self.request(messages.Hello(), messages.Welcome)
+        await self._stack.enter_async_context(run_in_background(self._send_heartbeats()))
+
+    async def disconnect(self):
+        await self._stack.aclose()
+
+    async def request(self, message, reply_type=messages.Acknowledgement):
+        return await self.channel.request(
+            message, reply_type, timeout_seconds=DEFAULT_TIMEOUT_SECONDS
+        )
+
+    def list_requests(self, request_type):
+        return [request for request in self.requests if isinstance(request, request_type)]
+
+    def block_requests(self, request_type):
+        """Delay the answers to `request_type` until the returned event is set."""
+        event = asyncio.Event()
+
+        async def wait_for_event(_):
+            await event.wait()
+
+        self.overrides[request_type] = wait_for_event
+        return event
+
+    def commit(self, **changes):
+        """Commit to the table with the next sequence number, and return the encoded manifest."""
+        self._sequence_number += 1
+        self._table = arrange_honestly(*generate_records(400, dimension=DIMENSION))
+        arguments = {
+            "seller_id": self.seller_id,
+            "sequence_number": self._sequence_number,
+            "schema_hash": self._market.schema.hash,
+            "random_bytes": os.urandom,
+            "sample_noise": sample_discrete_gaussian,
+        }
+        self._manifest, self._opening = commit_table(self._table, **arguments | changes)
+        return self._manifest.encoded
+
+    async def enroll(self, manifest=None):
+        """Offer a manifest, and return the commitment ID of its verdict."""
+        manifest = manifest or self.commit()
+        await self.request(messages.ManifestOffer(manifest))
+        verdict = await wait_until(lambda: self._verdicts.get(messages.hash_manifest(manifest)))
+        return verdict.commitment_id
+
+    async def _send_heartbeats(self):
+        while True:
+            if self.is_sending_heartbeats:
+                heartbeat = messages.Heartbeat(self.commitment_id, self.policy, BUDGET)
+                await self.channel.notify(heartbeat)
+            await asyncio.sleep(0.05)
+
+    async def _handle_request(self, request):
+        self.requests.append(request)
+        override = self.overrides.get(type(request))
+        if override is not None and (reply := await override(request)) is not None:
+            return reply
+        return await self.answer_honestly(request)
+
+    async def answer_honestly(self, request):
+        match request:
+            case messages.EnrollmentChallenge():
+                answer = await self._prove(prove_enrollment, request.seed)
+                return messages.EnrollmentAnswer(answer.encoded)
+            case messages.EnrollmentVerdict():
+                self._verdicts[request.manifest_hash] = request
+                self.commitment_id = request.commitment_id or self.commitment_id
+            case messages.PossessionChallenge():
+                challenge = possession.PossessionChallenge(**msgspec.structs.asdict(request))
+                proof = await self._prove(possession.prove_possession, challenge)
+                return messages.PossessionAnswer(proof)
+            case messages.OpenTraining():
+                if self.opened_sessions.setdefault(request.pilot_id, request) != request:
+                    return messages.Refusal(messages.RefusalCode.CONFLICT)
+                return messages.TrainingOpened(rho=0.1, row_count=400, next_round_index=0)
+            case messages.TrainingRound():
+                return self._train_round(request)
+        return messages.Acknowledgement()
+
+    async def _prove(self, prove, challenge):
+        arguments = (self._manifest, self._opening, self._table.rows, challenge)
+        return await asyncio.to_thread(prove, *arguments, random_bytes=os.urandom)
+
+    def _train_round(self, request):
+        latest_index, update = self._latest_rounds.get(request.pilot_id, (-1, None))
+        if request.round_index < latest_index:
+            return messages.Refusal(messages.RefusalCode.STALE_ROUND)
+        if request.round_index > latest_index:
+            parameters = np.frombuffer(request.parameters, "<f4") + np.float32(0.001)
+            update = messages.TrainingUpdate(parameters.tobytes())
+            self._latest_rounds[request.pilot_id] = (request.round_index, update)
+            self.computed_rounds[request.pilot_id, request.round_index] += 1
+        return update
+
+
+def reply_with(reply):
+    """Return an override that answers every request with `reply`."""
+
+    async def override(_):
+        return reply
+
+    return override
+
+
+def _raise_error(error):
+    raise error

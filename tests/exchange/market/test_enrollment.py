@@ -1,0 +1,127 @@
+"""Enrollment, replacement, reissue and the limits on each."""
+
+import pytest
+
+from lattice_exchange.exchange.audits import reports
+from lattice_exchange.protocol import seller_messages as messages
+from lattice_exchange.protocol.api_operator import AuditReview
+from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.protocol.seller_channel import RefusedError
+from tests.exchange.market.harness import BUYER_ID, reply_with, run_with_market, wait_until
+
+FALSE_ANSWER = reply_with(messages.EnrollmentAnswer(b"not a proof"))
+
+
+async def list_failures(market):
+    return (await reports.list_failed_reports(market.nodes[-1].store, None, 100)).items
+
+
+@run_with_market(node_count=2)
+async def test_manifest_keeps_its_seed_across_a_node_crash(market):
+    seller = await market.add_seller(node_index=0)
+    manifest = seller.commit()
+    seller.block_requests(messages.EnrollmentChallenge)
+    await seller.request(messages.ManifestOffer(manifest))
+    await wait_until(lambda: seller.list_requests(messages.EnrollmentChallenge))
+    await market.crash_node(0)
+
+    seller.overrides.clear()
+    await seller.connect(node_index=1)
+    commitment_id = await seller.enroll(manifest)
+
+    first, second = seller.list_requests(messages.EnrollmentChallenge)
+    assert first == second
+    status = await market.get_status(seller)
+    assert (status.state, status.commitment_id) == ("listed", commitment_id)
+    sketch = await market.nodes[1].evidence.get_sketch(commitment_id)
+    assert status.row_count == sketch.header.credited_row_count > 0
+    assert await market.nodes[1].evidence.get_manifest(commitment_id) == manifest
+
+
+@run_with_market(max_failure_count=2)
+async def test_two_failures_need_a_review_before_the_next_enrollment(market):
+    seller = await market.add_seller()
+    seller.overrides[messages.EnrollmentChallenge] = FALSE_ANSWER
+    assert await seller.enroll() is None
+    assert await seller.enroll(seller.commit(seller_id="another-seller")) is None
+    status = await market.get_status(seller)
+    assert status.state == "rejected"
+    assert "seller_id" in status.reason
+    assert not (await market.ledger.get_catalogue()).listings
+
+    seller.overrides.clear()
+    manifest = seller.commit()
+    latest, _ = await list_failures(market)
+    await reports.review_failure(market.nodes[0].store, latest.audit_id, AuditReview("uphold"))
+    with pytest.raises(RefusedError, match="not_approved"):
+        await seller.enroll(manifest)
+    await reports.review_failure(market.nodes[0].store, latest.audit_id, AuditReview("reinstate"))
+
+    assert await seller.enroll(manifest) is not None
+    assert [report.review_decision for report in await list_failures(market)] == ["reinstate", None]
+
+
+@run_with_market(max_enrollments_per_day=2)
+async def test_abandoned_seed_is_a_failure_and_counts_towards_the_rate_limit(market):
+    seller = await market.add_seller()
+    seller.block_requests(messages.EnrollmentChallenge)
+    abandoned_manifest = seller.commit()
+    await seller.request(messages.ManifestOffer(abandoned_manifest))
+    await wait_until(lambda: seller.list_requests(messages.EnrollmentChallenge))
+    seller.overrides.clear()
+
+    assert await seller.enroll() is not None
+
+    assert [report.reason for report in await list_failures(market)] == [
+        "the seed was never answered"
+    ]
+    with pytest.raises(RefusedError, match="rate_limited") as error:
+        await seller.enroll()
+    assert error.value.retry_after_seconds > 0
+    market.configure(max_enrollments_per_day=3)
+    with pytest.raises(RefusedError, match="conflict"):
+        await seller.enroll(abandoned_manifest)
+
+
+@run_with_market()
+async def test_failed_replacement_keeps_the_listing_and_a_passed_one_replaces_it(market):
+    seller = await market.add_listed_seller()
+    first_id, request = seller.commitment_id, market.build_payment_request([seller])
+
+    seller.overrides[messages.EnrollmentChallenge] = FALSE_ANSWER
+    assert await seller.enroll() is None
+    assert (await market.get_status(seller)).commitment_id == first_id
+    seller.overrides.clear()
+    second_id = await seller.enroll()
+
+    assert (await market.get_status(seller)).commitment_id == second_id != first_id
+    with pytest.raises(LatticeError, match="commitment_replaced"):
+        await market.services[0].payments.create_payment(BUYER_ID, request)
+
+
+@run_with_market()
+async def test_reissue_keeps_the_evidence_and_a_retired_commitment_stays_delisted(market):
+    seller = await market.add_seller(policy=messages.Policy())
+    manifest = seller.commit()
+    original_id = await seller.enroll(manifest)
+    evidence = market.nodes[0].evidence
+    await wait_until(lambda: len(evidence.get_solo_pilot_ids(original_id)) == 2)
+
+    for _ in range(2):
+        await seller.request(messages.Reissue(original_id))
+    seller.commitment_id = reissued_id = messages.derive_reissued_id(original_id)
+
+    presences = market.nodes[0].presence.sellers
+    await wait_until(lambda: presences[seller.seller_id].piloted_commitment_id == reissued_id)
+    assert len(seller.opened_sessions) == 2
+    results = await evidence.get_pilot_results(evidence.get_solo_pilot_ids(reissued_id))
+    assert [result.commitment_ids for result in results] == [(reissued_id,)] * 2
+    assert (await market.pay([seller])).status == "settled"
+
+    await seller.request(messages.Retire(reissued_id))
+    with pytest.raises(RefusedError, match="unknown_commitment"):
+        await seller.request(messages.Reissue(reissued_id))
+    await seller.request(messages.ManifestOffer(manifest))
+    await wait_until(lambda: len(seller.list_requests(messages.EnrollmentVerdict)) == 2)
+    status = await market.get_status(seller)
+    assert (status.state, status.reason) == ("delisted", "retired")

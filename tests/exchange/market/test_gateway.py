@@ -1,0 +1,189 @@
+"""Who may connect, what they may send, and what each node then knows about them."""
+
+import asyncio
+from contextlib import asynccontextmanager
+from pathlib import Path
+
+import pytest
+from websockets.asyncio.client import connect
+
+from lattice_exchange.exchange.background import run_in_background
+from lattice_exchange.exchange.sellers.relay_messages import AuditRequest, AuditVerdict
+from lattice_exchange.protocol import certificates
+from lattice_exchange.protocol import seller_messages as messages
+from lattice_exchange.protocol.api_operator import AdmissionRequest, PartyUpdate
+from lattice_exchange.protocol.seller_channel import Channel, RefusedError
+from lattice_exchange.protocol.tls import create_anonymous_context
+from tests.exchange.market.harness import BUYER_ID, ScriptedSeller, run_with_market
+
+
+@asynccontextmanager
+async def connect_anonymously(market):
+    config = market.nodes[0].config
+    context = create_anonymous_context(config.ca_file)
+    async with connect(config.gateway_url, ssl=context, proxy=None) as connection:
+        channel = Channel(connection)
+        async with run_in_background(channel.serve(None, None)):
+            yield channel
+
+
+async def join_with_key(market, token, key_file):
+    request = messages.Join(token, certificates.create_signing_request(key_file))
+    async with connect_anonymously(market) as channel:
+        return await channel.request(request, messages.IssuedCertificate, timeout_seconds=60)
+
+
+@run_with_market()
+async def test_client_without_certificate_cannot_start_a_session(market):
+    async with connect_anonymously(market) as channel:
+        with pytest.raises(RefusedError, match="unauthenticated"):
+            await channel.request(messages.Hello(), messages.Welcome, timeout_seconds=60)
+
+
+@run_with_market()
+async def test_client_without_certificate_cannot_send_a_large_frame(market):
+    offer = messages.ManifestOffer(bytes(100_000))
+    async with connect_anonymously(market) as channel:
+        with pytest.raises(ConnectionError):
+            await channel.request(offer, messages.Acknowledgement, timeout_seconds=60)
+
+
+@pytest.mark.parametrize("party_id", ["never-admitted", BUYER_ID])
+@run_with_market()
+async def test_certificate_of_a_party_that_is_no_seller_is_refused(market, party_id):
+    seller = ScriptedSeller(market, party_id, messages.Policy())
+    market.sellers.append(seller)
+
+    with pytest.raises(ConnectionError):
+        await seller.connect()
+
+
+@run_with_market()
+async def test_seller_cannot_send_the_requests_of_a_node(market):
+    seller = await market.add_seller()
+
+    with pytest.raises(RefusedError, match="invalid_request"):
+        await seller.request(AuditRequest(seller.seller_id, "commitment", 1), AuditVerdict)
+
+
+@run_with_market()
+async def test_malformed_frame_ends_only_that_connection(market):
+    seller, other_seller = await market.add_seller(), await market.add_seller()
+
+    await seller.connection.send(b"\xc1 not a frame")
+
+    await seller.connection.wait_closed()
+    await market.wait_for_reason(seller, "offline")
+    await market.wait_for_reason(other_seller, None)
+
+
+@run_with_market()
+async def test_join_token_certifies_one_key_and_revokes_the_previous_one(market):
+    seller = await market.add_seller()
+    admission = await market.nodes[0].directory.admit_party(
+        AdmissionRequest(seller.seller_id, "seller")
+    )
+    new_files = certificates.get_tls_files(market.directory / "rejoined")
+    key_file = Path(new_files.key_file)
+
+    issued = await join_with_key(market, admission.join_token, key_file)
+
+    assert issued.seller_id == seller.seller_id
+    await seller.connection.wait_closed()
+    with pytest.raises(ConnectionError):
+        await seller.connect()
+    with pytest.raises(RefusedError, match="unauthenticated"):
+        await join_with_key(market, admission.join_token, market.directory / "other-key.pem")
+    retried = await join_with_key(market, admission.join_token, key_file)
+    certificates.install_certificate(new_files, retried.certificate)
+    seller.tls = type(new_files)(seller.tls.ca_file, new_files.certificate_file, new_files.key_file)
+    await seller.connect()
+    await market.wait_for_reason(seller, None)
+
+
+@run_with_market()
+async def test_renewal_certifies_only_the_key_of_the_connection(market):
+    seller = await market.add_seller()
+    own_request = certificates.create_signing_request(Path(seller.tls.key_file))
+    other_request = certificates.create_signing_request(market.directory / "other-key.pem")
+
+    issued = await seller.request(
+        messages.RenewCertificate(own_request), messages.IssuedCertificate
+    )
+    with pytest.raises(RefusedError, match="unauthenticated"):
+        await seller.request(messages.RenewCertificate(other_request), messages.IssuedCertificate)
+
+    certificates.install_certificate(seller.tls, issued.certificate)
+    await seller.connect()
+    await market.wait_for_reason(seller, None)
+
+
+@run_with_market(node_count=2)
+async def test_suspension_at_one_node_disconnects_the_seller_from_another(market):
+    seller = await market.add_seller(node_index=0)
+
+    await market.nodes[1].directory.update_party(seller.seller_id, PartyUpdate("suspended"))
+
+    await seller.connection.wait_closed()
+    with pytest.raises(ConnectionError):
+        await seller.connect(node_index=1)
+
+
+@run_with_market(node_count=2)
+async def test_checkpoint_never_moves_backwards_at_any_node(market):
+    seller = await market.add_seller(node_index=0)
+    older = messages.Checkpoint(1, 1, ())
+    newer = messages.Checkpoint(2, 1, (messages.Spending(1, "pilot", (0.5,)),))
+    assert await seller.request(newer, messages.Checkpoint) == newer
+
+    await seller.connect(node_index=1)
+
+    assert seller.welcome.checkpoint == newer
+    assert await seller.request(older, messages.Checkpoint) == newer
+
+
+@run_with_market()
+async def test_request_flood_is_rate_limited(market):
+    seller = await market.add_seller()
+    request = messages.RenewCertificate("not a signing request")
+    codes = set()
+
+    while messages.RefusalCode.RATE_LIMITED not in codes:
+        requests = [seller.request(request) for _ in range(50)]
+        codes |= {error.code for error in await asyncio.gather(*requests, return_exceptions=True)}
+
+    assert codes == {messages.RefusalCode.INVALID_REQUEST, messages.RefusalCode.RATE_LIMITED}
+
+
+@run_with_market(node_count=2)
+async def test_every_node_follows_the_policy_silence_and_departure_of_a_seller(market):
+    seller = await market.add_seller(node_index=0)
+    await market.wait_for_reason(seller, None)
+
+    for policy, reason in [
+        (messages.Policy(paused=True), "paused"),
+        (messages.Policy(approved_buyer_ids=("another-buyer",)), "buyer_not_approved"),
+        (messages.Policy(approved_buyer_ids=(BUYER_ID,)), None),
+    ]:
+        seller.policy = policy
+        await market.wait_for_reason(seller, reason)
+    market.configure(presence_timeout_seconds=0.6)
+    seller.is_sending_heartbeats = False
+    await market.wait_for_reason(seller, "unresponsive")
+    seller.is_sending_heartbeats = True
+    await market.wait_for_reason(seller, None)
+    await seller.disconnect()
+    await market.wait_for_reason(seller, "offline")
+
+
+@run_with_market(node_count=2, presence_timeout_seconds=2.0)
+async def test_sellers_of_a_dead_node_go_offline_until_they_fail_over(market):
+    seller = await market.add_seller(node_index=0)
+    await market.wait_for_reason(seller, None)
+
+    await market.crash_node(0)
+
+    await market.wait_for_reason(seller, "offline", node_indices=[1])
+    await seller.connect(node_index=1)
+    await market.wait_for_reason(seller, None, node_indices=[1])
+    assert market.nodes[1].presence.sellers[seller.seller_id].node_id == "node-1"

@@ -1,0 +1,226 @@
+"""Holds, possession audits and payouts, with sellers and nodes that fail."""
+
+import asyncio
+
+import msgspec
+import pytest
+
+from lattice_exchange.exchange.audits import reports
+from lattice_exchange.ledger.types import build_buyer_account_id, build_seller_account_id
+from lattice_exchange.protocol import seller_messages as messages
+from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.protocol.seller_channel import RefusedError
+from tests.exchange.market.harness import (
+    BUYER_ID,
+    DEPOSIT_CENTS,
+    LINE_CENTS,
+    reply_with,
+    run_with_market,
+    wait_until,
+)
+
+Challenge = messages.PossessionChallenge
+
+
+async def assert_paid(market, sellers, payment_count):
+    buyer = await market.ledger.get_account(build_buyer_account_id(BUYER_ID))
+    expected_cents = DEPOSIT_CENTS - LINE_CENTS * len(sellers) * payment_count
+    assert (buyer.available_cents, buyer.held_cents) == (expected_cents, 0)
+    for seller in sellers:
+        account = await market.ledger.get_account(build_seller_account_id(seller.seller_id))
+        assert account.available_cents + account.locked_cents == LINE_CENTS * payment_count
+
+
+@run_with_market(node_count=2)
+async def test_one_audit_covers_only_the_payments_held_before_its_seed(market):
+    seller = await market.add_listed_seller(node_index=0)
+    answer_allowed = seller.block_requests(Challenge)
+    payments = [await market.hold_payment([seller], node_index=1)]
+    await wait_until(lambda: seller.list_requests(Challenge))
+    payments += [await market.hold_payment([seller], node_index=0) for _ in range(5)]
+
+    answer_allowed.set()
+
+    assert {(await market.wait_for_payment(p)).status for p in payments} == {"settled"}
+    assert len({challenge.seed for challenge in seller.list_requests(Challenge)}) == 2
+    await assert_paid(market, [seller], len(payments))
+
+
+@pytest.mark.parametrize(
+    "reply",
+    [
+        messages.PossessionAnswer(bytes(8_257)),
+        messages.Refusal(messages.RefusalCode.SELF_CHECK_FAILED),
+        messages.Acknowledgement(),
+    ],
+    ids=["invalid proof", "refusal", "wrong reply type"],
+)
+@run_with_market(node_count=2)
+async def test_failed_audit_voids_the_payment_and_delists_only_that_seller(market, reply):
+    honest, dishonest = await market.add_listed_seller(0), await market.add_listed_seller(1)
+    dishonest.overrides[Challenge] = reply_with(reply)
+
+    payment = await market.pay([honest, dishonest])
+
+    assert (payment.status, payment.void_reason) == ("voided", "audit_failed")
+    await assert_paid(market, [honest, dishonest], 0)
+    assert list((await market.ledger.get_catalogue()).listings) == [honest.seller_id]
+    assert await reports.count_failures(market.nodes[0].store, dishonest.seller_id) == 1
+
+
+@run_with_market()
+async def test_replayed_proof_fails(market):
+    seller = await market.add_listed_seller()
+    assert (await market.pay([seller])).status == "settled"
+    old_proof = await seller.answer_honestly(seller.list_requests(Challenge)[0])
+    seller.overrides[Challenge] = reply_with(old_proof)
+
+    assert (await market.pay([seller])).void_reason == "audit_failed"
+
+
+@run_with_market(node_count=2)
+async def test_silence_voids_the_payment_is_not_fraud_and_buys_no_second_seed(market):
+    seller = await market.add_listed_seller(node_index=0)
+    market.configure(audit_timeout_seconds=0.3)
+    answer_allowed = seller.block_requests(Challenge)
+
+    payment = await market.pay([seller], node_index=1)
+
+    assert (payment.status, payment.void_reason) == ("voided", "audit_timeout")
+    await market.wait_for_reason(seller, "audit_overdue")
+    market.configure(audit_timeout_seconds=300.0)
+    await seller.connect(node_index=1)
+    with pytest.raises(RefusedError, match="unavailable"):
+        await seller.request(messages.Reissue(seller.commitment_id))
+    await market.wait_for_reason(seller, "audit_overdue")
+
+    answer_allowed.set()
+    await market.wait_for_reason(seller, None)
+    assert len(seller.list_requests(Challenge)) > 1
+    assert len(set(seller.list_requests(Challenge))) == 1
+    assert (await market.get_status(seller)).state == "listed"
+    assert await reports.count_failures(market.nodes[0].store, seller.seller_id) == 0
+    await assert_paid(market, [seller], 0)
+
+
+@run_with_market()
+async def test_answer_to_an_older_seed_does_not_cover_a_later_hold(market):
+    seller = await market.add_listed_seller()
+    market.configure(audit_timeout_seconds=0.3)
+    seller.block_requests(Challenge)
+    assert (await market.pay([seller])).void_reason == "audit_timeout"
+    await seller.disconnect()
+    market.configure(audit_timeout_seconds=300.0)
+    payment = await market.hold_payment([seller])
+
+    seller.overrides.clear()
+    await seller.connect()
+
+    assert (await market.wait_for_payment(payment)).status == "settled"
+    assert len(set(seller.list_requests(Challenge))) == 2
+
+
+@run_with_market(random_audit_interval_seconds=1.0)
+async def test_random_audit_delists_without_a_payment(market):
+    seller = await market.add_listed_seller()
+    seller.overrides[Challenge] = reply_with(messages.PossessionAnswer(b""))
+
+    async def get_failures():
+        return (await reports.list_failed_reports(market.nodes[0].store, None, 10)).items
+
+    (report,) = await wait_until(get_failures)
+
+    assert (report.kind, report.commitment_id) == ("random", seller.commitment_id)
+    status = await market.get_status(seller)
+    assert (status.state, status.reason) == ("delisted", "audit_failed")
+
+
+@pytest.mark.parametrize(
+    ("component", "method"),
+    [("ledger", "get_listing"), ("quotes", "retain_quote"), ("ledger", "settle_payment")],
+)
+@run_with_market(node_count=2)
+async def test_payment_is_resumed_when_its_node_crashes_before_a_step(market, component, method):
+    sellers = [await market.add_listed_seller(0), await market.add_listed_seller(1)]
+    step_reached = asyncio.Event()
+
+    async def stall(*_):
+        step_reached.set()
+        await asyncio.Future()
+
+    setattr(getattr(market.nodes[0], component), method, stall)
+    payment = await market.hold_payment(sellers, node_index=0)
+    await step_reached.wait()
+
+    await market.crash_node(0)
+    await sellers[0].connect(node_index=1)
+
+    assert (await market.wait_for_payment(payment)).status == "settled"
+    await assert_paid(market, sellers, 1)
+
+
+@run_with_market(node_count=2)
+async def test_node_that_wakes_after_a_void_does_not_pay(market):
+    seller = await market.add_listed_seller(node_index=1)
+    ledger, is_paused, may_wake = market.nodes[0].ledger, asyncio.Event(), asyncio.Event()
+    settle_payment, results = ledger.settle_payment, []
+
+    async def settle_after_pause(*arguments):
+        is_paused.set()
+        await may_wake.wait()
+        results.append(await settle_payment(*arguments))
+        return results[-1]
+
+    ledger.settle_payment = market.nodes[1].ledger.settle_payment = settle_after_pause
+    payment = await market.hold_payment([seller], node_index=0)
+    await is_paused.wait()
+    await market.ledger.void_payment(payment.payment_id, "hold_expired")
+
+    may_wake.set()
+
+    await wait_until(lambda: results)
+    assert results[0].status == "voided"
+    await assert_paid(market, [seller], 0)
+
+
+@run_with_market(hold_seconds=0.1)
+async def test_expired_hold_is_voided(market):
+    seller = await market.add_listed_seller()
+    seller.block_requests(Challenge)
+
+    assert (await market.pay([seller])).void_reason == "hold_expired"
+    await assert_paid(market, [seller], 0)
+
+
+@run_with_market()
+async def test_payment_held_during_a_pause_settles_after_it(market):
+    seller = await market.add_listed_seller()
+    answer_allowed = seller.block_requests(Challenge)
+    payment = await market.hold_payment([seller])
+    await market.ledger.set_settlement_paused(True)
+    answer_allowed.set()
+    payments = market.services[0].payments
+    assert (await payments.wait_until_final(payment, wait_seconds=1.0)).status == "held"
+
+    await market.ledger.set_settlement_paused(False)
+
+    assert (await market.wait_for_payment(payment)).status == "settled"
+
+
+@run_with_market()
+async def test_refused_quotes_change_nothing(market):
+    seller = await market.add_listed_seller()
+    valid = market.build_payment_request([seller])
+    cheaper = msgspec.structs.replace(valid.quote, payload=valid.quote.payload.replace("700", "1"))
+
+    for request, code in [
+        (msgspec.structs.replace(valid, quote=cheaper), "invalid_signature"),
+        (market.build_payment_request([seller], buyer_id="another-buyer"), "forbidden"),
+        (market.build_payment_request([seller], expires_at=1.0), "quote_expired"),
+        (market.build_payment_request([]), "invalid_request"),
+    ]:
+        with pytest.raises(LatticeError, match=code):
+            await market.services[0].payments.create_payment(BUYER_ID, request)
+
+    await assert_paid(market, [seller], 0)
+    assert not seller.list_requests(Challenge)

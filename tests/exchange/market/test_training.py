@@ -1,0 +1,135 @@
+"""Pilots across nodes, crashes and missing sellers."""
+
+import asyncio
+
+import msgspec
+import pytest
+
+from lattice_exchange.exchange.sellers.router import SellerRouter
+from lattice_exchange.exchange.training import rounds
+from lattice_exchange.exchange.training.runner import PilotJob, PilotRunner
+from lattice_exchange.models.network import Architecture
+from lattice_exchange.protocol import seller_messages as messages
+from lattice_exchange.protocol.specs import ModelSpec
+from lattice_exchange.valuation.pilots import Participant, PilotPlan
+from tests.exchange.market.harness import DIMENSION, reply_with, run_with_market, wait_until
+
+ROUND_COUNT = 8
+
+
+def build_job(sellers, quorum):
+    participants = tuple(
+        Participant(seller.seller_id, f"table-{seller.seller_id}", 400, 0.5, 2.0, 0.1, 1.0)
+        for seller in sellers
+    )
+    architecture = Architecture(DIMENSION, 0, 2)
+    plan = PilotPlan("p", "pilot", architecture, participants, ROUND_COUNT, 1, 1.0, 0.5, 0, quorum)
+    return PilotJob("joint", plan)
+
+
+async def run_stored_job(market, job):
+    """Store `job` for the scheduler of joint pilots, and return its result."""
+    node = market.nodes[-1]
+    await PilotRunner(node, SellerRouter(node)).submit_job(job)
+    await wait_until(lambda: node.evidence.get_pilot_entry(job.plan.pilot_id))
+    (result,) = await node.evidence.get_pilot_results([job.plan.pilot_id])
+    return result
+
+
+@run_with_market(node_count=2)
+async def test_solo_pilots_resume_at_another_node_without_a_second_release(market):
+    seller = await market.add_listed_seller(node_index=0)
+    answer_lost = asyncio.Event()
+
+    async def lose_answer(request):
+        if request.round_index == 3 and not answer_lost.is_set():
+            await seller.answer_honestly(request)
+            answer_lost.set()
+            await asyncio.Future()
+
+    seller.overrides[messages.TrainingRound] = lose_answer
+    seller.policy = messages.Policy()
+    await answer_lost.wait()
+    await market.crash_node(0)
+    await seller.connect(node_index=1)
+
+    evidence = market.nodes[1].evidence
+    await wait_until(lambda: len(evidence.get_solo_pilot_ids(seller.commitment_id)) == 2)
+    results = await evidence.get_pilot_results(evidence.get_solo_pilot_ids(seller.commitment_id))
+    assert [result.missing_seller_ids for result in results] == [(), ()]
+    round_count = sum(request.round_count for request in seller.opened_sessions.values())
+    assert len(seller.opened_sessions) == 2
+    assert sum(seller.computed_rounds.values()) == len(seller.computed_rounds) == round_count
+    assert len(seller.list_requests(messages.TrainingRound)) == round_count + 1
+
+
+@run_with_market(node_count=2)
+async def test_joint_pilot_reaches_the_sellers_of_every_node(market):
+    sellers = [await market.add_seller(node_index) for node_index in (0, 1)]
+    for seller in sellers:
+        await market.wait_for_reason(seller, None)
+
+    result = await run_stored_job(market, build_job(sellers, quorum=2))
+
+    assert (result.weights, result.missing_seller_ids) == ((0.5, 0.5), ())
+    assert result.checkpoints
+    await wait_until(lambda: all(s.list_requests(messages.CloseTraining) for s in sellers))
+
+
+@pytest.mark.parametrize("fault", ["offline", "stalled", "refusing", "malformed"])
+@run_with_market()
+async def test_pilot_is_labelled_by_the_sellers_that_answered(market, monkeypatch, fault):
+    monkeypatch.setattr(rounds, "_MIN_GRACE_SECONDS", 0.2)
+    healthy, faulty = await market.add_seller(), await market.add_seller()
+    if fault == "offline":
+        await faulty.disconnect()
+    elif fault == "stalled":
+        faulty.block_requests(messages.TrainingRound)
+    elif fault == "refusing":
+        refusal = messages.Refusal(messages.RefusalCode.BUDGET_EXCEEDED)
+        faulty.overrides[messages.OpenTraining] = reply_with(refusal)
+    else:
+        faulty.overrides[messages.TrainingRound] = reply_with(messages.TrainingUpdate(b"short"))
+
+    result = await run_stored_job(market, build_job([healthy, faulty], quorum=1))
+
+    assert result.seller_ids == (healthy.seller_id,)
+    assert result.missing_seller_ids == (faulty.seller_id,)
+    assert len(healthy.computed_rounds) == ROUND_COUNT
+    if fault == "stalled":
+        assert len(faulty.list_requests(messages.TrainingRound)) == 1
+
+
+@run_with_market()
+async def test_pilot_without_a_quorum_is_not_evidence(market):
+    healthy, refusing = await market.add_seller(), await market.add_seller()
+    refusal = messages.Refusal(messages.RefusalCode.NOT_APPROVED)
+    refusing.overrides[messages.OpenTraining] = reply_with(refusal)
+
+    result = await run_stored_job(market, build_job([healthy, refusing], quorum=2))
+
+    assert result.checkpoints == ()
+    assert market.nodes[0].evidence.get_joint_pilot_ids() == ()
+
+
+@run_with_market()
+async def test_stored_plan_wins_over_a_later_plan_with_its_id(market):
+    seller, node = await market.add_seller(), market.nodes[0]
+    seller.block_requests(messages.OpenTraining)
+    runner, job = PilotRunner(node, SellerRouter(node)), build_job([seller], quorum=1)
+    await runner.submit_job(job)
+
+    later_job = PilotJob("joint", msgspec.structs.replace(job.plan, round_count=2 * ROUND_COUNT))
+
+    assert await runner.submit_job(later_job) == job
+
+
+@run_with_market(pilot_requests_per_day=1)
+async def test_tasks_request_pilots_within_their_buyers_quota(market):
+    scheduler, store = market.services[0].joint_pilots, market.nodes[0].store
+
+    for buyer_id, hidden_units in [("a", 128), ("a", 32), ("a", 64), ("b", 32), ("b", 256)]:
+        await scheduler.request_coverage(buyer_id, ModelSpec("mlp", hidden_units))
+
+    documents = await store.scan("pilot/requested-width/")
+    assert {document.key.rpartition("/")[2] for document in documents} == {"32", "256"}

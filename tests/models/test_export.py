@@ -1,0 +1,77 @@
+"""A model file predicts, through scikit-learn, exactly what the delivered network does."""
+
+import io
+import pickle
+
+import numpy as np
+import pytest
+from scipy.special import softmax
+
+from lattice_exchange.models import export
+from lattice_exchange.models.network import Architecture, compute_activations, split_layers
+from lattice_exchange.protocol.errors import LatticeError
+
+INPUT_WIDTH, DIMENSION = 12, 5
+
+
+def build_model(hidden_units, class_names):
+    """Return a model file, original features, and the network's probabilities for them."""
+    generator = np.random.default_rng(0)
+    architecture = Architecture(DIMENSION, hidden_units, len(class_names))
+    layers = split_layers(generator.normal(size=architecture.parameter_count), architecture)
+    mean = 100 + generator.normal(size=INPUT_WIDTH)
+    matrix = generator.normal(size=(INPUT_WIDTH, DIMENSION)) / 4
+    features = mean + generator.normal(size=(200, INPUT_WIDTH))
+    hidden = compute_activations(layers, (features - mean) @ matrix)[-1]
+    probabilities = softmax(hidden @ layers[-1][0] + layers[-1][1], axis=1)
+    model = export.ExportedModel(class_names, tuple(export.fold_transform(layers, mean, matrix)))
+    return export.encode_model(model), features, probabilities
+
+
+def rewrite_archive(model_file, save=np.savez, **changes):
+    buffer = io.BytesIO()
+    save(buffer, **dict(np.load(io.BytesIO(model_file))) | changes)
+    return buffer.getvalue()
+
+
+@pytest.mark.parametrize("hidden_units", [0, 16])
+@pytest.mark.parametrize(
+    ("class_names", "labels"),
+    [
+        (("nevus", "melanoma"), ["nevus", "melanoma"]),
+        (("nevus", "melanoma", "keratosis"), ["nevus", "melanoma", "keratosis"]),
+        (("2", "10", "1"), [2, 10, 1]),
+    ],
+)
+def test_estimator_reproduces_the_network(tmp_path, hidden_units, class_names, labels):
+    model_file, features, probabilities = build_model(hidden_units, class_names)
+    (tmp_path / "model.npz").write_bytes(model_file)
+
+    estimator = export.load_estimator(tmp_path / "model.npz")
+
+    assert estimator.classes_.tolist() == sorted(labels)
+    expected_probabilities = probabilities[:, np.argsort(labels)]
+    np.testing.assert_allclose(estimator.predict_proba(features), expected_probabilities, atol=1e-9)
+    assert estimator.score(features, np.array(labels)[probabilities.argmax(axis=1)]) == 1.0
+
+
+@pytest.mark.parametrize(
+    ("damage", "code"),
+    [
+        (lambda file: file[:-100], "invalid_file"),
+        (lambda file: pickle.dumps({"weights_0": 1}), "invalid_file"),
+        (lambda file: rewrite_archive(file, class_names=np.array([{}, {}])), "invalid_file"),
+        (lambda file: rewrite_archive(file, biases_0=np.zeros(3)), "invalid_file"),
+        (
+            lambda file: rewrite_archive(file, np.savez_compressed, padding=np.zeros(10**6)),
+            "invalid_file",
+        ),
+        (lambda file: rewrite_archive(file, format_version=np.array(2)), "unsupported_version"),
+    ],
+    ids=["truncated", "pickle", "object array", "wrong shape", "compressed", "newer version"],
+)
+def test_damaged_file_is_refused(damage, code):
+    model_file, _, _ = build_model(16, ("a", "b"))
+
+    with pytest.raises(LatticeError, match=code):
+        export.decode_model(damage(model_file))
