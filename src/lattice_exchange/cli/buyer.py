@@ -29,6 +29,7 @@ SellersOption = Annotated[
 SubmitOption = Annotated[
     bool, typer.Option("--submit", help="Print a job ID at once, for `lattice buyer wait`.")
 ]
+IdOnlyOption = Annotated[bool, typer.Option("--id-only", help="Print only the new ID.")]
 _DEFAULT_MODEL = ModelSpec()
 _HISTORY_FIELDS = {
     "tasks": ("task_id", "name", "metric", "train_row_count", "validation_row_count"),
@@ -71,6 +72,7 @@ def create_task(
     name: str = "",
     label_column: Annotated[str | None, typer.Option(help="Default: inferred.")] = None,
     group_column: Annotated[str | None, typer.Option(help="Report gains by this column.")] = None,
+    id_only: IdOnlyOption = False,
     as_json: JsonOption = False,
 ) -> None:
     """Upload a training set, a validation set and a model specification."""
@@ -85,7 +87,10 @@ def create_task(
             label_column=label_column,
             group_column=group_column,
         )
-    print_result(task, as_json=as_json)
+    if id_only:
+        print(task.task_id)
+    else:
+        print_result(task, as_json=as_json)
 
 
 @app.command("rank")
@@ -122,6 +127,7 @@ def request_quote(
         bool, typer.Option("--require-all", help="Fail instead of returning a partial quote.")
     ] = False,
     submit: SubmitOption = False,
+    id_only: IdOnlyOption = False,
     as_json: JsonOption = False,
 ) -> None:
     """Request a signed quote for a named mix, or search for the best mix."""
@@ -134,10 +140,18 @@ def request_quote(
             budget_cents=budget_cents,
             require_all=require_all,
         )
-    if isinstance(result, Quote):
+    if id_only:
+        print(result.quote_id if isinstance(result, Quote) else result.job_id)
+    elif isinstance(result, Quote):
         _print_valuation(result, as_json=as_json)
     else:
         print_result(result, as_json=as_json, text_fields=("job_id", "status"))
+
+
+@app.command("show-quote")
+def show_quote(context: typer.Context, quote_id: str, as_json: JsonOption = False) -> None:
+    """Show a stored quote."""
+    _print_valuation(connect_client(context, Client).get_quote(quote_id), as_json=as_json)
 
 
 @app.command("wait")
@@ -155,6 +169,7 @@ def settle_quote(
     idempotency_key: Annotated[
         str | None, typer.Option(help="Default: random. A quote is paid once, whatever the key.")
     ] = None,
+    id_only: IdOnlyOption = False,
     as_json: JsonOption = False,
 ) -> None:
     """Pay for a quote from escrow. Exits with 3 if the payment is voided."""
@@ -162,7 +177,10 @@ def settle_quote(
     with show_progress("Auditing sellers"):
         payment = client.settle_quote(client.get_quote(quote_id), idempotency_key)
     fields = ("payment_id", "status", "amount_cents", "void_reason")
-    print_result(payment, as_json=as_json, text_fields=fields)
+    if id_only:
+        print(payment.payment_id)
+    else:
+        print_result(payment, as_json=as_json, text_fields=fields)
     if payment.status == "voided":
         raise typer.Exit(3)
 

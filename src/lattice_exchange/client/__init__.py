@@ -13,6 +13,7 @@ from lattice_exchange.client.estimators import build_model_spec
 from lattice_exchange.client.operator import OperatorClient
 from lattice_exchange.client.quote import Quote, verify_quote, verify_receipt
 from lattice_exchange.client.seller import SellerClient
+from lattice_exchange.models.export import load_estimator
 from lattice_exchange.protocol.formatting import write_statement_csv
 
 __all__ = [
@@ -27,6 +28,7 @@ __all__ = [
     "SellerClient",
     "UnavailableError",
     "build_model_spec",
+    "load_estimator",
     "verify_quote",
     "verify_receipt",
     "write_statement_csv",

@@ -12,6 +12,7 @@ from lattice_exchange.client.estimators import build_model_spec
 from lattice_exchange.client.inputs import DataSource, build_dataset
 from lattice_exchange.client.quote import Quote, require_unmodified, verify_quote
 from lattice_exchange.client.transport import iterate_backoff_delays
+from lattice_exchange.models.export import load_estimator
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import CatalogueEntry
 from lattice_exchange.protocol.api_payments import Delivery, Payment, PaymentRequest
@@ -234,11 +235,16 @@ class Client(AccountHolderClient):
         return _poll_state(lambda: self.get_delivery(payment), ("delivered",), timeout_seconds)
 
     def download_model(self, payment: Payment | str, path: str | Path) -> Delivery:
-        """Wait for delivery, then write the model to `path`. Read it with `load_model`."""
+        """Wait for delivery, then write the model to `path`. Read it with `load_estimator`."""
         delivery = self.wait_for_delivery(payment)
         content = self.transport.call(api_routes.GET_MODEL, payment_id=delivery.payment_id)
         write_private_file(Path(path), content)
         return delivery
+
+    def fetch_estimator(self, payment: Payment | str) -> Any:
+        """Wait for delivery, and return the model as a fitted scikit-learn estimator."""
+        payment_id = self.wait_for_delivery(payment).payment_id
+        return load_estimator(self.transport.call(api_routes.GET_MODEL, payment_id=payment_id))
 
     def _verify_quote(self, signed: SignedDocument) -> Quote:
         return verify_quote(signed, self.get_public_key())

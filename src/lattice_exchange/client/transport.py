@@ -4,10 +4,12 @@ Every route is safe to repeat: tasks are identified by content, payments and tra
 idempotency key, and a duplicate quote commits nobody to anything.
 """
 
+import hashlib
 import itertools
 import random
 import ssl
 import time
+import uuid
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -29,6 +31,8 @@ CONNECT_TIMEOUT_SECONDS = 5.0
 # Deadline for a response while another node has not been tried. A paused or partitioned node
 # keeps its connections open, so only a timeout reveals it.
 FAILOVER_TIMEOUT_SECONDS = 20.0
+# How long a node that failed is tried only after the others.
+FAILURE_PENALTY_SECONDS = 30.0
 INITIAL_BACKOFF_SECONDS = 0.1
 MAX_BACKOFF_SECONDS = 2.0
 PAGE_SIZE = 500
@@ -54,6 +58,7 @@ class _Request:
     path: str
     query: Mapping[str, str | float]
     content: bytes | None
+    affinity_key: str
 
 
 @dataclass(frozen=True)
@@ -67,7 +72,7 @@ class _Failure:
 
 
 class Transport:
-    """A thread-safe connection pool that stays with one node until that node fails."""
+    """A thread-safe connection pool over all nodes."""
 
     def __init__(
         self,
@@ -80,7 +85,8 @@ class Transport:
         http_transport: httpx.BaseTransport | None = None,
     ) -> None:
         self._api_urls = _parse_api_urls(api_urls)
-        self._node_index = random.randrange(len(self._api_urls))
+        self._default_affinity_key = uuid.uuid4().hex
+        self._penalty_end_times = dict.fromkeys(self._api_urls, 0.0)
         self._timeout_seconds = timeout_seconds
         self._retry_seconds = retry_seconds
         api_key = api_key.strip()
@@ -112,6 +118,7 @@ class Transport:
                 route.format_path(**path_parameters),
                 query or {},
                 None if body is None else encode(body, enc_hook=_encode_array_value),
+                getattr(body, "task_id", self._default_affinity_key),
             )
         )
         if route.response_type is bytes:
@@ -130,29 +137,37 @@ class Transport:
 
     def _send_with_retries(self, request: _Request) -> bytes:
         """Try each node in turn, then repeat with backoff for `retry_seconds`."""
-        node_count = len(self._api_urls)
-        first_node_index = self._node_index
+        api_urls = self._order_nodes(request.affinity_key)
         delays = iterate_backoff_delays()
         deadline = None
         is_ambiguous = False
-        for attempt_index in itertools.count():
-            node_index = (first_node_index + attempt_index) % node_count
-            has_untried_node = attempt_index < node_count - 1
-            result = self._send_once(self._api_urls[node_index], request, has_untried_node)
+        for attempt_count, api_url in enumerate(itertools.cycle(api_urls), start=1):
+            result = self._send_once(api_url, request, attempt_count < len(api_urls))
             if isinstance(result, bytes):
-                self._node_index = node_index
                 return result
             is_ambiguous |= result.is_ambiguous
             if result.code not in _RETRYABLE_CODES:
-                self._node_index = node_index
                 break
+            if result.code is not ErrorCode.RATE_LIMITED:
+                self._penalty_end_times[api_url] = time.monotonic() + FAILURE_PENALTY_SECONDS
             deadline = deadline or time.monotonic() + self._retry_seconds
-            if (attempt_index + 1) % node_count == 0:
+            if attempt_count % len(api_urls) == 0:
                 delay_seconds = result.retry_after_seconds + next(delays)
                 if time.monotonic() + delay_seconds > deadline:
                     break
                 time.sleep(delay_seconds)
         raise _build_final_error(request.route, cast(_Failure, result), is_ambiguous)
+
+    def _order_nodes(self, affinity_key: str) -> list[str]:
+        """Order the nodes by rendezvous hashing, so that a task reaches the node that caches it."""
+        now = time.monotonic()
+        return sorted(
+            self._api_urls,
+            key=lambda api_url: (
+                max(now, self._penalty_end_times[api_url]),
+                hashlib.sha256(f"{api_url} {affinity_key}".encode()).digest(),
+            ),
+        )
 
     def _send_once(
         self, api_url: str, request: _Request, has_untried_node: bool
@@ -195,7 +210,7 @@ def _parse_failure(api_url: str, response: httpx.Response) -> _Failure:
     return _Failure(
         error.code,
         error.message,
-        is_ambiguous=response.is_server_error and error.code != ErrorCode.SETTLEMENT_PAUSED,
+        is_ambiguous=response.is_server_error,
         retry_after_seconds=float(retry_after) if retry_after.isdecimal() else 0.0,
     )
 

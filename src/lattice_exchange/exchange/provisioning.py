@@ -12,6 +12,7 @@ from lattice_exchange.exchange.config import ExchangeConfig
 from lattice_exchange.protocol.certificates import CertificateAuthority
 from lattice_exchange.protocol.files import write_private_file
 from lattice_exchange.protocol.signatures import generate_signing_key_pem
+from lattice_exchange.protocol.tls import TlsFiles
 from lattice_exchange.store.config import MongoConfig, StoreConfig
 
 CONFIG_FILE_NAME = "config.toml"
@@ -69,13 +70,10 @@ def provision_node(
     key_directory = directory / "keys"
     tls = keys.authority.issue_files(key_directory, "exchange", node_id, [endpoint.host])
     if isinstance(store, MongoConfig):
-        store = msgspec.structs.replace(
-            store,
-            ca_file=_copy_private_file(store.ca_file, key_directory / "store-ca.pem"),
-            certificate_file=_copy_private_file(
-                store.certificate_file, key_directory / "store.pem"
-            ),
-        )
+        store_directory = directory / "store-keys"
+        sources = map(Path, msgspec.structs.astuple(store.tls))
+        copies = [_copy_private_file(source, store_directory / source.name) for source in sources]
+        store = msgspec.structs.replace(store, tls=TlsFiles(*copies))
     fields = {
         "node_id": node_id,
         "data_directory": str(directory / "data"),
@@ -97,6 +95,6 @@ def provision_node(
     return directory / CONFIG_FILE_NAME
 
 
-def _copy_private_file(source: str | Path, destination: Path) -> str:
-    write_private_file(destination, Path(source).read_bytes())
+def _copy_private_file(source: Path, destination: Path) -> str:
+    write_private_file(destination, source.read_bytes())
     return str(destination)

@@ -34,6 +34,8 @@ from lattice_exchange.simulation.cluster.state import (
 )
 from lattice_exchange.simulation.market_directory import MarketDirectory
 from lattice_exchange.store.config import SqliteConfig, StoreConfig
+from lattice_exchange.store.replication.config import ReplicaEndpoint
+from lattice_exchange.store.replication.provisioning import provision_replica_set
 
 REPLICA_DIRECTORY_NAME = "replicas"
 
@@ -96,19 +98,14 @@ def _configure_store(state: ClusterState, state_directory: Path) -> StoreConfig:
     if state.replica_count == 1:
         (state_directory / "store").mkdir(exist_ok=True, mode=0o700)
         return SqliteConfig(str(state_directory / "store" / "lattice.sqlite3"))
-    from lattice_exchange.store.replication.provisioning import (
-        ReplicaEndpoint,
-        provision_replica_set,
-    )
-
     endpoints = [
         ReplicaEndpoint(LOOPBACK_HOST, reserve_port(), reserve_port())
         for _ in range(state.replica_count)
     ]
     files = provision_replica_set(state_directory / REPLICA_DIRECTORY_NAME, endpoints)
     for index, config_file in enumerate(files.replica_config_files):
-        data_directory = Path(files.data_directories[index])
-        _add_process(state, "replica", f"replica-{index}", Path(config_file), data_directory)
+        data_directory = files.data_directories[index]
+        _add_process(state, "replica", f"replica-{index}", config_file, data_directory)
     return files.store_config
 
 

@@ -27,6 +27,8 @@ from lattice_exchange.simulation.cluster.state import (
     write_state,
 )
 from lattice_exchange.simulation.market_directory import MarketDirectory
+from lattice_exchange.store.replication.installation import locate_mongod
+from lattice_exchange.store.replication.provisioning import initialize_replica_set
 
 LOCK_FILE_NAME = "cluster.lock"
 ADMISSION_THREAD_COUNT = 8
@@ -123,13 +125,12 @@ class LocalCluster:
     def _start_servers(self) -> None:
         replicas = self.state.list_processes("replica")
         nodes = self.state.list_processes("exchange")
-        self._start_processes(replicas)
-        # Only a replica set that no node ever used is initialized: empty disks are no reason to.
-        if replicas and all(node.pid is None for node in nodes):
-            from lattice_exchange.store.replication.provisioning import initialize_replica_set
-
-            asyncio.run(initialize_replica_set(self.state_directory / REPLICA_DIRECTORY_NAME))
-        self._start_processes(nodes)
+        if replicas:
+            locate_mongod()  # Installs it once, and fails with the cause instead of a timeout.
+        self._start_processes(replicas + nodes)
+        if replicas:
+            directory = self.state_directory / REPLICA_DIRECTORY_NAME
+            asyncio.run(initialize_replica_set(directory, readiness.SERVER_START_TIMEOUT_SECONDS))
         readiness.wait_for_nodes(self.state)
 
     def _start_processes(self, records: Sequence[ProcessRecord]) -> None:

@@ -13,14 +13,14 @@ from lattice_exchange.simulation.cluster.options import ClusterOptions
 from lattice_exchange.simulation.cluster.state import ClusterState, ProcessRecord
 
 POLL_INTERVAL_SECONDS = 0.2
-NODE_START_TIMEOUT_SECONDS = 300.0
+SERVER_START_TIMEOUT_SECONDS = 300.0
 
 ProgressCallback = Callable[[int, int], None]
 
 
 def wait_for_nodes(state: ClusterState) -> None:
     """Wait until each exchange node that is not paused reaches the store."""
-    deadline = time.monotonic() + NODE_START_TIMEOUT_SECONDS
+    deadline = time.monotonic() + SERVER_START_TIMEOUT_SECONDS
     for api_url in _list_unpaused_api_urls(state):
         with _connect_to_node(state, api_url, retry_seconds=0.0) as client:
             while not _is_node_ready(client):
@@ -28,7 +28,7 @@ def wait_for_nodes(state: ClusterState) -> None:
                 if time.monotonic() > deadline:
                     raise LatticeError(
                         ErrorCode.UNAVAILABLE,
-                        f"{api_url} is not ready after {NODE_START_TIMEOUT_SECONDS} s",
+                        f"{api_url} is not ready after {SERVER_START_TIMEOUT_SECONDS} s",
                     )
                 time.sleep(POLL_INTERVAL_SECONDS)
 
@@ -69,38 +69,28 @@ def _wait_at_node(
     while True:
         require_running(state.list_processes("exchange"))
         cluster_status = client.get_cluster_status()
-        status_by_id = {status.seller_id: status for status in cluster_status.sellers}
-        statuses = [_include_exit(status_by_id[record.id], record) for record in records]
-        pending_ids = [
-            record.id
-            for record, status in zip(records, statuses, strict=True)
-            if not _is_seller_ready(status, options) and not processes.is_paused(record)
+        statuses = {status.seller_id: status for status in cluster_status.sellers}
+        pending = [
+            record
+            for record in records
+            if not (_is_seller_ready(statuses[record.id], options) or processes.is_paused(record))
         ]
         joint_pilot_count = cluster_status.pending_joint_pilot_count * options.wait_for_pilots
-        report_progress(len(records) - len(pending_ids), len(records))
-        if not pending_ids and not joint_pilot_count:
-            return statuses
-        progress = [joint_pilot_count, *((s.state, s.completed_pilot_count) for s in statuses)]
-        if progress != previous_progress:
-            previous_progress, progress_time = progress, time.monotonic()
+        report_progress(len(records) - len(pending), len(records))
+        if not pending and not joint_pilot_count:
+            return [statuses[record.id] for record in records]
+        require_running(pending)
+        progress = [(status.state, status.completed_pilot_count) for status in statuses.values()]
+        if (joint_pilot_count, progress) != previous_progress:
+            previous_progress, progress_time = (joint_pilot_count, progress), time.monotonic()
         elif time.monotonic() - progress_time > options.stall_timeout_seconds:
             raise LatticeError(
                 ErrorCode.UNAVAILABLE,
                 f"no progress for {options.stall_timeout_seconds} s; waiting for "
-                f"{joint_pilot_count} joint pilots and the sellers {pending_ids[:10]}",
+                f"{joint_pilot_count} joint pilots and {[record.id for record in pending[:10]]}",
             )
         # A status response grows with the market, so a large market is polled less often.
         time.sleep(POLL_INTERVAL_SECONDS * max(1.0, len(records) / 50))
-
-
-def _include_exit(status: SellerStatus, record: ProcessRecord) -> SellerStatus:
-    """Report a seller that exited before its listing, as for an invalid file, as rejected."""
-    if status.state in ("rejected", "delisted") or processes.is_running(record):
-        return status
-    if status.state == "listed":
-        require_running([record])
-    reason = f"exited: {processes.read_log_tail(record, 1)}"
-    return SellerStatus(seller_id=status.seller_id, state="rejected", reason=reason)
 
 
 def _is_seller_ready(status: SellerStatus, options: ClusterOptions) -> bool:

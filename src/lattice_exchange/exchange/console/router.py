@@ -1,0 +1,127 @@
+"""The console's routes: sign-in, error pages, and the pages of each role."""
+
+from http import HTTPStatus
+from importlib import resources
+from typing import Any
+
+from litestar import Response, Router, get, post
+from litestar.di import Provide
+from litestar.response import Redirect
+
+from lattice_exchange.exchange.console import account_pages, buyer_pages, operator_pages, sessions
+from lattice_exchange.exchange.console.context import (
+    CONSOLE_PATH,
+    SESSION_COOKIE_NAME,
+    AnyRequest,
+    PageContext,
+    build_redirect,
+    require_same_origin,
+)
+from lattice_exchange.exchange.console.rendering import render_template
+from lattice_exchange.exchange.endpoints import ApiCall, Cursor
+from lattice_exchange.exchange.http.responses import build_error_response
+from lattice_exchange.exchange.node_context import NodeContext
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+
+_STYLESHEET = (resources.files(__package__) / "templates" / "console.css").read_bytes()
+
+
+def build_console_router(node: NodeContext) -> Router:
+    """Return the routes under `/console`."""
+    return Router(
+        CONSOLE_PATH,
+        route_handlers=[
+            get_stylesheet,
+            show_sign_in,
+            sign_in,
+            sign_out,
+            show_overview,
+            buyer_pages.build_upload_router(node.config.max_upload_bytes),
+            *buyer_pages.HANDLERS,
+            *account_pages.HANDLERS,
+            *operator_pages.HANDLERS,
+        ],
+        dependencies={"page": Provide(open_page)},
+        exception_handlers={Exception: show_error},
+        include_in_schema=False,
+    )
+
+
+async def open_page(request: AnyRequest, call: ApiCall) -> PageContext:
+    """Authenticate the session, and only then read and verify a submitted form."""
+    token = request.cookies.get(SESSION_COOKIE_NAME, "")
+    api_key = await sessions.get_api_key(call.node.store, token)
+    identity = await call.node.directory.authenticate(api_key)
+    page = request.state.page = PageContext(
+        request, ApiCall(call.node, call.market, identity), token
+    )
+    if request.method == "POST":
+        await page.read_form()
+    return page
+
+
+def show_error(request: AnyRequest, exception: Exception) -> Response[Any]:
+    """Show the API's error as a page, or ask a visitor with no session to sign in."""
+    response = build_error_response(request, exception)
+    if response.content.code is ErrorCode.UNAUTHENTICATED:
+        return build_redirect("/sign-in")
+    page: PageContext | None = request.state.get("page")
+    render = page.render_page if page else render_template
+    return render("error.html", response.status_code or 500, error=response.content)
+
+
+@get("/console.css", media_type="text/css", response_headers={"Cache-Control": "max-age=300"})
+async def get_stylesheet() -> bytes:
+    """Return the only asset."""
+    return _STYLESHEET
+
+
+@get("/sign-in")
+async def show_sign_in() -> Response[str]:
+    """Ask for an API key."""
+    return render_template("sign_in.html", error=None)
+
+
+@post("/sign-in")
+async def sign_in(request: AnyRequest, call: ApiCall) -> Response[Any]:
+    """Start a session for the submitted API key."""
+    require_same_origin(request)
+    api_key = str((await request.form()).get("api_key", "")).strip()
+    try:
+        await call.node.directory.authenticate(api_key)
+    except LatticeError as error:
+        return render_template("sign_in.html", HTTPStatus.FORBIDDEN, error=error)
+    token = await sessions.create_session(call.node.store, api_key)
+    return _redirect_with_cookie("", token, sessions.SESSION_LIFETIME_SECONDS)
+
+
+@post("/sign-out")
+async def sign_out(page: PageContext) -> Redirect:
+    """End the session."""
+    await sessions.delete_session(page.call.node.store, page.session_token)
+    return _redirect_with_cookie("/sign-in", "", 0)
+
+
+@get("/")
+async def show_overview(
+    page: PageContext,
+    cursor: Cursor = None,
+    quote_cursor: Cursor = None,
+    payment_cursor: Cursor = None,
+) -> Response[str]:
+    """Show the first page of the signed-in role."""
+    match page.call.identity.role:
+        case "buyer":
+            return await buyer_pages.render_overview(page, cursor, quote_cursor, payment_cursor)
+        case "seller":
+            return await account_pages.render_seller_overview(page, cursor)
+        case "operator":
+            return await operator_pages.render_overview(page)
+
+
+def _redirect_with_cookie(path: str, token: str, max_age_seconds: int) -> Redirect:
+    response = build_redirect(path)
+    response.set_cookie(
+        SESSION_COOKIE_NAME, token, max_age_seconds, secure=True, httponly=True, samesite="lax"
+    )
+    return response

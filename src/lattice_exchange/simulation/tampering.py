@@ -1,0 +1,24 @@
+"""Changes to a seller's disk that its node does not expect."""
+
+from contextlib import closing
+from pathlib import Path
+
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.seller.record_store import ROWS_FILE, RecordStore, load_schema
+from lattice_exchange.seller.state import SellerState
+
+
+def change_committed_record(data_directory: Path) -> None:
+    """Flip one bit in one record of the listed table of the seller in `data_directory`."""
+    with closing(SellerState(data_directory)) as state:
+        commitment = state.find_commitment("listed")
+        if commitment is None:
+            raise LatticeError(ErrorCode.NOT_FOUND, f"{data_directory} has no listed commitment")
+        dimension = load_schema(state).dimension
+        labels = RecordStore(state, dimension).select_labels(commitment.unit_counts).tolist()
+    offset = dimension * labels.index(commitment.class_ids[0])
+    with (data_directory / "records" / ROWS_FILE).open("r+b") as file:
+        file.seek(offset)
+        (value,) = file.read(1)
+        file.seek(offset)
+        file.write(bytes([value ^ 1]))

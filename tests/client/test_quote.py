@@ -1,0 +1,101 @@
+"""Offline verification and text forms of quotes and statements."""
+
+import csv
+import io
+
+import msgspec
+import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from lattice_exchange import LatticeError
+from lattice_exchange.client import verify_quote, verify_receipt, write_statement_csv
+from lattice_exchange.client.quote import require_unmodified
+from lattice_exchange.protocol.api_payments import StatementEntry
+from lattice_exchange.protocol.api_quotes import OmittedSeller, Quote, QuoteLine
+from lattice_exchange.protocol.formatting import format_cents
+from lattice_exchange.protocol.signatures import DocumentSigner
+
+SIGNER = DocumentSigner(Ed25519PrivateKey.generate())
+SIGNED_QUOTE = SIGNER.sign_document(
+    Quote(
+        quote_id="q1",
+        buyer_id="b1",
+        task_id="t1",
+        metric="accuracy",
+        estimator_version="1",
+        issued_at=0.0,
+        expires_at=3_600.0,
+        status="partial",
+        baseline_score=70.0,
+        predicted_gain=-1.5,
+        gain_interval=(-2.5, 0.5),
+        deliverable_gain=1.0,
+        priced_gain=0.5,
+        surrogate_gain=1.0,
+        reference_gain=0.5,
+        price_cents=123_456,
+        lines=[QuoteLine("s1", "c" * 64, 0.9, 1.25, 123_456)],
+        omitted=[OmittedSeller("s2", "<script>")],
+        pilot_ids=[],
+        class_gains={},
+        group_gains={},
+        learning_curve=[],
+    )
+)
+
+
+def test_quote_text_states_negative_gain_price_and_omissions():
+    text = str(verify_quote(SIGNED_QUOTE, SIGNER.public_key))
+
+    assert "-1.50 points (90% interval -2.50 to +0.50)" in text
+    assert "1,234.56" in text
+    assert "s2: <script>" in text
+
+
+def test_notebook_form_escapes_text():
+    html = verify_quote(SIGNED_QUOTE, SIGNER.public_key)._repr_html_()
+
+    assert "&lt;script&gt;" in html
+    assert "<script>" not in html
+
+
+def test_changed_payload_other_key_and_other_type_are_refused():
+    changed = msgspec.structs.replace(
+        SIGNED_QUOTE, payload=SIGNED_QUOTE.payload.replace("123456", "1")
+    )
+    other_key = DocumentSigner(Ed25519PrivateKey.generate()).public_key
+
+    for verify, signed, public_key in [
+        (verify_quote, changed, SIGNER.public_key),
+        (verify_quote, SIGNED_QUOTE, other_key),
+        (verify_receipt, SIGNED_QUOTE, SIGNER.public_key),
+    ]:
+        with pytest.raises(LatticeError, match="invalid_signature"):
+            verify(signed, public_key)
+
+
+def test_quote_with_an_edited_field_cannot_be_paid():
+    quote = verify_quote(SIGNED_QUOTE, SIGNER.public_key)
+    require_unmodified(quote)
+
+    with pytest.raises(LatticeError, match="invalid_signature"):
+        require_unmodified(msgspec.structs.replace(quote, price_cents=1))
+
+
+@pytest.mark.parametrize(
+    ("amount_cents", "expected_text"),
+    [(0, "0.00"), (-5, "-0.05"), (10**13 + 1, "100,000,000,000.01")],
+)
+def test_format_cents(amount_cents, expected_text):
+    assert format_cents(amount_cents) == expected_text
+
+
+def test_statement_keeps_amounts_numeric_and_references_as_text():
+    references = ["=1+1", " @SUM(A1)", 'a,"b"\nc']
+    file = io.StringIO(newline="")
+
+    write_statement_csv([StatementEntry(1, 0.0, "debit", -5, text) for text in references], file)
+
+    rows = list(csv.DictReader(io.StringIO(file.getvalue(), newline="")))
+    assert [row["reference"] for row in rows] == ["'=1+1", "' @SUM(A1)", 'a,"b"\nc']
+    assert {row["amount_cents"] for row in rows} == {"-5"}

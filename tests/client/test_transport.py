@@ -1,0 +1,214 @@
+"""Failover, retries and error classification of the SDK, against a scripted network."""
+
+import json
+
+import httpx
+import msgspec
+import pytest
+
+from lattice_exchange import Client, ErrorCode, OperatorClient
+from lattice_exchange.client import (
+    AccessError,
+    InputError,
+    OutcomeUnknownError,
+    PaymentError,
+    RateLimitError,
+    UnavailableError,
+    transport,
+)
+from lattice_exchange.protocol.api_payments import Payment
+from lattice_exchange.protocol.signatures import SignedDocument
+
+API_URLS = ["https://localhost:1", "https://localhost:2", "https://localhost:3"]
+ACCOUNT = {"account_id": "buyer/b", "available_cents": 5, "held_cents": 0}
+SIGNED_QUOTE = SignedDocument("{}", b"signature", "key")
+CONNECTION_REFUSED = httpx.ConnectError("refused")
+RESPONSE_LOST = httpx.ReadError("reset")
+
+
+class ScriptedNetwork:
+    """Gives each request the next outcome, and repeats the last. Also a simulated clock."""
+
+    def __init__(self):
+        self.outcomes = []
+        self.requests = []
+        self.now = 1.0
+
+    def handle_request(self, request):
+        outcome = self.outcomes[min(len(self.requests), len(self.outcomes) - 1)]
+        self.requests.append(request)
+        if isinstance(outcome, Exception):
+            raise outcome
+        return outcome
+
+    def monotonic(self):
+        return self.now
+
+    def sleep(self, seconds):
+        self.now += seconds
+
+    def connect(self, *outcomes, client_type=Client, api_urls=API_URLS, **options):
+        self.outcomes = outcomes
+        http_transport = httpx.MockTransport(self.handle_request)
+        return client_type(api_urls, api_key="key", http_transport=http_transport, **options)
+
+
+@pytest.fixture
+def network(monkeypatch):
+    network = ScriptedNetwork()
+    monkeypatch.setattr(transport, "time", network)
+    return network
+
+
+def build_refusal(status_code, code, **headers):
+    return httpx.Response(status_code, json={"code": code, "message": "text"}, headers=headers)
+
+
+def build_payment(status):
+    payment = Payment(
+        payment_id="p",
+        quote_id="q",
+        buyer_id="b",
+        status=status,
+        amount_cents=5,
+        lines=[],
+        created_at=0.0,
+    )
+    return httpx.Response(200, content=msgspec.json.encode(payment))
+
+
+def test_fails_over_without_delay_and_stays_with_the_working_node(network):
+    client = network.connect(
+        CONNECTION_REFUSED, build_refusal(503, "unavailable"), httpx.Response(200, json=ACCOUNT)
+    )
+
+    assert client.get_account().available_cents == 5
+    client.get_account()
+
+    ports = [request.url.port for request in network.requests]
+    assert sorted(ports[:3]) == [1, 2, 3]
+    assert ports[3] == ports[2]
+    assert network.now == 1.0
+
+
+def test_every_client_sends_one_task_to_one_node_and_tasks_spread_over_all(network):
+    ports_by_task = {f"task_{index}": set() for index in range(30)}
+    for api_urls in (API_URLS, API_URLS[::-1]):
+        client = network.connect(build_refusal(404, "not_found"), api_urls=api_urls)
+        for task_id, ports in ports_by_task.items():
+            with pytest.raises(AccessError):
+                client.request_quote(task_id)
+            ports.add(network.requests[-1].url.port)
+
+    assert {tuple(ports) for ports in ports_by_task.values()} == {(1,), (2,), (3,)}
+
+
+def test_only_the_last_untried_node_gets_the_full_timeout(network):
+    client = network.connect(httpx.ReadTimeout("paused"), retry_seconds=0, timeout_seconds=99)
+
+    with pytest.raises(UnavailableError):
+        client.get_account()
+
+    failover_timeout = transport.FAILOVER_TIMEOUT_SECONDS
+    timeouts = [request.extensions["timeout"]["read"] for request in network.requests]
+    assert timeouts == [failover_timeout, failover_timeout, 99]
+
+
+def test_lost_response_is_retried_with_the_same_generated_key(network):
+    client = network.connect(RESPONSE_LOST, build_payment("settled"))
+
+    assert client.settle_quote(SIGNED_QUOTE).status == "settled"
+
+    first_key, second_key = (json.loads(r.content)["idempotency_key"] for r in network.requests)
+    assert first_key == second_key
+
+
+@pytest.mark.parametrize(
+    ("outcomes", "expected_type"),
+    [
+        ([CONNECTION_REFUSED], UnavailableError),
+        ([RESPONSE_LOST, CONNECTION_REFUSED], OutcomeUnknownError),
+        ([RESPONSE_LOST, build_refusal(429, "rate_limited")], OutcomeUnknownError),
+        ([RESPONSE_LOST, build_refusal(401, "unauthenticated")], OutcomeUnknownError),
+        ([build_refusal(500, "internal_error")], OutcomeUnknownError),
+        ([httpx.Response(502, text="<h1>Bad Gateway</h1>")], OutcomeUnknownError),
+        ([RESPONSE_LOST, build_refusal(402, "insufficient_funds")], PaymentError),
+        ([build_payment("held"), CONNECTION_REFUSED], OutcomeUnknownError),
+    ],
+)
+def test_payment_is_reported_as_refused_only_if_no_attempt_can_have_succeeded(
+    network, outcomes, expected_type
+):
+    with pytest.raises(expected_type):
+        network.connect(*outcomes).settle_quote(SIGNED_QUOTE, "key")
+
+
+def test_deposit_with_a_lost_response_has_an_unknown_outcome(network):
+    operator = network.connect(RESPONSE_LOST, client_type=OperatorClient)
+
+    with pytest.raises(OutcomeUnknownError):
+        operator.record_deposit("b", 5, idempotency_key="key")
+
+
+def test_held_payment_is_polled_until_it_is_final(network):
+    client = network.connect(build_payment("held"), build_payment("held"), build_payment("voided"))
+
+    assert client.settle_quote(SIGNED_QUOTE, "key").status == "voided"
+    assert [request.method for request in network.requests] == ["POST", "GET", "GET"]
+
+
+def test_retry_after_is_honored(network):
+    refusal = build_refusal(429, "rate_limited", **{"Retry-After": "7"})
+    client = network.connect(refusal, httpx.Response(200, json=ACCOUNT), api_urls=API_URLS[0])
+
+    client.get_account()
+
+    assert network.now > 8.0
+
+
+def test_retry_after_beyond_retry_seconds_raises_without_waiting(network):
+    client = network.connect(build_refusal(429, "rate_limited", **{"Retry-After": "3600"}))
+
+    with pytest.raises(RateLimitError):
+        client.get_account()
+    assert network.now == 1.0
+
+
+def test_refusal_is_typed_and_not_retried(network):
+    client = network.connect(build_refusal(404, "not_found"))
+
+    with pytest.raises(AccessError) as error:
+        client.get_task("../account?x")
+
+    assert error.value.code == ErrorCode.NOT_FOUND == "not_found"
+    assert [r.url.raw_path for r in network.requests] == [b"/v1/tasks/..%2Faccount%3Fx"]
+
+
+def test_pages_are_requested_lazily_by_cursor(network):
+    entry = {"created_at": 0, "kind": "deposit", "amount_cents": 1, "reference": ""}
+    client = network.connect(
+        httpx.Response(200, json={"items": [entry | {"journal_sequence": 2}], "next_cursor": "c"}),
+        httpx.Response(200, json={"items": [entry | {"journal_sequence": 1}]}),
+    )
+    entries = client.iterate_statement()
+
+    assert next(entries).journal_sequence == 2
+    assert len(network.requests) == 1
+    assert [entry.journal_sequence for entry in entries] == [1]
+    assert network.requests[1].url.params["cursor"] == "c"
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        {"api_urls": []},
+        {"api_urls": "http://localhost:1"},
+        {"api_urls": "localhost:1"},
+        {"api_urls": "https://localhost:port"},
+        {"api_key": "key\r\nX-Injected: 1"},
+        {"ca_file": "/nonexistent/ca.pem"},
+    ],
+)
+def test_invalid_connection_arguments_are_refused(arguments):
+    with pytest.raises(InputError, match=next(iter(arguments))):
+        Client(**{"api_urls": API_URLS, "api_key": "key"} | arguments)

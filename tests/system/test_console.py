@@ -1,0 +1,240 @@
+"""The web console in headless Chromium, against a real cluster."""
+
+import os
+import shutil
+from pathlib import Path
+
+import httpx
+import pytest
+from playwright.sync_api import expect, sync_playwright
+
+from lattice_exchange.client import load_estimator
+from lattice_exchange.exchange.console.context import SESSION_COOKIE_NAME
+from lattice_exchange.exchange.console.sessions import derive_csrf_token
+from lattice_exchange.protocol.formatting import format_cents
+from lattice_exchange.protocol.tls import create_anonymous_context
+from lattice_exchange.simulation.tampering import change_committed_record
+from tests.support.clusters import create_buyer_task, create_test_cluster, write_buyer_files
+
+MARKUP = '<img src="x" id="injected">'
+BROWSER_TIMEOUT_MILLISECONDS = 300_000
+OPERATOR_PATHS = ["/sellers", "/audits", "/ledger", "/actions"]
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("console")
+    with create_test_cluster(directory, seller_count=3, node_count=2, worker_count=1) as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def browser():
+    expect.set_options(timeout=BROWSER_TIMEOUT_MILLISECONDS)
+    with sync_playwright() as playwright:
+        yield playwright.chromium.launch(executable_path=shutil.which("chromium"), env=os.environ)
+
+
+@pytest.fixture
+def page(cluster, browser):
+    """A browser tab. The test fails if it requests anything outside the console."""
+    base_url = cluster.state.api_urls[0]
+    context = browser.new_context(base_url=base_url, ignore_https_errors=True)
+    context.set_default_timeout(BROWSER_TIMEOUT_MILLISECONDS)
+    requested_urls = []
+    context.on("request", lambda request: requested_urls.append(request.url))
+    yield context.new_page()
+    context.close()
+    assert [url for url in requested_urls if not url.startswith(f"{base_url}/console")] == []
+
+
+@pytest.fixture(scope="module")
+def purchase(cluster):
+    with cluster.create_client("b0000") as client:
+        task = create_buyer_task(cluster, client, name="Purchased")
+        payment = client.settle_quote(client.request_quote(task, ["s0000"]))
+        client.wait_for_delivery(payment)
+    return task, payment
+
+
+def sign_in(page, api_key):
+    page.goto("/console")
+    page.get_by_label("API key").fill(api_key)
+    page.get_by_role("button", name="Sign in").click()
+
+
+def open_http_session(cluster, api_key):
+    """Return an HTTP client that is signed in, and sends the Origin of the console."""
+    api_url = cluster.state.api_urls[0]
+    session = httpx.Client(
+        base_url=f"{api_url}/console",
+        headers={"Origin": api_url},
+        verify=create_anonymous_context(cluster.state.ca_file),
+        timeout=300,
+    )
+    assert session.post("/sign-in", data={"api_key": api_key}).status_code == 303
+    return session
+
+
+def get_csrf_field(session):
+    return {"csrf_token": derive_csrf_token(session.cookies[SESSION_COOKIE_NAME])}
+
+
+def test_buyer_creates_a_task_pays_for_a_quote_and_downloads_the_model(cluster, page, tmp_path):
+    write_buyer_files(cluster.market, tmp_path)
+    with cluster.create_operator_client() as operator:
+        operator.update_party("s0002", paused=True)
+    sign_in(page, cluster.state.buyer_api_keys["b0000"])
+
+    page.get_by_role("main").get_by_role("link", name="New task").click()
+    page.get_by_label("Name").fill(MARKUP)
+    page.get_by_label("Training set").set_input_files(tmp_path / "train.npz")
+    page.get_by_label("Validation set").set_input_files(tmp_path / "validation.csv")
+    page.get_by_role("button", name="Create task").click()
+    page.get_by_role("link", name="Rank all sellers").click()
+    expect(page.get_by_role("columnheader", name="Predicted gain")).to_be_visible()
+    page.get_by_label("Most sellers").clear()
+    for seller_id in ("s0000", "s0001", "s0002"):
+        page.get_by_label(seller_id).check()
+    page.get_by_role("button", name="Request quote").click()
+
+    expect(page.get_by_role("heading", level=1)).to_contain_text(f"{MARKUP} partial")
+    assert page.locator("#injected").count() == 0
+    with cluster.create_client("b0000") as client, cluster.create_operator_client() as operator:
+        quote = client.get_quote(page.url.rpartition("/")[2])
+        operator.update_party("s0002", paused=False)
+    text = page.get_by_role("main").inner_text()
+    assert f"{quote.gain_interval[0]:+.2f} to {quote.gain_interval[1]:+.2f}" in text
+    assert all(format_cents(line.amount_cents) in text for line in quote.lines)
+    assert page.locator("dd").all_inner_texts() == ["s0002"]
+    points = page.get_by_role("img", name="Learning curve").locator("circle")
+    assert points.count() == len(quote.learning_curve) > 1
+    assert page.get_by_role("img", name="Recall gain by class").locator("rect").count() == 2
+
+    page.get_by_role("button", name=f"Pay {format_cents(quote.price_cents)}").click()
+    with page.expect_download() as download:
+        page.get_by_role("link", name="Download the model").click()
+    assert load_estimator(download.value.path()).n_features_in_ == 32
+    expect(page.get_by_role("heading", level=1)).to_contain_text("settled")
+
+
+def test_invalid_upload_shows_its_cause(cluster, page, tmp_path):
+    write_buyer_files(cluster.market, tmp_path)
+    (tmp_path / "narrow.csv").write_text("a,b,label\n1,2,0\n3,4,1\n")
+    sign_in(page, cluster.state.buyer_api_keys["b0000"])
+    page.goto("/console/tasks/new")
+
+    page.get_by_label("Training set").set_input_files(tmp_path / "narrow.csv")
+    page.get_by_label("Validation set").set_input_files(tmp_path / "validation.npz")
+    page.get_by_role("button", name="Create task").click()
+
+    expect(page.get_by_role("alert")).to_contain_text("Wrong width")
+    expect(page.get_by_role("alert")).to_contain_text("train")
+
+
+def test_clinic_sees_its_budget_and_earnings(cluster, page, purchase):
+    with cluster.create_seller_client("s0000") as seller:
+        available_cents = seller.get_account().available_cents
+
+    sign_in(page, cluster.state.seller_api_keys["s0000"])
+
+    assert available_cents > 0
+    expect(page.locator(".tile.primary")).to_contain_text(format_cents(available_cents))
+    expect(page.get_by_text("lifetime ceiling of 10")).to_be_visible()
+    page.get_by_role("link", name="Statement").click()
+    with page.expect_download() as download:
+        page.get_by_role("link", name="Download CSV").click()
+    assert purchase[1].payment_id in Path(download.value.path()).read_text()
+
+
+def test_operator_sees_the_cluster_and_reviews_a_failed_audit(cluster, page):
+    cluster.start()
+    with cluster.create_client("b0001") as client:
+        quote = client.request_quote(create_buyer_task(cluster, client, "b0001"), ["s0002"])
+        change_committed_record(Path(cluster.state.get_process("s0002").data_directory))
+        payment = client.settle_quote(quote)
+
+    sign_in(page, cluster.state.operator_api_key)
+
+    expect(page.get_by_role("row", name="exchange-1")).to_contain_text(cluster.state.api_urls[1])
+    page.get_by_role("link", name="Sellers").click()
+    expect(page.get_by_role("row", name="s0002")).to_contain_text("delisted")
+    for action in ("Pause", "Resume"):
+        page.get_by_role("row", name="s0001").get_by_role("button", name=action).click()
+    page.get_by_role("link", name="Ledger").click()
+    expect(page.get_by_role("row", name=payment.payment_id).first).to_contain_text("audit failed")
+    page.get_by_role("link", name="Audits").click()
+    page.get_by_role("row", name="s0002").get_by_role("button", name="Uphold").click()
+    page.get_by_role("link", name="Actions").click()
+    expect(page.get_by_role("row", name="review audit")).to_contain_text("uphold")
+    expect(page.get_by_role("row", name="update party s0001")).to_have_count(2)
+
+
+def test_wrong_key_is_refused(page):
+    sign_in(page, "lxk_wrong")
+
+    expect(page.get_by_role("alert")).to_contain_text("unknown or revoked")
+    assert page.context.cookies() == []
+
+
+def test_pages_of_another_party_or_role_are_refused(cluster, purchase):
+    task, payment = purchase
+    buyer_paths = [
+        f"/tasks/{task.task_id}",
+        f"/quotes/{payment.quote_id}",
+        f"/payments/{payment.payment_id}",
+        f"/payments/{payment.payment_id}/model",
+    ]
+    state = cluster.state
+    for api_key, buyer_status, operator_status in [
+        (state.buyer_api_keys["b0000"], 200, 403),
+        (state.buyer_api_keys["b0001"], 404, 403),
+        (state.seller_api_keys["s0000"], 403, 403),
+        (state.operator_api_key, 403, 200),
+    ]:
+        session = open_http_session(cluster, api_key)
+        assert {session.get(path).status_code for path in buyer_paths} == {buyer_status}
+        assert {session.get(path).status_code for path in OPERATOR_PATHS} == {operator_status}
+    session.cookies.clear()
+    locations = {session.get(path).headers["location"] for path in buyer_paths + OPERATOR_PATHS}
+    assert locations == {"/console/sign-in"}
+
+
+def test_form_needs_the_sessions_token_and_the_consoles_origin(cluster):
+    session = open_http_session(cluster, cluster.state.operator_api_key)
+    other_session = open_http_session(cluster, cluster.state.operator_api_key)
+    form, other_origin = {"settlement_paused": "true"}, {"Origin": "https://localhost:1"}
+
+    responses = [
+        session.post("/settings", data=form),
+        session.post("/settings", data=form | get_csrf_field(other_session)),
+        session.post("/settings", data=form | get_csrf_field(session), headers=other_origin),
+        session.post(
+            "/sign-in", data={"api_key": cluster.state.operator_api_key}, headers=other_origin
+        ),
+    ]
+
+    assert [response.status_code for response in responses] == [403] * 4
+    with cluster.create_operator_client() as operator:
+        assert not operator.get_settings().settlement_paused
+        for is_paused in (True, False):
+            session.post(
+                "/settings", data={"settlement_paused": is_paused} | get_csrf_field(session)
+            )
+            assert operator.get_settings().settlement_paused is is_paused
+
+
+def test_session_works_on_every_node_until_sign_out_or_revocation(cluster):
+    with cluster.create_operator_client() as operator:
+        api_key = operator.admit_party("temporary", "buyer").api_key
+        signed_out, revoked = (open_http_session(cluster, api_key) for _ in range(2))
+        cookie = {"Cookie": f"{SESSION_COOKIE_NAME}={signed_out.cookies[SESSION_COOKIE_NAME]}"}
+        other_node_url = f"{cluster.state.api_urls[1]}/console"
+        assert signed_out.get(other_node_url, headers=cookie).status_code == 200
+
+        signed_out.post("/sign-out", data=get_csrf_field(signed_out))
+        assert signed_out.get(other_node_url, headers=cookie).status_code == 303
+        assert revoked.get(other_node_url).status_code == 200
+
+        operator.update_party("temporary", status="revoked")
+        assert revoked.get(other_node_url).status_code == 303
