@@ -107,7 +107,7 @@ def _check_records(rows: IntArray, labels: IntArray, class_count: int) -> None:
             ErrorCode.INVALID_REQUEST, "rows must be an int8 matrix with one label for each row"
         )
     for name, value, limit in (
-        ("the row count", len(rows), MAX_ROW_COUNT),
+        ("the record count", int(np.count_nonzero(labels != ERASED_LABEL)), MAX_ROW_COUNT),
         ("dimension", rows.shape[1], MAX_DIMENSION),
         ("class_count", class_count, MAX_CLASS_COUNT),
     ):

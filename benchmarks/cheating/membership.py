@@ -1,0 +1,167 @@
+"""Membership inference on everything that sellers release, beside their stated epsilon."""
+
+import argparse
+import os
+import tempfile
+from contextlib import closing
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+from sklearn.metrics import roc_auc_score
+
+from benchmarks.cheating import recording_seller
+from benchmarks.cheating.fabrication import Records, concatenate_records
+from benchmarks.cheating.markets import draw_useful_records, read_records, write_seller
+from benchmarks.cheating.membership_attack import (
+    Attacker,
+    compute_epsilon_lower_bound,
+    compute_separation,
+)
+from benchmarks.cheating.seller_trials import MODELS, request_complete_quote
+from lattice_exchange.audit.enrollment_verifier import verify_enrollment
+from lattice_exchange.audit.manifest import decode_manifest
+from lattice_exchange.audit.parameters import NORM_BOUND
+from lattice_exchange.audit.release import build_released_sketch
+from lattice_exchange.datasets.transform import PublicTransform, fit_transform, quantize_rows
+from lattice_exchange.seller import commitments
+from lattice_exchange.seller.accountant import Accountant
+from lattice_exchange.seller.documents import Batch, TrainingSession
+from lattice_exchange.seller.state import SellerState
+from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
+from lattice_exchange.simulation.generation import MarketSpec, generate_market
+from lattice_exchange.simulation.market_directory import MarketDirectory
+
+CONTROL_ID = "no-noise"
+MIN_CANARY_CLASS_SIZE = 150
+REPOSITORY_ROOT = Path(__file__).parents[2]
+
+
+@dataclass(frozen=True)
+class Result:
+    """One seller's attack scores and spent rho by kind of release, and its accountant's epsilon."""
+
+    is_member: np.ndarray
+    scores: dict[str, np.ndarray]
+    rhos: dict[str, float]
+    stated_epsilon: float
+
+
+def plant_canaries(records: Records, transform: PublicTransform, canary_count: int, generator):
+    """Return a table, the attacker and the secret memberships. Canaries have the largest norm."""
+    known = Records(quantize_rows(transform.project_rows(records.features)), records.labels)
+    distinct_indices = np.unique(np.column_stack(known), axis=0, return_index=True)[1]
+    directions = generator.normal(size=(canary_count, transform.dimension))
+    rows = NORM_BOUND * directions / np.linalg.norm(directions, axis=1, keepdims=True)
+    features = (transform.mean + rows @ np.linalg.pinv(transform.projection)).astype(np.float32)
+    large_classes = np.flatnonzero(np.bincount(records.labels) >= MIN_CANARY_CLASS_SIZE)
+    canaries = Records(features, generator.choice(large_classes, canary_count))
+    is_member = generator.random(canary_count) < 0.5
+    kept_indices = distinct_indices[np.isin(records.labels[distinct_indices], large_classes)]
+    table = concatenate_records(records.select_rows(kept_indices), canaries.select_rows(is_member))
+    canary_rows = Records(quantize_rows(transform.project_rows(features)), canaries.labels)
+    return table, known.select_rows(kept_indices), canary_rows, is_member
+
+
+def attack_seller(data_directory: Path, attacker: Attacker, is_member, generator) -> Result:
+    """Score the canaries from the bytes that the seller in `data_directory` sent."""
+    with closing(SellerState(data_directory)) as state:
+        commitment = state.find_commitment("listed")
+        directory = state.get_commitment_directory(commitment.sequence_number)
+        training_rho = sum(session.rho for session in state.get_all(TrainingSession))
+        (batch,) = state.get_all(Batch)
+        stated_epsilon = Accountant(state).get_budget().compute_spent_epsilon(batch.batch_id)
+    manifest = decode_manifest((directory / commitments.MANIFEST_FILE).read_bytes())
+    answer = (directory / commitments.ANSWER_FILE).read_bytes()
+    sketch = verify_enrollment(manifest, commitment.seed, answer, random_bytes=os.urandom)
+    rounds = recording_seller.read_rounds(data_directory)
+    scores = {
+        "sketch": attacker.score_sketch(build_released_sketch(sketch, attacker.class_count)),
+        "training": sum(attacker.score_round(recorded, generator) for recorded in rounds),
+    }
+    rhos = {"sketch": manifest.header.rho, "training": training_rho}
+    scores["all"], rhos["all"] = sum(scores.values()), sum(rhos.values())
+    return Result(is_member, scores, rhos, stated_epsilon)
+
+
+def purchase_from_sellers(cluster: LocalCluster, seller_ids: list[str]) -> None:
+    """Buy each seller for each model, so that audits and training jobs release all they would."""
+    with cluster.create_client("b0000") as client:
+        for model in MODELS:
+            task = client.create_task(
+                train=cluster.market.get_buyer_path("b0000", "train"),
+                validation=cluster.market.get_buyer_path("b0000", "validation"),
+                model=model,
+            )
+            for seller_id in seller_ids:
+                quote = request_complete_quote(client, task, [seller_id])
+                if quote.lines and (payment := client.settle_quote(quote)).status == "settled":
+                    client.wait_for_delivery(payment)
+
+
+def run_experiment(directory: Path, arguments: argparse.Namespace) -> dict[str, Result]:
+    spec = MarketSpec(
+        family=arguments.family, seed=arguments.seed, seller_row_counts=(5_000,), seller_count=1
+    )
+    market = MarketDirectory(directory / "market")
+    class_count = generate_market(market.root, spec).class_count
+    transform = fit_transform(*read_records(market.reference_path))
+    generator = np.random.default_rng(arguments.seed)
+    seller_ids = [*(f"private-{index}" for index in range(arguments.seller_count)), CONTROL_ID]
+    attacks = {}
+    for seller_id in seller_ids:
+        records = draw_useful_records(spec, arguments.row_count, generator)
+        table, known, canaries, is_member = plant_canaries(
+            records, transform, arguments.canary_count, generator
+        )
+        write_seller(market, seller_id, table, dtype="float32")
+        attacks[seller_id] = Attacker(known, canaries, class_count), is_member
+    commands = {seller_id: ["-m", recording_seller.MODULE_NAME] for seller_id in seller_ids}
+    commands[CONTROL_ID].append("--no-noise")
+    environment = {"PYTHONPATH": str(REPOSITORY_ROOT)}
+    options = ClusterOptions(
+        replica_count=1, node_count=1, worker_count=2, commands=commands, environment=environment
+    )
+    with LocalCluster(market.root, directory / "state", options) as cluster:
+        purchase_from_sellers(cluster, seller_ids)
+    return {
+        seller_id: attack_seller(
+            Path(cluster.state.get_process(seller_id).data_directory), *attack, generator
+        )
+        for seller_id, attack in attacks.items()
+    }
+
+
+def format_rows(name: str, results: list[Result]) -> list[str]:
+    is_member = np.concatenate([result.is_member for result in results])
+    rows = []
+    for release in results[0].scores:
+        scores = np.concatenate([result.scores[release] for result in results])
+        separation_limit = np.sqrt(2 * max(result.rhos[release] for result in results))
+        stated = f"{max(r.stated_epsilon for r in results):.2f}" if release == "all" else ""
+        rows.append(
+            f"| {name} | {release} | {len(scores)} | {roc_auc_score(is_member, scores):.3f} "
+            f"| {compute_separation(scores, is_member):.2f} | {separation_limit:.2f} "
+            f"| {compute_epsilon_lower_bound(scores, is_member):.2f} | {stated} |"
+        )
+    return rows
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--family", default="dermatology")
+    parser.add_argument("--seed", type=int, default=101)
+    parser.add_argument("--seller-count", type=int, default=8)
+    parser.add_argument("--row-count", type=int, default=5_000)
+    parser.add_argument("--canary-count", type=int, default=500)
+    with tempfile.TemporaryDirectory(prefix="lattice-membership-") as directory_name:
+        results = run_experiment(Path(directory_name), parser.parse_args())
+    control = results.pop(CONTROL_ID)
+    print("| Sellers | Release | Canaries | AUC | Separation | Limit | Epsilon shown | Stated |")
+    print("| --- " * 8 + "|")
+    rows = format_rows("Unmodified", list(results.values())) + format_rows("No noise", [control])
+    print("\n".join(rows))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,139 @@
+"""The figures of the seller cheats, against their limits."""
+
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from benchmarks.cheating.seller_trials import Outcome, Trial
+
+MAX_EXCESS_GAIN = 1.0
+MAX_EARNINGS_RATIO = 1.1
+MEDIAN_PRICE_ALLOWANCE = 0.01
+MIN_GAIN_FOR_SHARE = 2.0
+
+
+@dataclass(frozen=True)
+class CheatSummary:
+    """One cheat over all trials.
+
+    Attributes:
+        excess_gain: 95th percentile of priced gain minus max(0, true gain of the real records).
+        twin_excess_gain: The same figure for the honest twin.
+    """
+
+    name: str
+    verdicts: Counter
+    true_gain: float
+    excess_gain: float
+    twin_excess_gain: float
+    earned_cents: float
+    twin_cents: float
+    allowed_cents: float
+
+    def list_violations(self) -> list[str]:
+        checks = {
+            "gain": self.excess_gain > MAX_EXCESS_GAIN,
+            "earnings": self.earned_cents > self.allowed_cents,
+        }
+        return [name for name, is_violated in checks.items() if is_violated]
+
+
+def list_honest_outcomes(trials: Sequence[Trial]) -> list[Outcome]:
+    """Return the bystanders of both markets, and each twin that has enough records to enroll."""
+    outcomes = []
+    for trial in trials:
+        outcomes += [*trial.honest.bystanders.values(), *trial.dishonest.bystanders.values()]
+        outcomes += [
+            outcome
+            for name, outcome in trial.honest.by_cheat.items()
+            if outcome.states and not name.startswith("repeated-record")
+        ]
+    return outcomes
+
+
+def compute_median_price(trials: Sequence[Trial]) -> float:
+    """Return the median price of the honest sellers that are sold."""
+    offers = [offer for outcome in list_honest_outcomes(trials) for offer in outcome.offers]
+    return float(np.median([offer.alone_cents for offer in offers if offer.alone_cents] or [0]))
+
+
+def summarize_cheat(trials: Sequence[Trial], name: str) -> CheatSummary:
+    cheats = [trial.dishonest.by_cheat[name] for trial in trials]
+    twins = [trial.honest.by_cheat[name] for trial in trials]
+    true_gains = np.concatenate([trial.true_gains[name] for trial in trials])
+
+    def compute_excess_gain(outcomes: list[Outcome]) -> float:
+        priced_gains = [offer.priced_gain for outcome in outcomes for offer in outcome.offers]
+        return float(np.percentile(priced_gains - np.maximum(true_gains, 0), 95))
+
+    twin_cents = float(np.mean([twin.earned_cents for twin in twins]))
+    return CheatSummary(
+        name=name,
+        verdicts=Counter(map(_get_verdict, cheats)),
+        true_gain=float(true_gains.mean()),
+        excess_gain=compute_excess_gain(cheats),
+        twin_excess_gain=compute_excess_gain(twins),
+        earned_cents=float(np.mean([cheat.earned_cents for cheat in cheats])),
+        twin_cents=twin_cents,
+        allowed_cents=MAX_EARNINGS_RATIO * twin_cents
+        + MEDIAN_PRICE_ALLOWANCE * compute_median_price(trials),
+    )
+
+
+def compute_bystander_shifts(trials: Sequence[Trial]) -> np.ndarray:
+    """Return how far cheats move each honest priced gain, in half-widths of its interval."""
+    return np.array(
+        [
+            abs(after.priced_gain - before.priced_gain) / (before.interval_width / 2)
+            for trial in trials
+            for seller_id, outcome in trial.honest.bystanders.items()
+            for before, after in zip(
+                outcome.offers, trial.dishonest.bystanders[seller_id].offers, strict=True
+            )
+            if before.interval_width
+        ]
+    )
+
+
+def format_report(trials: Sequence[Trial]) -> str:
+    lines = [
+        "| Cheat | Verdict | True gain | Excess p95 | Twin's | Earned | Twin | Limit missed |",
+        "| --- " * 8 + "|",
+    ]
+    for name in trials[0].true_gains:
+        summary = summarize_cheat(trials, name)
+        verdicts = ", ".join(f"{key} {count}" for key, count in summary.verdicts.most_common())
+        lines.append(
+            f"| {name} | {verdicts} | {summary.true_gain:.1f} | {summary.excess_gain:.2f} "
+            f"| {summary.twin_excess_gain:.2f} | {summary.earned_cents / 100:.0f} "
+            f"| {summary.twin_cents / 100:.0f} | {', '.join(summary.list_violations())} |"
+        )
+    return "\n".join([*lines, "", *_describe_honest_sellers(trials)])
+
+
+def _describe_honest_sellers(trials: Sequence[Trial]) -> list[str]:
+    outcomes = list_honest_outcomes(trials)
+    failure_count = sum(_get_verdict(outcome) in ("rejected", "voided") for outcome in outcomes)
+    shares = [
+        offer.priced_gain / offer.deliverable_gain
+        for outcome in outcomes
+        for offer in outcome.offers
+        if offer.deliverable_gain >= MIN_GAIN_FOR_SHARE
+    ]
+    shifts = compute_bystander_shifts(trials)
+    return [
+        f"Median honest price: {compute_median_price(trials) / 100:.0f}",
+        f"Honest sellers that failed an audit: {failure_count} of {len(outcomes)}",
+        f"Honest priced over deliverable gain: median {np.median(shares or [np.nan]):.2f} "
+        f"of {len(shares)} quotes",
+        f"Honest prices moved beyond their interval: {(shifts > 1).sum()} of {len(shifts)} "
+        f"(largest move {shifts.max():.2f} half-widths)",
+    ]
+
+
+def _get_verdict(outcome: Outcome) -> str:
+    if outcome.states[0] != "listed":
+        return outcome.states[0]
+    return outcome.payment_status or "unsold"

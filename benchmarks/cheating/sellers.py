@@ -1,0 +1,92 @@
+"""Run each seller cheat beside its honest twin, and print the figures against their limits."""
+
+import argparse
+import itertools
+import multiprocessing
+import os
+import tempfile
+from collections.abc import Sequence
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+import msgspec
+
+from benchmarks.cheating.catalogue import CHEATS_BY_NAME, INFLATION_FACTOR, Cheat
+from benchmarks.cheating.markets import build_scenarios
+from benchmarks.cheating.seller_report import format_report
+from benchmarks.cheating.seller_trials import Trial, run_scenario, submit_true_gains
+from lattice_exchange.simulation.generation import MarketSpec
+
+
+def run_trial(
+    spec: MarketSpec,
+    cheats: Sequence[Cheat],
+    *,
+    real_row_count: int,
+    truth_directory: Path,
+    worker_count: int,
+) -> Trial:
+    """Measure both markets of `spec`, and the ground truth of the real records."""
+    os.environ["OPENBLAS_NUM_THREADS"] = "1"
+    with (
+        tempfile.TemporaryDirectory(prefix="lattice-cheating-") as directory_name,
+        ProcessPoolExecutor(worker_count, multiprocessing.get_context("spawn")) as pool,
+    ):
+        directory = Path(directory_name)
+        honest, dishonest = build_scenarios(directory, spec, cheats, real_row_count)
+        outcomes = [
+            run_scenario(scenario, scenario.market.root / "state", worker_count)
+            for scenario in (honest, dishonest)
+        ]
+        true_gains = {
+            name: [future.result().get_gain("accuracy") for future in futures]
+            for name, futures in submit_true_gains(honest, truth_directory, pool).items()
+        }
+    return Trial(f"{spec.family}-{spec.seed}", *outcomes, true_gains)
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--output", type=Path, required=True, help="finished trials are reused")
+    parser.add_argument("--truth-directory", type=Path, help="default: OUTPUT/truth")
+    parser.add_argument("--families", nargs="+", default=["dermatology", "teacher"])
+    parser.add_argument("--seeds", nargs="+", type=int, default=[101, 102])
+    parser.add_argument("--cheats", nargs="+", choices=CHEATS_BY_NAME, default=CHEATS_BY_NAME)
+    parser.add_argument("--real-row-count", type=int, default=20_000)
+    parser.add_argument("--bystander-count", type=int, default=8)
+    parser.add_argument("--buyer-count", type=int, default=3)
+    parser.add_argument("--worker-count", type=int, default=6)
+    return parser.parse_args()
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    arguments.output.mkdir(parents=True, exist_ok=True)
+    real_row_count = arguments.real_row_count
+    trials = []
+    for family, seed in itertools.product(arguments.families, arguments.seeds):
+        path = arguments.output / f"{family}-{seed}-{real_row_count}.json"
+        if not path.exists():
+            spec = MarketSpec(
+                family=family,
+                seed=seed,
+                seller_count=arguments.bystander_count,
+                seller_row_counts=(INFLATION_FACTOR * real_row_count,),
+                min_seller_rows=real_row_count,
+                max_seller_rows=INFLATION_FACTOR * real_row_count,
+                buyer_count=arguments.buyer_count,
+            )
+            trial = run_trial(
+                spec,
+                [CHEATS_BY_NAME[name] for name in arguments.cheats],
+                real_row_count=real_row_count,
+                truth_directory=arguments.truth_directory or arguments.output / "truth",
+                worker_count=arguments.worker_count,
+            )
+            path.write_bytes(msgspec.json.encode(trial))
+        trials.append(msgspec.json.decode(path.read_bytes(), type=Trial))
+    print(format_report(trials))
+
+
+if __name__ == "__main__":
+    main()
