@@ -13,7 +13,7 @@ from lattice_exchange.seller import commitments
 from lattice_exchange.seller.accountant import Accountant
 from lattice_exchange.seller.config import SellerConfig
 from lattice_exchange.seller.documents import PENDING_STATES, Batch, Commitment, StoredStatement
-from lattice_exchange.seller.signals import is_node_running, notify_node
+from lattice_exchange.seller.locks import is_node_running
 from lattice_exchange.seller.state import SellerState
 
 _POLL_SECONDS = 0.1
@@ -111,7 +111,6 @@ class Clinic:
                 settings.policy = msgspec.convert(fields, Policy)
             except msgspec.ValidationError as error:
                 raise LatticeError(ErrorCode.INVALID_REQUEST, str(error)) from None
-        notify_node(self.state.directory)
 
     def set_ceiling(self, epsilon: float) -> None:
         """Set the lifetime ceiling of every batch. What is already spent stays spent."""
@@ -128,7 +127,6 @@ class Clinic:
                 commitments.abandon_enrollment(self.state)
             with self.state.edit_settings() as settings:
                 settings.ceiling_epsilon = epsilon
-        notify_node(self.state.directory)
 
     def request_enrollment(self) -> None:
         """Have the node commit to its records and release a new sketch, which costs privacy."""
@@ -136,7 +134,6 @@ class Clinic:
             if not any(batch.record_count for batch in self.state.get_all(Batch)):
                 raise LatticeError(ErrorCode.EMPTY_DATASET, "the node has no records")
             settings.is_enrollment_requested = True
-        notify_node(self.state.directory)
 
     def request_reissue(self) -> None:
         """Have the listed commitment get a new ID, which invalidates its open quotes."""
@@ -146,14 +143,12 @@ class Clinic:
                 raise LatticeError(ErrorCode.NOT_FOUND, "the node has no listed commitment")
             commitment.pending_request = "reissue"
             self.state.put(commitment, commitment.sequence_number)
-        notify_node(self.state.directory)
 
     def retire(self) -> None:
         """Withdraw from the market, keeping the records and the spent budget."""
         with self.state.edit_settings() as settings:
             settings.is_enrollment_requested, settings.enrollment_problem = False, None
             commitments.retire_all_commitments(self.state)
-        notify_node(self.state.directory)
 
     def wait_for_listing(self, timeout_seconds: float) -> NodeStatus:
         """Return the status once a running node has carried out what was asked of it.
@@ -189,8 +184,7 @@ class Clinic:
         return stored
 
     def _wait_for_node(self, is_finished: Callable[[], bool], timeout_seconds: float) -> bool:
-        """Wake the node and wait for it. Return False on a timeout."""
-        notify_node(self.state.directory)
+        """Wait for the node, if one is running. Return False on a timeout."""
         deadline = time.monotonic() + timeout_seconds
         while is_node_running(self.state.directory) and not is_finished():
             if time.monotonic() > deadline:

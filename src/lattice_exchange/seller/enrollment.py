@@ -28,7 +28,7 @@ from lattice_exchange.seller.config import SellerConfig
 from lattice_exchange.seller.documents import PENDING_STATES, Batch, Commitment, Settings
 from lattice_exchange.seller.failures import WorkerError
 from lattice_exchange.seller.jobs import CommitJob, CommitResult
-from lattice_exchange.seller.slots import EnrollmentSlot
+from lattice_exchange.seller.locks import EnrollmentSlot
 from lattice_exchange.seller.state import SellerState
 from lattice_exchange.seller.worker import Worker
 
@@ -102,10 +102,11 @@ class Enroller:
     def apply_verdict(self, verdict: EnrollmentVerdict) -> Acknowledgement:
         """Record the outcome of the pending enrollment."""
         with self._state.transaction():
-            commitment = self._state.find_commitment(*PENDING_STATES)
-            if commitment is None or commitment.manifest_hash != verdict.manifest_hash:
-                return Acknowledgement()
-            if verdict.commitment_id is None:
+            commitment = self._find_by_manifest(verdict.manifest_hash)
+            if commitment.state not in PENDING_STATES:
+                if commitment.state == "retired":  # The exchange may have listed it since.
+                    commitments.retire_commitment(self._state, commitment.sequence_number)
+            elif verdict.commitment_id is None:
                 self._reject(commitment, "the exchange rejected the enrollment")
             elif verdict.commitment_id == commitment.commitment_id:
                 commitments.mark_listed(self._state, commitment.sequence_number)
@@ -204,11 +205,17 @@ class Enroller:
         self._last_offer = (channel, commitment.sequence_number, time.monotonic())
         return True
 
+    def _find_by_manifest(self, manifest_hash: str) -> Commitment:
+        for commitment in self._state.get_all(Commitment):
+            if commitment.manifest_hash == manifest_hash:
+                return commitment
+        raise RefusedError(RefusalCode.UNKNOWN_COMMITMENT)
+
     def _accept_seed(self, request: EnrollmentChallenge) -> int:
         """Durably bind the manifest to `request.seed` and pay for the sketch, once."""
         with self._state.transaction():
-            commitment = self._state.find_commitment(*PENDING_STATES, "listed")
-            if commitment is None or commitment.manifest_hash != request.manifest_hash:
+            commitment = self._find_by_manifest(request.manifest_hash)
+            if commitment.state not in (*PENDING_STATES, "listed"):
                 raise RefusedError(RefusalCode.UNKNOWN_COMMITMENT)
             if commitment.seed not in (None, request.seed):
                 raise RefusedError(RefusalCode.CONFLICT)

@@ -11,7 +11,6 @@ from lattice_exchange.seller.documents import Batch
 from lattice_exchange.seller.fingerprints import fingerprint_patients
 from lattice_exchange.seller.ingestion import SourceFile, read_blocks
 from lattice_exchange.seller.record_store import NO_LABEL, RecordStore, load_schema
-from lattice_exchange.seller.signals import notify_node
 from lattice_exchange.seller.state import SellerState
 
 
@@ -57,12 +56,10 @@ def erase_records(
         is_remaining = is_record & ~is_erased
         if is_erased.any():
             _invalidate_commitments(state)
-            notify_node(state.directory)
             store.erase_rows(np.flatnonzero(is_erased), len(metadata))
             _invalidate_commitments(state)  # The node may have begun another in the meantime.
         _update_record_counts(state, is_remaining)
     commitments.delete_unused_secrets(state)
-    notify_node(state.directory)
     return ErasureReport(int(is_erased.sum()), unmatched_count, int(is_remaining.sum()))
 
 

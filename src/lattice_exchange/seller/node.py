@@ -14,7 +14,7 @@ from pathlib import Path
 from websockets.exceptions import WebSocketException
 
 from lattice_exchange.protocol import seller_messages as messages
-from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.seller_channel import Channel, RefusedError
 from lattice_exchange.protocol.tls import create_client_context
 from lattice_exchange.seller import membership
@@ -23,13 +23,14 @@ from lattice_exchange.seller.config import SellerConfig
 from lattice_exchange.seller.enrollment import OFFER_INTERVAL_SECONDS, Enroller
 from lattice_exchange.seller.failures import WorkerError, describe_exception
 from lattice_exchange.seller.listing import ListingService
+from lattice_exchange.seller.locks import lock_data_directory
 from lattice_exchange.seller.outbox import open_outbox
 from lattice_exchange.seller.signals import ChangeSignal
-from lattice_exchange.seller.slots import try_lock_file
 from lattice_exchange.seller.state import SellerState
 from lattice_exchange.seller.training import TrainingService
 from lattice_exchange.seller.worker import DEFAULT_ENGINE_NAME, Worker
 
+_MAX_POLL_SECONDS = 2.0
 _MIN_RETRY_SECONDS = 0.1
 _MAX_RECONNECT_SECONDS = 3.0
 _MAX_RETRY_SECONDS = 30.0
@@ -70,11 +71,10 @@ class SellerNode:
         self.enroller.recover()
         steps = (self._advance_enrollment, self._update_listing, self._maintain_membership)
         try:
-            with self._changes.listen(self.state.directory):
-                async with asyncio.TaskGroup() as tasks:
-                    tasks.create_task(self._keep_connected())
-                    for step in steps:
-                        tasks.create_task(self._repeat_step(step))
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._keep_connected())
+                for step in steps:
+                    tasks.create_task(self._repeat_step(step))
         finally:
             await self._enrollment_worker.stop()
             await self._request_worker.stop()
@@ -152,20 +152,21 @@ class SellerNode:
         await self.listing.reconcile(welcome.commitment_id, channel)
         is_recovered.set()
         self._channel = channel
-        self._changes.notify()
         try:
             await self._send_heartbeats(channel, welcome.heartbeat_interval_seconds)
         finally:
             self._channel = None
 
     async def _send_heartbeats(self, channel: Channel, interval_seconds: float) -> None:
-        built_version = None
+        """Send heartbeats, and notice each time whether the clinic has changed the database."""
+        state_version = None
         while True:
-            version = (self._changes.version, self.state.get_version())
-            if version != built_version:
-                heartbeat, built_version = self.build_heartbeat(), version
+            if state_version != self.state.get_version():
+                state_version, heartbeat = self.state.get_version(), self.build_heartbeat()
+                self._changes.notify()
+            version = self._changes.version
             await channel.notify(heartbeat)
-            await self._changes.wait_for_change(version[0], interval_seconds)
+            await self._changes.wait_for_change(version, min(interval_seconds, _MAX_POLL_SECONDS))
 
     async def _repeat_step(self, step: Step) -> None:
         """Run `step` after each change while connected, and retry it with backoff."""
@@ -214,13 +215,11 @@ def run_node(
     logging.basicConfig(format="%(asctime)s %(levelname)s %(message)s")
     logging.getLogger(__package__).setLevel(logging.INFO)
     with closing(SellerState(Path(config.data_directory))) as state:
-        lock_file = try_lock_file(state.directory / "node.lock")
-        if lock_file is None:
-            raise LatticeError(
-                ErrorCode.UNAVAILABLE, f"another node is using {config.data_directory}"
-            )
-        with lock_file:
+        file_lock = lock_data_directory(state.directory)
+        try:
             asyncio.run(_serve_until_signal(node_class(config, state, engine_name)))
+        finally:
+            file_lock.release()
 
 
 async def _serve_until_signal(node: SellerNode) -> None:

@@ -1,0 +1,68 @@
+import ssl
+import stat
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from lattice_exchange.protocol import certificates, tls
+from lattice_exchange.protocol.certificates import CertificateAuthority
+from lattice_exchange.protocol.errors import LatticeError
+
+
+@pytest.fixture
+def authority(tmp_path):
+    return CertificateAuthority.load_or_create(tmp_path / "authority")
+
+
+def perform_handshake(server_files, client_files, host="127.0.0.1"):
+    """Return the client's identity as the server sees it, after a handshake in memory."""
+    to_server, to_client = ssl.MemoryBIO(), ssl.MemoryBIO()
+    server_context = tls.create_server_context(server_files, ssl.CERT_REQUIRED)
+    server = server_context.wrap_bio(to_server, to_client, server_side=True)
+    client_context = tls.create_client_context(client_files)
+    client = client_context.wrap_bio(to_client, to_server, server_hostname=host)
+    for end in (client, server) * 2:
+        with suppress(ssl.SSLWantReadError):
+            end.do_handshake()
+    return tls.get_peer_identity(server)
+
+
+def test_signing_request_gets_the_identity_that_the_authority_chose(authority, tmp_path):
+    server_files = authority.issue_files(tmp_path / "exchange", "exchange", "e0")
+    files = certificates.get_tls_files(tmp_path / "seller")
+    files = msgspec.structs.replace(files, ca_file=server_files.ca_file)
+    request = certificates.create_signing_request(Path(files.key_file))
+
+    certificates.install_certificate(files, authority.sign_seller_request(request, "s7"))
+
+    assert perform_handshake(server_files, files) == ("seller", "s7")
+    for key_file in (files.key_file, server_files.key_file, tmp_path / "authority" / "ca.key"):
+        assert stat.S_IMODE(Path(key_file).stat().st_mode) == 0o600
+
+
+def test_handshake_rejects_wrong_issuer_host_and_role(authority, tmp_path):
+    server_files = authority.issue_files(tmp_path / "exchange", "exchange", "e0")
+    seller_files = authority.issue_files(tmp_path / "seller", "seller", "s0")
+    other_authority = CertificateAuthority.load_or_create(tmp_path / "other")
+    foreign_files = other_authority.issue_files(tmp_path / "foreign", "seller", "s0")
+    foreign_files = msgspec.structs.replace(foreign_files, ca_file=server_files.ca_file)
+
+    for arguments in (
+        (server_files, foreign_files),
+        (server_files, seller_files, "other.invalid"),
+        (seller_files, seller_files),
+    ):
+        with pytest.raises(ssl.SSLError):
+            perform_handshake(*arguments)
+
+
+def test_malformed_request_and_foreign_certificate_are_refused(authority, tmp_path):
+    files = authority.issue_files(tmp_path / "seller", "seller", "s0")
+    other_request = certificates.create_signing_request(tmp_path / "other.key")
+
+    with pytest.raises(LatticeError, match="malformed"):
+        authority.sign_seller_request(other_request[:-80], "s0")
+    with pytest.raises(LatticeError, match="not for the key"):
+        certificates.install_certificate(files, authority.sign_seller_request(other_request, "s0"))

@@ -1,0 +1,58 @@
+"""Nodes with planted defects: `python -m tests.seller.leaky_node CONFIG DEFECT`."""
+
+import logging
+import sys
+import warnings
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from lattice_exchange.seller.config import load_config
+from lattice_exchange.seller.engine import Engine
+from lattice_exchange.seller.node import SellerNode, run_node
+
+
+class FailingEngine(Engine):
+    """A library that prints a record and puts it in an exception. The node must contain this."""
+
+    def train_round(self, session, request):
+        if request.round_index != 2:
+            return super().train_round(session, request)
+        row = self.store.map_rows()[7]
+        print(row.tolist(), flush=True)
+        warnings.warn(str(row), stacklevel=1)
+        raise ValueError(f"invalid row {row.tolist()} {row.tobytes()}")
+
+
+class RowInProofEngine(Engine):
+    def prove_possession(self, sequence_number, request):
+        proof = super().prove_possession(sequence_number, request)
+        return proof and proof + self.store.map_rows()[7].tobytes()
+
+
+class FingerprintInProofEngine(Engine):
+    def prove_possession(self, sequence_number, request):
+        proof = super().prove_possession(sequence_number, request)
+        return proof and proof + self.store.map_metadata()["fingerprint"][7].tobytes()
+
+
+class NoiselessEngine(Engine):
+    def train_round(self, session, request):
+        session.request = msgspec.structs.replace(session.request, noise_multiplier=1e-9)
+        return super().train_round(session, request)
+
+
+class LoggingNode(SellerNode):
+    async def handle_request(self, request, channel):
+        row = np.fromfile(self.state.directory / "records" / "rows.bin", np.int8, count=16)
+        logging.warning("handling a request near %s", row)
+        return await super().handle_request(request, channel)
+
+
+if __name__ == "__main__":
+    config, defect = load_config(Path(sys.argv[1])), sys.argv[2]
+    if defect == "LoggingNode":
+        run_node(config, node_class=LoggingNode)
+    else:
+        run_node(config, engine_name=f"tests.seller.leaky_node:{defect}")

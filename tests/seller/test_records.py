@@ -1,0 +1,159 @@
+"""Ingestion, erasure and the patient as the unit of privacy."""
+
+import os
+
+import numpy as np
+import pandas as pd
+import pytest
+
+from lattice_exchange.datasets.table import ColumnNames
+from lattice_exchange.datasets.transform import quantize_rows
+from lattice_exchange.protocol import seller_messages as messages
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.seller_messages import RefusalCode
+from lattice_exchange.seller.documents import Batch
+from lattice_exchange.seller.erasure import ErasureReport, erase_records
+from lattice_exchange.seller.fingerprints import fingerprint_records
+from lattice_exchange.seller.ingestion import SourceFile, check_file, ingest_file
+from lattice_exchange.seller.record_store import METADATA_DTYPE, RecordStore
+from lattice_exchange.seller.unit_sampler import UnitSampler
+from tests.seller.harness import (
+    SCHEMA,
+    WIDTH,
+    build_open_request,
+    build_round_request,
+    sample_records,
+)
+
+FEATURES, LABELS = sample_records(3_000, seed=1)
+ROWS = quantize_rows(SCHEMA.transform.project_rows(FEATURES))
+
+
+def write_selection(path, indices):
+    np.savez(path, features=FEATURES[indices], labels=LABELS[indices])
+    return SourceFile(path)
+
+
+def write_patient_file(path, indices, patient_ids, **options):
+    frame = pd.DataFrame(FEATURES[indices], columns=[f"f{index}" for index in range(WIDTH)])
+    frame.assign(label=LABELS[indices], person=patient_ids).to_csv(path, index=False)
+    return SourceFile(path, ColumnNames(patient="person"), **options)
+
+
+def read_stored_bytes(directory):
+    return b"".join(path.read_bytes() for path in directory.rglob("*") if path.is_file())
+
+
+def test_repeated_and_known_records_get_no_new_budget(state, tmp_path):
+    first = ingest_file(state, write_selection(tmp_path / "a.npz", [*range(100), 3, 3]))
+    second_source = write_selection(tmp_path / "b.npz", np.arange(60, 200))
+    checked, second = check_file(state, second_source), ingest_file(state, second_source)
+
+    assert (first.record_count, first.duplicate_count, first.known_count) == (100, 2, 0)
+    assert (second.record_count, second.duplicate_count, second.known_count) == (100, 0, 40)
+    assert (checked.record_count, checked.batch_id, second.batch_id) == (100, None, 2)
+    store = RecordStore(state, WIDTH)
+    labels = store.select_labels([1, 2])
+    np.testing.assert_array_equal(store.map_rows()[labels >= 0], ROWS[:200])
+    np.testing.assert_array_equal(labels[labels >= 0], LABELS[:200])
+
+
+@pytest.mark.parametrize(
+    ("features", "labels", "expected_code"),
+    [
+        (np.where(np.arange(WIDTH) == 3, np.nan, FEATURES), LABELS, ErrorCode.NON_FINITE_VALUE),
+        (FEATURES[:, 1:], LABELS, ErrorCode.WRONG_WIDTH),
+        (FEATURES, LABELS + 7, ErrorCode.UNKNOWN_LABEL),
+        (FEATURES[:0], LABELS[:0], ErrorCode.EMPTY_DATASET),
+        (FEATURES[:50], LABELS[:50], ErrorCode.EMPTY_DATASET),
+    ],
+)
+def test_refused_file_changes_nothing(state, tmp_path, features, labels, expected_code):
+    ingest_file(state, write_selection(tmp_path / "a.npz", np.arange(100)))
+    stored_bytes = read_stored_bytes(state.directory / "records")
+    np.savez(tmp_path / "b.npz", features=features, labels=labels)
+
+    with pytest.raises(LatticeError) as raised:
+        ingest_file(state, SourceFile(tmp_path / "b.npz"))
+
+    assert raised.value.code == expected_code
+    assert len(state.get_all(Batch)) == 1
+    assert read_stored_bytes(state.directory / "records") == stored_bytes
+
+
+def test_rows_left_by_an_interrupted_ingestion_are_discarded(state, tmp_path):
+    ingest_file(state, write_selection(tmp_path / "a.npz", np.arange(100)))
+    with (state.directory / "records" / "rows.bin").open("ab") as file:
+        file.write(b"partial")
+
+    ingest_file(state, write_selection(tmp_path / "b.npz", np.arange(100, 200)))
+
+    np.testing.assert_array_equal(RecordStore(state, WIDTH).map_rows(), ROWS[:200])
+
+
+def test_patient_keeps_a_bounded_number_of_records_in_one_batch(state, tmp_path):
+    patient_ids = ["A", "a", "A", "B", "C", "C"]
+    first = ingest_file(state, write_patient_file(tmp_path / "a.csv", np.arange(6), patient_ids))
+    second = ingest_file(state, write_patient_file(tmp_path / "b.csv", [6, 7], ["b", "D"]))
+
+    assert (first.privacy_unit, first.record_count, first.surplus_count) == ("patient", 5, 1)
+    assert (second.record_count, second.known_count) == (1, 1)
+    assert erase_records(state, patient_ids=["c", "Z"]) == ErasureReport(2, 1, 4)
+
+
+def test_patient_bears_the_squared_cost_of_its_records(node, gateway, tmp_path):
+    node.start(initial_data_file=None)
+    initial_rho = gateway.wait_for_heartbeat(lambda heartbeat: True).budget.sketch_rho
+    indices = np.arange(3_000)
+    source = write_patient_file(tmp_path / "a.csv", indices, indices // 2)
+    with node.open_clinic() as clinic:
+        ingest_file(clinic.state, source)
+        clinic.request_enrollment()
+
+    opened = gateway.request(build_open_request(gateway.enroll()))
+
+    assert gateway.sketch.header.rho == 0.06
+    assert initial_rho - gateway.heartbeat.budget.sketch_rho == pytest.approx(4 * 0.06 + 1e-4)
+    assert opened.row_count == pytest.approx(1_500, abs=500)
+    assert isinstance(gateway.request(build_round_request(0)), messages.TrainingUpdate)
+
+
+def test_sample_holds_one_uniform_record_of_each_sampled_patient():
+    metadata = np.zeros(7, METADATA_DTYPE)
+    metadata["patient"] = [5, 0, 9, 5, 0, 5, 9]
+    sampler = UnitSampler(np.arange(7), metadata)
+
+    samples = [sampler.sample_rows(0.5, os.urandom) for _ in range(6_000)]
+
+    assert sampler.unit_count == 4
+    assert max(np.isin(sample, [0, 3, 5]).sum() for sample in samples) == 1
+    expected_rates = 0.5 / np.array([3, 1, 2, 3, 1, 3, 2])
+    rates = np.bincount(np.concatenate(samples)) / len(samples)
+    np.testing.assert_allclose(rates, expected_rates, atol=0.04)
+
+
+def test_erasure_ends_training_and_leaves_no_copy(node, gateway, commitment_id, tmp_path):
+    gateway.request(build_open_request(commitment_id))
+    erased_source = write_selection(tmp_path / "erase.npz", np.arange(500))
+    assert ROWS[0].tobytes() in read_stored_bytes(node.data_directory)
+
+    with node.open_clinic() as clinic:
+        report = erase_records(clinic.state, source=erased_source)
+        assert gateway.request(build_round_request(0)) == RefusalCode.UNKNOWN_PILOT
+        clinic.wait_for_listing(300)
+        assert gateway.commitment_id is None
+        with pytest.raises(LatticeError, match="earlier batches"):
+            ingest_file(clinic.state, erased_source)
+        clinic.request_enrollment()
+
+    assert report == ErasureReport(erased_count=500, unmatched_count=0, remaining_count=2_500)
+    assert gateway.enroll(2) != commitment_id
+    assert gateway.sketch.header.estimated_row_count == pytest.approx(2_500, abs=120)
+    stored_bytes = read_stored_bytes(node.data_directory)
+    assert not any(row.tobytes() in stored_bytes for row in ROWS[:500])
+
+
+def test_fingerprints_separate_rows_that_differ_only_in_sign():
+    signs = 1.0 - 2 * (np.arange(2**18)[:, None] >> np.arange(18) & 1)
+
+    assert len(np.unique(fingerprint_records(signs, bytes(32)))) == len(signs)

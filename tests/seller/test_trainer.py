@@ -1,0 +1,62 @@
+"""One round has the sensitivity and the noise that its session paid for."""
+
+import numpy as np
+import pytest
+
+from lattice_exchange.models.network import Architecture
+from lattice_exchange.protocol.seller_messages import MAX_MAGNITUDE
+from lattice_exchange.seller.documents import TrainingSession
+from lattice_exchange.seller.ingestion import SourceFile, ingest_file
+from lattice_exchange.seller.record_store import RecordStore
+from lattice_exchange.seller.trainer import Trainer
+from tests.seller.harness import (
+    CLASS_COUNT,
+    SCHEMA,
+    WIDTH,
+    build_open_request,
+    build_round_request,
+    write_records,
+)
+
+
+def run_step(state, batch_ids, parameters, learning_rate, seed, **settings):
+    """Return the noisy gradient sum of one step on all records of `batch_ids`."""
+    request = build_open_request("c", sampling_rate=1.0, **settings)
+    session = TrainingSession(request, batch_ids, class_ids=(0, 1), unit_count=1, rho=0.0)
+    trainer = Trainer(session, SCHEMA, RecordStore(state, WIDTH), np.random.default_rng(seed).bytes)
+    update = trainer.run_round(
+        build_round_request(0, parameters=parameters.tobytes(), learning_rates=(learning_rate,))
+    )
+    return (parameters - np.frombuffer(update, "<f4").astype(float)) / learning_rate
+
+
+@pytest.mark.parametrize("hidden_units", [0, 32])
+@pytest.mark.parametrize("scale", [0.0, 1e-30, 1.0, 1e3, MAX_MAGNITUDE])
+def test_one_more_record_moves_the_sum_by_at_most_the_clip_norm(
+    state, tmp_path, hidden_units, scale
+):
+    ingest_file(state, SourceFile(write_records(tmp_path / "table.npz", 200, seed=1)))
+    parameter_count = Architecture(WIDTH, hidden_units, CLASS_COUNT).parameter_count
+    parameters = (np.random.default_rng(0).uniform(-1, 1, parameter_count) * scale).astype("<f4")
+    # Equal seeds give equal noise, and this little of it makes the rounding grid negligible.
+    settings = {"hidden_units": hidden_units, "noise_multiplier": 1e-4, "clip_norm": 0.5}
+    gradient_sum = run_step(state, (1,), parameters, 1e6, seed=0, **settings)
+
+    distances = []
+    for seed in range(2, 14):
+        report = ingest_file(state, SourceFile(write_records(tmp_path / "one.npz", 1, seed)))
+        neighbor_sum = run_step(state, (1, report.batch_id), parameters, 1e6, seed=0, **settings)
+        distances.append(np.linalg.norm(neighbor_sum - gradient_sum))
+
+    assert max(distances) == pytest.approx(0.5, rel=1e-3)
+
+
+def test_update_has_the_stated_noise_and_no_low_bits(state, tmp_path):
+    ingest_file(state, SourceFile(write_records(tmp_path / "table.npz", 200, seed=1)))
+    parameters = np.zeros(Architecture(WIDTH, 512, CLASS_COUNT).parameter_count, "<f4")
+    settings = {"hidden_units": 512, "noise_multiplier": 3.0, "clip_norm": 2.0}
+
+    first, second = (run_step(state, (1,), parameters, 1.0, seed, **settings) for seed in (0, 1))
+
+    assert np.std(first - second) / np.sqrt(2) == pytest.approx(6.0, rel=0.03)
+    np.testing.assert_array_equal(first % 0.5, 0)

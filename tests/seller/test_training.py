@@ -1,0 +1,132 @@
+"""Pilots and training jobs on a real node process, including requests that it must refuse."""
+
+import math
+
+import numpy as np
+import pytest
+
+from lattice_exchange.privacy.accounting import calibrate_noise_multiplier, compute_training_rho
+from lattice_exchange.protocol import seller_messages as messages
+from lattice_exchange.protocol.seller_messages import RefusalCode
+from lattice_exchange.seller.ingestion import SourceFile, ingest_file
+from tests.seller.harness import (
+    PARAMETER_COUNT,
+    build_open_request,
+    build_round_request,
+    write_records,
+)
+
+
+def get_pilot_rho(node):
+    with node.open_clinic() as clinic:
+        return clinic.list_budgets()[0].pilot_rho
+
+
+def build_costly_request(commitment_id, pilot_id, rho):
+    noise_multiplier = calibrate_noise_multiplier(0.05, 40, rho)
+    return build_open_request(commitment_id, pilot_id, noise_multiplier=noise_multiplier)
+
+
+def test_session_is_charged_once_and_resumes_after_a_crash(node, gateway, commitment_id):
+    initial_rho, request = get_pilot_rho(node), build_open_request(commitment_id)
+    opened = gateway.request(request)
+    first_update = gateway.request(build_round_request(0))
+    second_update = gateway.request(build_round_request(1))
+
+    node.restart()
+
+    assert opened.rho == pytest.approx(compute_training_rho(0.05, 2.0, 40))
+    assert gateway.request(request) == messages.TrainingOpened(opened.rho, opened.row_count, 2)
+    assert gateway.request(build_round_request(1)) == second_update != first_update
+    assert gateway.request(build_round_request(0)) == RefusalCode.STALE_ROUND
+    assert isinstance(gateway.request(build_round_request(3)), messages.TrainingUpdate)
+    assert gateway.request(build_round_request(4)) == RefusalCode.INVALID_REQUEST
+    assert get_pilot_rho(node) == pytest.approx(initial_rho - opened.rho)
+
+    gateway.request(messages.CloseTraining(request.pilot_id))
+
+    assert gateway.request(request) == RefusalCode.UNKNOWN_PILOT
+
+
+def test_invalid_requests_are_refused_and_change_nothing(node, gateway, commitment_id):
+    gateway.request(build_open_request(commitment_id))
+    remaining_rho = get_pilot_rho(node)
+    invalid_settings = [
+        {"noise_multiplier": 0.0},
+        {"noise_multiplier": math.nan},
+        {"sampling_rate": 1.5},
+        {"clip_norm": math.inf},
+        {"hidden_units": 10**6},
+        {"round_count": 2_000, "steps_per_round": 2_000, "noise_multiplier": 1e5},
+    ]
+    invalid_rounds = [
+        {"parameters": np.full(PARAMETER_COUNT, value, "<f4").tobytes()}
+        for value in (math.nan, math.inf, 1e30)
+    ] + [
+        {"parameters": bytes(7)},
+        {"learning_rates": ()},
+        {"learning_rates": (0.1,) * 11},
+        {"learning_rates": (math.nan,)},
+        {"weight_decay": 3.0},
+    ]
+    requests = [build_open_request(commitment_id, "other", **entry) for entry in invalid_settings]
+    requests += [build_round_request(0, **entry) for entry in invalid_rounds]
+
+    for request in [*requests, messages.Hello()]:
+        assert gateway.request(request) == RefusalCode.INVALID_REQUEST, request
+
+    changed = build_open_request(commitment_id, noise_multiplier=0.5)
+    assert gateway.request(changed) == RefusalCode.CONFLICT
+    assert gateway.request(build_open_request("0" * 64, "other")) == RefusalCode.UNKNOWN_COMMITMENT
+    assert gateway.request(build_round_request(0, "other")) == RefusalCode.UNKNOWN_PILOT
+    assert gateway.request(build_open_request(commitment_id)).next_round_index == 0
+    assert get_pilot_rho(node) == remaining_rho
+
+
+def test_spent_share_is_refused_until_a_new_batch_brings_its_own(
+    node, gateway, commitment_id, tmp_path
+):
+    assert gateway.request(build_costly_request(commitment_id, "first", 0.6)).rho <= 0.6
+    second = build_costly_request(commitment_id, "second", 0.6)
+    assert gateway.request(second) == RefusalCode.BUDGET_EXCEEDED
+    job = build_open_request(commitment_id, "job", purpose="training", buyer_id="b1")
+    assert isinstance(gateway.request(job), messages.TrainingOpened)
+
+    with node.open_clinic() as clinic:
+        ingest_file(clinic.state, SourceFile(write_records(tmp_path / "new.npz", 1_500, seed=2)))
+        clinic.request_enrollment()
+        opened = gateway.request(build_costly_request(gateway.enroll(2), "second", 0.6))
+        budgets = clinic.list_budgets()
+
+    assert opened.row_count == pytest.approx(1_500, abs=500)
+    assert budgets[0].pilot_rho == pytest.approx(budgets[1].pilot_rho)
+    assert max(budget.spent_epsilon for budget in budgets) <= 10
+    # A purchase that was settled before the replacement is still delivered.
+    assert isinstance(gateway.request(build_round_request(0, "job")), messages.TrainingUpdate)
+
+
+def test_policy_applies_to_the_next_request(node, gateway, commitment_id):
+    def open_job(buyer_id):
+        request = build_open_request(commitment_id, "job", purpose="training", buyer_id=buyer_id)
+        return gateway.request(request)
+
+    with node.open_clinic() as clinic:
+        clinic.update_policy(approved_buyer_ids=["b1"])
+        assert open_job("b2") == open_job(None) == RefusalCode.NOT_APPROVED
+        assert isinstance(open_job("b1"), messages.TrainingOpened)
+
+        clinic.update_policy(approved_purposes=["pilot"])
+        assert gateway.request(build_round_request(0, "job")) == RefusalCode.NOT_APPROVED
+        gateway.request(build_open_request(commitment_id))
+
+        clinic.update_policy(paused=True)
+        assert gateway.request(build_round_request(0)) == RefusalCode.PAUSED
+        gateway.wait_for_heartbeat(lambda heartbeat: heartbeat.policy.paused)
+
+        clinic.update_policy(paused=False)
+        assert isinstance(gateway.request(build_round_request(0)), messages.TrainingUpdate)
+
+        clinic.set_ceiling(3.0)  # Below what the sketch has spent.
+        assert gateway.request(build_round_request(1)) == RefusalCode.UNKNOWN_PILOT
+        other = build_open_request(commitment_id, "other")
+        assert gateway.request(other) == RefusalCode.BUDGET_EXCEEDED
