@@ -131,7 +131,7 @@ def fit_mlp(
     sample_weight: FloatArray | None,
     seed: int,
 ) -> MLPClassifier:
-    """Fit with Adam for at least 12 epochs and 1,500 steps, the last quarter at a tenth the rate."""
+    """Fit with Adam for at least 12 epochs and 1,500 steps, the last quarter at a lower rate."""
     batch_size = min(_BATCH_SIZE, len(labels))
     steps_per_epoch = math.ceil(len(labels) / batch_size)
     epoch_count = max(_MIN_EPOCH_COUNT, math.ceil(_MIN_STEP_COUNT / steps_per_epoch))

@@ -123,7 +123,7 @@ def partition_market(
 
     buyer_ids = [format_buyer_id(index) for index in range(spec.buyer_count)]
     for index, buyer_id in enumerate(buyer_ids):
-        class_weights = random.lognormal(0, 0.4, class_count)
+        class_weights: FloatArray = random.lognormal(0, 0.4, class_count)
         indices = pool.sample_rows(spec.train_rows + spec.validation_rows, class_weights, index)
         pool.remove_rows(indices)
         train, validation = np.split(indices, [spec.train_rows])

@@ -54,4 +54,4 @@ def draw_categories(
     cumulative = np.cumsum(probabilities, axis=1) / probabilities.sum(axis=1, keepdims=True)
     edges = (cumulative + np.arange(row_count)[:, None]).ravel()
     flat_indices = np.searchsorted(edges, conditions + random.random(len(conditions)), "right")
-    return np.clip(flat_indices - conditions * column_count, 0, column_count - 1)
+    return np.asarray(np.clip(flat_indices - conditions * column_count, 0, column_count - 1))

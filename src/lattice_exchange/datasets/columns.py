@@ -1,0 +1,77 @@
+"""Which columns of a table are the label, the optional categories and the features."""
+
+import re
+from collections.abc import Sequence
+
+from lattice_exchange.datasets.table import ColumnNames, Role, build_file_error
+
+# The first tier with a match wins, so a column "y" beside a column "label" is a feature.
+_USUAL_NAMES: dict[Role, tuple[tuple[str, ...], ...]] = {
+    "label": (("label", "labels"), ("class", "target", "diagnosis", "dx"), ("y",)),
+    "group": (("group", "groups", "subgroup"),),
+    "patient": (("patient", "patients", "patient_id", "patient_ids", "patientid"),),
+    "site": (("site", "sites", "site_id"),),
+}
+_INDEX_PATTERN = re.compile(r"index|level_0|unnamed_[\d_]+|index_level_\d+|row|id|.*_id")
+_NUMBERED_PATTERN = re.compile(r"(\D*)(\d{1,9})")
+
+
+def normalize_name(name: str) -> str:
+    """Return `name` in lower case, with each run of punctuation as one underscore."""
+    return re.sub(r"[\W_]+", "_", name.casefold()).strip("_")
+
+
+def is_label_name(name: str, columns: ColumnNames) -> bool:
+    """Return whether a column called `name` could be the label column."""
+    return any(normalize_name(name) in tier for tier in _get_name_tiers("label", columns))
+
+
+def find_role_indices(names: Sequence[str], columns: ColumnNames) -> dict[Role, int]:
+    """Return the index in `names` of the label, and of each optional role that is present."""
+    keys = [normalize_name(name) for name in names]
+    indices: dict[Role, int] = {}
+    for role in _USUAL_NAMES:
+        tiers = _get_name_tiers(role, columns)
+        matches = ([index for index, key in enumerate(keys) if key in tier] for tier in tiers)
+        match = next(filter(None, matches), [])
+        if len(match) > 1:
+            raise build_file_error(
+                f"columns {names[match[0]]!r} and {names[match[1]]!r} could both be the {role}: "
+                f"remove one, or set the {role} column"
+            )
+        if match:
+            indices[role] = match[0]
+        elif role == "label" or getattr(columns, role) is not None:
+            raise build_file_error(describe_missing_column(role, columns))
+    return indices
+
+
+def describe_missing_column(role: Role, columns: ColumnNames) -> str:
+    """Return the message for a table that has no column for `role`."""
+    if (name := getattr(columns, role)) is not None:
+        return f"found no {role} column named {name!r}"
+    usual_names = ", ".join(name for tier in _USUAL_NAMES[role] for name in tier)
+    return f"found no {role} column: name it one of {usual_names}, or set the {role} column"
+
+
+def list_feature_indices(names: Sequence[str], role_indices: dict[Role, int]) -> list[int]:
+    """Return the indices of the named columns that have no role and are no index or identifier."""
+    return [
+        index
+        for index, key in enumerate(map(normalize_name, names))
+        if key and index not in role_indices.values() and not _INDEX_PATTERN.fullmatch(key)
+    ]
+
+
+def sort_feature_indices(names: Sequence[str], indices: Sequence[int]) -> list[int]:
+    """Order columns such as f0, f10, f2 by their numbers. Other names keep the file's order."""
+    matches = [_NUMBERED_PATTERN.fullmatch(normalize_name(names[index])) for index in indices]
+    numbered = [(match[1], int(match[2])) for match in matches if match]
+    if len(numbered) < len(indices) or len({prefix for prefix, _ in numbered}) != 1:
+        return list(indices)
+    return [index for _, index in sorted(zip(numbered, indices, strict=True))]
+
+
+def _get_name_tiers(role: Role, columns: ColumnNames) -> tuple[tuple[str, ...], ...]:
+    name = getattr(columns, role)
+    return _USUAL_NAMES[role] if name is None else ((normalize_name(name),),)

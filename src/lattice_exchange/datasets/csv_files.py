@@ -1,0 +1,173 @@
+"""A streaming reader for delimited text, as spreadsheets and data frames save it."""
+
+import csv
+import functools
+import io
+import itertools
+import re
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+import charset_normalizer
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.csv
+
+from lattice_exchange.datasets.arrow_tables import BatchConverter, DecimalSeparator
+from lattice_exchange.datasets.columns import (
+    describe_missing_column,
+    find_role_indices,
+    is_label_name,
+    list_feature_indices,
+)
+from lattice_exchange.datasets.table import ColumnNames, RawBlock, build_file_error
+
+MAX_LINE_BYTES = 2**22
+_MAX_HEADER_ROW_COUNT = 100
+_SAMPLE_ROW_COUNT = 200
+_DELIMITERS = ",;\t| "
+_ENCODINGS = ["utf_8", "utf_16", "cp1252"]
+_NUMBER_PATTERN = re.compile(r"[+\-\N{MINUS SIGN}]?[.,]?\d[\d.,]*([eE][+-]?\d+)?")
+_GROUPED_INTEGER_PATTERN = re.compile(r"[+-]?[1-9]\d{0,2},\d{3}")
+
+
+@dataclass(frozen=True)
+class _Layout:
+    """Where the data starts, and how it is spelled."""
+
+    delimiter: str
+    names: list[str]
+    header_line_count: int
+    decimal_separator: DecimalSeparator
+
+
+def read_csv_blocks(path: Path, columns: ColumnNames) -> Iterator[RawBlock]:
+    """Yield the rows below the header, which is the first row that names a label column."""
+    encoding, sample = _read_sample(path)
+    layout = _find_layout(sample, columns)
+    converter = BatchConverter(layout.names, columns, layout.decimal_separator)
+    field_names = [str(index) for index in range(len(layout.names))]
+    problems = []
+
+    def handle_invalid_row(row: pyarrow.csv.InvalidRow) -> str:
+        if not row.text.strip(_DELIMITERS + '"') or row.text.startswith("#"):
+            return "skip"
+        problems.append(
+            f"row {row.number} has {row.actual_columns} fields separated by "
+            f"{layout.delimiter!r}, but the table has {row.expected_columns} columns"
+        )
+        return "error"
+
+    try:
+        with pa.OSFile(str(path)) as file:
+            batches = pyarrow.csv.open_csv(
+                file,
+                pyarrow.csv.ReadOptions(
+                    use_threads=False,
+                    block_size=MAX_LINE_BYTES,
+                    skip_rows=layout.header_line_count,
+                    column_names=field_names,
+                    encoding=encoding,
+                ),
+                pyarrow.csv.ParseOptions(
+                    layout.delimiter,
+                    newlines_in_values=True,
+                    invalid_row_handler=handle_invalid_row,
+                ),
+                pyarrow.csv.ConvertOptions(column_types=dict.fromkeys(field_names, pa.string())),
+            )
+            for block_count, batch in enumerate(batches, 1):
+                batch = _remove_empty_rows(batch)
+                if batch.num_rows:
+                    progress = (min(block_count * MAX_LINE_BYTES, file.size()), file.size())
+                    yield converter.convert_batch(batch, progress)
+    except (pa.ArrowException, UnicodeError):
+        # Arrow's own message quotes the row.
+        problems.append(
+            f"the file has an unclosed quote, a row over {MAX_LINE_BYTES:,} bytes or text that "
+            f"is not {encoding}"
+        )
+        raise build_file_error(problems[0]) from None
+
+
+def _read_sample(path: Path) -> tuple[str, str]:
+    """Return the encoding, and the text at the start of the file."""
+    with path.open("rb") as file:
+        content = file.read(MAX_LINE_BYTES)
+    # A sample that is cut inside a character is valid in no encoding.
+    is_cut = len(content) == MAX_LINE_BYTES
+    probe = content[: content.rfind(b"\n") // 2 * 2] if is_cut else content
+    match = charset_normalizer.from_bytes(probe, cp_isolation=_ENCODINGS, threshold=1.0).best()
+    if match is None or "\0" in str(match):
+        raise build_file_error("the file is not NPZ, NPY, Parquet or CSV text")
+    return match.encoding.replace("utf_8", "utf8"), str(match)
+
+
+def _find_layout(sample: str, columns: ColumnNames) -> _Layout:
+    for delimiter in _DELIMITERS:
+        rows = _parse_rows(sample, delimiter)
+        for index, (line_count, names) in enumerate(rows[:_MAX_HEADER_ROW_COUNT]):
+            if len(names) < 2 or not any(is_label_name(name, columns) for name in names):
+                continue
+            data_rows = [cells for _, cells in rows[index + 1 :]]
+            # A title can mention a label name too, but the next row is then the real header.
+            if data_rows and not _is_data_row(data_rows[0], columns):
+                continue
+            names = _align_names(names, data_rows[0]) if data_rows else names
+            separator = _find_decimal_separator(names, data_rows, columns)
+            return _Layout(delimiter, names, line_count, separator)
+    raise build_file_error(
+        f"no header row above numeric data in the first {_MAX_HEADER_ROW_COUNT} rows; "
+        + describe_missing_column("label", columns)
+    )
+
+
+def _parse_rows(sample: str, delimiter: str) -> list[tuple[int, list[str]]]:
+    """Return the first non-empty rows of `sample`, each with the number of its last line."""
+    reader = csv.reader(io.StringIO(sample, newline=""), delimiter=delimiter)
+    rows = ((reader.line_num, [cell.strip() for cell in cells]) for cells in reader)
+    try:
+        return list(itertools.islice((row for row in rows if any(row[1])), _SAMPLE_ROW_COUNT))
+    except csv.Error:  # With the wrong delimiter, a wide row exceeds the field size limit.
+        return []
+
+
+def _is_data_row(cells: list[str], columns: ColumnNames) -> bool:
+    has_number = any(_NUMBER_PATTERN.fullmatch(cell) for cell in cells)
+    # A data frame's default column names are numbers, so a number does not prove a data row.
+    is_header = "0" in cells and "1" in cells and any(is_label_name(c, columns) for c in cells)
+    return has_number and not is_header
+
+
+def _align_names(names: list[str], cells: list[str]) -> list[str]:
+    """Give the header one name for each field of the data row `cells`."""
+    if len(cells) == len(names) + 1:
+        # R writes row names without a header field; other writers end each row with a delimiter.
+        return ["", *names] if cells[-1] else [*names, ""]
+    return names[:-1] if len(names) == len(cells) + 1 and not names[-1] else names
+
+
+def _find_decimal_separator(
+    names: list[str], rows: list[list[str]], columns: ColumnNames
+) -> DecimalSeparator:
+    indices = list_feature_indices(names, find_role_indices(names, columns))
+    cells = [row[index] for row in rows if len(row) == len(names) for index in indices]
+    with_comma = [cell for cell in cells if "," in cell and _NUMBER_PATTERN.fullmatch(cell)]
+    if not with_comma or len(with_comma) < sum("." in cell for cell in cells) / 2:
+        return "."
+    if all(_GROUPED_INTEGER_PATTERN.fullmatch(cell) for cell in with_comma):
+        raise build_file_error(
+            "every comma in a number is followed by three digits, so it could be a decimal or a "
+            "thousands separator: save the file with decimal points and no thousands separators"
+        )
+    return ","
+
+
+def _remove_empty_rows(batch: pa.RecordBatch) -> pa.RecordBatch:
+    def find_empty_cells(column: pa.Array) -> pa.Array:
+        return pc.equal(pc.utf8_trim_whitespace(column), "")
+
+    if not pc.any(find_empty_cells(batch.column(0))).as_py():
+        return batch
+    return batch.filter(pc.invert(functools.reduce(pc.and_, map(find_empty_cells, batch.columns))))

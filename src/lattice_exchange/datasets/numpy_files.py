@@ -1,0 +1,190 @@
+"""Streaming readers for NPY and NPZ files. Nothing is ever unpickled."""
+
+import math
+import shutil
+import tempfile
+import tokenize
+import zipfile
+import zlib
+from collections.abc import Iterator
+from contextlib import ExitStack
+from pathlib import Path
+from typing import IO, Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from lattice_exchange.datasets import limits
+from lattice_exchange.datasets.columns import (
+    find_role_indices,
+    list_feature_indices,
+    normalize_name,
+    sort_feature_indices,
+)
+from lattice_exchange.datasets.table import (
+    ColumnNames,
+    RawBlock,
+    build_file_error,
+    validate_shapes,
+)
+
+_FEATURE_ARRAY_NAMES = ("features", "x", "embeddings", "embedding", "data")
+_MAX_HEADER_BYTES = 2**20
+_MAX_ITEM_BYTES = 16 * limits.MAX_INPUT_WIDTH
+
+
+class _ArrayStream:
+    """Reads the rows of one array in NPY format, in order."""
+
+    def __init__(self, file: IO[bytes], size_bytes: int, name: str, stack: ExitStack) -> None:
+        self.shape, self._is_column_major, self.dtype = _read_header(file, name)
+        if self.dtype.hasobject:
+            raise build_file_error(
+                f"array {name!r} holds pickled Python objects, which are never loaded: convert "
+                "it with astype(str) or astype(float) before saving"
+            )
+        limits.require_at_most(f"the item size of {name!r}", self.dtype.itemsize, _MAX_ITEM_BYTES)
+        if math.prod(self.shape) * self.dtype.itemsize > size_bytes - file.tell():
+            raise build_file_error(f"array {name!r} of shape {self.shape} is truncated")
+        if self._is_column_major and isinstance(file, zipfile.ZipExtFile):
+            # Reading by row needs random access. The copy has no name in the file system.
+            copy = stack.enter_context(tempfile.TemporaryFile())  # noqa: SIM115
+            shutil.copyfileobj(file, copy)
+            copy.seek(0)
+            file = copy
+        self._file = file
+        self._data_offset = file.tell()
+
+    def read_rows(self, start: int, stop: int) -> NDArray[Any]:
+        """Return rows `start` to `stop`. Each call must begin where the previous one ended."""
+        width, row_count = math.prod(self.shape[1:]), stop - start
+        if not self._is_column_major:
+            return self._read_values(row_count * width).reshape(row_count, *self.shape[1:])
+        columns = []
+        for column_index in range(width):
+            value_index = column_index * self.shape[0] + start
+            self._file.seek(self._data_offset + value_index * self.dtype.itemsize)
+            columns.append(self._read_values(row_count))
+        return np.stack(columns, axis=1)
+
+    def _read_values(self, count: int) -> NDArray[Any]:
+        return np.frombuffer(self._file.read(count * self.dtype.itemsize), self.dtype, count)
+
+
+def read_npz_blocks(path: Path, columns: ColumnNames) -> Iterator[RawBlock]:
+    """Yield the rows of an archive with a feature matrix and one array for each role."""
+    try:
+        with ExitStack() as stack:
+            yield from _read_archive(stack.enter_context(zipfile.ZipFile(path)), columns, stack)
+    except (zipfile.BadZipFile, zlib.error, EOFError, ValueError, RuntimeError):
+        raise build_file_error("the NPZ archive is truncated, corrupt or encrypted") from None
+
+
+def read_npy_blocks(path: Path, columns: ColumnNames) -> Iterator[RawBlock]:
+    """Yield the rows of a structured array, or of a matrix whose last column is the label."""
+    with ExitStack() as stack:
+        file = stack.enter_context(path.open("rb"))
+        array = _ArrayStream(file, path.stat().st_size, path.name, stack)
+        is_structured = array.dtype.names is not None and len(array.shape) == 1
+        if not is_structured:
+            validate_shapes(array.shape, {})
+        row_bytes = math.prod(array.shape[1:]) * array.dtype.itemsize
+        for start, stop in _list_ranges(array.shape[0], row_bytes):
+            rows = array.read_rows(start, stop)
+            split_rows = _split_fields if is_structured else _split_matrix
+            yield split_rows(rows, columns, (stop, array.shape[0]))
+
+
+def _read_archive(
+    archive: zipfile.ZipFile, columns: ColumnNames, stack: ExitStack
+) -> Iterator[RawBlock]:
+    members = [member for member in archive.infolist() if member.filename.endswith(".npy")]
+    names = [member.filename.removesuffix(".npy") for member in members]
+    if not members:
+        raise build_file_error("the file is a ZIP archive without arrays: use NPZ, CSV or Parquet")
+    if names == ["arr_0", "arr_1"]:
+        names = ["features", "labels"]
+    feature_index = _find_feature_array(names)
+    role_indices = find_role_indices(names, columns)
+    used_members = [members[index] for index in (feature_index, *role_indices.values())]
+    limits.require_plausible_compression(
+        sum(member.file_size for member in used_members),
+        Path(str(archive.filename)).stat().st_size,
+    )
+
+    def open_array(index: int) -> _ArrayStream:
+        member = members[index]
+        # zipfile bounds the output of one read for these two methods only.
+        if member.compress_type not in (zipfile.ZIP_STORED, zipfile.ZIP_DEFLATED):
+            raise build_file_error(f"array {names[index]!r} is not stored or deflated")
+        file = stack.enter_context(archive.open(member))
+        return _ArrayStream(file, member.file_size, names[index], stack)
+
+    features = open_array(feature_index)
+    categories = {role: open_array(index) for role, index in role_indices.items()}
+    validate_shapes(features.shape, {role: array.shape for role, array in categories.items()})
+    row_count, width = features.shape
+    category_bytes = sum(array.dtype.itemsize for array in categories.values())
+    row_bytes = width * max(4, features.dtype.itemsize) + category_bytes
+    for start, stop in _list_ranges(row_count, row_bytes):
+        yield RawBlock(
+            features.read_rows(start, stop),
+            {role: array.read_rows(start, stop) for role, array in categories.items()},
+            (stop, row_count),
+        )
+
+
+def _find_feature_array(names: list[str]) -> int:
+    keys = [normalize_name(name) for name in names]
+    for key in _FEATURE_ARRAY_NAMES:
+        if key in keys:
+            return keys.index(key)
+    raise build_file_error(
+        f"found no feature array among {names[:10]}: name it one of "
+        f"{', '.join(_FEATURE_ARRAY_NAMES)}"
+    )
+
+
+def _list_ranges(row_count: int, row_bytes: int) -> list[tuple[int, int]]:
+    limits.require_at_most("the row count", row_count, limits.MAX_ROW_COUNT)
+    step = limits.get_block_row_count(row_bytes // 4)
+    return [(start, min(start + step, row_count)) for start in range(0, row_count, step)]
+
+
+def _read_header(file: IO[bytes], name: str) -> tuple[tuple[int, ...], bool, np.dtype[Any]]:
+    try:
+        is_first_version = np.lib.format.read_magic(file) == (1, 0)
+        read_header = (
+            np.lib.format.read_array_header_1_0
+            if is_first_version
+            else np.lib.format.read_array_header_2_0
+        )
+        return read_header(file, max_header_size=_MAX_HEADER_BYTES)
+    except (ValueError, TypeError, SyntaxError, RecursionError, tokenize.TokenError):
+        raise build_file_error(f"array {name!r} has no valid NPY header") from None
+
+
+def _split_fields(rows: NDArray[Any], columns: ColumnNames, progress: tuple[int, int]) -> RawBlock:
+    names = rows.dtype.names or ()
+    role_indices = find_role_indices(names, columns)
+    categories = {role: rows[names[index]] for role, index in role_indices.items()}
+    fields = [
+        rows[names[index]].reshape(len(rows), -1)
+        for index in sort_feature_indices(names, list_feature_indices(names, role_indices))
+        if rows.dtype[index].base.kind in "biuf"
+    ]
+    features = np.hstack(fields) if fields else np.empty((len(rows), 0))
+    validate_shapes(features.shape, {role: values.shape for role, values in categories.items()})
+    return RawBlock(features, categories, progress)
+
+
+def _split_matrix(rows: NDArray[Any], columns: ColumnNames, progress: tuple[int, int]) -> RawBlock:
+    if columns != ColumnNames():
+        raise build_file_error("a plain NPY matrix has no column names: use NPZ, CSV or Parquet")
+    labels = rows[:, -1]
+    if rows.shape[1] < 2 or rows.dtype.kind not in "iuf" or (labels != np.trunc(labels)).any():
+        raise build_file_error(
+            "the last column of a plain NPY matrix must hold integer labels; otherwise save "
+            "features and labels together with numpy.savez"
+        )
+    return RawBlock(rows[:, :-1], {"label": labels}, progress)

@@ -1,0 +1,156 @@
+"""Reads a labelled feature table from arrays, a data frame or a file. See docs/files.md."""
+
+import os
+from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from lattice_exchange.datasets import limits
+from lattice_exchange.datasets.numpy_files import read_npy_blocks, read_npz_blocks
+from lattice_exchange.datasets.table import (
+    ColumnNames,
+    RawBlock,
+    Role,
+    Table,
+    build_file_error,
+    validate_block,
+    validate_shapes,
+)
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+
+_USUAL_COLUMNS = ColumnNames()
+_REFUSED_SIGNATURES = {
+    b"\x80": "a pickle, which is never loaded because it can run code",
+    b"\x1f\x8b": "compressed with gzip",
+    b"\xd0\xcf\x11\xe0": "an Excel workbook",
+    b"\x89HDF": "in HDF5 format",
+}
+
+
+def read_table(
+    source: object, *, columns: ColumnNames = _USUAL_COLUMNS, expected_width: int | None = None
+) -> Table:
+    """Read all of `source` into memory. See `stream_table` for the arguments and errors."""
+    blocks = []
+    value_count = 0
+    for block in stream_table(source, columns=columns, expected_width=expected_width):
+        value_count += block.features.size
+        limits.require_at_most(
+            "the feature value count", value_count, limits.MAX_LOADED_VALUE_COUNT
+        )
+        blocks.append(block)
+    return Table(
+        features=np.concatenate([block.features for block in blocks]),
+        labels=np.concatenate([block.labels for block in blocks]),
+        groups=_concatenate_optional([block.groups for block in blocks]),
+        patients=_concatenate_optional([block.patients for block in blocks]),
+        sites=_concatenate_optional([block.sites for block in blocks]),
+    )
+
+
+def stream_table(
+    source: object,
+    *,
+    columns: ColumnNames = _USUAL_COLUMNS,
+    expected_width: int | None = None,
+    report_progress: Callable[[int, int], None] | None = None,
+) -> Iterator[Table]:
+    """Yield `source` as validated, non-empty blocks of about 8 MiB.
+
+    Args:
+        source: The path of an NPZ, NPY, CSV or Parquet file (recognized by content), a data
+            frame, `(features, labels)`, `(features, labels, groups)` or a `Table`.
+        columns: Names of the label column and of the optional columns.
+        expected_width: The required number of features.
+        report_progress: Called after each block with the completed and the total amount.
+
+    Raises:
+        LatticeError: The table is empty, invalid or past a limit, possibly after some blocks
+            were yielded. The message contains no record values.
+    """
+    row_count = 0
+    try:
+        for raw_block in _read_raw_blocks(source, columns):
+            block = validate_block(raw_block, row_count, expected_width)
+            row_count, expected_width = row_count + len(block.labels), block.features.shape[1]
+            yield block
+            if report_progress is not None:
+                report_progress(*raw_block.progress)
+    except OSError as error:
+        raise build_file_error(f"cannot read {error.filename}: {error.strerror}") from None
+    except ModuleNotFoundError as error:
+        raise LatticeError(
+            ErrorCode.INVALID_REQUEST,
+            f"reading this format needs {error.name}: install lattice-exchange[files]",
+        ) from None
+    if row_count == 0:
+        raise LatticeError(ErrorCode.EMPTY_DATASET, "the table has no data rows")
+
+
+def _read_raw_blocks(source: object, columns: ColumnNames) -> Iterator[RawBlock]:
+    if isinstance(source, str | os.PathLike):
+        return _read_file_blocks(Path(source).expanduser(), columns)
+    if isinstance(source, Table):
+        optional = (source.groups, source.patients, source.sites)
+        return _read_array_blocks(source.features, source.labels, *optional)
+    if isinstance(source, tuple | list) and len(source) in (2, 3):
+        return _read_array_blocks(*source)
+    if hasattr(source, "columns") and hasattr(source, "__arrow_c_stream__"):
+        from lattice_exchange.datasets.arrow_tables import read_frame_blocks
+
+        return read_frame_blocks(source, columns)
+    raise LatticeError(
+        ErrorCode.INVALID_REQUEST,
+        f"expected a path, a data frame or (features, labels), got {type(source).__name__}",
+    )
+
+
+def _read_file_blocks(path: Path, columns: ColumnNames) -> Iterator[RawBlock]:
+    with path.open("rb") as file:
+        signature = file.read(8)
+    for prefix, description in _REFUSED_SIGNATURES.items():
+        if signature.startswith(prefix):
+            raise build_file_error(f"{path.name} is {description}: use NPZ, NPY, CSV or Parquet")
+    if not signature:
+        return iter(())
+    if signature.startswith((b"PK\x03\x04", b"PK\x05\x06")):
+        return read_npz_blocks(path, columns)
+    if signature.startswith(b"\x93NUMPY"):
+        return read_npy_blocks(path, columns)
+    # Arrow takes 40 MiB, which an idle seller and a buyer with arrays should not pay.
+    from lattice_exchange.datasets.arrow_tables import read_parquet_blocks
+    from lattice_exchange.datasets.csv_files import read_csv_blocks
+
+    read_blocks = read_parquet_blocks if signature.startswith(b"PAR1") else read_csv_blocks
+    return read_blocks(path, columns)
+
+
+def _read_array_blocks(features: Any, *category_values: Any) -> Iterator[RawBlock]:
+    roles: tuple[Role, ...] = ("label", "group", "patient", "site")
+    matrix = _convert_to_array(features, "features")
+    categories = {
+        role: _convert_to_array(values, f"{role}s")
+        for role, values in zip(roles, category_values, strict=False)
+        if values is not None or role == "label"
+    }
+    validate_shapes(matrix.shape, {role: values.shape for role, values in categories.items()})
+    row_count, step = len(matrix), limits.get_block_row_count(matrix.shape[1])
+    for start in range(0, row_count, step):
+        rows = slice(start, min(start + step, row_count))
+        block_categories = {role: values[rows] for role, values in categories.items()}
+        yield RawBlock(matrix[rows], block_categories, (rows.stop, row_count))
+
+
+def _convert_to_array(values: Any, name: str) -> NDArray[Any]:
+    try:
+        return np.asarray(values)
+    except ValueError:
+        raise LatticeError(ErrorCode.WRONG_WIDTH, f"the rows of {name} differ in length") from None
+
+
+def _concatenate_optional(arrays: Sequence[NDArray[Any] | None]) -> NDArray[Any] | None:
+    present = [array for array in arrays if array is not None]
+    return np.concatenate(present) if present else None

@@ -1,0 +1,169 @@
+"""A labelled feature table, and the validation that every input format shares."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+from typing import Any, Literal
+
+import numpy as np
+from numpy.typing import NDArray
+
+from lattice_exchange.datasets.limits import (
+    MAX_INPUT_WIDTH,
+    MAX_LABEL_LENGTH,
+    MAX_ROW_COUNT,
+    require_at_most,
+)
+from lattice_exchange.protocol.arrays import BoolArray
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+
+Role = Literal["label", "group", "patient", "site"]
+
+MISSING_CATEGORY = "(missing)"
+_NUMERIC_KINDS = "biuf"
+
+
+@dataclass(frozen=True)
+class ColumnNames:
+    """Names of the columns (or NPZ arrays) that are not features. None finds the usual names."""
+
+    label: str | None = None
+    group: str | None = None
+    patient: str | None = None
+    site: str | None = None
+
+
+@dataclass(frozen=True)
+class Table:
+    """Validated rows. The arrays other than `features` hold int64 values or trimmed text.
+
+    Attributes:
+        features: Shape (row_count, width), finite and C-contiguous.
+        labels: Shape (row_count,). `labels.encode_labels` maps them to class indices.
+        groups: The subgroup of each row, for gains by subgroup.
+        patients: The patient of each row, for patient-level privacy.
+        sites: The origin of each row, for partitioning.
+        first_row_index: Index of the first row in the whole table, if this is one block.
+    """
+
+    features: NDArray[np.float32]
+    labels: NDArray[Any]
+    groups: NDArray[Any] | None = None
+    patients: NDArray[Any] | None = None
+    sites: NDArray[Any] | None = None
+    first_row_index: int = 0
+
+
+@dataclass(frozen=True)
+class RawBlock:
+    """Rows as a format reader decoded them.
+
+    Attributes:
+        progress: The completed and the total amount of the source, in rows or bytes.
+    """
+
+    features: NDArray[Any]
+    categories: Mapping[Role, NDArray[Any]]
+    progress: tuple[int, int]
+
+
+def build_file_error(message: str) -> LatticeError:
+    """Return an `invalid_file` error. `message` must not contain a record's values."""
+    return LatticeError(ErrorCode.INVALID_FILE, message)
+
+
+def validate_shapes(
+    feature_shape: tuple[int, ...], category_shapes: Mapping[Role, tuple[int, ...]]
+) -> None:
+    """Check the declared shapes of a whole table, before any row is read."""
+    if feature_shape[:1] == (0,):
+        raise LatticeError(ErrorCode.EMPTY_DATASET, "the table has no data rows")
+    if len(feature_shape) != 2 or min(feature_shape) < 1:
+        raise LatticeError(
+            ErrorCode.WRONG_WIDTH,
+            f"features must have shape (row_count, width), got {feature_shape}",
+        )
+    row_count, width = feature_shape
+    require_at_most("the row count", row_count, MAX_ROW_COUNT)
+    require_at_most("the feature width", width, MAX_INPUT_WIDTH)
+    for role, shape in category_shapes.items():
+        if shape not in ((row_count,), (row_count, 1)):
+            raise LatticeError(
+                ErrorCode.INVALID_REQUEST,
+                f"expected one {role} for each of the {row_count} rows, got shape {shape}",
+            )
+
+
+def validate_block(block: RawBlock, first_row_index: int, expected_width: int | None) -> Table:
+    """Convert `block` to canonical types. Errors name rows and columns, never values."""
+    width = block.features.shape[1]
+    require_at_most("the row count", first_row_index + len(block.features), MAX_ROW_COUNT)
+    require_at_most("the feature width", width, MAX_INPUT_WIDTH)
+    if expected_width is not None and width != expected_width:
+        raise LatticeError(
+            ErrorCode.WRONG_WIDTH,
+            f"expected {expected_width} features in data row {first_row_index + 1}, got {width}",
+        )
+    categories = {
+        role: _convert_categories(values.reshape(-1), role, first_row_index)
+        for role, values in block.categories.items()
+    }
+    return Table(
+        features=_convert_features(block.features, first_row_index),
+        labels=categories["label"],
+        groups=categories.get("group"),
+        patients=categories.get("patient"),
+        sites=categories.get("site"),
+        first_row_index=first_row_index,
+    )
+
+
+def _convert_features(values: NDArray[Any], first_row_index: int) -> NDArray[np.float32]:
+    type_error = LatticeError(
+        ErrorCode.INVALID_REQUEST, f"features must be real numbers, got dtype {values.dtype.str}"
+    )
+    if values.dtype.kind not in _NUMERIC_KINDS + "O":
+        raise type_error
+    try:
+        with np.errstate(over="ignore"):
+            features = np.ascontiguousarray(values, dtype=np.float32)
+    except (TypeError, ValueError, OverflowError):
+        raise type_error from None
+    is_finite = np.isfinite(features)
+    if not is_finite.all():
+        row_index, column_index = np.unravel_index(is_finite.argmin(), features.shape)
+        raise LatticeError(
+            ErrorCode.NON_FINITE_VALUE,
+            f"feature {column_index + 1} of data row {first_row_index + row_index + 1} is empty, "
+            "NaN, infinite or beyond the range of float32",
+        )
+    return features
+
+
+def _convert_categories(values: NDArray[Any], role: Role, first_row_index: int) -> NDArray[Any]:
+    if values.dtype.kind in "iu":
+        return values.astype(np.int64)
+    is_float = values.dtype.kind == "f"
+    if is_float and ((np.abs(values) < np.float64(2**53)) & (values == np.trunc(values))).all():
+        return values.astype(np.int64)
+    text = _convert_to_text(values, role)
+    is_missing: BoolArray = np.isin(text, ("", "nan", "<NA>"))
+    if values.dtype.kind == "O":
+        is_missing |= np.array([value is None for value in values])
+    if not is_missing.any():
+        return text
+    if role in ("group", "site"):
+        return np.where(is_missing, MISSING_CATEGORY, text)
+    raise LatticeError(
+        ErrorCode.UNKNOWN_LABEL if role == "label" else ErrorCode.INVALID_REQUEST,
+        f"data row {first_row_index + int(is_missing.argmax()) + 1} has no {role}",
+    )
+
+
+def _convert_to_text(values: NDArray[Any], role: Role) -> NDArray[np.str_]:
+    if values.dtype.kind == "S":
+        values = np.strings.decode(values, "utf-8", "replace")
+    # Variable-width strings first: a fixed-width array gives every row the longest value's size.
+    text = np.strings.strip(values.astype(np.dtypes.StringDType()))
+    length = int(np.strings.str_len(text).max(initial=1))
+    require_at_most(f"the length of a {role}", length, MAX_LABEL_LENGTH)
+    return text.astype(f"U{length}")
