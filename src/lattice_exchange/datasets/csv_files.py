@@ -71,7 +71,7 @@ def read_csv_blocks(path: Path, columns: ColumnNames) -> Iterator[RawBlock]:
                     encoding=encoding,
                 ),
                 pyarrow.csv.ParseOptions(
-                    layout.delimiter,
+                    delimiter=layout.delimiter,
                     newlines_in_values=True,
                     invalid_row_handler=handle_invalid_row,
                 ),
