@@ -1,5 +1,6 @@
 """The main job: a valuation request becomes a signed quote."""
 
+import os
 import time
 from dataclasses import dataclass
 
@@ -45,12 +46,14 @@ class QuoteService:
         """Value `request`, and return the signed quote once it is stored."""
         validate_quote_request(request)
         cached = await self.tasks.load_task(buyer_id, request.task_id)
-        selection = await self.selector.select_sellers(buyer_id, request.seller_ids)
+        selection = await self.selector.select_sellers(
+            buyer_id, request.seller_ids, request.excluded_seller_ids
+        )
         if request.require_all and selection.omitted:
             raise selection.build_refusal()
         valuation = await self.workers.run_for_buyer(
             buyer_id,
-            request.task_id,
+            os.fspath(cached.file),
             worker_jobs.value_request,
             selection.snapshot.files,
             cached.file,
@@ -71,7 +74,7 @@ class QuoteService:
         selection = await self.selector.select_sellers(buyer_id, request.seller_ids)
         results = await self.workers.run_for_buyer(
             buyer_id,
-            request.task_id,
+            os.fspath(cached.file),
             worker_jobs.rank_sellers,
             selection.snapshot.files,
             cached.file,

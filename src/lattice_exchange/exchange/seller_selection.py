@@ -1,7 +1,7 @@
 """Which sellers a buyer can be offered now, and why each of the others cannot."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 from contextlib import suppress
 from dataclasses import dataclass
 
@@ -32,7 +32,8 @@ class SellerSelection:
         causes = ", ".join(f"{seller.seller_id} ({seller.reason})" for seller in reported)
         message = f"{len(self.omitted)} sellers are unavailable: {causes}"
         return LatticeError(
-            ErrorCode.SELLER_UNAVAILABLE, message if reported else "no seller is listed"
+            ErrorCode.SELLER_UNAVAILABLE,
+            message if reported else "no listed seller matches the request",
         )
 
 
@@ -52,7 +53,7 @@ class SellerSelector:
         self._market_cache = market_cache
 
     async def select_sellers(
-        self, buyer_id: str, seller_ids: Sequence[str] | None
+        self, buyer_id: str, seller_ids: Sequence[str] | None, excluded_ids: Set[str] = frozenset()
     ) -> SellerSelection:
         """Split `seller_ids`, or all listed sellers if None, into available and omitted ones.
 
@@ -64,14 +65,14 @@ class SellerSelector:
         """
         snapshot = self._market_cache.snapshot or await self._market_cache.refresh()
         catalogue = await self._ledger.get_catalogue()
-        selection = self._split_sellers(buyer_id, seller_ids, catalogue, snapshot)
+        selection = self._split_sellers(buyer_id, seller_ids, excluded_ids, catalogue, snapshot)
         is_pending = any(seller.reason == _EVIDENCE_PENDING for seller in selection.omitted)
         if is_pending and (seller_ids is not None or not selection.available_ids):
             with suppress(TimeoutError):
                 async with asyncio.timeout(_EVIDENCE_TIMEOUT_SECONDS):
                     snapshot = await self._market_cache.refresh()
             catalogue = await self._ledger.get_catalogue()
-            selection = self._split_sellers(buyer_id, seller_ids, catalogue, snapshot)
+            selection = self._split_sellers(buyer_id, seller_ids, excluded_ids, catalogue, snapshot)
         if not selection.available_ids:
             raise selection.build_refusal()
         return selection
@@ -98,11 +99,13 @@ class SellerSelector:
         self,
         buyer_id: str,
         seller_ids: Sequence[str] | None,
+        excluded_ids: Set[str],
         catalogue: Catalogue,
         snapshot: MarketSnapshot,
     ) -> SellerSelection:
         available_ids, omitted = [], []
-        for seller_id in sorted(catalogue.listings if seller_ids is None else set(seller_ids)):
+        candidate_ids = catalogue.listings.keys() if seller_ids is None else set(seller_ids)
+        for seller_id in sorted(candidate_ids - excluded_ids):
             if listing := catalogue.listings.get(seller_id):
                 reason = self.get_unavailable_reason(listing, snapshot, buyer_id)
             elif (party := self._directory.get_party(seller_id)) and party.role == "seller":

@@ -1,7 +1,6 @@
 """Buyers' tasks: stored once, and prepared on each node that values them."""
 
 import asyncio
-import hashlib
 import time
 from collections import OrderedDict
 from dataclasses import dataclass
@@ -18,7 +17,7 @@ from lattice_exchange.exchange.paging import scan_page
 from lattice_exchange.exchange.schemas import SchemaRegistry
 from lattice_exchange.exchange.worker_pool import WorkerPool
 from lattice_exchange.protocol.api import Page
-from lattice_exchange.protocol.api_quotes import Task, TaskRequest
+from lattice_exchange.protocol.api_quotes import Task, TaskRequest, derive_task_id
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.base import Put, Store
 from lattice_exchange.store.blobs import get_blob, put_blob
@@ -66,7 +65,7 @@ class TaskService:
     async def create_task(self, buyer_id: str, request: TaskRequest) -> Task:
         """Validate, prepare and store a task. Repeating a request returns the stored task."""
         encoded_request = msgspec.msgpack.encode(request)
-        task_id = await asyncio.to_thread(_derive_task_id, buyer_id, encoded_request)
+        task_id = await asyncio.to_thread(derive_task_id, encoded_request)
         key = _build_task_key(buyer_id, task_id)
         if existing := await self._store.get_object(key, Task):
             return existing
@@ -170,12 +169,6 @@ class TaskService:
                 sorted(recent.values())[-max_task_count] + _QUOTA_WINDOW_SECONDS - now,
             )
         return _QuotaUsage({**recent, task_id: now})
-
-
-def _derive_task_id(buyer_id: str, encoded_request: bytes) -> str:
-    digest = hashlib.sha256(f"{buyer_id}\n".encode())
-    digest.update(encoded_request)
-    return f"task_{digest.hexdigest()[:32]}"
 
 
 def _build_task_key(buyer_id: str, task_id: str) -> str:

@@ -1,5 +1,6 @@
 """HTTP wire types for tasks, quotes, rankings and accepted valuations."""
 
+import hashlib
 from typing import Annotated, Literal
 
 import msgspec
@@ -33,6 +34,11 @@ class TaskRequest(RequestBody, frozen=True):
     name: Name = ""
 
 
+def derive_task_id(encoded_request: bytes) -> str:
+    """Return the ID of a MessagePack `TaskRequest`, which a client can use to choose a node."""
+    return f"task_{hashlib.sha256(encoded_request).hexdigest()[:32]}"
+
+
 class Task(msgspec.Struct, frozen=True):
     """A stored task."""
 
@@ -55,6 +61,7 @@ class QuoteRequest(RequestBody, frozen=True):
     Attributes:
         seller_ids: The mix, or the candidates of a search. Null searches all listed sellers.
         require_all: Refuse with `seller_unavailable` instead of returning a partial quote.
+        excluded_seller_ids: Sellers to leave out, such as those that the buyer has already bought.
     """
 
     task_id: Identifier
@@ -62,6 +69,9 @@ class QuoteRequest(RequestBody, frozen=True):
     max_seller_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_MIX_SIZE)] | None = None
     budget_cents: Annotated[int, msgspec.Meta(ge=0, le=MAX_AMOUNT_CENTS)] | None = None
     require_all: bool = False
+    excluded_seller_ids: Annotated[
+        frozenset[Identifier], msgspec.Meta(max_length=MAX_CANDIDATE_COUNT)
+    ] = frozenset()
 
     @property
     def is_search(self) -> bool:

@@ -1,0 +1,113 @@
+"""Runs the load against a cluster that `lattice cluster up` started, and prints JSON lines.
+
+The exit status is 1 if any answer was wrong.
+"""
+
+import argparse
+import asyncio
+import json
+import resource
+import sys
+from contextlib import aclosing
+from pathlib import Path
+
+import numpy as np
+import uvloop
+
+from benchmarks.load.api_client import ApiClient
+from benchmarks.load.driver import LoadDriver, Rates
+from benchmarks.load.faults import SellerFaults, kill_server
+from benchmarks.load.report import summarize_period
+from benchmarks.load.resources import measure_resources
+from lattice_exchange.protocol import api_routes
+from lattice_exchange.simulation.cluster import ClusterState, read_state
+from lattice_exchange.simulation.market_directory import MarketDirectory
+
+
+def parse_arguments() -> argparse.Namespace:
+    """Read the command line. All rates are events an hour."""
+    parser = argparse.ArgumentParser(prog="python -m benchmarks.load", description=__doc__)
+    add = parser.add_argument
+    add("--market", type=Path, required=True)
+    add("--state", type=Path, required=True)
+    add("--rate", type=float, nargs="+", required=True, help="quotes an hour; one period each")
+    add("--seconds", type=float, nargs="+", default=[600.0], help="length of each or all periods")
+    add("--task-rate", type=float, default=720, help="validation sets replaced an hour")
+    add("--reissue-rate", type=float, default=240, help="commitments replaced an hour")
+    add("--purchase-rate", type=float, default=360, help="purchases an hour")
+    add("--flood-rate", type=float, default=0, help="one buyer's extra requests, last period only")
+    add("--kill", choices=["exchange", "leader"], nargs="+", default=[], help="in the last periods")
+    add("--faulty-share", type=float, default=0.05, help="share of sellers offline or slow")
+    add("--truth-samples", type=int, default=0, help="quotes to compare with real training")
+    add("--seed", type=int, default=0)
+    return parser.parse_args()
+
+
+async def run_periods(arguments: argparse.Namespace, state: ClusterState) -> LoadDriver:
+    """Run one period for each rate, and print its summary."""
+    async with aclosing(ApiClient(state)) as client:
+        entries = await client.list_items("operator", api_routes.LIST_SELLERS)
+        # The order is the popularity rank. It does not depend on --seed, so drivers agree on it.
+        seller_ids = np.random.default_rng(0).permutation([item.seller_id for item in entries])
+        faults = SellerFaults(state, seller_ids.tolist(), arguments.faulty_share)
+        market = MarketDirectory(arguments.market)
+        driver = LoadDriver(state, market, client, faults, seller_ids.tolist(), arguments.seed)
+        async with faults.apply_faults():
+            await driver.create_tasks(concurrency=min(16, 4 * len(state.api_urls)))
+            for index in range(len(arguments.rate)):
+                summary = await run_period(arguments, state, client, driver, index)
+                print(json.dumps(summary, separators=(",", ":")), flush=True)
+        await driver.observe_catalogue()
+    return driver
+
+
+async def run_period(
+    arguments: argparse.Namespace,
+    state: ClusterState,
+    client: ApiClient,
+    driver: LoadDriver,
+    index: int,
+) -> dict:
+    """Run the period with the given `index` in `--rate`."""
+    remaining_count = len(arguments.rate) - index
+    seconds = arguments.seconds[min(index, len(arguments.seconds) - 1)]
+    rates = Rates(
+        quotes=arguments.rate[index] / 3_600,
+        task_replacements=arguments.task_rate / 3_600,
+        reissues=arguments.reissue_rate / 3_600,
+        purchases=arguments.purchase_rate / 3_600,
+        flood=arguments.flood_rate / 3_600 if remaining_count == 1 else 0,
+    )
+
+    async def kill_after_a_third() -> None:
+        if remaining_count <= len(arguments.kill):
+            await asyncio.sleep(seconds / 3)
+            await kill_server(state, client, arguments.kill[-remaining_count])
+
+    before, client.transferred_bytes = measure_resources(state), 0
+    observations, _ = await asyncio.gather(driver.run_period(rates, seconds), kill_after_a_third())
+    after = measure_resources(state)
+    return summarize_period(observations, seconds, before, after, client.transferred_bytes)
+
+
+def main() -> int:
+    """Run the benchmark, and return the exit status."""
+    arguments = parse_arguments()
+    _, max_descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max_descriptor_count, max_descriptor_count))
+    driver = uvloop.run(run_periods(arguments, read_state(arguments.state)))
+    driver.checker.check_commitments()
+    result = {"violations": dict(driver.checker.violations)}
+    if arguments.truth_samples:
+        from benchmarks.load.truth import compare_with_truth
+
+        market, cache_directory = MarketDirectory(arguments.market), arguments.state / "truth"
+        result["truth"] = compare_with_truth(
+            driver.samples, market, cache_directory, arguments.truth_samples
+        )
+    print(json.dumps(result))
+    return int(bool(driver.checker.violations))
+
+
+if __name__ == "__main__":
+    sys.exit(main())

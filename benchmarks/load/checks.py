@@ -1,0 +1,70 @@
+"""Checks of every answer against its request and the history of the catalogue."""
+
+import math
+import time
+from collections import Counter
+from collections.abc import Iterable, Iterator, Set
+
+from lattice_exchange.protocol.api import CatalogueEntry
+from lattice_exchange.protocol.api_quotes import Quote, QuoteRequest
+
+
+class AnswerChecker:
+    """Counts violations by kind. Times are `time.monotonic` of the driver.
+
+    Attributes:
+        violations: Complete only after `check_commitments`.
+    """
+
+    def __init__(self, offline_seller_ids: Set[str]) -> None:
+        self._offline_seller_ids = offline_seller_ids
+        self._current_ids: dict[str, str] = {}
+        self._replaced_at: dict[tuple[str, str], float] = {}
+        self._last_requested_at: dict[tuple[str, str], float] = {}
+        self.violations: Counter[str] = Counter()
+
+    def observe_catalogue(self, entries: Iterable[CatalogueEntry]) -> None:
+        """Record a catalogue that has just been received. Calls must not overlap."""
+        for entry in entries:
+            previous_id = self._current_ids.get(entry.seller_id, entry.commitment_id)
+            if previous_id != entry.commitment_id:
+                self._replaced_at[entry.seller_id, previous_id] = time.monotonic()
+            self._current_ids[entry.seller_id] = entry.commitment_id
+
+    def check_quote(
+        self, buyer_id: str, request: QuoteRequest, quote: Quote, requested_at: float
+    ) -> None:
+        """Check a quote whose signature has been verified."""
+        self.violations.update(self._find_violations(buyer_id, request, quote))
+        for line in quote.lines:
+            key = (line.seller_id, line.commitment_id)
+            self._last_requested_at[key] = max(requested_at, self._last_requested_at.get(key, 0))
+
+    def check_commitments(self) -> None:
+        """Count the commitments that were never listed, or were quoted after their replacement."""
+        for (seller_id, commitment_id), requested_at in self._last_requested_at.items():
+            if self._current_ids.get(seller_id) == commitment_id:
+                continue
+            if (seller_id, commitment_id) not in self._replaced_at:
+                self.violations["unknown_commitment"] += 1
+            elif requested_at > self._replaced_at[seller_id, commitment_id]:
+                self.violations["stale_commitment"] += 1
+
+    def _find_violations(self, buyer_id: str, request: QuoteRequest, quote: Quote) -> Iterator[str]:
+        sold_ids = [line.seller_id for line in quote.lines]
+        reported_ids = sold_ids + [seller.seller_id for seller in quote.omitted]
+        lower_gain, upper_gain = quote.gain_interval
+        conditions = {
+            "wrong_owner": (quote.buyer_id, quote.task_id) == (buyer_id, request.task_id),
+            "wrong_sum": sum(line.amount_cents for line in quote.lines) == quote.price_cents,
+            "negative_amount": all(line.amount_cents >= 0 for line in quote.lines),
+            "wrong_interval": -100 <= lower_gain <= quote.predicted_gain <= upper_gain <= 100,
+            "wrong_distance": all(0 < line.distance < math.inf for line in quote.lines),
+            "offline_seller_sold": self._offline_seller_ids.isdisjoint(sold_ids),
+            "excluded_seller_sold": request.excluded_seller_ids.isdisjoint(sold_ids),
+            "over_seller_limit": len(sold_ids) <= (request.max_seller_count or math.inf),
+            "wrong_sellers": request.is_search or sorted(reported_ids) == request.seller_ids,
+            "not_partial": quote.status == "partial"
+            or self._offline_seller_ids.isdisjoint(request.seller_ids or ()),
+        }
+        return (kind for kind, is_met in conditions.items() if not is_met)

@@ -1,0 +1,36 @@
+"""Summarizes one period of load."""
+
+import numpy as np
+
+from benchmarks.load.driver import Observations
+from benchmarks.load.resources import ResourceUsage
+
+
+def summarize_period(
+    observations: Observations,
+    duration_seconds: float,
+    before: ResourceUsage,
+    after: ResourceUsage,
+    transferred_bytes: int,
+) -> dict:
+    """Return JSON-compatible figures. Throughput counts the quotes received within the period."""
+    latencies, counts = observations.latencies, observations.counts
+    quote_count = max(1, len(latencies.get("quote", ())) + len(latencies.get("flood", ())))
+    return {
+        "offered_per_hour": round(3_600 * counts["quote_sent"] / duration_seconds),
+        "quotes_per_hour": round(3_600 * counts["quote_in_period"] / duration_seconds),
+        "misses": dict(observations.misses),
+        "count_p50_p99_max_ms": {
+            label: [len(values), *(round(1e3 * x) for x in np.percentile(values, [50, 99, 100]))]
+            for label, values in sorted(latencies.items())
+        },
+        "core_ms_per_quote": {
+            role: round(1e3 * (seconds - before.cpu_seconds[role]) / quote_count, 1)
+            for role, seconds in after.cpu_seconds.items()
+        },
+        "body_bytes_per_quote": transferred_bytes // quote_count,
+        "memory_mib": {role: round(size) for role, size in after.memory_mib.items()},
+        "seller_p50_max_mib": [
+            round(size) for size in np.percentile(after.seller_memory_mib or [0], [50, 100])
+        ],
+    }
