@@ -147,16 +147,16 @@ class Store(ABC):
         """Return up to `limit` documents under `prefix` that follow the key `after`."""
 
     @abstractmethod
+    def iterate_snapshot(self, prefix: str) -> AsyncIterator[Document]:
+        """Yield the documents under `prefix` as of one instant, in key order, without locking."""
+
+    @abstractmethod
     async def purge_expired(self, now: float) -> int:
         """Delete the documents with `expires_at <= now` and return their count."""
 
     @abstractmethod
     async def run_transaction(self, program: TransactionProgram) -> None:
-        """Run `program` under the one exclusive lock, and commit its changes atomically.
-
-        After an interrupted commit the program may run again on rows that already contain its
-        changes, so it must be idempotent.
-        """
+        """Run `program` under the one exclusive lock, and commit its changes atomically."""
 
     @abstractmethod
     async def get_status(self) -> StoreStatus:

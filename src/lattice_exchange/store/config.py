@@ -1,7 +1,11 @@
 """Selection and settings of the store that an exchange node uses."""
 
+from pathlib import Path
+
 import msgspec
 
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.tls import TlsFiles
 from lattice_exchange.store.base import Store
 
 
@@ -17,18 +21,26 @@ class MongoConfig(msgspec.Struct, frozen=True, tag="mongodb", tag_field="kind"):
 
     Attributes:
         addresses: `host:port` of every replica.
-        ca_file: The certificate authority of the replica set.
-        certificate_file: The client certificate and its private key, in one PEM file.
+        tls: The replica set's authority, and the client certificate that it issued.
         timeout_seconds: Deadline of one operation, including retries across an election.
     """
 
     addresses: tuple[str, ...]
-    ca_file: str
-    certificate_file: str
+    tls: TlsFiles
     timeout_seconds: float = 8.0
 
 
 StoreConfig = SqliteConfig | MongoConfig
+
+
+def load_store_config(path: Path) -> StoreConfig:
+    """Read a TOML file of store settings, or the `store` table of an exchange node's file."""
+    try:
+        table = msgspec.toml.decode(path.read_bytes())
+        config: StoreConfig = msgspec.convert(table.get("store", table), StoreConfig)
+    except (OSError, msgspec.DecodeError) as error:
+        raise LatticeError(ErrorCode.INVALID_FILE, f"cannot read {path}: {error}") from error
+    return config
 
 
 async def open_store(config: StoreConfig) -> Store:

@@ -16,6 +16,8 @@ import msgspec
 
 from lattice_exchange.store.base import Fence, LeaseLostError, Put, Store, StoreError
 
+LEASE_PREFIXES = ("lease/", "heartbeat-of-lease/")
+
 _MAX_OBSERVATION_COUNT = 100_000
 _RENEWALS_PER_DURATION = 4
 

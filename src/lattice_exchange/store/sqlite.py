@@ -4,7 +4,7 @@ import asyncio
 import os
 import sqlite3
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import AsyncIterator, Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Self, TypeVar
@@ -31,6 +31,7 @@ T = TypeVar("T")
 # SQLite's own busy handler backs off to 100 ms, so a waiter would starve behind a busy writer.
 _LOCK_POLL_SECONDS = 0.001
 _PURGE_BATCH_SIZE = 2000
+_SNAPSHOT_PAGE_SIZE = 64
 _SELECT = "SELECT key, value, revision, expires_at FROM documents"
 _UPSERT = (
     "INSERT INTO documents VALUES (?, ?, ?, ?) ON CONFLICT (key) DO UPDATE SET "
@@ -86,6 +87,7 @@ class SqliteStore(Store):
 
     def __init__(self, path: str, timeout_seconds: float) -> None:
         self._path = path
+        self._timeout_seconds = timeout_seconds
         self._reader = _ConnectionThread(path, timeout_seconds, ErrorCode.UNAVAILABLE)
         self._writer = _ConnectionThread(path, timeout_seconds, ErrorCode.OUTCOME_UNKNOWN)
         self._batcher = Batcher(self._commit_batches, max_batch_size=256)
@@ -127,6 +129,19 @@ class SqliteStore(Store):
             lambda connection: connection.execute(query, (start, end, limit)).fetchall()
         )
         return [Document(*row) for row in rows]
+
+    async def iterate_snapshot(self, prefix: str) -> AsyncIterator[Document]:
+        # An open cursor pins its connection to one snapshot, so it cannot share the reader's.
+        thread = _ConnectionThread(self._path, self._timeout_seconds, ErrorCode.UNAVAILABLE)
+        query = f"{_SELECT} WHERE key >= ? AND key < ? ORDER BY key"
+        bounds = compute_key_range(prefix, None, reverse=False)
+        try:
+            cursor = await thread.run(lambda connection: connection.execute(query, bounds))
+            while rows := await thread.run(lambda _: cursor.fetchmany(_SNAPSHOT_PAGE_SIZE)):
+                for row in rows:
+                    yield Document(*row)
+        finally:
+            await thread.close()
 
     async def purge_expired(self, now: float) -> int:
         def delete_batch(connection: sqlite3.Connection) -> int:

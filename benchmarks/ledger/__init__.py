@@ -1,0 +1,1 @@
+"""Throughput and recovery benchmarks of the ledger, without audits."""

@@ -1,0 +1,139 @@
+"""Payments between Zipf-distributed buyers and sellers, submitted by one process."""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import AsyncIterator
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from lattice_exchange.ledger.service import Ledger
+from lattice_exchange.ledger.types import PaymentLine, PaymentStatus, build_buyer_account_id
+from lattice_exchange.ledger.verification import verify_store
+from lattice_exchange.store.base import StoreError
+from lattice_exchange.store.config import StoreConfig, open_store
+
+BUYER_COUNT = 60
+SELLER_COUNT = 400
+ZIPF_EXPONENT = 1.1
+LINE_AMOUNT_CENTS = 125
+
+
+@dataclass
+class PaymentLog:
+    """The acknowledged payments of one process. Times are from `time.monotonic`."""
+
+    payment_ids: list[str] = field(default_factory=list)
+    start_times: list[float] = field(default_factory=list)
+    end_times: list[float] = field(default_factory=list)
+
+
+@contextlib.asynccontextmanager
+async def open_ledger(config: StoreConfig) -> AsyncIterator[Ledger]:
+    store = await open_store(config)
+    ledger = Ledger(store)
+    try:
+        yield ledger
+    finally:
+        await ledger.close()
+        await store.close()
+
+
+async def prepare_market(config: StoreConfig) -> None:
+    async with open_ledger(config) as ledger:
+        await asyncio.gather(
+            *[
+                ledger.list_commitment(f"s{index}", f"{index:064x}")
+                for index in range(SELLER_COUNT)
+            ],
+            *[
+                ledger.deposit(build_buyer_account_id(f"b{index}"), 10**12, idempotency_key="start")
+                for index in range(BUYER_COUNT)
+            ],
+        )
+
+
+async def check_ledger(config: StoreConfig, payment_ids: list[str]) -> None:
+    """Fail unless the ledger verifies and has settled exactly the acknowledged payments."""
+    store = await open_store(config)
+    try:
+        report = await verify_store(store)
+        settled_ids = {item.payment_id for item in await Ledger(store).list_undelivered_payments()}
+    finally:
+        await store.close()
+    if report.problems or settled_ids != set(payment_ids):
+        lost_count = len(set(payment_ids) - settled_ids)
+        raise SystemExit(f"wrong ledger: {lost_count=}, {report=}")
+
+
+class PaymentClient:
+    """Holds and settles payments, repeating each step whose outcome is unknown."""
+
+    def __init__(self, ledger: Ledger, seed: int, line_count: int) -> None:
+        self.log = PaymentLog()
+        self._ledger = ledger
+        self._seed = seed
+        self._line_count = line_count
+        self._generator = np.random.default_rng(seed)
+        self._buyer_weights = _compute_zipf_weights(BUYER_COUNT)
+        self._seller_weights = _compute_zipf_weights(SELLER_COUNT)
+        self._quote_count = 0
+
+    async def run_open_loop(self, rate: float, is_running) -> None:
+        """Start payments at Poisson times. Latency counts from the scheduled time."""
+        async with asyncio.TaskGroup() as tasks:
+            start_time = time.monotonic()
+            while is_running():
+                start_time += self._generator.exponential(1 / rate)
+                if (delay_seconds := start_time - time.monotonic()) > 0:
+                    await asyncio.sleep(delay_seconds)
+                tasks.create_task(self._make_payment(start_time))
+
+    async def run_closed_loop(self, concurrency: int, is_running) -> None:
+        async def make_payments() -> None:
+            while is_running():
+                await self._make_payment(time.monotonic())
+
+        await asyncio.gather(*[make_payments() for _ in range(concurrency)])
+
+    async def _make_payment(self, start_time: float) -> None:
+        self._quote_count += 1
+        quote_id = f"quote-{self._seed}-{self._quote_count}"
+        buyer_index = self._generator.choice(BUYER_COUNT, p=self._buyer_weights)
+        # The smallest exponential arrival times are a weighted sample without replacement.
+        arrival_times = self._generator.exponential(size=SELLER_COUNT) / self._seller_weights
+        seller_indexes = np.argpartition(arrival_times, self._line_count)[: self._line_count]
+        lines = [PaymentLine(f"s{i}", f"{i:064x}", LINE_AMOUNT_CENTS) for i in seller_indexes]
+        payment = await _retry_until_known(
+            lambda: self._ledger.hold_payment(
+                buyer_id=f"b{buyer_index}",
+                idempotency_key=quote_id,
+                quote_id=quote_id,
+                quote_expires_at=time.time() + 600,
+                amount_cents=LINE_AMOUNT_CENTS * len(lines),
+                lines=lines,
+            )
+        )
+        commitment_ids = [line.commitment_id for line in lines]
+        payment = await _retry_until_known(
+            lambda: self._ledger.settle_payment(payment.payment_id, commitment_ids)
+        )
+        if payment.status is not PaymentStatus.SETTLED:
+            raise RuntimeError(f"expected a settled payment, got {payment}")
+        self.log.payment_ids.append(payment.payment_id)
+        self.log.start_times.append(start_time)
+        self.log.end_times.append(time.monotonic())
+
+
+async def _retry_until_known(submit_command):
+    while True:
+        try:
+            return await submit_command()
+        except StoreError:
+            await asyncio.sleep(0.1)
+
+
+def _compute_zipf_weights(count: int) -> np.ndarray:
+    weights = np.arange(1, count + 1) ** -ZIPF_EXPONENT
+    return weights / weights.sum()

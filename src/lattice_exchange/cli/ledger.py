@@ -1,0 +1,88 @@
+"""`lattice ledger`: verify, back up and restore a store."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from lattice_exchange.cli.output import JsonOption, print_result
+from lattice_exchange.ledger.backup import read_backup, restore_backup, write_backup
+from lattice_exchange.ledger.verification import (
+    VerificationReport,
+    verify_documents,
+    verify_store,
+)
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.store.base import Store
+from lattice_exchange.store.config import SqliteConfig, load_store_config, open_store
+
+app = typer.Typer()
+
+ConfigOption = Annotated[
+    Path, typer.Option("--config", help="An exchange node's configuration, or a store.toml.")
+]
+BackupArgument = Annotated[Path, typer.Argument(exists=True, dir_okay=False)]
+
+
+@app.command("verify")
+def verify_ledger(config_file: ConfigOption, as_json: JsonOption = False) -> None:
+    """Replay the journal against the balances. Exits with 1 if they disagree."""
+    _print_report(_run_on_store(config_file, verify_store), as_json)
+
+
+@app.command("backup")
+def back_up_store(
+    config_file: ConfigOption,
+    output_file: Annotated[Path, typer.Option("--output", dir_okay=False)],
+    as_json: JsonOption = False,
+) -> None:
+    """Save a consistent snapshot of the store while it is in use, and verify the copy."""
+    if not output_file.parent.is_dir():
+        raise LatticeError(ErrorCode.INVALID_FILE, f"{output_file.parent} is not a directory")
+    report = _run_on_store(config_file, lambda store: write_backup(store, output_file))
+    _print_report(report, as_json)
+
+
+@app.command("verify-backup")
+def verify_backup(backup_file: BackupArgument, as_json: JsonOption = False) -> None:
+    """Check the checksum and the ledger of a backup."""
+    _print_report(asyncio.run(verify_documents(read_backup(backup_file))), as_json)
+
+
+@app.command("restore")
+def restore_store(
+    backup_file: BackupArgument, config_file: ConfigOption, as_json: JsonOption = False
+) -> None:
+    """Load a backup into an empty store of either engine."""
+    report = _run_on_store(
+        config_file, lambda store: restore_backup(store, backup_file), may_create=True
+    )
+    _print_report(report, as_json)
+
+
+def _run_on_store(
+    config_file: Path,
+    operation: Callable[[Store], Awaitable[VerificationReport]],
+    *,
+    may_create: bool = False,
+) -> VerificationReport:
+    config = load_store_config(config_file)
+    if isinstance(config, SqliteConfig) and not may_create and not Path(config.path).exists():
+        raise LatticeError(ErrorCode.NOT_FOUND, f"the store {config.path} does not exist")
+
+    async def run_operation() -> VerificationReport:
+        store = await open_store(config)
+        try:
+            return await operation(store)
+        finally:
+            await store.close()
+
+    return asyncio.run(run_operation())
+
+
+def _print_report(report: VerificationReport, as_json: bool) -> None:
+    print_result(report, as_json=as_json)
+    if report.problems:
+        raise typer.Exit(1)

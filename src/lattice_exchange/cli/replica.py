@@ -1,0 +1,110 @@
+"""`lattice replica`: set up, run and inspect the three store replicas."""
+
+import asyncio
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import typer
+
+from lattice_exchange.cli.output import JsonOption, print_result
+from lattice_exchange.store.replication import provisioning
+from lattice_exchange.store.replication.config import ReplicaEndpoint, load_replica_config
+from lattice_exchange.store.replication.installation import locate_mongod
+from lattice_exchange.store.replication.supervisor import run_supervisor
+from lattice_exchange.store.replication.transport import SupervisorClient
+
+DEFAULT_DATABASE_PORT = 27017
+
+app = typer.Typer()
+
+ConfigOption = Annotated[Path, typer.Option("--config", help="A replica's replica.toml.")]
+TimeoutOption = Annotated[float, typer.Option("--timeout", help="Seconds to wait for a primary.")]
+
+
+@app.command("provision")
+def provision_replicas(
+    addresses: Annotated[
+        list[str],
+        typer.Argument(
+            help="Three of HOST[:PORT[:SUPERVISOR_PORT]]. The defaults are 27017 and PORT + 1."
+        ),
+    ],
+    directory: Annotated[Path, typer.Option(help="Receives the keys and configurations.")],
+    as_json: JsonOption = False,
+) -> None:
+    """Write each replica's directory. Run it again to change an address or renew certificates."""
+    files = provisioning.provision_replica_set(directory, [*map(_parse_endpoint, addresses)])
+    summary = {
+        "replica_config_files": files.replica_config_files,
+        "store_config_file": files.store_config_file,
+    }
+    print_result(summary, as_json=as_json)
+
+
+@app.command("install")
+def install_server() -> None:
+    """Install the pinned MongoDB server now instead of on first use, and print its path."""
+    print(locate_mongod())
+
+
+@app.command("run")
+def run_replica(config_file: ConfigOption) -> None:
+    """Supervise one replica until SIGTERM or SIGINT."""
+    run_supervisor(load_replica_config(config_file))
+
+
+@app.command("init")
+def initialize_replicas(
+    config_file: ConfigOption, timeout_seconds: TimeoutOption = 120.0, as_json: JsonOption = False
+) -> None:
+    """Create the replica set on three running, empty replicas. Existing data is never replaced."""
+    asyncio.run(provisioning.create_replica_set(load_replica_config(config_file), timeout_seconds))
+    print_status(config_file, as_json)
+
+
+@app.command("status")
+def print_status(config_file: ConfigOption, as_json: JsonOption = False) -> None:
+    """Show what each supervisor is doing. Exits with 1 if there is no primary."""
+    config = load_replica_config(config_file)
+    statuses = asyncio.run(SupervisorClient(config).collect_statuses())
+    rows = [
+        {
+            "index": index,
+            "address": endpoint.database_address,
+            "phase": status.phase if (status := statuses.get(index)) else "unreachable",
+            "is_primary": status is not None and status.is_primary,
+            "last_error": status and status.last_error,
+        }
+        for index, endpoint in enumerate(config.endpoints)
+    ]
+    print_result(rows, as_json=as_json)
+    if not any(status.is_primary for status in statuses.values()):
+        raise typer.Exit(1)
+
+
+@app.command("force-recovery")
+def force_recovery(
+    config_file: ConfigOption,
+    accepts_data_loss: Annotated[bool, typer.Option("--accept-data-loss")] = False,
+    timeout_seconds: TimeoutOption = 120.0,
+    as_json: JsonOption = False,
+) -> None:
+    """Continue from the only disk that has data, after two were lost."""
+    if not accepts_data_loss:
+        raise typer.BadParameter(
+            "the remaining disk may lack acknowledged payments; confirm with --accept-data-loss"
+        )
+    asyncio.run(provisioning.force_recovery(load_replica_config(config_file), timeout_seconds))
+    print_status(config_file, as_json)
+
+
+def _parse_endpoint(address: str) -> ReplicaEndpoint:
+    host, *port_texts = address.split(":")
+    try:
+        ports = [*map(int, port_texts)] or [DEFAULT_DATABASE_PORT]
+        database_port, supervisor_port = ports if len(ports) > 1 else (ports[0], ports[0] + 1)
+        fields = {"host": host, "database_port": database_port, "supervisor_port": supervisor_port}
+        return msgspec.convert(fields, ReplicaEndpoint)
+    except ValueError as error:
+        raise typer.BadParameter(f"{address!r} is not HOST[:PORT[:SUPERVISOR_PORT]]") from error

@@ -1,0 +1,218 @@
+"""Replays the journal and compares the result with the stored balances, payments and listings."""
+
+from collections import Counter
+from collections.abc import AsyncIterable, Iterable
+
+import msgspec
+
+from lattice_exchange.ledger import keys
+from lattice_exchange.ledger.state import decode_head, hash_journal_entry, sum_postings
+from lattice_exchange.ledger.types import (
+    EXTERNAL_ACCOUNT_ID,
+    LEDGER_FORMAT_VERSION,
+    Account,
+    EntryKind,
+    JournalEntry,
+    LedgerHead,
+    Listing,
+    Payment,
+    PaymentStatus,
+    build_buyer_account_id,
+    build_seller_account_id,
+)
+from lattice_exchange.store.base import TRANSACTION_PREFIX, Document, Store
+
+_MAX_PROBLEM_COUNT = 100
+_RELEASED = "released"
+# The state that each kind of entry requires of its payment, and the state that it leaves.
+_PAYMENT_TRANSITIONS: dict[EntryKind, tuple[str | None, str]] = {
+    EntryKind.HOLD: (None, PaymentStatus.HELD),
+    EntryKind.SETTLEMENT: (PaymentStatus.HELD, PaymentStatus.SETTLED),
+    EntryKind.VOID: (PaymentStatus.HELD, PaymentStatus.VOIDED),
+    EntryKind.REFUND: (PaymentStatus.SETTLED, PaymentStatus.SETTLED),
+    EntryKind.RELEASE: (PaymentStatus.SETTLED, _RELEASED),
+}
+
+
+class VerificationReport(msgspec.Struct, frozen=True):
+    """The ledger is consistent if `problems` is empty. At most 100 are listed."""
+
+    entry_count: int
+    journal_hash: str
+    account_count: int
+    payment_count: int
+    problems: list[str]
+
+
+async def verify_store(store: Store) -> VerificationReport:
+    """Verify one snapshot of the ledger in `store`, which may be in use."""
+    return await verify_documents(store.iterate_snapshot(TRANSACTION_PREFIX))
+
+
+async def verify_documents(documents: AsyncIterable[Document]) -> VerificationReport:
+    """Verify the ledger rows among `documents`, which must come in key order."""
+    verifier = _Verifier()
+    async for document in documents:
+        try:
+            verifier.add_document(document)
+        except msgspec.DecodeError as error:
+            verifier.report_problem(f"{document.key} cannot be decoded: {error}")
+    return verifier.build_report()
+
+
+class _Verifier:
+    """Key order puts the journal after the indexes and before the listings and payments."""
+
+    def __init__(self) -> None:
+        self._problems: list[str] = []
+        self._stored_head = LedgerHead(LEDGER_FORMAT_VERSION)
+        self._stored_accounts: dict[str, Account] = {}
+        self._held_ids: set[str] = set()
+        self._undelivered_ids: set[str] = set()
+        self._head = LedgerHead(LEDGER_FORMAT_VERSION)
+        self._balances: Counter[tuple[str, str]] = Counter()
+        self._payment_states: dict[str, str] = {}
+        self._payment_count = 0
+        self._expected_undelivered_ids: set[str] = set()
+        self._balances_from_payments: Counter[tuple[str, str]] = Counter()
+        self._listed_commitments: dict[str, str] = {}
+        self._stored_commitments: dict[str, str] = {}
+
+    def report_problem(self, problem: str) -> None:
+        if len(self._problems) < _MAX_PROBLEM_COUNT:
+            self._problems.append(problem)
+
+    def add_document(self, document: Document) -> None:
+        key = document.key
+        if key.startswith(keys.JOURNAL_PREFIX):
+            self._replay_entry(document)
+        elif key.startswith(keys.PAYMENT_PREFIX):
+            self._check_payment(document.decode(Payment))
+        elif key.startswith(keys.ACCOUNT_PREFIX):
+            self._stored_accounts[key.removeprefix(keys.ACCOUNT_PREFIX)] = document.decode(Account)
+        elif key.startswith(keys.LISTING_PREFIX):
+            if (listing := document.decode(Listing)).is_listed:
+                self._stored_commitments[listing.seller_id] = listing.commitment_id
+        elif key.startswith(keys.HELD_PREFIX):
+            self._held_ids.add(document.decode(str))
+        elif key.startswith(keys.UNDELIVERED_PREFIX):
+            self._undelivered_ids.add(document.decode(str))
+        elif key == keys.HEAD_KEY:
+            self._stored_head = decode_head(document.value)
+
+    def build_report(self) -> VerificationReport:
+        if self._head != self._stored_head:
+            self.report_problem(f"head is {self._stored_head}, but the journal gives {self._head}")
+        self._check_balances()
+        self._report_each(self._payment_states, "payment {} is in the journal but has no row")
+        self._report_each(self._held_ids, "payment {} is indexed as held but is not")
+        self._report_each(
+            self._undelivered_ids ^ self._expected_undelivered_ids,
+            "the index of undelivered payments is wrong about {}",
+        )
+        self._report_each(
+            dict(self._listed_commitments.items() ^ self._stored_commitments.items()),
+            "the listing of {} differs from the journal",
+        )
+        return VerificationReport(
+            entry_count=self._head.journal_sequence,
+            journal_hash=self._head.journal_hash,
+            account_count=len(self._stored_accounts),
+            payment_count=self._payment_count,
+            problems=self._problems,
+        )
+
+    def _report_each(self, identifiers: Iterable[str], template: str) -> None:
+        for identifier in sorted(identifiers):
+            self.report_problem(template.format(identifier))
+
+    def _replay_entry(self, document: Document) -> None:
+        entry, head = document.decode(JournalEntry), self._head
+        if (entry.sequence - 1, entry.previous_hash) != (head.journal_sequence, head.journal_hash):
+            self.report_problem(f"the hash chain breaks before entry {entry.sequence}")
+        head.journal_sequence = entry.sequence
+        head.journal_hash = hash_journal_entry(document.value)
+        if sum_postings(entry.postings) != 0:
+            self.report_problem(f"entry {entry.sequence} is unbalanced")
+        for posting in entry.postings:
+            for field_name in ("available_cents", "held_cents", "locked_cents"):
+                balance_key = (posting.account_id, field_name)
+                self._balances[balance_key] += getattr(posting, field_name)
+                if self._balances[balance_key] < 0 and posting.account_id != EXTERNAL_ACCOUNT_ID:
+                    self.report_problem(f"entry {entry.sequence} overdraws {posting.account_id}")
+        self._replay_totals(entry)
+        if entry.kind in _PAYMENT_TRANSITIONS:
+            self._replay_payment(entry)
+        elif entry.kind is EntryKind.LISTING:
+            self._listed_commitments[entry.reference] = entry.details["commitment_id"]
+        elif entry.kind is EntryKind.DELISTING:
+            self._listed_commitments.pop(entry.reference, None)
+
+    def _replay_totals(self, entry: JournalEntry) -> None:
+        head = self._head
+        match entry.kind:
+            case EntryKind.DEPOSIT:
+                head.deposited_cents += entry.postings[0].available_cents
+            case EntryKind.WITHDRAWAL:
+                head.withdrawn_cents -= entry.postings[0].available_cents
+            case EntryKind.HOLD:
+                head.held_count += 1
+            case EntryKind.SETTLEMENT:
+                head.held_count -= 1
+                head.settled_count += 1
+                head.settled_cents -= entry.postings[0].held_cents
+            case EntryKind.VOID:
+                head.held_count -= 1
+                head.voided_count += 1
+            case EntryKind.REFUND:
+                head.refunded_cents += entry.postings[0].available_cents
+            case EntryKind.PAUSE:
+                head.is_paused = entry.details["state"] == "paused"
+
+    def _replay_payment(self, entry: JournalEntry) -> None:
+        required_state, next_state = _PAYMENT_TRANSITIONS[entry.kind]
+        if (state := self._payment_states.get(entry.reference)) != required_state:
+            self.report_problem(
+                f"entry {entry.sequence} is a {entry.kind} of a payment in {state=}"
+            )
+        self._payment_states[entry.reference] = next_state
+        is_settlement = entry.kind is EntryKind.SETTLEMENT
+        if is_settlement and not entry.details.items() <= self._listed_commitments.items():
+            self.report_problem(f"entry {entry.sequence} settles a commitment that was not listed")
+
+    def _check_payment(self, payment: Payment) -> None:
+        self._payment_count += 1
+        payment_id = payment.payment_id
+        state = _RELEASED if payment.is_released else payment.status
+        if self._payment_states.pop(payment_id, None) != state:
+            self.report_problem(f"payment {payment_id} is {state}, which the journal does not show")
+        if sum(line.amount_cents for line in payment.lines) != payment.amount_cents:
+            self.report_problem(f"the lines of payment {payment_id} do not sum to its amount")
+        if state == PaymentStatus.HELD:
+            if payment_id not in self._held_ids:
+                self.report_problem(f"payment {payment_id} is held but not indexed")
+            self._held_ids.discard(payment_id)
+            buyer_account_id = build_buyer_account_id(payment.buyer_id)
+            self._balances_from_payments[buyer_account_id, "held_cents"] += payment.amount_cents
+        elif state == PaymentStatus.SETTLED:
+            self._expected_undelivered_ids.add(payment_id)
+            for line in payment.lines:
+                seller_account_id = build_seller_account_id(line.seller_id)
+                self._balances_from_payments[seller_account_id, "locked_cents"] += line.amount_cents
+
+    def _check_balances(self) -> None:
+        account_ids = {account_id for account_id, _ in self._balances} | set(self._stored_accounts)
+        for account_id in sorted(account_ids - {EXTERNAL_ACCOUNT_ID}):
+            account = self._stored_accounts.get(account_id, Account(account_id))
+            for source, balances, field_name in [
+                ("journal", self._balances, "available_cents"),
+                ("journal", self._balances, "held_cents"),
+                ("journal", self._balances, "locked_cents"),
+                ("open payments", self._balances_from_payments, "held_cents"),
+                ("open payments", self._balances_from_payments, "locked_cents"),
+            ]:
+                actual, expected = getattr(account, field_name), balances[account_id, field_name]
+                if actual != expected:
+                    self.report_problem(
+                        f"{account_id} has {field_name}={actual}, but {expected} by the {source}"
+                    )

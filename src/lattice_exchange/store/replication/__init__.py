@@ -1,0 +1,1 @@
+"""Supervised MongoDB replicas that rejoin safely. See docs/replication.md."""

@@ -1,0 +1,71 @@
+"""The configuration file of one replica."""
+
+from pathlib import Path
+from typing import Annotated, Literal
+
+import msgspec
+
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.tls import TlsFiles
+from lattice_exchange.store.mongodb_client import REPLICA_COUNT
+
+Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
+
+
+class ReplicaEndpoint(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Where the exchange nodes and the other replicas reach one replica."""
+
+    host: Annotated[str, msgspec.Meta(min_length=1)]
+    database_port: Port
+    supervisor_port: Port
+
+    @property
+    def database_address(self) -> str:
+        """The `host:port` of `mongod`."""
+        return f"{self.host}:{self.database_port}"
+
+
+class ReplicaConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Settings of one supervisor. Relative paths start at the directory of the file.
+
+    Attributes:
+        index: This replica's position in `endpoints`, which is the same list on all three.
+        bind_host: The address to listen on, by default this replica's `host`.
+        mongod_path: An existing server binary. By default the pinned one is installed.
+        min_free_megabytes: With less free disk space, the server is not started.
+        exclusion_delay_seconds: How long a peer may be silent before it loses its vote.
+        snapshot_window_seconds: The longest possible duration of a backup or verification.
+    """
+
+    index: Annotated[int, msgspec.Meta(ge=0, lt=REPLICA_COUNT)]
+    endpoints: tuple[ReplicaEndpoint, ReplicaEndpoint, ReplicaEndpoint]
+    data_directory: str
+    tls: TlsFiles
+    bind_host: str | None = None
+    mongod_path: str | None = None
+    cache_gigabytes: Annotated[float, msgspec.Meta(ge=0.25)] = 0.5
+    oplog_megabytes: Annotated[int, msgspec.Meta(ge=1)] = 990
+    min_free_megabytes: int = 256
+    exclusion_delay_seconds: float = 30.0
+    snapshot_window_seconds: int = 300
+    version: Literal[1] = 1
+
+    @property
+    def endpoint(self) -> ReplicaEndpoint:
+        """This replica's own endpoint."""
+        return self.endpoints[self.index]
+
+
+def load_replica_config(path: Path) -> ReplicaConfig:
+    """Read a TOML file and make its paths absolute."""
+    try:
+        config = msgspec.toml.decode(path.read_bytes(), type=ReplicaConfig)
+    except (OSError, msgspec.DecodeError) as error:
+        raise LatticeError(ErrorCode.INVALID_FILE, f"cannot read {path}: {error}") from error
+    directory = path.absolute().parent
+    return msgspec.structs.replace(
+        config,
+        data_directory=str(directory / config.data_directory),
+        tls=TlsFiles(*[str(directory / name) for name in msgspec.structs.astuple(config.tls)]),
+        mongod_path=config.mongod_path and str(directory / config.mongod_path),
+    )

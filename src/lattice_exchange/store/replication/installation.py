@@ -1,0 +1,78 @@
+"""Finds `mongod`, installing the pinned version from conda-forge on first use."""
+
+import asyncio
+import os
+import platform
+import subprocess
+from pathlib import Path
+
+from filelock import FileLock
+
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+
+# Version 8.0 refuses to start on Linux 6.19 and later (SERVER-121912).
+MONGODB_VERSION = "7.0.34"
+MONGOD_PATH_VARIABLE = "LATTICE_MONGOD"
+
+_ALTERNATIVES = f"set mongod_path or {MONGOD_PATH_VARIABLE}, or use the embedded store"
+
+
+def locate_mongod(configured_path: str | None = None) -> Path:
+    """Return a working server binary. Blocks, and must not be called on an event loop.
+
+    The first of these applies: `configured_path`, the variable `LATTICE_MONGOD`, and an
+    installation in the user's cache directory.
+    """
+    explicit_path = configured_path or os.environ.get(MONGOD_PATH_VARIABLE)
+    binary = Path(explicit_path) if explicit_path else _install_once()
+    _check_version(binary)
+    return binary
+
+
+def _install_once() -> Path:
+    if (platform.system(), platform.machine()) != ("Linux", "x86_64"):
+        raise LatticeError(
+            ErrorCode.UNAVAILABLE, f"MongoDB is installed only on x86-64 Linux; {_ALTERNATIVES}"
+        )
+    cache_root = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache")
+    cache_directory = cache_root / "lattice-exchange"
+    cache_directory.mkdir(parents=True, exist_ok=True)
+    prefix = cache_directory / f"mongodb-{MONGODB_VERSION}"
+    completion_marker = prefix / ".installed"
+    with FileLock(cache_directory / "install.lock"):
+        if not completion_marker.exists():
+            asyncio.run(_install_packages(prefix))
+            completion_marker.touch()
+    return prefix / "bin" / "mongod"
+
+
+async def _install_packages(prefix: Path) -> None:
+    # Imported here because a running supervisor has no further use for its 40 MB library.
+    import rattler
+
+    try:
+        records = await rattler.solve(
+            ["conda-forge"],
+            [f"mongodb =={MONGODB_VERSION}"],
+            virtual_packages=rattler.VirtualPackage.detect(),
+        )
+        await rattler.install(records, prefix, show_progress=False)
+    except Exception as error:  # rattler's exceptions have no common base class.
+        raise LatticeError(
+            ErrorCode.UNAVAILABLE,
+            f"cannot install MongoDB {MONGODB_VERSION} from conda-forge ({error}); {_ALTERNATIVES}",
+        ) from error
+
+
+def _check_version(binary: Path) -> None:
+    try:
+        result = subprocess.run([binary, "--version"], capture_output=True, text=True, check=True)
+    except (OSError, subprocess.CalledProcessError) as error:
+        raise LatticeError(ErrorCode.UNAVAILABLE, f"cannot run {binary}: {error}") from error
+    first_line = result.stdout.partition("\n")[0]
+    series = MONGODB_VERSION.rpartition(".")[0]
+    if not first_line.startswith(f"db version v{series}."):
+        raise LatticeError(
+            ErrorCode.UNSUPPORTED_VERSION,
+            f"{binary} reports {first_line!r}, expected MongoDB {series}",
+        )

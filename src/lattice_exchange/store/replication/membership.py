@@ -1,0 +1,156 @@
+"""Barriers, and changes to a replica's vote, through the primary.
+
+A replica leaves in two configuration changes: it loses its vote, and then gets an exclusion tag.
+It returns in the reverse order. MongoDB starts a change only after the previous one is on a
+majority, which here means both other replicas. A disk whose configuration has the tag therefore
+proves that the tagged replica has had no vote up to that disk's last write.
+"""
+
+import asyncio
+from collections.abc import Collection
+from typing import Any
+
+import pymongo
+from pymongo.errors import OperationFailure
+
+from lattice_exchange.store.mongodb_client import (
+    COLLECTION_NAME,
+    DATABASE_NAME,
+    EXPIRY_FIELD,
+    QUORUM_SIZE,
+    REPLICA_SET_NAME,
+    BsonDocument,
+    create_client,
+)
+from lattice_exchange.store.replication.config import ReplicaConfig
+from lattice_exchange.store.replication.messages import Position, ReplicationError
+
+STORE_CLIENT_NAME = "store-client"
+
+_STORE_CLIENT_SUBJECT = f"CN={STORE_CLIENT_NAME},OU=exchange,O=Lattice Exchange"
+_EXCLUSION_TAGS = {"excluded": "true"}
+_MAJORITY = {"w": "majority", "j": True}
+_COMMAND_TIMEOUT_SECONDS = 4.0
+_COMMITMENT_POLL_SECONDS = 0.05
+_USER_ALREADY_EXISTS = 51003
+
+
+def build_set_config(config: ReplicaConfig, voter_indexes: Collection[int]) -> BsonDocument:
+    """Return a replica set configuration without exclusions."""
+    return {
+        "_id": REPLICA_SET_NAME,
+        "members": [
+            {"_id": index, "host": endpoint.database_address, **_build_vote(index in voter_indexes)}
+            for index, endpoint in enumerate(config.endpoints)
+        ],
+        "writeConcernMajorityJournalDefault": True,
+        "settings": {
+            "electionTimeoutMillis": 2000,
+            "heartbeatIntervalMillis": 500,
+            "heartbeatTimeoutSecs": 2,
+            "catchUpTimeoutMillis": 500,
+            "chainingAllowed": False,
+        },
+    }
+
+
+def get_voter_indexes(set_config: BsonDocument) -> frozenset[int]:
+    """Return the replicas that vote in `set_config`."""
+    return frozenset(member["_id"] for member in set_config["members"] if member["votes"])
+
+
+def get_excluded_index(set_config: BsonDocument) -> int | None:
+    """Return the replica that has the exclusion tag in `set_config`."""
+    members = set_config["members"]
+    return next((item["_id"] for item in members if item.get("tags") == _EXCLUSION_TAGS), None)
+
+
+def parse_position(optime: BsonDocument) -> Position:
+    """Convert a MongoDB `OpTime` or oplog entry. The set's first entry has no term."""
+    return Position(int(optime.get("t", -1)), optime["ts"].time, optime["ts"].inc)
+
+
+class Membership:
+    """Administrative commands to whichever replica is primary. They raise `PyMongoError`."""
+
+    def __init__(self, config: ReplicaConfig) -> None:
+        addresses = [endpoint.database_address for endpoint in config.endpoints]
+        self._client = create_client(addresses, config.tls, replicaSet=REPLICA_SET_NAME)
+
+    async def close(self) -> None:
+        """Close the connections."""
+        with pymongo.timeout(0.5):
+            await self._client.close()
+
+    async def commit_barrier(self) -> Position:
+        """Commit a write on two voters, which then hold every write acknowledged before it."""
+        update = {"q": {"_id": 0}, "u": {"$inc": {"count": 1}}, "upsert": True}
+        reply = await self._run_command("supervision", "update", "barrier", updates=[update])
+        return parse_position(reply["opTime"])
+
+    async def exclude_replica(self, index: int, address: str | None = None) -> None:
+        """Take the vote of replica `index`, and optionally give it a new `address`."""
+        await self.commit_barrier()
+        await self._update_member(index, _build_vote(False))
+        await self.commit_barrier()
+        host = {} if address is None else {"host": address}
+        await self._update_member(index, {"tags": _EXCLUSION_TAGS, **host}, required={"votes": 0})
+
+    async def admit_replica(self, index: int) -> None:
+        """Return the vote of replica `index`, which must have caught up with a barrier."""
+        await self._update_member(index, {"tags": {}})
+        await self._update_member(index, _build_vote(True), required={"tags": {}})
+
+    async def create_schema(self) -> None:
+        """Create the store's collection, index and user, unless they exist."""
+        expiry_index = {"key": {EXPIRY_FIELD: 1}, "name": "expiry", "sparse": True}
+        await self._run_command(
+            DATABASE_NAME, "createIndexes", COLLECTION_NAME, indexes=[expiry_index]
+        )
+        roles = [{"role": "readWrite", "db": DATABASE_NAME}]
+        try:
+            await self._run_command("$external", "createUser", _STORE_CLIENT_SUBJECT, roles=roles)
+        except OperationFailure as error:
+            if error.code != _USER_ALREADY_EXISTS:
+                raise
+
+    async def _run_command(
+        self, database_name: str, command_name: str, value: object = 1, **arguments: Any
+    ) -> BsonDocument:
+        with pymongo.timeout(_COMMAND_TIMEOUT_SECONDS):
+            database = self._client[database_name]
+            reply = await database.command(command_name, value, writeConcern=_MAJORITY, **arguments)
+        # `command` raises for neither of these.
+        if failure := reply.get("writeConcernError") or reply.get("writeErrors"):
+            raise ReplicationError(f"{command_name} failed: {failure}")
+        return dict(reply)
+
+    async def _update_member(
+        self, index: int, fields: BsonDocument, required: BsonDocument | None = None
+    ) -> None:
+        with pymongo.timeout(_COMMAND_TIMEOUT_SECONDS):
+            set_config = await self._wait_for_committed_config()
+            member = set_config["members"][index]
+            if not member.items() >= (required or {}).items():
+                raise ReplicationError(f"another supervisor changed the vote of replica {index}")
+            if member.items() >= fields.items() and member["votes"] == 1:
+                return
+            member.update(fields)
+            if len(get_voter_indexes(set_config)) < QUORUM_SIZE:
+                raise ReplicationError(f"replica {index} is one of only two voters")
+            # The version is a compare-and-swap, which also cancels delayed earlier changes.
+            set_config["version"] += 1
+            set_config.pop("term", None)
+            await self._client.admin.command("replSetReconfig", set_config)
+            await self._wait_for_committed_config()
+
+    async def _wait_for_committed_config(self) -> BsonDocument:
+        while True:
+            reply = await self._client.admin.command("replSetGetConfig", commitmentStatus=True)
+            if reply["commitmentStatus"]:
+                return dict(reply["config"])
+            await asyncio.sleep(_COMMITMENT_POLL_SECONDS)
+
+
+def _build_vote(is_voter: bool) -> BsonDocument:
+    return {"votes": int(is_voter), "priority": int(is_voter)}

@@ -1,0 +1,120 @@
+"""Coordination of the round that restarts a replica set without a primary."""
+
+import asyncio
+import secrets
+import time
+from collections.abc import Callable, Collection, Mapping
+
+from lattice_exchange.store.mongodb_client import QUORUM_SIZE, REPLICA_COUNT
+from lattice_exchange.store.replication.messages import (
+    CommitPlan,
+    DiskReport,
+    JoinRound,
+    Phase,
+    PreparePlan,
+    RecoveryPlan,
+    ReplicationError,
+    Request,
+    RoundId,
+    SupervisorStatus,
+)
+from lattice_exchange.store.replication.planning import ALL_INDEXES, plan_recovery
+from lattice_exchange.store.replication.transport import SupervisorClient
+
+OPERATOR_PRIORITY = -1
+
+_REPORT_POLL_SECONDS = 0.1
+# Two voters that can reach each other elect a primary long before this.
+_ELECTION_STALL_SECONDS = 15.0
+
+
+async def run_round(
+    client: SupervisorClient,
+    indexes: Collection[int],
+    priority: int,
+    create_plan: Callable[[Mapping[int, DiskReport]], RecoveryPlan],
+) -> None:
+    """Stop and inspect the replicas in `indexes`, then start those that `create_plan` chooses.
+
+    Any number of coordinators may try at once. `PreparePlan` proves that there was an instant at
+    which all participants were stopped with the reported disks, and a later round withdraws the
+    permission of an earlier one before it starts anything.
+
+    Raises:
+        ReplicationError: A participant failed or refused, or no safe plan exists.
+    """
+
+    async def broadcast_request(request: Request) -> list[SupervisorStatus]:
+        return await asyncio.gather(*[client.send_request(index, request) for index in indexes])
+
+    round_id = RoundId(priority, secrets.token_hex(16))
+    while True:
+        statuses = await broadcast_request(JoinRound(round_id))
+        reports = {status.index: status.report for status in statuses if status.report}
+        if len(reports) == len(indexes):
+            break
+        for status in statuses:
+            if status.report is None and status.phase is not Phase.INSPECTING:
+                raise ReplicationError(f"replica {status.index} failed: {status.last_error}")
+        await asyncio.sleep(_REPORT_POLL_SECONDS)
+    plan = create_plan(reports)
+    await broadcast_request(PreparePlan(round_id, plan))
+    await broadcast_request(CommitPlan(round_id, plan))
+
+
+class RecoveryCoordinator:
+    """Starts a round when the set cannot elect a primary and a round could succeed."""
+
+    def __init__(self, client: SupervisorClient, index: int) -> None:
+        self._client = client
+        self._index = index
+        self._stall_start: float | None = None
+
+    def reset_stall_timer(self) -> None:
+        """Record that the set has a primary."""
+        self._stall_start = None
+
+    async def recover_if_needed(self) -> None:
+        """Check the peers once, and run a round if one is due."""
+        statuses = await self._client.collect_statuses()
+        if not self._is_round_due(statuses):
+            return
+        self._stall_start = None
+        reports = {index: status.report for index, status in statuses.items() if status.report}
+        if reports.keys() == statuses.keys():
+            # Raises if inspecting the same disks again would be pointless.
+            plan_recovery(reports)
+        await run_round(self._client, _choose_participants(statuses), self._index, plan_recovery)
+
+    def _is_round_due(self, statuses: Mapping[int, SupervisorStatus]) -> bool:
+        is_progressing = any(
+            status.is_primary or status.is_round_active or status.phase is Phase.STARTING
+            for status in statuses.values()
+        )
+        if is_progressing or not _could_recover(statuses):
+            self._stall_start = None
+            return False
+        if sum(status.phase is Phase.VOTING for status in statuses.values()) < QUORUM_SIZE:
+            return True
+        self._stall_start = self._stall_start or time.monotonic()
+        return time.monotonic() - self._stall_start > _ELECTION_STALL_SECONDS
+
+
+def _could_recover(statuses: Mapping[int, SupervisorStatus]) -> bool:
+    """Avoid stopping a server that could still form a majority with an unreachable peer."""
+    if len(statuses) != QUORUM_SIZE:
+        return len(statuses) == REPLICA_COUNT
+    (missing_index,) = ALL_INDEXES - statuses.keys()
+    return all(
+        status.phase is Phase.STOPPED or status.excluded_index == missing_index
+        for status in statuses.values()
+    )
+
+
+def _choose_participants(statuses: Mapping[int, SupervisorStatus]) -> list[int]:
+    """Leave out a replica whose inspection has just failed, as with a full disk."""
+    return [
+        index
+        for index, status in statuses.items()
+        if status.round_id is None or status.report is not None
+    ]

@@ -1,0 +1,229 @@
+"""The `mongod` child process of a supervisor."""
+
+import asyncio
+import contextlib
+import os
+import signal
+import socket
+import sys
+from pathlib import Path
+from typing import Any
+
+import pymongo
+from pymongo import ReadPreference
+from pymongo.errors import OperationFailure, PyMongoError
+
+from lattice_exchange.store.mongodb_client import (
+    REPLICA_SET_NAME,
+    BsonDocument,
+    MongoClient,
+    create_client,
+)
+from lattice_exchange.store.replication.config import ReplicaConfig
+from lattice_exchange.store.replication.data_directory import DataDirectory
+from lattice_exchange.store.replication.membership import (
+    get_excluded_index,
+    get_voter_indexes,
+    parse_position,
+)
+from lattice_exchange.store.replication.messages import DiskReport, ReplicationError
+
+_EXEC_SCRIPT = Path(__file__).with_name("exec_child.py")
+_LOOPBACK_HOST = "127.0.0.1"
+_COMMAND_TIMEOUT_SECONDS = 3.0
+_SHUTDOWN_TIMEOUT_SECONDS = 5.0
+_POLL_SECONDS = 0.05
+_INVALID_REPLICA_SET_CONFIG = 93
+_NOT_YET_INITIALIZED = 94
+# mongod's EXIT_ABRUPT, EXIT_NEED_DOWNGRADE and EXIT_UNCAUGHT, and the signals of a crash. A kill,
+# a bad option or an occupied port says nothing about the files.
+_DAMAGE_EXIT_CODES = {14, 62, 100, -signal.SIGABRT, -signal.SIGSEGV, -signal.SIGBUS}
+_SERVER_PARAMETERS = {
+    # Bounds how long a paused or dead exchange node keeps the ledger's lock.
+    "transactionLifetimeLimitSeconds": 3,
+    "shutdownTimeoutMillisForSignaledShutdown": 0,
+    "diagnosticDataCollectionEnabled": "false",
+    "mirrorReads": '{"samplingRate": 0}',
+}
+
+
+class MongodServer:
+    """Starts, queries and stops the server. The kernel kills it when the supervisor dies.
+
+    Attributes:
+        crash_count: Exits that point to damaged files, since the caller last reset it.
+    """
+
+    def __init__(self, config: ReplicaConfig, binary: Path, directory: DataDirectory) -> None:
+        self.crash_count = 0
+        self._config = config
+        self._binary = binary
+        self._directory = directory
+        self._lock_descriptor = directory.acquire_lock()
+        self._process: asyncio.subprocess.Process | None = None
+        self._client: MongoClient | None = None
+
+    @property
+    def is_running(self) -> bool:
+        """Whether the process exists."""
+        return self._process is not None and self._process.returncode is None
+
+    async def start(self) -> None:
+        """Start at the replica's own address, and wait until the server answers."""
+        endpoint = self._config.endpoint
+        bind_host = self._config.bind_host or endpoint.host
+        await self._launch(bind_host, endpoint.database_port, endpoint.database_address)
+
+    async def stop(self, *, is_graceful: bool = False) -> None:
+        """End the process. Killing it loses nothing, because acknowledged writes are journaled."""
+        if (process := self._process) is not None:
+            if process.returncode in _DAMAGE_EXIT_CODES and not self._directory.is_full():
+                self.crash_count += 1
+            with contextlib.suppress(ProcessLookupError, TimeoutError):
+                if is_graceful:
+                    process.terminate()
+                    await asyncio.wait_for(process.wait(), _SHUTDOWN_TIMEOUT_SECONDS)
+            with contextlib.suppress(ProcessLookupError):
+                process.kill()
+            await process.wait()
+            self._process = None
+        if (client := self._client) is not None:
+            self._client = None
+            with pymongo.timeout(_POLL_SECONDS):
+                await client.close()
+
+    async def run_command(self, name: str, value: object = 1, **arguments: Any) -> BsonDocument:
+        """Run an administrative command on this server."""
+        with pymongo.timeout(_COMMAND_TIMEOUT_SECONDS):
+            return dict(await self._get_client().admin.command(name, value, **arguments))
+
+    async def inspect_disk(self) -> DiskReport:
+        """Run crash recovery where no peer can connect, and report the result.
+
+        On another port the server does not find itself in its configuration, so it cannot vote.
+        """
+        if self._directory.is_empty():
+            return DiskReport()
+        port = _find_free_port()
+        try:
+            await self._launch(_LOOPBACK_HOST, port, f"{_LOOPBACK_HOST}:{port}")
+            with pymongo.timeout(_COMMAND_TIMEOUT_SECONDS):
+                set_config = await self._read_local_document("system.replset")
+            if set_config is None:
+                return DiskReport()
+            await self._wait_for_log_recovery()
+            with pymongo.timeout(_COMMAND_TIMEOUT_SECONDS):
+                return await self._read_report(set_config)
+        finally:
+            await self.stop()
+
+    async def _read_report(self, set_config: BsonDocument) -> DiskReport:
+        last_entry = await self._read_local_document("oplog.rs")
+        sync_state = await self._read_local_document("replset.minvalid") or {}
+        if last_entry is None or sync_state.get("doingInitialSync"):
+            return DiskReport()
+        is_revoked = self._directory.is_exclusion_revoked(set_config["version"])
+        return DiskReport(
+            position=parse_position(last_entry),
+            replica_set_id=str(set_config["settings"]["replicaSetId"]),
+            config_version=set_config["version"],
+            voter_indexes=get_voter_indexes(set_config),
+            excluded_index=None if is_revoked else get_excluded_index(set_config),
+        )
+
+    async def _read_local_document(self, collection_name: str) -> BsonDocument | None:
+        collection = self._get_client().local.get_collection(
+            collection_name, read_preference=ReadPreference.NEAREST
+        )
+        return await collection.find_one(sort=[("$natural", -1)])
+
+    async def _wait_for_log_recovery(self) -> None:
+        """Wait for the error that follows the truncation of the log's incomplete tail."""
+        while True:
+            self._require_running()
+            try:
+                await self.run_command("replSetGetStatus")
+            except OperationFailure as error:
+                if error.code == _INVALID_REPLICA_SET_CONFIG:
+                    return
+                if error.code != _NOT_YET_INITIALIZED:
+                    raise
+            await asyncio.sleep(_POLL_SECONDS)
+
+    async def _launch(self, bind_host: str, port: int, address: str) -> None:
+        await self.stop()
+        self._directory.require_free_space()
+        self._directory.database_path.mkdir(exist_ok=True, mode=0o700)
+        launcher = [sys.executable, "-I", "-S", str(_EXEC_SCRIPT), str(os.getpid())]
+        with self._directory.log_path.open("ab") as log_file:
+            self._process = await asyncio.create_subprocess_exec(
+                *launcher,
+                *self._build_command(bind_host, port),
+                stdin=asyncio.subprocess.DEVNULL,
+                stdout=log_file,
+                stderr=log_file,
+                pass_fds=[self._lock_descriptor],
+            )
+        await self._wait_for_listener(address)
+        self._client = create_client([address], self._config.tls, directConnection=True)
+        while True:
+            self._require_running()
+            with contextlib.suppress(PyMongoError):
+                await self.run_command("ping")
+                return
+            await asyncio.sleep(_POLL_SECONDS)
+
+    async def _wait_for_listener(self, address: str) -> None:
+        # The driver would retry only every 500 ms, and would not notice the process's exit.
+        host, _, port = address.rpartition(":")
+        while True:
+            self._require_running()
+            with contextlib.suppress(OSError):
+                _, writer = await asyncio.open_connection(host, port)
+                writer.close()
+                return
+            await asyncio.sleep(_POLL_SECONDS)
+
+    def _require_running(self) -> None:
+        if self._process is None or self._process.returncode is not None:
+            exit_code = self._process and self._process.returncode
+            raise ReplicationError(
+                f"mongod ended with {exit_code=}; see {self._directory.log_path}"
+            )
+
+    def _get_client(self) -> MongoClient:
+        if self._client is None:
+            raise ReplicationError("mongod is not running")
+        return self._client
+
+    def _build_command(self, bind_host: str, port: int) -> list[str]:
+        config = self._config
+        options = {
+            "replSet": REPLICA_SET_NAME,
+            "dbpath": self._directory.database_path,
+            "bind_ip": bind_host,
+            "port": port,
+            "wiredTigerCacheSizeGB": config.cache_gigabytes,
+            "oplogSize": config.oplog_megabytes,
+            "slowms": 2000,
+            "networkMessageCompressors": "disabled",
+            "tlsMode": "requireTLS",
+            "tlsCAFile": config.tls.ca_file,
+            "tlsCertificateKeyFile": config.tls.key_file,
+            "clusterAuthMode": "x509",
+        }
+        parameters = {
+            **_SERVER_PARAMETERS,
+            "minSnapshotHistoryWindowInSeconds": config.snapshot_window_seconds,
+        }
+        return [
+            str(self._binary),
+            *["--auth", "--quiet", "--nounixsocket", "--noscripting"],
+            *[f"--{name}={value}" for name, value in options.items()],
+            *[f"--setParameter={name}={value}" for name, value in parameters.items()],
+        ]
+
+
+def _find_free_port() -> int:
+    with socket.create_server((_LOOPBACK_HOST, 0)) as listener:
+        return int(listener.getsockname()[1])

@@ -1,0 +1,285 @@
+"""The process that owns one replica, and starts its server only when that is safe.
+
+A replica cannot tell that its disk is old, so every start is untrusted. With a primary, the
+replica gives up its vote first and regains it after catching up. Without one, it starts only if a
+recovery round chooses it.
+"""
+
+import asyncio
+import signal
+import time
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+import structlog
+from pymongo.errors import PyMongoError
+
+from lattice_exchange.store.replication.config import ReplicaConfig
+from lattice_exchange.store.replication.data_directory import DataDirectory
+from lattice_exchange.store.replication.installation import locate_mongod
+from lattice_exchange.store.replication.membership import Membership
+from lattice_exchange.store.replication.messages import (
+    CommitPlan,
+    DiskReport,
+    JoinRound,
+    Phase,
+    PreparePlan,
+    RecoveryPlan,
+    ReplicationError,
+    Request,
+    Response,
+    RoundId,
+    SupervisorStatus,
+)
+from lattice_exchange.store.replication.recovery import RecoveryCoordinator
+from lattice_exchange.store.replication.server import MongodServer
+from lattice_exchange.store.replication.set_creation import apply_plan
+from lattice_exchange.store.replication.transport import SupervisorClient, start_listener
+from lattice_exchange.store.replication.upkeep import Upkeep
+
+_STEP_INTERVAL_SECONDS = 0.25
+_COORDINATION_INTERVAL_SECONDS = 0.5
+_ROUND_IDLE_SECONDS = 1.5
+_FAILED_ROUND_MEMORY_SECONDS = 5.0
+_STABLE_UPTIME_SECONDS = 60.0
+# The files count as damaged after this many crashes without a stable run in between.
+_MAX_CRASH_COUNT = 2
+_RETRYABLE_ERRORS = (ReplicationError, PyMongoError, OSError)
+
+_logger = structlog.get_logger()
+
+
+@dataclass
+class _Round:
+    """A round that stopped the server. It is forgotten when the server starts or on restart."""
+
+    round_id: RoundId
+    contact_time: float
+    report: DiskReport | None = None
+    plan: RecoveryPlan | None = None
+
+
+class Supervisor:
+    """One task drives the server. Peers' requests only record a round and interrupt that task."""
+
+    def __init__(self, config: ReplicaConfig, binary: Path) -> None:
+        self._config = config
+        self._directory = DataDirectory(Path(config.data_directory), config.min_free_megabytes)
+        self._server = MongodServer(config, binary, self._directory)
+        self._membership = Membership(config)
+        self._peers = SupervisorClient(config)
+        self._phase = Phase.STOPPED
+        self._round: _Round | None = None
+        self._upkeep: Upkeep | None = None
+        self._step_task: asyncio.Task[None] | None = None
+        self._start_time = 0.0
+        self._is_too_stale = False
+        self._errors: dict[str, str] = {}
+
+    async def run(self) -> None:
+        """Supervise until cancelled."""
+        listener = await start_listener(self._config, self._handle_request)
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._drive_server())
+                tasks.create_task(self._coordinate_recovery())
+        finally:
+            listener.close()
+            await self._membership.close()
+            await self._server.stop(is_graceful=True)
+
+    def _handle_request(self, request: Request) -> Response:
+        try:
+            if isinstance(request, JoinRound):
+                self._join_round(request.round_id)
+            elif isinstance(request, PreparePlan | CommitPlan):
+                self._accept_plan(request)
+        except (ReplicationError, OSError) as error:
+            return Response(self._get_status(), refusal=str(error))
+        return Response(self._get_status())
+
+    def _get_status(self) -> SupervisorStatus:
+        upkeep = self._upkeep if self._server.is_running else None
+        return SupervisorStatus(
+            index=self._config.index,
+            phase=self._phase,
+            is_primary=upkeep is not None and upkeep.is_primary,
+            is_serving=upkeep is not None and upkeep.is_primary and upkeep.has_schema,
+            excluded_index=upkeep.excluded_index if upkeep else None,
+            round_id=self._round.round_id if self._round else None,
+            is_round_active=self._measure_round_idle_time() < _ROUND_IDLE_SECONDS,
+            report=self._round.report if self._round else None,
+            last_error="; ".join(self._errors.values()) or None,
+        )
+
+    def _measure_round_idle_time(self) -> float:
+        return time.monotonic() - self._round.contact_time if self._round else float("inf")
+
+    def _join_round(self, round_id: RoundId) -> None:
+        status = self._get_status()
+        if self._round is not None and self._round.round_id == round_id:
+            self._round.contact_time = time.monotonic()
+            return
+        if status.is_primary:
+            raise ReplicationError("it is the primary")
+        active_round_id = status.round_id if status.is_round_active else None
+        if active_round_id is not None and active_round_id.priority < round_id.priority:
+            raise ReplicationError("it is in a round with precedence")
+        self._round = _Round(round_id, time.monotonic())
+        self._phase = Phase.INSPECTING
+        self._upkeep = None
+        if self._step_task is not None:
+            self._step_task.cancel()
+
+    def _accept_plan(self, request: PreparePlan | CommitPlan) -> None:
+        current = self._round
+        if current is None or current.round_id != request.round_id or current.report is None:
+            raise ReplicationError("it has left the round")
+        current.contact_time = time.monotonic()
+        if isinstance(request, PreparePlan):
+            if not request.plan.keeps_exclusion and current.report.excluded_index is not None:
+                self._directory.revoke_exclusion(current.report.config_version)
+        elif self._config.index in request.plan.starter_indexes:
+            current.plan = request.plan
+            self._phase = Phase.STARTING
+            if self._step_task is not None:
+                self._step_task.cancel()
+
+    async def _coordinate_recovery(self) -> None:
+        coordinator = RecoveryCoordinator(self._peers, self._config.index)
+        while True:
+            await asyncio.sleep(_COORDINATION_INTERVAL_SECONDS)
+            if self._upkeep is None or not self._upkeep.has_primary:
+                await self._attempt_step("recovery", coordinator.recover_if_needed)
+            else:
+                coordinator.reset_stall_timer()
+                self._errors.pop("recovery", None)
+
+    async def _drive_server(self) -> None:
+        while True:
+            self._step_task = asyncio.create_task(self._run_step_and_sleep())
+            try:
+                await asyncio.wait([self._step_task])
+            finally:
+                self._step_task.cancel()
+            if not self._step_task.cancelled():
+                self._step_task.result()
+
+    async def _run_step_and_sleep(self) -> None:
+        await self._attempt_step("server", self._run_step)
+        await asyncio.sleep(_STEP_INTERVAL_SECONDS)
+
+    async def _attempt_step(self, name: str, step: Callable[[], Awaitable[None]]) -> None:
+        try:
+            await step()
+        except _RETRYABLE_ERRORS as error:
+            message = str(error).partition(", Timeout:")[0][:300]
+            if self._errors.get(name) != message:
+                _logger.warning("step_incomplete", step=name, cause=message)
+            self._errors[name] = message
+        else:
+            self._errors.pop(name, None)
+
+    def _forget_failed_round(self) -> None:
+        if self._round is None or self._round.report or self._phase is Phase.INSPECTING:
+            return
+        if self._measure_round_idle_time() > _FAILED_ROUND_MEMORY_SECONDS:
+            self._round = None
+
+    async def _run_step(self) -> None:
+        self._forget_failed_round()
+        current = self._round
+        if current is not None and current.plan is not None:
+            await self._start_by_plan(current.plan)
+        elif current is not None and self._phase is Phase.INSPECTING:
+            await self._inspect_disk(current)
+        elif self._upkeep is not None and self._server.is_running:
+            await self._run_upkeep(self._upkeep)
+        else:
+            await self._stop_server()
+            await self._rejoin_if_primary_exists()
+
+    async def _stop_server(self) -> None:
+        self._upkeep = None
+        self._phase = Phase.STOPPED
+        await self._server.stop()
+
+    async def _inspect_disk(self, current: _Round) -> None:
+        try:
+            await self._server.stop()
+            current.report = await self._server.inspect_disk()
+        except _RETRYABLE_ERRORS:
+            if self._server.crash_count >= _MAX_CRASH_COUNT:
+                current.report = DiskReport()
+            self._phase = Phase.STOPPED
+            raise
+        self._phase = Phase.STOPPED
+
+    async def _start_by_plan(self, plan: RecoveryPlan) -> None:
+        _logger.info("recovery_planned", plan=plan)
+        self._round = None
+        is_source = plan.starter_indexes[0] == self._config.index
+        await self._start_server(is_voter=True, may_resynchronize=not is_source)
+        if is_source:
+            await apply_plan(self._config, self._server, plan)
+        self._phase = Phase.VOTING
+
+    async def _rejoin_if_primary_exists(self) -> None:
+        statuses = await self._peers.collect_statuses()
+        if any(status.is_primary for status in statuses.values()):
+            self._directory.require_free_space()
+            address = self._config.endpoint.database_address
+            await self._membership.exclude_replica(self._config.index, address)
+            self._round = None
+            await self._start_server(is_voter=False, may_resynchronize=True)
+
+    async def _start_server(self, *, is_voter: bool, may_resynchronize: bool) -> None:
+        self._phase = Phase.STARTING if is_voter else Phase.CATCHING_UP
+        is_damaged = self._server.crash_count >= _MAX_CRASH_COUNT
+        if may_resynchronize and (is_damaged or self._is_too_stale):
+            _logger.warning("resynchronizing", cause="damaged" if is_damaged else "too stale")
+            self._directory.quarantine_database()
+            self._server.crash_count = 0
+        self._is_too_stale = False
+        _logger.info("server_starting", is_voter=is_voter)
+        await self._server.start()
+        self._start_time = time.monotonic()
+        self._upkeep = Upkeep(
+            self._config, self._server, self._membership, self._peers, is_voter=is_voter
+        )
+
+    async def _run_upkeep(self, upkeep: Upkeep) -> None:
+        if time.monotonic() - self._start_time > _STABLE_UPTIME_SECONDS:
+            self._server.crash_count = 0
+        try:
+            await upkeep.run_step()
+        finally:
+            if self._upkeep is upkeep:
+                self._phase = Phase.VOTING if upkeep.is_voter else Phase.CATCHING_UP
+        if upkeep.is_too_stale:
+            self._is_too_stale = True
+            await self._stop_server()
+        self._directory.rotate_log()
+
+
+def run_supervisor(config: ReplicaConfig) -> None:
+    """Run a replica until SIGTERM or SIGINT."""
+    structlog.configure(
+        processors=[
+            structlog.processors.add_log_level,
+            structlog.processors.TimeStamper(fmt="iso"),
+            structlog.processors.JSONRenderer(),
+        ]
+    )
+    binary = locate_mongod(config.mongod_path)
+
+    async def run_until_signal() -> None:
+        task = asyncio.create_task(Supervisor(config, binary).run())
+        for signal_number in (signal.SIGTERM, signal.SIGINT):
+            asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
+        await asyncio.wait([task])
+        if not task.cancelled():
+            task.result()
+
+    asyncio.run(run_until_signal())

@@ -1,0 +1,132 @@
+"""Periodic work while the server runs: regain the vote, and exclude a peer that is down."""
+
+import time
+
+import structlog
+
+from lattice_exchange.store.mongodb_client import REPLICA_COUNT, BsonDocument
+from lattice_exchange.store.replication.config import ReplicaConfig
+from lattice_exchange.store.replication.membership import (
+    Membership,
+    get_excluded_index,
+    get_voter_indexes,
+    parse_position,
+)
+from lattice_exchange.store.replication.messages import GetStatus, Position, ReplicationError
+from lattice_exchange.store.replication.server import MongodServer
+from lattice_exchange.store.replication.transport import PeerNotRunningError, SupervisorClient
+
+# A replica regains its vote once it reaches a barrier that is at most this old.
+_MAX_ADMISSION_LAG_SECONDS = 5.0
+
+_logger = structlog.get_logger()
+
+
+class Upkeep:
+    """The state of one run of the server, as of the latest `run_step`.
+
+    Attributes:
+        is_too_stale: Whether the primary has discarded log entries that this replica needs.
+    """
+
+    def __init__(
+        self,
+        config: ReplicaConfig,
+        server: MongodServer,
+        membership: Membership,
+        peers: SupervisorClient,
+        *,
+        is_voter: bool,
+    ) -> None:
+        self.is_voter = is_voter
+        self.is_primary = False
+        self.has_primary = False
+        self.is_too_stale = False
+        self.excluded_index: int | None = None
+        self._config = config
+        self._server = server
+        self._membership = membership
+        self._peers = peers
+        self._needs_admission = not is_voter
+        self.has_schema = False
+        self._lacked_sync_source = False
+        self._barrier: tuple[Position, float] | None = None
+        self._silence_start_times: dict[int, float] = {}
+
+    async def run_step(self) -> None:
+        """Read the server's state and act on it."""
+        try:
+            status = await self._server.run_command("replSetGetStatus")
+            set_config = (await self._server.run_command("replSetGetConfig"))["config"]
+        except BaseException:
+            self.is_primary = self.has_primary = False
+            raise
+        members = {member["_id"]: member for member in status["members"]}
+        state = members[self._config.index]["stateStr"]
+        voter_indexes = get_voter_indexes(set_config)
+        self.is_primary = state == "PRIMARY"
+        self.has_primary = any(member["stateStr"] == "PRIMARY" for member in members.values())
+        self.is_too_stale = bool(status.get("tooStale"))
+        self.excluded_index = get_excluded_index(set_config)
+        # After a rejoin, the local configuration may be an old one in which this replica votes.
+        self.is_voter = self._config.index in voter_indexes and not self._needs_admission
+        if self.is_primary:
+            await self._run_primary_step(members, voter_indexes)
+        elif state == "SECONDARY":
+            self._silence_start_times.clear()
+            await self._restore_sync_source(status)
+            if not self.is_voter:
+                await self._seek_admission(parse_position(status["optimes"]["durableOpTime"]))
+
+    async def _run_primary_step(
+        self, members: dict[int, BsonDocument], voter_indexes: frozenset[int]
+    ) -> None:
+        self._needs_admission = False
+        if not self.has_schema:
+            await self._membership.create_schema()
+            self.has_schema = True
+        now = time.monotonic()
+        self._silence_start_times = {
+            index: self._silence_start_times.get(index, now)
+            for index, member in members.items()
+            if not member["health"]
+        }
+        for index, start_time in self._silence_start_times.items():
+            has_two_other_voters = len(voter_indexes | {index}) == REPLICA_COUNT
+            is_excludable = self.excluded_index is None and has_two_other_voters
+            if is_excludable and await self._is_peer_down(index, now - start_time):
+                await self._membership.exclude_replica(index)
+                _logger.info("replica_excluded", excluded_index=index)
+
+    async def _is_peer_down(self, index: int, silence_seconds: float) -> bool:
+        # A partitioned peer keeps its vote for a while, to be of use as soon as it is back. A
+        # stopped one must give up its vote before it restarts in any case.
+        if silence_seconds >= self._config.exclusion_delay_seconds:
+            return True
+        try:
+            await self._peers.send_request(index, GetStatus())
+        except ReplicationError as error:
+            return isinstance(error, PeerNotRunningError)
+        return False
+
+    async def _restore_sync_source(self, status: BsonDocument) -> None:
+        """Override the 60 s for which a secondary avoids a source that it once found behind."""
+        primaries = [item["name"] for item in status["members"] if item["stateStr"] == "PRIMARY"]
+        lacks_sync_source = bool(primaries) and not status["syncSourceHost"]
+        is_persistent = lacks_sync_source and self._lacked_sync_source
+        self._lacked_sync_source = lacks_sync_source and not is_persistent
+        if is_persistent:
+            await self._server.run_command("replSetSyncFrom", primaries[0])
+
+    async def _seek_admission(self, durable_position: Position) -> None:
+        if self._barrier is not None:
+            position, commit_time = self._barrier
+            if durable_position < position:
+                return
+            self._barrier = None
+            if time.monotonic() - commit_time <= _MAX_ADMISSION_LAG_SECONDS:
+                await self._membership.admit_replica(self._config.index)
+                self._needs_admission = False
+                _logger.info("replica_admitted")
+                return
+        self._barrier = (await self._membership.commit_barrier(), time.monotonic())

@@ -1,0 +1,148 @@
+"""Three real supervisor processes on loopback, and faults to inject into them."""
+
+import asyncio
+import contextlib
+import shutil
+import subprocess
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+
+import psutil
+
+from lattice_exchange.simulation.cluster.ports import LOOPBACK_HOST, reserve_port
+from lattice_exchange.store.replication.config import ReplicaEndpoint, load_replica_config
+from lattice_exchange.store.replication.messages import Phase, SupervisorStatus
+from lattice_exchange.store.replication.provisioning import (
+    initialize_replica_set,
+    provision_replica_set,
+)
+from lattice_exchange.store.replication.transport import SupervisorClient
+from tests.support.waiting import wait_until
+
+REPLICA_INDEXES = (0, 1, 2)
+
+
+def create_loopback_endpoints(count: int) -> list[ReplicaEndpoint]:
+    """Return endpoints on free ports."""
+    return [ReplicaEndpoint(LOOPBACK_HOST, reserve_port(), reserve_port()) for _ in range(count)]
+
+
+class ReplicaSet:
+    """Controls the processes and disks of one replica set. All methods block."""
+
+    def __init__(self, directory: Path, **settings: object) -> None:
+        self.directory = directory
+        self.endpoints = create_loopback_endpoints(3)
+        self.files = provision_replica_set(directory, self.endpoints, **settings)
+        self.store_config = self.files.store_config
+        self._processes: dict[int, subprocess.Popen[bytes]] = {}
+
+    def start(self, *indexes: int) -> None:
+        for index in indexes:
+            module_name = "lattice_exchange.store.replication"
+            command = [sys.executable, "-m", module_name, self.files.replica_config_files[index]]
+            with (self.directory / f"supervisor-{index}.log").open("ab") as log_file:
+                self._processes[index] = subprocess.Popen(command, stdout=log_file, stderr=log_file)
+
+    def kill(self, *indexes: int) -> None:
+        """Send SIGKILL to the supervisors, and wait until their servers have died with them."""
+        servers = [server for index in indexes for server in self.list_servers(index)]
+        processes = [self._processes.pop(index) for index in indexes]
+        for process in processes:
+            process.kill()
+        for process in processes:
+            process.wait()
+        wait_until(lambda: not any(map(_is_alive, servers)), "the servers have died")
+
+    def kill_all(self) -> None:
+        self.kill(*self._processes)
+
+    def pause(self, index: int) -> None:
+        psutil.Process(self._processes[index].pid).suspend()
+        for server in self.list_servers(index):
+            server.suspend()
+
+    def resume(self, index: int) -> None:
+        for server in self.list_servers(index):
+            server.resume()
+        psutil.Process(self._processes[index].pid).resume()
+
+    def list_servers(self, index: int) -> list[psutil.Process]:
+        return psutil.Process(self._processes[index].pid).children()
+
+    def save_disk(self, index: int) -> None:
+        """Copy the disk of a stopped replica, for `restore_disk`."""
+        shutil.rmtree(self._get_saved_disk_path(index), ignore_errors=True)
+        shutil.copytree(
+            self.files.data_directories[index],
+            self._get_saved_disk_path(index),
+            ignore=shutil.ignore_patterns("WiredTigerPreplog.*", "db.quarantined"),
+        )
+
+    def has_saved_disk(self, index: int) -> bool:
+        return self._get_saved_disk_path(index).exists()
+
+    def restore_disk(self, index: int) -> None:
+        self.erase_disk(index)
+        shutil.copytree(self._get_saved_disk_path(index), self.files.data_directories[index])
+
+    def erase_disk(self, index: int) -> None:
+        shutil.rmtree(self.files.data_directories[index])
+
+    def damage_disk(self, index: int) -> None:
+        for path in (self.files.data_directories[index] / "db").glob("*.wt"):
+            path.write_bytes(b"\xa5" * path.stat().st_size)
+
+    def get_statuses(self) -> dict[int, SupervisorStatus]:
+        config = load_replica_config(self.files.replica_config_files[0])
+        return asyncio.run(SupervisorClient(config).collect_statuses())
+
+    def wait_for_primary(self) -> int:
+        def find_primary() -> list[int]:
+            return [index for index, status in self.get_statuses().items() if status.is_serving]
+
+        return wait_until(find_primary, "a replica is primary")[0]
+
+    def list_voters(self) -> list[int]:
+        return [index for index, item in self.get_statuses().items() if item.phase is Phase.VOTING]
+
+    def wait_for_exclusion(self, index: int) -> None:
+        def is_excluded() -> bool:
+            statuses = self.get_statuses().values()
+            return sum(item.index != index == item.excluded_index for item in statuses) == 2
+
+        wait_until(is_excluded, f"both peers have excluded replica {index}")
+
+    def wait_until_healthy(self) -> None:
+        def is_healthy() -> bool:
+            statuses = self.get_statuses().values()
+            voters = [s for s in statuses if s.phase is Phase.VOTING and s.excluded_index is None]
+            return len(voters) == 3 and any(status.is_serving for status in statuses)
+
+        wait_until(is_healthy, "all three replicas vote")
+
+    def _get_saved_disk_path(self, index: int) -> Path:
+        return self.directory / f"saved-disk-{index}"
+
+
+@contextlib.contextmanager
+def run_replica_set(directory: Path, **settings: object) -> Iterator[ReplicaSet]:
+    """Yield an initialized set. Afterwards, end its processes and delete its disks."""
+    replica_set = ReplicaSet(directory, **settings)
+    try:
+        replica_set.start(*REPLICA_INDEXES)
+        asyncio.run(initialize_replica_set(directory))
+        replica_set.wait_until_healthy()
+        yield replica_set
+    finally:
+        replica_set.kill_all()
+        for path in [*directory.glob("*/data/db*"), *directory.glob("saved-disk-*")]:
+            shutil.rmtree(path)
+
+
+def _is_alive(process: psutil.Process) -> bool:
+    try:
+        return process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1
+    except psutil.NoSuchProcess:
+        return False
