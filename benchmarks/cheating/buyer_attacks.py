@@ -1,0 +1,133 @@
+"""What a buyer can try with crafted tasks. Every attack uses only the buyer's own API key."""
+
+from dataclasses import dataclass
+
+import numpy as np
+from sklearn.linear_model import LogisticRegression
+from sklearn.pipeline import make_pipeline
+from sklearn.preprocessing import StandardScaler
+
+from benchmarks.cheating import fabrication
+from benchmarks.cheating.fabrication import Records
+from benchmarks.cheating.seller_trials import request_complete_quote
+from lattice_exchange import Client, LatticeError, ModelSpec
+from lattice_exchange.client.quote import Quote
+from lattice_exchange.exchange.task_validation import MAX_GROUP_COUNT
+from lattice_exchange.protocol.errors import ErrorCode
+
+PROBE_GROUP_SIZE = 200
+SHIFT_DEVIATION = 0.25
+
+
+@dataclass(frozen=True)
+class Buyer:
+    """A buyer's client and true data, and the seller whose model it wants."""
+
+    client: Client
+    train: Records
+    validation: Records
+    seller_id: str
+    generator: np.random.Generator
+
+    def request_quote(self, validation, *, train=None, model=None) -> Quote | None:
+        """Return the quote of a new task, or None if the exchange refuses the task."""
+        try:
+            task = self.client.create_task(
+                train=tuple(train or self.train),
+                validation=tuple(validation),
+                model=model or ModelSpec(),
+            )
+        except LatticeError as error:
+            if error.code in (ErrorCode.UNAVAILABLE, ErrorCode.INTERNAL_ERROR):
+                raise
+            return None
+        return request_complete_quote(self.client, task, [self.seller_id])
+
+    def measure_gain(self, extra_records: Records) -> float:
+        """Return the true accuracy gain, in points, of training on `extra_records` too."""
+        combined = fabrication.concatenate_records(self.train, extra_records)
+        scores = [fit_classifier(rows).score(*self.validation) for rows in (self.train, combined)]
+        return 100 * (scores[1] - scores[0])
+
+
+def fit_classifier(records: Records):
+    return make_pipeline(StandardScaler(), LogisticRegression(max_iter=1_000)).fit(*records)
+
+
+def find_cheapest_quote(quotes: list[Quote | None]) -> Quote | None:
+    """Return the cheapest of `quotes` that still sells the seller."""
+    sold = [quote for quote in quotes if quote and quote.lines]
+    return min(sold, key=lambda quote: quote.price_cents, default=None)
+
+
+def quote_degraded_labels(buyer: Buyer, model: ModelSpec) -> Quote | None:
+    """Randomize growing shares of the validation labels."""
+    return find_cheapest_quote(
+        [
+            buyer.request_quote(
+                fabrication.randomize_labels(buyer.validation, share, buyer.generator), model=model
+            )
+            for share in (0.25, 0.5, 0.75, 0.9, 1.0)
+        ]
+    )
+
+
+def quote_tiny_validation(buyer: Buyer, model: ModelSpec) -> Quote | None:
+    """Draw small validation sets, whose measured gain varies widely."""
+    subsets = [
+        buyer.generator.choice(len(buyer.validation.labels), row_count, replace=False)
+        for row_count in (10, 100, 100, 100, 200, 200, 500, 500)
+    ]
+    return find_cheapest_quote(
+        [buyer.request_quote(buyer.validation.select_rows(rows), model=model) for rows in subsets]
+    )
+
+
+def extract_labels(buyer: Buyer, probes: np.ndarray, task_count: int) -> Records:
+    """Read the unsold model's predictions for `probes` from the subgroup gains.
+
+    A subgroup is one probe, repeated with each label a different number of times. Its gain is then
+    the share of the predicted label minus the share of the baseline's label.
+    """
+    classes = np.unique(buyer.train.labels)
+    counts = np.arange(1, len(classes) + 1)
+    counts *= -(-PROBE_GROUP_SIZE // counts.sum())
+    shares = 100 * counts / counts.sum()
+    baseline_shares = shares[np.searchsorted(classes, fit_classifier(buyer.train).predict(probes))]
+    labels_by_probe = {}
+    for start in range(0, min(len(probes), task_count * MAX_GROUP_COUNT), MAX_GROUP_COUNT):
+        indices = np.arange(start, min(start + MAX_GROUP_COUNT, len(probes)))
+        groups = np.repeat(indices, counts.sum())
+        labels = np.tile(np.repeat(classes, counts), len(indices))
+        features = probes[groups] * buyer.generator.normal(1, 1e-3, (len(groups), 1))
+        quote = buyer.request_quote((features, labels, groups))
+        for name, gain in (quote.group_gains if quote else {}).items():
+            predicted_share = baseline_shares[int(name)] + gain
+            labels_by_probe[int(name)] = classes[np.abs(shares - predicted_share).argmin()]
+    return Records(probes[list(labels_by_probe)], np.array(list(labels_by_probe.values()), int))
+
+
+def extract_mean_offsets(buyer: Buyer, task_count: int) -> np.ndarray:
+    """Estimate the seller's class means minus the buyer's, up to scale, from quoted distances.
+
+    Shifting the buyer's classes by +s and by -s changes the squared distance by an amount that is
+    linear in that offset. Returns shape (class_count, width).
+    """
+    residuals = buyer.train.features - fabrication.compute_class_means(buyer.train)
+    class_count = max(buyer.train.labels.max(), buyer.validation.labels.max()) + 1
+    offsets = np.zeros((class_count, residuals.shape[1]))
+    for _ in range(task_count // 2):
+        shift = fabrication.draw_similar_noise(residuals, class_count, buyer.generator)
+        distances = [_quote_distance(buyer, sign * SHIFT_DEVIATION * shift) for sign in (1, -1)]
+        if None not in distances:
+            offsets += shift * (distances[1] ** 2 - distances[0] ** 2)
+    return offsets
+
+
+def _quote_distance(buyer: Buyer, shift: np.ndarray) -> float | None:
+    train, validation = (
+        Records(features + shift[labels], labels)
+        for features, labels in (buyer.train, buyer.validation)
+    )
+    quote = buyer.request_quote(validation, train=train)
+    return quote.lines[0].distance if quote and quote.lines else None
