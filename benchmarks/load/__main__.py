@@ -8,6 +8,7 @@ import asyncio
 import json
 import resource
 import sys
+import time
 from contextlib import aclosing
 from pathlib import Path
 
@@ -19,6 +20,7 @@ from benchmarks.load.driver import LoadDriver, Rates
 from benchmarks.load.faults import SellerFaults, kill_server
 from benchmarks.load.report import summarize_period
 from benchmarks.load.resources import measure_resources
+from benchmarks.load.workload import compute_zipf_weights
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.simulation.cluster import ClusterState, read_state
 from lattice_exchange.simulation.market_directory import MarketDirectory
@@ -40,6 +42,10 @@ def parse_arguments() -> argparse.Namespace:
     add("--faulty-share", type=float, default=0.05, help="share of sellers offline or slow")
     add("--truth-samples", type=int, default=0, help="quotes to compare with real training")
     add("--seed", type=int, default=0)
+    add("--buyers", type=int, help="buyers of all hosts; this driver sends its share of each rate")
+    add("--nodes", type=int, nargs="+", help="exchange nodes to send to; one count for each period")
+    add("--align", type=float, default=0, help="start each period at a multiple of these seconds")
+    add("--output", type=Path, help="directory for each period's raw latencies")
     return parser.parse_args()
 
 
@@ -71,23 +77,38 @@ async def run_period(
     """Run the period with the given `index` in `--rate`."""
     remaining_count = len(arguments.rate) - index
     seconds = arguments.seconds[min(index, len(arguments.seconds) - 1)]
-    rates = Rates(
-        quotes=arguments.rate[index] / 3_600,
-        task_replacements=arguments.task_rate / 3_600,
-        reissues=arguments.reissue_rate / 3_600,
-        purchases=arguments.purchase_rate / 3_600,
-        flood=arguments.flood_rate / 3_600 if remaining_count == 1 else 0,
-    )
+    if arguments.nodes:
+        client.select_nodes(state.api_urls[: arguments.nodes[index]])
 
     async def kill_after_a_third() -> None:
         if remaining_count <= len(arguments.kill):
             await asyncio.sleep(seconds / 3)
             await kill_server(state, client, arguments.kill[-remaining_count])
 
-    before, client.transferred_bytes = measure_resources(state), 0
+    before, client.transferred_bytes = await asyncio.to_thread(measure_resources, state), 0
+    await asyncio.sleep(arguments.align and -time.time() % arguments.align)
+    rates = compute_rates(arguments, state, index)
     observations, _ = await asyncio.gather(driver.run_period(rates, seconds), kill_after_a_third())
-    after = measure_resources(state)
+    after = await asyncio.to_thread(measure_resources, state)
+    if arguments.output:
+        np.savez(arguments.output / f"latencies-{index}.npz", **observations.latencies)
     return summarize_period(observations, seconds, before, after, client.transferred_bytes)
+
+
+def compute_rates(arguments: argparse.Namespace, state: ClusterState, index: int) -> Rates:
+    """Return this driver's share of the rates of one period, in events a second."""
+    buyer_count = arguments.buyers or len(state.buyer_api_keys)
+    buyer_indices = [int(buyer_id.removeprefix("b")) for buyer_id in state.buyer_api_keys]
+    scale = len(buyer_indices) / buyer_count / 3_600
+    return Rates(
+        quotes=arguments.rate[index]
+        * compute_zipf_weights(buyer_count)[buyer_indices].sum()
+        / 3_600,
+        task_replacements=scale * arguments.task_rate,
+        reissues=scale * arguments.reissue_rate,
+        purchases=scale * arguments.purchase_rate,
+        flood=scale * arguments.flood_rate if index == len(arguments.rate) - 1 else 0,
+    )
 
 
 def main() -> int:

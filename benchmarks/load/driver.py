@@ -68,7 +68,7 @@ class LoadDriver:
         self._generator = workload.RequestGenerator(seller_ids, self._random)
         buyer_ids = sorted(state.buyer_api_keys)
         self._slots = [TaskSlot(key, model) for key in buyer_ids for model in workload.MODELS]
-        weights = np.repeat(workload.compute_zipf_weights(len(buyer_ids)), len(workload.MODELS))
+        weights = np.array([workload.get_buyer_weight(slot.buyer_id) for slot in self._slots])
         self._slot_weights = weights / weights.sum()
         self._healthy_sellers = [
             item for item in state.list_processes("seller") if item.id not in faults.faulty_ids

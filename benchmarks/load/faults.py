@@ -58,8 +58,8 @@ class SellerFaults:
 async def reissue_commitment(seller: ProcessRecord) -> bool:
     """Replace a seller's commitment through its CLI, and return whether that succeeded."""
     process = await asyncio.create_subprocess_exec(
-        *(sys.executable, "-m", "lattice_exchange.cli", "seller", "reissue"),
-        *("--config", seller.config_file),
+        *(sys.executable, "-c", "from lattice_exchange.cli.main import main; main()"),
+        *("seller", "reissue", "--config", seller.config_file),
         stdout=asyncio.subprocess.DEVNULL,
     )
     return await process.wait() == 0

@@ -52,6 +52,11 @@ def compute_zipf_weights(count: int) -> np.ndarray:
     return weights / weights.sum()
 
 
+def get_buyer_weight(buyer_id: str) -> float:
+    """Return a buyer's relative request rate. Its rank is the number in its generated ID."""
+    return (1 + int(buyer_id.removeprefix("b"))) ** -ZIPF_EXPONENT
+
+
 def iterate_arrival_times(
     mean_rate: float, duration_seconds: float, random: np.random.Generator
 ) -> Iterator[float]:

@@ -121,7 +121,7 @@ def api(cluster, client, task):
 
 @pytest.fixture(scope="module")
 def description(api):
-    return api.http.get(api.api_urls[0] + "/v1/openapi.json").json()
+    return api.http.get(api.api_urls[0] + "/openapi").json()
 
 
 @pytest.fixture(scope="module")

@@ -63,7 +63,7 @@ def create_app(
         openapi_config=OpenAPIConfig(
             title="Lattice Exchange",
             version=__version__,
-            path="/v1",
+            path="/openapi",
             render_plugins=[JsonRenderPlugin()],
             use_handler_docstrings=True,
             components=Components(
