@@ -1,0 +1,117 @@
+"""The two estimators of projektor (Kang, Just, Sahu and Jia, NeurIPS 2023), for comparison.
+
+They get the sellers' raw rows, without privacy noise. Small models are trained on random mixes at
+two pilot sizes. At each size, a regression predicts the score of a mix from its optimal transport
+distance to the validation set. The two predictions are extended linearly in the logarithm of size.
+"""
+
+import math
+from typing import Literal
+
+import numpy as np
+import ot
+from sklearn.preprocessing import StandardScaler
+
+from benchmarks.accuracy.collection import METRICS
+from benchmarks.accuracy.workload import BenchmarkTask
+from lattice_exchange.simulation.ground_truth import LabelledRows, measure_scores
+from lattice_exchange.simulation.truth_cache import TruthCache
+
+Form = Literal["CS", "PQ"]
+FORMS: tuple[Form, ...] = ("CS", "PQ")
+
+# The authors use 1,000 and 1,500. The wider ratio amplifies pilot noise less.
+PILOT_ROW_COUNTS = (1_000, 4_000)
+PILOT_MIX_COUNT = 66
+_MIX_CONCENTRATION = 0.3
+_VALIDATION_SAMPLE_COUNT = 1_000
+
+Predictions = dict[str, dict[str, list[float]]]
+"""Predicted gain by form, metric and index into `BenchmarkTask.mixes`."""
+
+
+def get_projektor_gains(truth: TruthCache, task: BenchmarkTask) -> Predictions:
+    """Return both estimators' predictions for `task`, computing them on a cache miss."""
+    parameters = ("projektor", task, PILOT_ROW_COUNTS, PILOT_MIX_COUNT)
+    paths = truth.list_paths(task.buyer_id, task.seller_ids)
+    return truth.get_or_compute(paths, parameters, Predictions, lambda: _predict_gains(truth, task))
+
+
+def project_score(small_score, large_score, row_count):
+    """Extend the scores at PILOT_ROW_COUNTS to `row_count`, clipped to [0, 100]."""
+    small_count, large_count = PILOT_ROW_COUNTS
+    slope = (large_score - small_score) / math.log(large_count / small_count)
+    return np.clip(small_score + slope * np.log(row_count / small_count), 0, 100)
+
+
+def build_covariates(form: Form, distances: np.ndarray, ratios: np.ndarray) -> np.ndarray:
+    """Return the design matrix: linear in distance (CS), or also quadratic in the ratios (PQ)."""
+    terms = np.ones((len(ratios), 1))
+    if form == "PQ":
+        terms = np.hstack([terms, ratios, ratios**2])
+    return np.hstack([terms, distances[:, None] * terms])
+
+
+def compute_dataset_distance(first: LabelledRows, second: LabelledRows) -> float:
+    """Return the exact transport cost, with labels compared as diagonal Gaussians."""
+    embeddings = []
+    for features, labels in (first, second):
+        classes, indices = np.unique(labels, return_inverse=True)
+        members = [features[labels == label] for label in classes]
+        moments = np.array([np.append(rows.mean(axis=0), rows.std(axis=0)) for rows in members])
+        embeddings.append(np.hstack([features, moments[indices]]).astype(np.float64))
+    return float(ot.emd2([], [], ot.dist(*embeddings), numItermax=10_000_000))
+
+
+def _predict_gains(truth: TruthCache, task: BenchmarkTask) -> Predictions:
+    random = np.random.default_rng(0)
+    paths = truth.list_paths(task.buyer_id, task.seller_ids)
+    train, validation, *sellers = map(truth.load_rows, paths)
+    membership = np.array([np.isin(task.seller_ids, mix) for mix in task.mixes])
+    row_counts = membership * [len(labels) for _, labels in sellers]
+    pilot_ratios = random.dirichlet([_MIX_CONCENTRATION] * len(sellers), PILOT_MIX_COUNT)
+    ratios = np.vstack([pilot_ratios, row_counts / row_counts.sum(axis=1, keepdims=True)])
+    small, large = (
+        _predict_at_size(train, validation, sellers, task, ratios, row_count, random)
+        for row_count in PILOT_ROW_COUNTS
+    )
+    baseline = truth.get_scores(task.buyer_id, (), task.model)
+    predictions = {}
+    for form in FORMS:
+        scores = project_score(small[form], large[form], row_counts.sum(axis=1, keepdims=True))
+        predictions[form] = {
+            metric: (scores[:, index] - baseline.get_score(metric)).tolist()
+            for index, metric in enumerate(METRICS)
+        }
+    return predictions
+
+
+def _predict_at_size(train, validation, sellers, task, ratios, row_count, random):
+    """Fit on the first PILOT_MIX_COUNT `ratios`; return scores of the rest, by form and metric."""
+    scaler = StandardScaler().fit(train[0].astype(np.float32))
+
+    def standardize_rows(features, labels):
+        return scaler.transform(features.astype(np.float32)), labels
+
+    target = standardize_rows(*(array[:_VALIDATION_SAMPLE_COUNT] for array in validation))
+    samples = [_sample_mix(sellers, mix_ratios, row_count, random) for mix_ratios in ratios]
+    distances = np.array([compute_dataset_distance(standardize_rows(*s), target) for s in samples])
+    pilots = [
+        measure_scores(train, validation, [sample], task.model, seeds=(index,))
+        for index, sample in enumerate(samples[:PILOT_MIX_COUNT])
+    ]
+    scores = np.array([[pilot.get_score(metric) for metric in METRICS] for pilot in pilots])
+    predictions = {}
+    for form in FORMS:
+        covariates = build_covariates(form, distances / distances.mean(), ratios)
+        coefficients = np.linalg.lstsq(covariates[:PILOT_MIX_COUNT], scores)[0]
+        predictions[form] = covariates[PILOT_MIX_COUNT:] @ coefficients
+    return predictions
+
+
+def _sample_mix(sellers, ratios, row_count, random) -> LabelledRows:
+    parts = []
+    for (features, labels), ratio in zip(sellers, ratios, strict=True):
+        indices = random.choice(len(labels), round(ratio * row_count), replace=False)
+        parts.append((features[indices], labels[indices]))
+    return np.vstack([part[0] for part in parts]), np.concatenate([part[1] for part in parts])
