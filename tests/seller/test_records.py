@@ -101,6 +101,17 @@ def test_patient_keeps_a_bounded_number_of_records_in_one_batch(state, tmp_path)
     assert erase_records(state, patient_ids=["c", "Z"]) == ErasureReport(2, 1, 4)
 
 
+def test_erasing_an_unreleased_batch_lets_its_file_be_added_differently(state, tmp_path):
+    arguments = (tmp_path / "a.csv", np.arange(6), ["007"] * 5 + ["12"])
+    ingest_file(state, write_patient_file(*arguments))
+
+    erase_records(state, batch_ids=[1])
+    report = ingest_file(state, write_patient_file(*arguments, max_records_per_patient=4))
+
+    assert (report.batch_id, report.record_count) == (1, 5)
+    assert erase_records(state, patient_ids=["007"]) == ErasureReport(4, 0, 1)
+
+
 def test_patient_bears_the_squared_cost_of_its_records(node, gateway, tmp_path):
     node.start(initial_data_file=None)
     initial_rho = gateway.wait_for_heartbeat(lambda heartbeat: True).budget.sketch_rho

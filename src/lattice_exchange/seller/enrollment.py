@@ -59,7 +59,7 @@ class Enroller:
     def recover(self) -> None:
         """Prepare the stored state for a new process."""
         with self._state.edit_settings() as settings:
-            if self._config.initial_data_file and not self._state.get_all(Batch):
+            if self._get_initial_file() is not None:
                 settings.is_enrollment_requested = True
         # This disk may be a backup from before the manifest was answered, and a second answer
         # with the same noise would reveal exact moments. So only its creator may answer it.
@@ -115,10 +115,16 @@ class Enroller:
                 raise RefusedError(RefusalCode.CONFLICT)
         return Acknowledgement()
 
+    def _get_initial_file(self) -> Path | None:
+        """Return `initial_data_file` if the node has never held a record."""
+        has_history = self._state.get_all(Batch) or self._state.get_settings().erasure_count
+        path = self._config.initial_data_file
+        return None if has_history or path is None else Path(path)
+
     async def _create_commitment(self) -> Commitment | None:
         try:
-            if self._config.initial_data_file and not self._state.get_all(Batch):
-                await self._worker.run_job("ingest_records", Path(self._config.initial_data_file))
+            if initial_file := self._get_initial_file():
+                await self._worker.run_job("ingest_records", initial_file)
             settings, job = self._state.get_settings(), self._plan_commitment()
             if job is None:
                 self._cancel_request("no batch has both records and sketch budget")

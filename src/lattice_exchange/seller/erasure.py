@@ -6,6 +6,7 @@ import msgspec
 import numpy as np
 
 from lattice_exchange.protocol.arrays import BoolArray
+from lattice_exchange.protocol.seller_messages import Checkpoint
 from lattice_exchange.seller import commitments
 from lattice_exchange.seller.documents import Batch
 from lattice_exchange.seller.fingerprints import fingerprint_patients
@@ -59,6 +60,8 @@ def erase_records(
             store.erase_rows(np.flatnonzero(is_erased), len(metadata))
             _invalidate_commitments(state)  # The node may have begun another in the meantime.
         _update_record_counts(state, is_remaining)
+        _forget_unreleased_batches(state)
+        store.truncate_files()
     commitments.delete_unused_secrets(state)
     return ErasureReport(int(is_erased.sum()), unmatched_count, int(is_remaining.sum()))
 
@@ -74,3 +77,14 @@ def _update_record_counts(state: SellerState, is_remaining: BoolArray) -> None:
         for batch in state.get_all(Batch):
             batch.record_count = int(is_remaining[batch.start_index : batch.stop_index].sum())
             state.put(batch, batch.batch_id)
+
+
+def _forget_unreleased_batches(state: SellerState) -> None:
+    """Remove the latest batches if they are empty and were never charged, which undoes an `add`."""
+    with state.transaction():
+        checkpoint = state.get(Checkpoint)
+        charged_ids = {entry.batch_id for entry in checkpoint.spending} if checkpoint else set()
+        for batch in reversed(state.get_all(Batch)):
+            if batch.record_count > 0 or batch.batch_id in charged_ids:
+                return
+            state.delete(Batch, batch.batch_id)

@@ -86,11 +86,11 @@ class RecordStore:
     def open_tail(self) -> Iterator["TailWriter"]:
         """Yield a writer of rows after the stored batches. Unless a batch claims them, they go."""
         with self.lock():
-            self._truncate_files()
+            self.truncate_files()
             try:
                 yield TailWriter(self._directory)
             finally:
-                self._truncate_files()
+                self.truncate_files()
 
     def erase_rows(self, indices: IntArray, row_count: int) -> None:
         """Durably overwrite `indices`, which are among the files' first `row_count` rows."""
@@ -102,7 +102,8 @@ class RecordStore:
         sync_path(self._directory / METADATA_FILE)
         sync_path(self._directory)
 
-    def _truncate_files(self) -> None:
+    def truncate_files(self) -> None:
+        """Discard rows after the last batch. The caller holds `lock`."""
         row_count = self.count_rows()
         for name, size in ((ROWS_FILE, self._dimension), (METADATA_FILE, METADATA_DTYPE.itemsize)):
             path = self._directory / name

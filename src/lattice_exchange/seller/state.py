@@ -78,6 +78,12 @@ class SellerState:
         self._database.execute("INSERT OR REPLACE INTO documents VALUES (?, ?, ?)", row)
         self._write_count += 1
 
+    def delete(self, kind: type[msgspec.Struct], key: str | int) -> None:
+        """Remove the document of type `kind` under `key`."""
+        query = "DELETE FROM documents WHERE kind = ? AND key = ?"
+        self._database.execute(query, (kind.__name__, key))
+        self._write_count += 1
+
     def get_version(self) -> tuple[int, int]:
         """Return a value that changes whenever this process or another one stores a document."""
         return self._write_count, self._database.execute("PRAGMA data_version").fetchone()[0]

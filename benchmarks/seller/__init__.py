@@ -1,0 +1,1 @@
+"""The resources of a seller node, and its privacy spending over time."""

@@ -1,0 +1,83 @@
+"""Time and peak memory of the jobs of a node's worker, each in a new process as in a node."""
+
+import argparse
+import multiprocessing
+import os
+import resource
+import tempfile
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+import numpy as np
+
+from benchmarks.seller.ingestion import CLASS_COUNT, create_node, sample_records
+from lattice_exchange.models.network import Architecture, initialize_parameters
+from lattice_exchange.protocol import seller_messages as messages
+from lattice_exchange.seller.documents import TrainingSession
+from lattice_exchange.seller.engine import Engine
+from lattice_exchange.seller.jobs import CommitJob
+
+EPOCH_COUNT = 3
+ROUND_COUNT = 32
+STEPS_PER_ROUND = 32
+
+
+def write_records(path: Path, row_count: int, width: int) -> None:
+    features, labels = sample_records(row_count, width)
+    np.savez(path, features=features, labels=labels)
+
+
+def enroll_file(engine: Engine) -> None:
+    engine.ingest_records(engine.state.directory.parent / "records.npz")
+    engine.commit_records(CommitJob("s0", 1, (1,), affordable_rho=0.48, duplicate_allowance=1.25))
+    if engine.prove_enrollment(1, os.urandom(32)) is None:
+        raise RuntimeError("the enrollment proof failed its self-check")
+
+
+def prove_possession(engine: Engine) -> None:
+    if engine.prove_possession(1, messages.PossessionChallenge("c", "a", os.urandom(32))) is None:
+        raise RuntimeError("the possession proof failed its self-check")
+
+
+def run_pilot(engine: Engine, hidden_units: int) -> None:
+    rate = EPOCH_COUNT / (ROUND_COUNT * STEPS_PER_ROUND)
+    request = messages.OpenTraining(
+        "p", "c", "pilot", hidden_units, ROUND_COUNT, STEPS_PER_ROUND, rate, 1.0, 4.0
+    )
+    row_count = engine.store.count_rows()
+    session = TrainingSession(request, (1,), tuple(range(CLASS_COUNT)), row_count, rho=0.0)
+    architecture = Architecture(engine.schema.dimension, hidden_units, CLASS_COUNT)
+    parameters = initialize_parameters(architecture, np.random.default_rng(0)).tobytes()
+    for index in range(ROUND_COUNT):
+        round_request = messages.TrainingRound("p", index, parameters, (0.1,) * STEPS_PER_ROUND, 0)
+        parameters = engine.train_round(session, round_request)
+
+
+def measure_job(data_directory: Path, job: Callable[..., None], *arguments: int) -> str:
+    start_time = time.perf_counter()
+    job(Engine(data_directory), *arguments)
+    peak_mib = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1024
+    return f"{time.perf_counter() - start_time:.2f} s, {peak_mib:.0f} MiB"
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--row-counts", type=int, nargs="+", default=[20_000, 200_000, 2_000_000])
+    parser.add_argument("--width", type=int, default=64)
+    arguments = parser.parse_args()
+    jobs = ((enroll_file,), (prove_possession,), (run_pilot, 0), (run_pilot, 128))
+    print("| Rows | Ingest, commit and prove | Possession | Logistic pilot | MLP pilot |")
+    print("| --- " * 5 + "|")
+    with multiprocessing.get_context("spawn").Pool(1, maxtasksperchild=1) as pool:
+        for row_count in arguments.row_counts:
+            with tempfile.TemporaryDirectory() as name:
+                directory = Path(name)
+                pool.apply(write_records, (directory / "records.npz", row_count, arguments.width))
+                create_node(directory, arguments.width)
+                results = [pool.apply(measure_job, (directory / "data", *job)) for job in jobs]
+            print(f"| {row_count:,} | {' | '.join(results)} |", flush=True)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,144 @@
+"""A new clinic follows docs/clinic.md on a running cluster, and a buyer sees each effect."""
+
+import json
+import subprocess
+from contextlib import ExitStack
+from pathlib import Path
+
+import numpy as np
+import pandas as pd
+import pytest
+
+from lattice_exchange import LatticeError
+from tests.support.cli import run_lattice
+from tests.support.clusters import create_buyer_task, create_test_cluster
+from tests.support.guides import build_environment, read_code_blocks, run_code
+from tests.support.waiting import wait_until
+
+SELLER_ID = "north-clinic"
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("clinic")
+    cluster = create_test_cluster(directory, seller_count=2, buyer_count=3, worker_count=1)
+    cluster.market.get_seller_path("s0001").rename(directory / "clinic.npz")
+    with cluster:
+        yield cluster
+
+
+class GuideRunner:
+    """Runs the guide's blocks in order, in the clinic's directory."""
+
+    def __init__(self, directory, variables):
+        self.directory, self.environment = directory, build_environment(variables)
+        self.blocks = read_code_blocks("clinic.md", "sh")
+
+    def run_next_block(self, expected_command):
+        block = self.blocks.pop(0)
+        assert f"lattice seller {expected_command}" in block
+        return run_code(block, "sh", self.directory, self.environment)
+
+    def start_next_block(self, stack):
+        command = self.blocks.pop(0).split()
+        log = stack.enter_context((self.directory / "node.log").open("w"))
+        process = subprocess.Popen(command, cwd=self.directory, env=self.environment, stderr=log)
+        stack.callback(process.wait)
+        stack.callback(process.terminate)
+        wait_until(lambda: self.run_command("status")["is_running"], "the node is running")
+
+    def run_command(self, arguments):
+        command = f"lattice seller {arguments} --json"
+        return json.loads(run_code(command, "sh", self.directory, self.environment))
+
+
+def write_clinic_files(cluster, directory):
+    with np.load(cluster.market.root.parent / "clinic.npz") as arrays:
+        features, labels = arrays["features"], arrays["labels"]
+    np.savez(directory / "records.npz", features=features[:7_000], labels=labels[:7_000])
+    np.savez(directory / "withdrawn.npz", features=features[:10], labels=labels[:10])
+    frame = pd.DataFrame(features[7_000:]).add_prefix("feature_").assign(label=labels[7_000:])
+    frame["patient"] = [f"P-{index // 3:04}" for index in range(len(frame))]
+    frame.to_csv(directory / "new-records.csv", index=False)
+
+
+def admit_clinic(cluster, seller_id):
+    with cluster.create_operator_client() as operator:
+        return operator.admit_party(seller_id, "seller").join_token
+
+
+def find_quote(client, task):
+    """Return a quote for the clinic's records, or None if the exchange does not offer them."""
+    try:
+        return client.request_quote(task, [SELLER_ID])
+    except LatticeError as error:
+        if error.code not in ("seller_unavailable", "unknown_seller"):
+            raise
+        return None
+
+
+def test_guide(cluster, tmp_path):
+    write_clinic_files(cluster, tmp_path)
+    variables = {
+        "JOIN_TOKEN": admit_clinic(cluster, SELLER_ID),
+        "CA_FILE": cluster.state.ca_file,
+        "GATEWAY_URL": cluster.state.gateway_urls[0],
+    }
+    guide = GuideRunner(tmp_path, variables)
+    with ExitStack() as stack:
+        buyer, other_buyer = (
+            stack.enter_context(cluster.create_client(buyer_id)) for buyer_id in ("b0000", "b0002")
+        )
+        task = create_buyer_task(cluster, buyer)
+        for command in ("join", "ceiling", "check"):
+            guide.run_next_block(command)
+        assert [entry["message_type"] for entry in guide.run_command("sent")] == ["Join", "Hello"]
+        guide.start_next_block(stack)
+        first_listing = guide.run_next_block("commit")
+
+        quote = wait_until(lambda: find_quote(buyer, task), "the clinic is quoted")
+        assert quote.lines[0].commitment_id in first_listing
+        assert find_quote(other_buyer, create_buyer_task(cluster, other_buyer, "b0002")) is None
+        payment = buyer.settle_quote(quote, idempotency_key="order-1")
+        assert payment.status == "settled"
+        statement = guide.run_command("statement")
+        assert payment.amount_cents in [entry["amount_cents"] for entry in statement["earnings"]]
+        assert {"enrollment", "possession"} <= {audit["kind"] for audit in statement["audits"]}
+
+        guide.run_command("pause")
+        wait_until(lambda: not find_quote(buyer, task), "the clinic is no longer quoted")
+        guide.run_command("resume")
+        quote = wait_until(lambda: find_quote(buyer, task), "the clinic is quoted again")
+
+        guide.run_next_block("add")
+        with pytest.raises(LatticeError, match="commitment_replaced"):
+            buyer.settle_quote(quote, idempotency_key="order-2")
+        assert payment.payment_id in guide.run_next_block("budget")
+        record_count = guide.run_command("status")["record_count"]
+        guide.run_next_block("erase")
+
+        assert guide.blocks == []
+        assert find_quote(buyer, task) is None
+        assert guide.run_command("status")["record_count"] == record_count - 12
+        budgets = guide.run_command("budget")
+        assert [budget["privacy_unit"] for budget in budgets] == ["record", "patient"]
+        assert all(0 < budget["spent_epsilon"] <= 8 for budget in budgets)
+    key_body = (tmp_path / "tls" / "key.pem").read_text().splitlines()[1]
+    assert key_body not in json.dumps(guide.run_command("sent"))
+    assert "Traceback" not in (tmp_path / "node.log").read_text()
+
+
+def test_token_works_once_and_a_new_one_keeps_the_settings(cluster, tmp_path):
+    def join_market(directory, token):
+        options = ["--ca-file", cluster.state.ca_file, "--directory", directory, "--token", token]
+        options += ["--gateway-url", cluster.state.gateway_urls[0]]
+        return run_lattice("seller", "join", *options, check=False)
+
+    token = admit_clinic(cluster, "south-clinic")
+    assert join_market(tmp_path / "first", token).returncode == 0
+    assert "unauthenticated" in join_market(tmp_path / "second", token).stderr
+
+    config_file = Path(tmp_path, "first", "seller.toml")
+    config_file.write_text("keep_sent_messages = true\n" + config_file.read_text())
+    assert join_market(tmp_path / "first", admit_clinic(cluster, "south-clinic")).returncode == 0
+    assert "keep_sent_messages = true" in config_file.read_text()
