@@ -1,14 +1,10 @@
 """Multinomial logistic regression. Weights have shape (class_count, dimension + 1), bias last."""
 
-from collections.abc import Callable
-
 import numpy as np
 from scipy.optimize import minimize
 
-from lattice_exchange.models.network import compute_log_softmax
+from lattice_exchange.models.network import MIN_LOG_PROBABILITY, compute_log_softmax
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
-
-Objective = Callable[[FloatArray], tuple[float, FloatArray]]
 
 
 def append_bias_column(features: FloatArray) -> FloatArray:
@@ -22,7 +18,7 @@ def compute_summed_loss(
     """Return the summed cross-entropy of `inputs` (with a bias column) and its gradient."""
     log_probabilities = compute_log_softmax(weights @ inputs.T)
     targets = (labels, np.arange(len(labels)))
-    residuals = np.exp(log_probabilities)
+    residuals = np.exp(np.maximum(log_probabilities, MIN_LOG_PROBABILITY))
     residuals[targets] -= 1
     return -float(log_probabilities[targets].sum(dtype=np.float64)), residuals @ inputs
 
@@ -36,21 +32,32 @@ def train_logistic(
     features: FloatArray, labels: IntArray, class_count: int, *, l2_penalty: float
 ) -> FloatArray:
     """Minimize the summed cross-entropy plus `l2_penalty / 2` times the squared weights."""
-    inputs = append_bias_column(features.astype(np.float64))
+    inputs = append_bias_column(features.astype(np.float32))
+    row_count = len(inputs)
     penalties = np.full(inputs.shape[1], get_effective_penalty(l2_penalty, class_count))
     penalties[-1] = 0
+    # L-BFGS runs in coordinates that whiten the inputs and even out the classes' curvature.
+    curvature = (inputs.T @ inputs + class_count * np.diag(penalties)) / row_count
+    eigenvalues, eigenvectors = np.linalg.eigh(curvature)
+    whitening = eigenvectors / np.sqrt(np.maximum(eigenvalues, 1e-6 * eigenvalues[-1]))
+    class_scales = np.sqrt(row_count / (np.bincount(labels, minlength=class_count) + 10))[:, None]
 
-    def compute_objective(flat_weights: FloatArray) -> tuple[float, FloatArray]:
-        weights = flat_weights.reshape(class_count, -1)
+    def get_weights(coordinates: FloatArray) -> FloatArray:
+        weights = class_scales * coordinates.reshape(class_count, -1) @ whitening.T
+        return np.asarray(weights, dtype=np.float32)
+
+    def compute_objective(coordinates: FloatArray) -> tuple[float, FloatArray]:
+        weights = get_weights(coordinates)
         loss, gradient = compute_summed_loss(weights, inputs, labels)
         loss += 0.5 * float((penalties * weights**2).sum())
-        return loss / len(inputs), (gradient + penalties * weights).ravel() / len(inputs)
+        gradient = class_scales * (gradient + penalties * weights) @ whitening
+        return loss / row_count, gradient.ravel() / row_count
 
     result = minimize(
         compute_objective,
         np.zeros(class_count * inputs.shape[1]),
         jac=True,
         method="L-BFGS-B",
-        options={"maxiter": 1000, "gtol": 1e-4},
+        options={"maxiter": 500, "gtol": 1e-4, "ftol": 1e-7},
     )
-    return np.asarray(result.x, dtype=np.float32).reshape(class_count, -1)
+    return get_weights(result.x)

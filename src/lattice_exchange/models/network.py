@@ -9,6 +9,9 @@ from lattice_exchange.protocol.arrays import FloatArray, IntArray
 
 Layer = tuple[FloatArray, FloatArray]
 
+# Keeps probabilities out of the subnormal float32 range, where arithmetic is many times slower.
+MIN_LOG_PROBABILITY = -35.0
+
 
 class Architecture(msgspec.Struct, frozen=True):
     """Layer sizes. `hidden_units == 0` is multinomial logistic regression."""
@@ -79,7 +82,8 @@ def compute_logits(
 
 def compute_softmax(logits: FloatArray, axis: int = 0) -> FloatArray:
     """Return the softmax of `logits` over the class axis."""
-    probabilities: FloatArray = np.exp(logits - logits.max(axis=axis, keepdims=True))
+    shifted = logits - logits.max(axis=axis, keepdims=True)
+    probabilities: FloatArray = np.exp(np.maximum(shifted, MIN_LOG_PROBABILITY))
     probabilities /= probabilities.sum(axis=axis, keepdims=True)
     return probabilities
 
@@ -87,7 +91,9 @@ def compute_softmax(logits: FloatArray, axis: int = 0) -> FloatArray:
 def compute_log_softmax(logits: FloatArray, axis: int = 0) -> FloatArray:
     """Return the logarithm of the softmax of `logits` over the class axis."""
     shifted: FloatArray = logits - logits.max(axis=axis, keepdims=True)
-    shifted -= np.log(np.exp(shifted).sum(axis=axis, keepdims=True))
+    shifted -= np.log(
+        np.exp(np.maximum(shifted, MIN_LOG_PROBABILITY)).sum(axis=axis, keepdims=True)
+    )
     return shifted
 
 

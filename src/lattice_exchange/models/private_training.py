@@ -11,6 +11,7 @@ from lattice_exchange.protocol.arrays import FloatArray, IntArray
 TABLE_RMS_NORM = 96.0
 # Activations of this many rows fit a core's L2 cache.
 _CHUNK_ROW_COUNT = 512
+_MOMENTUM = 0.9
 
 
 def get_input_scale(dimension: int) -> float:
@@ -33,7 +34,8 @@ def run_private_steps(
     """Run one step per learning rate and return the new float32 parameters.
 
     Each step is one Gaussian mechanism on a sum of sensitivity `clip_norm` under adding or removing
-    a row. Everything after the noise is post-processing.
+    a row. Everything after the noise is post-processing: the step follows a bias-corrected moving
+    average of the noisy gradients.
 
     Args:
         expected_batch_size: Divisor of the noisy sum. It must not depend on private data.
@@ -44,7 +46,8 @@ def run_private_steps(
     input_scale = np.float32(get_input_scale(architecture.dimension))
     # A floating-point warning would depend on the rows, so none may be raised or logged.
     with np.errstate(all="ignore"):
-        for learning_rate in learning_rates:
+        velocity = np.zeros_like(parameters)
+        for step, learning_rate in enumerate(learning_rates, start=1):
             rows, labels = sample_batch()
             gradient = sample_noise(len(parameters)) * np.float32(noise_multiplier * clip_norm)
             for start in range(0, len(rows), _CHUNK_ROW_COUNT):
@@ -54,5 +57,6 @@ def run_private_steps(
                     parameters, architecture, features, labels[chunk], clip_norm=clip_norm
                 )
             parameters *= np.float32(1 - learning_rate * weight_decay)
-            parameters -= gradient * np.float32(learning_rate / expected_batch_size)
+            velocity += np.float32((1 - _MOMENTUM) / (1 - _MOMENTUM**step)) * (gradient - velocity)
+            parameters -= velocity * np.float32(learning_rate / expected_batch_size)
     return parameters

@@ -13,9 +13,18 @@ from dataclasses import dataclass
 from typing import Literal
 
 from lattice_exchange.models.network import Architecture
-from lattice_exchange.privacy.accounting import calibrate_noise_multiplier, compute_training_rho
+from lattice_exchange.privacy.accounting import (
+    DEFAULT_ORDER,
+    calibrate_noise_multiplier,
+    compute_training_rho,
+)
 from lattice_exchange.protocol.specs import ModelSpec
-from lattice_exchange.valuation.pilots import Participant, PilotPlan, PilotResult
+from lattice_exchange.valuation.pilots import (
+    Participant,
+    PilotPlan,
+    PilotResult,
+    compute_round_size,
+)
 
 SOLO_WIDTH = 128
 PILOT_WIDTHS = (16, 32, 64, 128, 256, 512)
@@ -23,7 +32,11 @@ MAX_JOINT_SELLER_COUNT = 4
 MIN_JOINT_ROW_COUNT = 50_000
 MIN_RHO = 1e-3
 
-_MAX_BATCH_SIZE = 32_768
+_STEPS_PER_ROUND = 32
+_EPOCH_COUNT = 12
+_BATCH_SIZE_RANGE = (256, 8192)
+# Below this many effective rows per audited row, a job cannot improve on the stored pilots.
+_MIN_JOB_SIZE_RATIO = 0.5
 # Beyond this ratio of noise variance to sampling variance, more privacy buys little accuracy.
 _TARGET_NOISE_RATIO = 0.25
 
@@ -36,20 +49,7 @@ class PilotCandidate:
     commitment_id: str
     row_count: int
     remaining_rho: float
-
-
-@dataclass(frozen=True)
-class _Recipe:
-    round_count: int
-    steps_per_round: int
-    epoch_count: float
-    min_batch_size: int
-    learning_rate: float
-    clip_factor: float
-
-
-_LOGISTIC_RECIPE = _Recipe(16, 32, 4, 512, 0.5, 1.0)
-_MLP_RECIPE = _Recipe(32, 32, 6, 512, 0.5, 1.0)
+    order: int = DEFAULT_ORDER
 
 
 def get_pilot_width(model: ModelSpec) -> int:
@@ -71,7 +71,7 @@ def plan_solo_pilots(
             [candidate],
             budget_share,
         )
-        for hidden_units, budget_share in ((0, 0.25), (SOLO_WIDTH, 0.65))
+        for hidden_units, budget_share in ((0, 0.08), (SOLO_WIDTH, 0.72))
     ]
     return [plan for plan in plans if plan is not None]
 
@@ -126,7 +126,11 @@ def plan_training_job(
     plan = _plan_training(
         f"job/{job_id}", "training", architecture, candidates, 0.25, weights, initial_parameters
     )
-    return plan
+    if plan is None:
+        return None
+    effective_size = plan.round_count * compute_round_size(plan, list(plan.participants))
+    row_count = sum(candidate.row_count for candidate in candidates)
+    return plan if effective_size >= _MIN_JOB_SIZE_RATIO * row_count else None
 
 
 def _name_mix(scope: str, candidates: Sequence[PilotCandidate]) -> str:
@@ -145,24 +149,32 @@ def _plan_training(
     """Plan training that costs each candidate at most `budget_share` of its remaining budget."""
     if not candidates or any(c.remaining_rho * budget_share < MIN_RHO for c in candidates):
         return None
-    recipe = _MLP_RECIPE if architecture.hidden_units else _LOGISTIC_RECIPE
+    # The ratio of a gradient's signal to its noise, over the whole of training.
+    signal = math.hypot(
+        *(c.row_count * math.sqrt(budget_share * c.remaining_rho) for c in candidates)
+    )
+    signal /= math.sqrt(architecture.parameter_count)
+    round_count = 32 if architecture.hidden_units and signal > 50 else 8
     participants = tuple(
-        _plan_participant(candidate, weight, architecture, recipe, budget_share)
+        _plan_participant(candidate, weight, architecture, round_count, budget_share)
         for candidate, weight in zip(
             candidates, weights or [c.row_count for c in candidates], strict=True
         )
     )
+    # With less noise, longer steps converge further and looser clipping leaves less bias.
+    step_length = min(max(signal / 450, 0.4), 4.0 if architecture.hidden_units else 1.5)
+    clip_factor = min(max(math.sqrt(signal / 1400), 0.5), 2.0)
     digest = hashlib.sha256(f"{name}/{architecture.hidden_units}".encode()).hexdigest()
     return PilotPlan(
         pilot_id=f"{name.partition('/')[0]}-{digest[:24]}",
         purpose=purpose,
         architecture=architecture,
         participants=participants,
-        round_count=recipe.round_count,
-        steps_per_round=recipe.steps_per_round,
-        clip_norm=recipe.clip_factor * math.sqrt(architecture.dimension),
-        learning_rate=recipe.learning_rate,
-        weight_decay=0.0,
+        round_count=round_count,
+        steps_per_round=_STEPS_PER_ROUND,
+        clip_norm=clip_factor * math.sqrt(architecture.dimension),
+        learning_rate=step_length / clip_factor,
+        weight_decay=6e-4 * clip_factor / step_length if architecture.hidden_units else 0.0,
         quorum=(len(participants) + 1) // 2,
         initial_parameters=initial_parameters,
     )
@@ -172,16 +184,16 @@ def _plan_participant(
     candidate: PilotCandidate,
     weight: float,
     architecture: Architecture,
-    recipe: _Recipe,
+    round_count: int,
     budget_share: float,
 ) -> Participant:
-    step_count = recipe.round_count * recipe.steps_per_round
-    batch_size = recipe.epoch_count * candidate.row_count / step_count
-    batch_size = min(max(batch_size, recipe.min_batch_size), _MAX_BATCH_SIZE, candidate.row_count)
+    step_count = round_count * _STEPS_PER_ROUND
+    batch_size = max(_EPOCH_COUNT * candidate.row_count / step_count, _BATCH_SIZE_RANGE[0])
+    batch_size = min(batch_size, _BATCH_SIZE_RANGE[1], candidate.row_count)
     sampling_rate = batch_size / candidate.row_count
     noise_multiplier = max(
         calibrate_noise_multiplier(
-            sampling_rate, step_count, budget_share * candidate.remaining_rho
+            sampling_rate, step_count, budget_share * candidate.remaining_rho, candidate.order
         ),
         math.sqrt(_TARGET_NOISE_RATIO * batch_size / (2 * architecture.parameter_count)),
     )
@@ -191,6 +203,6 @@ def _plan_participant(
         row_count=candidate.row_count,
         sampling_rate=sampling_rate,
         noise_multiplier=noise_multiplier,
-        rho=compute_training_rho(sampling_rate, noise_multiplier, step_count),
+        rho=compute_training_rho(sampling_rate, noise_multiplier, step_count, candidate.order),
         weight=float(weight),
     )

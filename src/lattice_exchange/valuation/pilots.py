@@ -226,7 +226,10 @@ def _validate_step(
     gradient_norm = plan.clip_norm * (1 + noise_norm / batch_size)
     decay_norm = plan.weight_decay * float(np.linalg.norm(previous))
     max_norm = (
-        _UPDATE_NORM_MARGIN * plan.learning_rate * plan.steps_per_round * (gradient_norm + decay_norm)
+        _UPDATE_NORM_MARGIN
+        * plan.learning_rate
+        * plan.steps_per_round
+        * (gradient_norm + decay_norm)
     )
     return step * (max_norm / max(float(np.linalg.norm(step)), max_norm))
 

@@ -1,0 +1,118 @@
+"""A seller's sketch and pilots, computed in one process with seeded noise and no proofs.
+
+The noise has the distribution that a seller's node gives it, so the estimator can be calibrated
+and tested on thousands of sellers without running them. Nothing here is private.
+"""
+
+from collections.abc import Mapping
+
+import numpy as np
+
+from lattice_exchange.audit.parameters import (
+    compute_count_margin,
+    compute_count_variance,
+    compute_noise_parameters,
+)
+from lattice_exchange.models.private_training import run_private_steps
+from lattice_exchange.privacy.sketch_budget import get_published_rho
+from lattice_exchange.protocol.arrays import IntArray
+from lattice_exchange.valuation.pilot_planning import PilotCandidate, plan_solo_pilots
+from lattice_exchange.valuation.pilots import (
+    Participant,
+    PilotPlan,
+    PilotResult,
+    RoundRequest,
+    apply_round,
+    build_round,
+    decode_parameters,
+    encode_parameters,
+    finish_pilot,
+    start_pilot,
+)
+from lattice_exchange.valuation.types import ReleasedSketch
+
+Table = tuple[IntArray, IntArray]
+"""Quantized rows and their class indices."""
+
+PILOT_RHO = 0.8
+_MIN_CLASS_ROW_COUNT = 32
+
+
+def simulate_evidence(
+    seller_id: str, table: Table, class_count: int, rng: np.random.Generator
+) -> tuple[ReleasedSketch, list[PilotResult]]:
+    """Return the sketch and solo pilots of `table`. `seller_id` is also the commitment ID."""
+    sketch = simulate_sketch(table, class_count, rng)
+    rows, labels = table
+    is_enrolled = sketch.counts[labels] > 0
+    tables = {seller_id: (rows[is_enrolled], labels[is_enrolled])}
+    candidate = PilotCandidate(seller_id, seller_id, sketch.credited_row_count, PILOT_RHO)
+    plans = plan_solo_pilots(candidate, dimension=rows.shape[1], class_count=class_count)
+    return sketch, [simulate_pilot(plan, tables, rng) for plan in plans]
+
+
+def simulate_sketch(table: Table, class_count: int, rng: np.random.Generator) -> ReleasedSketch:
+    """Return the noisy moments of `table` at the published rho for its size."""
+    rows, labels = table
+    dimension = rows.shape[1]
+    rho = get_published_rho(len(rows))
+    noise = compute_noise_parameters(rho, class_count, dimension)
+    margin = compute_count_margin(rho)
+    counts = np.bincount(labels, minlength=class_count) + np.rint(
+        rng.normal(0, np.sqrt(compute_count_variance(rho)), class_count)
+    )
+    counts[counts < _MIN_CLASS_ROW_COUNT + margin] = 0
+    sums = np.zeros((class_count, dimension))
+    second_moments = np.zeros((class_count, dimension, dimension), dtype=np.float32)
+    for label in np.flatnonzero(counts):
+        class_rows = rows[labels == label].astype(np.float32)
+        sum_noise = rng.normal(0, np.sqrt(noise.sum_variance), dimension)
+        moment_noise = rng.normal(0, np.sqrt(noise.moment_variance / 2), (dimension, dimension))
+        sums[label] = class_rows.sum(axis=0, dtype=np.float64) + sum_noise
+        second_moments[label] = class_rows.T @ class_rows + moment_noise + moment_noise.T
+    credited_row_count = int(counts.sum() - margin * np.count_nonzero(counts))
+    return ReleasedSketch(
+        counts, sums, second_moments, noise.sum_variance, noise.moment_variance, credited_row_count
+    )
+
+
+def simulate_pilot(
+    plan: PilotPlan, tables: Mapping[str, Table], rng: np.random.Generator
+) -> PilotResult:
+    """Run `plan` on `tables`, keyed by seller ID."""
+    state = start_pilot(plan)
+    while state.round_index < plan.round_count:
+        request = build_round(plan, state)
+        updates = {
+            p.seller_id: _answer_round(plan, p, request, tables[p.seller_id], rng)
+            for p in plan.participants
+        }
+        state = apply_round(plan, state, updates)
+    return finish_pilot(plan, state)
+
+
+def _answer_round(
+    plan: PilotPlan,
+    participant: Participant,
+    request: RoundRequest,
+    table: Table,
+    rng: np.random.Generator,
+) -> bytes:
+    rows, labels = table
+
+    def sample_batch() -> Table:
+        indices = rng.integers(0, len(rows), rng.binomial(len(rows), participant.sampling_rate))
+        return rows[indices], labels[indices]
+
+    parameters = run_private_steps(
+        decode_parameters(request.parameters),
+        plan.architecture,
+        learning_rates=request.learning_rates,
+        weight_decay=request.weight_decay,
+        clip_norm=plan.clip_norm,
+        noise_multiplier=participant.noise_multiplier,
+        expected_batch_size=participant.sampling_rate * participant.row_count,
+        sample_batch=sample_batch,
+        sample_noise=lambda count: rng.standard_normal(count, dtype=np.float32),
+    )
+    return encode_parameters(parameters)

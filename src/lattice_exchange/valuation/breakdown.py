@@ -1,0 +1,47 @@
+"""Gains by class and by subgroup, coarse enough not to reveal a model's predictions."""
+
+import numpy as np
+
+from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.valuation.estimator import Estimate
+from lattice_exchange.valuation.task import PreparedTask
+
+MIN_CLASS_ROW_COUNT = 20
+MIN_GROUP_ROW_COUNT = 100
+MAX_GROUP_COUNT = 8
+
+
+def compute_class_gains(task: PreparedTask, estimate: Estimate) -> dict[int, float]:
+    """Return the recall gain of each large enough class, in whole points."""
+    baseline = np.mean([task.scorer.find_correct_rows(p) for p in task.baseline_probabilities], 0)
+    changes = estimate.row_accuracies - baseline
+    return {
+        label: float(round(100 * float(changes[rows].mean())))
+        for label, rows in task.scorer.class_slices.items()
+        if rows.stop - rows.start >= MIN_CLASS_ROW_COUNT
+    }
+
+
+def compute_group_gains(task: PreparedTask, estimate: Estimate) -> dict[int, float]:
+    """Return the metric's gain in each of the largest groups, in whole points.
+
+    For AUROC, a group's rows are ranked against the other classes' rows of the whole set.
+    """
+    if task.validation_groups is None:
+        return {}
+    baseline = np.mean([task.scorer.score_rows(p) for p in task.baseline_probabilities], axis=0)
+    changes = estimate.row_values - baseline
+    groups, counts = np.unique(task.validation_groups, return_counts=True)
+    largest = np.argsort(-counts, kind="stable")[:MAX_GROUP_COUNT]
+    return {
+        int(group): float(round(100 * _average_group(task, changes, group)))
+        for group in np.sort(groups[largest[counts[largest] >= MIN_GROUP_ROW_COUNT]])
+    }
+
+
+def _average_group(task: PreparedTask, values: FloatArray, group: int) -> float:
+    is_member = task.validation_groups == group
+    if task.scorer.metric == "accuracy":
+        return float(values[is_member].mean())
+    labels = task.scorer.labels[is_member]
+    return float(np.average(values[is_member], weights=1 / np.bincount(labels)[labels]))

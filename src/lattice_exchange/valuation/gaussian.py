@@ -1,0 +1,59 @@
+"""Gaussian log densities of rows, up to a constant that depends only on the dimension."""
+
+from dataclasses import dataclass
+from typing import Self
+
+import numpy as np
+from scipy.linalg import cholesky
+from scipy.linalg.lapack import strtri
+
+from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.valuation.moments import ClassMoments
+from lattice_exchange.valuation.sketch import MIN_VARIANCE
+
+_ABSENT_LOG_DENSITY = -1e12
+
+
+@dataclass(frozen=True)
+class SiteDensity:
+    """A source's feature density: one Gaussian per class, with a shared covariance."""
+
+    whitening: FloatArray
+    whitened_means: FloatArray
+    offsets: FloatArray
+
+    @classmethod
+    def from_moments(cls, moments: ClassMoments) -> Self:
+        """Build the density of the classes present in `moments`."""
+        whitening, log_scale = _compute_whitening(moments.compute_within_covariance())
+        is_present = moments.counts > 0
+        means = moments.means[is_present] @ whitening
+        offsets = np.log(moments.shares[is_present]) + log_scale - np.vecdot(means, means) / 2
+        return cls(whitening, means, offsets.astype(np.float32))
+
+    def compute_log_density(self, inputs: FloatArray) -> FloatArray:
+        """Return the log density of each row under its most likely class."""
+        whitened = inputs @ self.whitening
+        joint = self.whitened_means @ whitened.T + self.offsets[:, None]
+        log_density: FloatArray = joint.max(axis=0) - np.vecdot(whitened, whitened) / 2
+        return log_density
+
+
+def compute_class_log_densities(moments: ClassMoments, inputs: FloatArray) -> FloatArray:
+    """Return the joint log density of (class, row), with each class's own covariance."""
+    densities = np.full((len(moments.counts), len(inputs)), _ABSENT_LOG_DENSITY, dtype=np.float32)
+    for label in np.flatnonzero(moments.counts):
+        whitening, log_scale = _compute_whitening(moments.covariances[label])
+        whitened = inputs @ whitening
+        whitened -= moments.means[label] @ whitening
+        densities[label] = (
+            np.log(moments.shares[label]) + log_scale - np.vecdot(whitened, whitened) / 2
+        )
+    return densities
+
+
+def _compute_whitening(covariance: FloatArray) -> tuple[FloatArray, float]:
+    """Return the inverse upper Cholesky factor of `covariance`, and its log determinant."""
+    floor = MIN_VARIANCE + 1e-6 * float(np.trace(covariance))
+    factor = cholesky(covariance + floor * np.eye(len(covariance), dtype=np.float32))
+    return strtri(factor)[0], -float(np.log(np.diag(factor)).sum())

@@ -1,0 +1,92 @@
+"""Per-class Gaussian summaries of a table, in model-input units."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from lattice_exchange.protocol.arrays import FloatArray, IntArray
+
+
+@dataclass(frozen=True)
+class ClassMoments:
+    """One Gaussian per class.
+
+    Attributes:
+        counts: Shape (class_count,). Zero for an absent class, whose moments are placeholders.
+        means: Shape (class_count, dimension), float32.
+        covariances: Shape (class_count, dimension, dimension), float32, positive semidefinite.
+    """
+
+    counts: FloatArray
+    means: FloatArray
+    covariances: FloatArray
+
+    @property
+    def shares(self) -> FloatArray:
+        """Each class's share of the rows, as float32."""
+        return (self.counts / self.counts.sum()).astype(np.float32)
+
+    def compute_within_covariance(self) -> FloatArray:
+        """Return the covariance of the rows about their class means."""
+        return np.tensordot(self.shares, self.covariances, axes=1)
+
+    def compute_total_moments(self) -> tuple[FloatArray, FloatArray]:
+        """Return the mean and the covariance of all rows, ignoring labels."""
+        mean = self.shares @ self.means
+        offsets = self.means - mean
+        return mean, self.compute_within_covariance() + (offsets.T * self.shares) @ offsets
+
+
+def measure_moments(
+    inputs: FloatArray, labels: IntArray, class_count: int, *, shrinkage_row_count: float = 0.0
+) -> ClassMoments:
+    """Summarize rows that the exchange holds in the clear.
+
+    Args:
+        shrinkage_row_count: Weight, in rows, of the within-class covariance in each class's own.
+    """
+    dimension = inputs.shape[1]
+    counts = np.bincount(labels, minlength=class_count).astype(np.float64)
+    means = np.tile(inputs.mean(axis=0, dtype=np.float64), (class_count, 1))
+    scatters = np.zeros((class_count, dimension, dimension))
+    for label in np.flatnonzero(counts):
+        rows = inputs[labels == label].astype(np.float64)
+        means[label] = rows.mean(axis=0)
+        scatters[label] = (rows - means[label]).T @ (rows - means[label])
+    prior_counts = np.where(counts > 0, shrinkage_row_count, 1.0)[:, None, None]
+    within_covariance = scatters.sum(axis=0) / counts.sum()
+    covariances = (scatters + prior_counts * within_covariance) / (
+        counts[:, None, None] + prior_counts
+    )
+    return ClassMoments(counts, means.astype(np.float32), covariances.astype(np.float32))
+
+
+def pool_moments(sources: Sequence[ClassMoments], row_weights: Sequence[float]) -> ClassMoments:
+    """Return the moments of the union of `sources`, counting each row with its source's weight."""
+    counts = np.stack([source.counts for source in sources]) * np.array(row_weights)[:, None]
+    total_counts = counts.sum(axis=0)
+    if len(sources) == 1:
+        return ClassMoments(total_counts, sources[0].means, sources[0].covariances)
+    shares = ((counts + 1e-9) / (counts + 1e-9).sum(axis=0)).astype(np.float32)
+    source_means = np.stack([source.means for source in sources], axis=1)
+    means = (shares.T[:, None, :] @ source_means)[:, 0]
+    offsets = (source_means - means[:, None, :]) * np.sqrt(shares.T)[:, :, None]
+    covariances = offsets.transpose(0, 2, 1) @ offsets
+    for source, source_shares in zip(sources, shares, strict=True):
+        covariances += source_shares[:, None, None] * source.covariances
+    return ClassMoments(total_counts, means, covariances)
+
+
+def rebuild_matrices(eigenvalues: FloatArray, eigenvectors: FloatArray) -> FloatArray:
+    """Invert `numpy.linalg.eigh`, for one matrix or a stack."""
+    matrices: FloatArray = (eigenvectors * eigenvalues[..., None, :]) @ eigenvectors.swapaxes(
+        -1, -2
+    )
+    return matrices
+
+
+def compute_matrix_roots(covariances: FloatArray) -> FloatArray:
+    """Return symmetric square roots. Negative eigenvalues are rounding errors and count as zero."""
+    eigenvalues, eigenvectors = np.linalg.eigh(covariances)
+    return rebuild_matrices(np.sqrt(np.maximum(eigenvalues, 0)), eigenvectors)

@@ -1,0 +1,47 @@
+"""The operator's own task, on which a seller's reserve price is measured."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from lattice_exchange.models.logistic import append_bias_column, train_logistic
+from lattice_exchange.models.metrics import Scorer
+from lattice_exchange.protocol.arrays import FloatArray, IntArray
+from lattice_exchange.valuation.surrogate import ObservedRows
+
+# One reference row in this many trains the baseline, as a small buyer's rows would.
+_TRAIN_STRIDE = 10
+_L2_PENALTY = 5.0
+
+
+@dataclass(frozen=True)
+class OperatorTask:
+    """Logistic regression scored by accuracy, on a split of the reference set."""
+
+    train: ObservedRows
+    baseline_weights: FloatArray
+    validation_inputs: FloatArray
+    scorer: Scorer
+
+    def compute_gain(self, weights: FloatArray) -> float:
+        """Return the gain of the logistic model `weights` over the baseline, in points."""
+        score, baseline_score = (
+            self.scorer.score(model @ self.validation_inputs.T)
+            for model in (weights, self.baseline_weights)
+        )
+        return score - baseline_score
+
+
+def build_operator_task(inputs: FloatArray, labels: IntArray, class_count: int) -> OperatorTask:
+    """Split the reference set's model `inputs` within each class, and train the baseline."""
+    order = np.argsort(labels, kind="stable")
+    train, validation = order[::_TRAIN_STRIDE], np.delete(order, slice(None, None, _TRAIN_STRIDE))
+    penalty = np.diag([_L2_PENALTY] * inputs.shape[1] + [0]).astype(np.float32)
+    return OperatorTask(
+        train=ObservedRows(append_bias_column(inputs[train]), labels[train], penalty),
+        baseline_weights=train_logistic(
+            inputs[train], labels[train], class_count, l2_penalty=_L2_PENALTY
+        ),
+        validation_inputs=append_bias_column(inputs[validation]),
+        scorer=Scorer.from_sorted_labels(labels[validation], "accuracy"),
+    )

@@ -1,0 +1,70 @@
+"""From a priced gain to integer cents a seller."""
+
+import itertools
+import math
+from collections.abc import Callable, Sequence
+
+import numpy as np
+
+from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.valuation.types import Tariff
+
+_MAX_EXACT_PLAYER_COUNT = 5
+_EVALUATION_BUDGET = 96
+_MIN_ORDER_PAIR_COUNT = 2
+
+
+def compute_shapley_values(
+    base: FloatArray, contributions: Sequence[FloatArray], score: Callable[[FloatArray], float]
+) -> FloatArray:
+    """Return the Shapley values of the game `score(base + sum of members' contributions)`.
+
+    The values are exact for up to five players. Beyond that they average a fixed set of orders and
+    their reverses (Mitchell et al., 2022), so equal inputs always give equal values.
+    """
+    player_count = len(contributions)
+    scores = {frozenset[int](): score(base)}
+    values = np.zeros(player_count)
+    orders = _list_orders(player_count)
+    for order in orders:
+        for position, player in enumerate(order):
+            members = frozenset(order[: position + 1])
+            if members not in scores:
+                scores[members] = score(sum((contributions[m] for m in sorted(members)), base))
+            values[player] += scores[members] - scores[members - {player}]
+    return values / len(orders)
+
+
+def _list_orders(player_count: int) -> list[tuple[int, ...]]:
+    if player_count <= _MAX_EXACT_PLAYER_COUNT:
+        return list(itertools.permutations(range(player_count)))
+    rng = np.random.default_rng(0)
+    pair_count = max(_MIN_ORDER_PAIR_COUNT, _EVALUATION_BUDGET // (2 * player_count))
+    orders = [tuple(rng.permutation(player_count).tolist()) for _ in range(pair_count)]
+    return orders + [order[::-1] for order in orders]
+
+
+def split_cents(total_cents: int, shares: Sequence[float]) -> list[int]:
+    """Split `total_cents` in proportion to positive `shares`, by largest remainder."""
+    quotas = [total_cents * share / math.fsum(shares) for share in shares]
+    amounts = [math.floor(quota) for quota in quotas]
+    by_remainder = sorted(range(len(quotas)), key=lambda index: amounts[index] - quotas[index])
+    for index in by_remainder[: total_cents - sum(amounts)]:
+        amounts[index] += 1
+    return amounts
+
+
+def compute_line_amounts(
+    priced_gain: float, shares: Sequence[float], operator_gains: Sequence[float], tariff: Tariff
+) -> list[int]:
+    """Split the tariff times `priced_gain` by `shares`, then raise each line to its reserve."""
+    amounts = split_cents(round(tariff.cents_per_point * priced_gain), shares)
+    return [
+        max(amount, compute_reserve_cents(operator_gain, tariff))
+        for amount, operator_gain in zip(amounts, operator_gains, strict=True)
+    ]
+
+
+def compute_reserve_cents(operator_gain: float, tariff: Tariff) -> int:
+    """Return the least that a sold line costs: a share of its gain on the operator's task."""
+    return max(1, round(tariff.cents_per_point * tariff.reserve_share * round(operator_gain, 1)))

@@ -1,0 +1,119 @@
+"""Everything known about one commitment, in the form that valuations read."""
+
+import hashlib
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Self
+
+import numpy as np
+
+from lattice_exchange.models.network import Architecture
+from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.valuation.context import MarketContext
+from lattice_exchange.valuation.distance import Embedding, embed_moments
+from lattice_exchange.valuation.gaussian import SiteDensity
+from lattice_exchange.valuation.moments import ClassMoments
+from lattice_exchange.valuation.pilots import PilotResult, decode_parameters
+from lattice_exchange.valuation.prior import MarketPrior
+from lattice_exchange.valuation.sketch import decode_sketch, denoise_moments
+from lattice_exchange.valuation.surrogate import train_surrogate
+from lattice_exchange.valuation.types import ReleasedSketch
+
+
+@dataclass(frozen=True)
+class PilotCurve:
+    """A pilot's checkpoints, in order of effective size.
+
+    Attributes:
+        parameters: Shape (checkpoint_count, parameter_count).
+    """
+
+    pilot_id: str
+    commitment_ids: tuple[str, ...]
+    architecture: Architecture
+    effective_sizes: tuple[float, ...]
+    parameters: FloatArray
+
+    @classmethod
+    def from_result(cls, result: PilotResult) -> Self:
+        """Decode `result`, which must have a checkpoint."""
+        return cls(
+            result.pilot_id,
+            result.commitment_ids,
+            result.architecture,
+            tuple(checkpoint.effective_size for checkpoint in result.checkpoints),
+            np.stack([decode_parameters(point.parameters) for point in result.checkpoints]),
+        )
+
+
+@dataclass(frozen=True)
+class SellerProfile:
+    """One commitment's evidence. It depends on other sellers only through the market prior.
+
+    Attributes:
+        evidence_id: Changes whenever any other field does.
+        row_count: The audited size.
+        released_means: Class means before shrinkage, for clone detection.
+        mean_variances: The privacy noise variance of one entry of each class's released mean.
+        linear_weights: The logistic surrogate of this seller.
+        operator_gain: That surrogate's gain on the operator's task, in points.
+    """
+
+    seller_id: str
+    commitment_id: str
+    listing_sequence: int
+    evidence_id: str
+    row_count: int
+    moments: ClassMoments
+    released_means: FloatArray
+    mean_variances: FloatArray
+    embedding: Embedding
+    density: SiteDensity
+    linear_weights: FloatArray
+    operator_gain: float
+    logistic_pilot: PilotCurve | None
+    mlp_pilot: PilotCurve | None
+
+
+def build_seller_profile(
+    context: MarketContext,
+    prior: MarketPrior,
+    *,
+    seller_id: str,
+    commitment_id: str,
+    listing_sequence: int,
+    sketch: ReleasedSketch,
+    pilots: Sequence[PilotResult],
+) -> SellerProfile:
+    """Denoise `sketch` and attach the best pilot of each kind that ran on this commitment alone.
+
+    Raises:
+        LatticeError: `numerical_failure` if the sketch gives no finite model.
+    """
+    noisy = decode_sketch(sketch)
+    moments = denoise_moments(noisy, prior.moments)
+    operator_task = context.operator_task
+    weights = train_surrogate(moments, operator_task.train, operator_task.baseline_weights)
+    solo_results = sorted(
+        (r for r in pilots if r.checkpoints and r.commitment_ids == (commitment_id,)),
+        key=lambda result: (result.checkpoints[-1].effective_size, result.pilot_id),
+    )
+    curves = {bool(r.architecture.hidden_units): PilotCurve.from_result(r) for r in solo_results}
+    digest = hashlib.sha256(moments.means.tobytes())
+    digest.update(repr([(c.pilot_id, c.effective_sizes) for c in curves.values()]).encode())
+    return SellerProfile(
+        seller_id=seller_id,
+        commitment_id=commitment_id,
+        listing_sequence=listing_sequence,
+        evidence_id=f"{commitment_id}-{digest.hexdigest()[:16]}",
+        row_count=sketch.credited_row_count,
+        moments=moments,
+        released_means=noisy.means,
+        mean_variances=noisy.mean_variances,
+        embedding=embed_moments(moments),
+        density=SiteDensity.from_moments(moments),
+        linear_weights=weights,
+        operator_gain=operator_task.compute_gain(weights),
+        logistic_pilot=curves.get(False),
+        mlp_pilot=curves.get(True),
+    )
