@@ -9,8 +9,17 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import psutil
+from bson import Timestamp
+from pymongo import MongoClient
 
 from lattice_exchange.simulation.cluster.ports import LOOPBACK_HOST, reserve_port
+from lattice_exchange.store.base import Put, StoreError
+from lattice_exchange.store.config import open_store
+from lattice_exchange.store.mongodb_client import (
+    COLLECTION_NAME,
+    DATABASE_NAME,
+    build_client_options,
+)
 from lattice_exchange.store.replication.config import ReplicaEndpoint, load_replica_config
 from lattice_exchange.store.replication.messages import Phase, SupervisorStatus
 from lattice_exchange.store.replication.provisioning import (
@@ -36,6 +45,7 @@ class ReplicaSet:
         self.endpoints = create_loopback_endpoints(3)
         self.files = provision_replica_set(directory, self.endpoints, **settings)
         self.store_config = self.files.store_config
+        self.acknowledged_keys: set[str] = set()
         self._processes: dict[int, subprocess.Popen[bytes]] = {}
 
     def start(self, *indexes: int) -> None:
@@ -72,7 +82,7 @@ class ReplicaSet:
         return psutil.Process(self._processes[index].pid).children()
 
     def save_disk(self, index: int) -> None:
-        """Copy the disk of a stopped replica, for `restore_disk`."""
+        """Copy the disk of a stopped or paused replica, for `restore_disk`."""
         shutil.rmtree(self._get_saved_disk_path(index), ignore_errors=True)
         shutil.copytree(
             self.files.data_directories[index],
@@ -121,6 +131,45 @@ class ReplicaSet:
             return len(voters) == 3 and any(status.is_serving for status in statuses)
 
         wait_until(is_healthy, "all three replicas vote")
+
+    def find_follower(self) -> int:
+        self.wait_until_healthy()
+        return (self.wait_for_primary() + 1) % len(REPLICA_INDEXES)
+
+    def write_documents(self, value: bytes = b"value") -> None:
+        """Write 50 new documents, retrying through elections, and remember their keys."""
+        start = len(self.acknowledged_keys)
+        puts = [Put(f"document/{number}", value) for number in range(start, start + 50)]
+
+        async def try_put_documents() -> bool:
+            store = await open_store(self.store_config)
+            try:
+                await store.put_many(puts)
+            except StoreError:
+                return False
+            finally:
+                await store.close()
+            return True
+
+        wait_until(lambda: asyncio.run(try_put_documents()), "a majority has the documents")
+        self.acknowledged_keys.update(put.key for put in puts)
+
+    def list_local_keys(self, index: int) -> set[str]:
+        """Return the keys on one replica's own disk."""
+        with self._connect_directly(index) as client:
+            return set(client[DATABASE_NAME][COLLECTION_NAME].distinct("_id"))
+
+    def get_oplog_bounds(self) -> list[Timestamp]:
+        """Return the times of the primary's first and last log entry, after a checkpoint."""
+        with self._connect_directly(self.wait_for_primary()) as client:
+            client.admin.command("fsync")
+            oplog = client.local["oplog.rs"]
+            return [oplog.find_one(sort=[("$natural", order)])["ts"] for order in (1, -1)]
+
+    def _connect_directly(self, index: int) -> MongoClient:
+        config = load_replica_config(self.files.replica_config_files[index])
+        address = config.endpoint.database_address
+        return MongoClient(address, directConnection=True, **build_client_options(config.tls))
 
     def _get_saved_disk_path(self, index: int) -> Path:
         return self.directory / f"saved-disk-{index}"

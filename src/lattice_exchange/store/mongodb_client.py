@@ -19,16 +19,19 @@ BsonDocument = dict[str, Any]
 MongoClient = AsyncMongoClient[BsonDocument]
 
 
-def create_client(addresses: Sequence[str], tls: TlsFiles, **options: Any) -> MongoClient:
-    """Return a client that authenticates with its certificate and connects on first use."""
-    return AsyncMongoClient(
-        list(addresses),
-        tls=True,
-        tlsCAFile=tls.ca_file,
-        tlsCertificateKeyFile=tls.key_file,
-        authMechanism="MONGODB-X509",
+def build_client_options(tls: TlsFiles) -> dict[str, Any]:
+    """Return the driver options that authenticate with a certificate and detect failures early."""
+    return {
+        "tls": True,
+        "tlsCAFile": tls.ca_file,
+        "tlsCertificateKeyFile": tls.key_file,
+        "authMechanism": "MONGODB-X509",
         # The driver interrupts the operations on a silent server after the sum of these two.
-        heartbeatFrequencyMS=500,
-        connectTimeoutMS=2000,
-        **options,
-    )
+        "heartbeatFrequencyMS": 500,
+        "connectTimeoutMS": 2000,
+    }
+
+
+def create_client(addresses: Sequence[str], tls: TlsFiles, **options: Any) -> MongoClient:
+    """Return a client that connects on first use."""
+    return AsyncMongoClient(list(addresses), **build_client_options(tls), **options)

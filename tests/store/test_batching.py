@@ -1,0 +1,72 @@
+import asyncio
+
+import pytest
+
+from lattice_exchange.protocol.errors import ErrorCode
+from lattice_exchange.store.base import StoreError
+from lattice_exchange.store.batching import Batcher
+
+pytestmark = pytest.mark.anyio
+
+
+class GatedProcessor:
+    """Doubles its requests once `gate` is set."""
+
+    def __init__(self):
+        self.batches = []
+        self.started = asyncio.Event()
+        self.gate = asyncio.Event()
+
+    async def __call__(self, requests):
+        self.batches.append(requests)
+        self.started.set()
+        await self.gate.wait()
+        if None in requests:
+            raise StoreError(ErrorCode.UNAVAILABLE, "no majority")
+        return [2 * request for request in requests]
+
+
+async def test_request_never_joins_running_batch():
+    processor = GatedProcessor()
+    batcher = Batcher(processor, max_batch_size=2)
+    first = asyncio.create_task(batcher.submit(1))
+    await processor.started.wait()
+    later = asyncio.gather(*map(batcher.submit, [2, 3, 4]))
+    await asyncio.sleep(0)
+    processor.gate.set()
+
+    assert (await first, await later) == (2, [4, 6, 8])
+    assert processor.batches == [[1], [2, 3], [4]]
+
+
+async def test_cancelled_caller_does_not_affect_its_batch():
+    processor = GatedProcessor()
+    batcher = Batcher(processor, max_batch_size=2)
+    cancelled, other = (asyncio.create_task(batcher.submit(value)) for value in (1, 2))
+    await processor.started.wait()
+    cancelled.cancel()
+    processor.gate.set()
+
+    assert await other == 4
+
+
+async def test_store_error_fails_waiting_requests_and_batcher_recovers():
+    processor = GatedProcessor()
+    processor.gate.set()
+    batcher = Batcher(processor, max_batch_size=1)
+
+    results = await asyncio.gather(batcher.submit(None), batcher.submit(1), return_exceptions=True)
+
+    assert [type(result) for result in results] == [StoreError, StoreError]
+    assert await batcher.submit(1) == 2
+
+
+async def test_full_queue_refuses():
+    batcher = Batcher(GatedProcessor(), max_batch_size=1, max_queue_size=2)
+    pending = [asyncio.create_task(batcher.submit(value)) for value in range(3)]
+
+    with pytest.raises(StoreError, match="2 requests are waiting"):
+        await pending[2]
+    await batcher.close()
+    results = await asyncio.gather(*pending[:2], return_exceptions=True)
+    assert all(isinstance(result, asyncio.CancelledError) for result in results)

@@ -1,0 +1,257 @@
+"""The store contract. Every test runs on SQLite and on three real MongoDB replicas."""
+
+import asyncio
+import random
+
+import pytest
+
+from lattice_exchange.protocol.errors import ErrorCode
+from lattice_exchange.store.base import (
+    MAX_VALUE_BYTES,
+    LeaseLostError,
+    Put,
+    RowChanges,
+    StoreError,
+)
+from lattice_exchange.store.blobs import CHUNK_BYTES, delete_blob, get_blob, put_blob
+from lattice_exchange.store.leases import LeaseManager
+
+pytestmark = pytest.mark.anyio
+
+
+class IncrementProgram:
+    """Follows a pointer row to a counter row, and increments the counter."""
+
+    def list_required_keys(self, rows):
+        pointer = rows.get("ledger/pointer")
+        return ["ledger/pointer"] + ([pointer.decode()] if pointer else [])
+
+    def compute_changes(self, rows):
+        if rows["ledger/pointer"] is None:
+            return RowChanges(inserts={"ledger/pointer": b"ledger/count", "ledger/count": b"1"})
+        return RowChanges(updates={"ledger/count": b"%d" % (int(rows["ledger/count"]) + 1)})
+
+
+class FailingProgram(IncrementProgram):
+    def compute_changes(self, rows):
+        raise ZeroDivisionError
+
+
+class ManualClock:
+    def __init__(self, now=0.0):
+        self.now = now
+
+    def __call__(self):
+        return self.now
+
+
+async def list_keys(store, prefix, **options):
+    return [document.key for document in await store.scan(prefix, **options)]
+
+
+async def test_write_is_visible_to_another_client(store, other_store):
+    await store.put("a", b"\x00\xff", expires_at=12.5)
+    document = await other_store.get("a")
+    assert (document.value, document.expires_at) == (b"\x00\xff", 12.5)
+
+    await store.delete("a")
+    assert await other_store.get("a") is None
+
+
+async def test_get_many_returns_only_existing_documents(store):
+    await store.put_many([Put(f"k{index}", b"%d" % index) for index in range(1500)])
+
+    documents = await store.get_many(f"k{index}" for index in range(1000, 2000))
+
+    assert {key: item.value for key, item in documents.items()} == {
+        f"k{index}": b"%d" % index for index in range(1000, 1500)
+    }
+    assert await store.get_many([]) == {}
+
+
+async def test_scan_is_ordered_and_stays_within_prefix(store):
+    keys = ["p/", "p/%", "p/B", "p/a", "p/a/b", "p/é", "p/😀"]
+    await store.put_many([Put(key, b"") for key in ["p", "p0", "o/z", *reversed(keys)]])
+
+    assert await list_keys(store, "p/") == keys
+    assert await list_keys(store, "p/", after="p/a", limit=2) == ["p/a/b", "p/é"]
+    assert await list_keys(store, "p/", after="p/a", limit=2, reverse=True) == ["p/B", "p/%"]
+    assert await list_keys(store, "p/", after="a") == keys
+    assert await list_keys(store, "p/", after="z") == []
+    assert [document.key async for document in store.iterate("p/", page_size=2)] == keys
+
+
+async def test_compare_and_swap_rejects_old_revision_of_equal_value(store):
+    first_revision = await store.compare_and_swap("a", None, b"same")
+    second_revision = await store.compare_and_swap("a", first_revision, b"same")
+
+    assert await store.compare_and_swap("a", first_revision, b"lost") is None
+    assert await store.compare_and_swap("a", None, b"lost") is None
+    assert await store.compare_and_swap("absent", second_revision, b"lost") is None
+    assert (await store.get("a")).revision == second_revision
+
+
+async def test_concurrent_put_if_absent_has_one_winner(store, other_store):
+    attempts = [(store, other_store)[i % 2].put_if_absent("a", b"%d" % i) for i in range(20)]
+    results = await asyncio.gather(*attempts)
+
+    assert results.count(True) == 1
+    assert (await store.get("a")).value == b"%d" % results.index(True)
+
+
+async def test_concurrent_updates_lose_no_increment(store, other_store):
+    await asyncio.gather(
+        *[
+            client.update_object("count", int, lambda count: (count or 0) + 1)
+            for client in [store, other_store] * 8
+        ]
+    )
+    assert await store.get_object("count", int) == 16
+
+
+async def test_write_applies_everything_or_nothing(store):
+    revision = await store.write([Put("guard", b"1"), Put("old", b"1")])
+    changes = ([Put("new", b"1")], ["old"])
+
+    assert await store.write(*changes, expected_revisions={"guard": None}) is None
+    assert await list_keys(store, "") == ["guard", "old"]
+
+    assert await store.write(*changes, expected_revisions={"guard": revision, "absent": None})
+    assert await list_keys(store, "") == ["guard", "new"]
+    assert (await store.get("guard")).revision == revision
+
+
+async def test_conditions_on_other_keys_exclude_write_skew(store, other_store):
+    for index in range(10):
+        results = await asyncio.gather(
+            store.write([Put(f"a{index}", b"")], expected_revisions={f"b{index}": None}),
+            other_store.write([Put(f"b{index}", b"")], expected_revisions={f"a{index}": None}),
+        )
+        assert results.count(None) == 1
+
+
+async def test_purge_removes_only_expired_documents(store):
+    await store.put_many([Put(f"old/{index}", b"", expires_at=10.0) for index in range(2500)])
+    await store.put_many([Put("later", b"", 10.5), Put("never", b""), Put("sold", b"", 1.0)])
+    await store.put("sold", b"")
+
+    assert await store.purge_expired(now=10.0) == 2500
+    assert await list_keys(store, "") == ["later", "never", "sold"]
+
+
+async def test_value_size_limit(store):
+    await store.put("a", bytes(MAX_VALUE_BYTES))
+    with pytest.raises(ValueError, match="MAX_VALUE_BYTES"):
+        await store.put("a", bytes(MAX_VALUE_BYTES + 1))
+    assert len((await store.get("a")).value) == MAX_VALUE_BYTES
+
+
+async def test_ledger_keys_cannot_be_written_outside_transaction(store):
+    with pytest.raises(ValueError, match="run_transaction"):
+        await store.put("ledger/head", b"")
+
+
+@pytest.mark.parametrize("size", [0, CHUNK_BYTES, 9 * CHUNK_BYTES + 1])
+async def test_blob_round_trip_and_deletion(store, other_store, size):
+    data = random.Random(size).randbytes(size)
+    await put_blob(store, "task", data)
+    assert await get_blob(other_store, "task") == data
+
+    await delete_blob(store, "task")
+    assert await get_blob(store, "task") is None
+    assert await list_keys(store, "") == []
+
+
+async def test_blob_with_changed_chunk_is_refused(store):
+    await put_blob(store, "task", bytes(CHUNK_BYTES + 1))
+    await store.put((await list_keys(store, "blob-chunk/"))[0], b"\x01")
+
+    with pytest.raises(StoreError) as raised:
+        await get_blob(store, "task")
+    assert raised.value.code is ErrorCode.INTERNAL_ERROR
+
+
+async def test_transactions_of_two_clients_are_serial(store, other_store):
+    await asyncio.gather(
+        *[client.run_transaction(IncrementProgram()) for client in [store, other_store] * 10]
+    )
+    assert (await store.get("ledger/count")).value == b"20"
+
+
+async def test_failed_transaction_releases_lock(store, other_store):
+    with pytest.raises(ZeroDivisionError):
+        await store.run_transaction(FailingProgram())
+    await other_store.run_transaction(IncrementProgram())
+    assert (await store.get("ledger/count")).value == b"1"
+
+
+async def test_snapshot_ignores_later_writes(store):
+    # Large enough to need several pages from either engine.
+    keys = [f"k{index:04d}" for index in range(400)]
+    await store.put_many([Put(key, b"old") for key in keys])
+    snapshot = store.iterate_snapshot("k")
+    documents = [await anext(snapshot)]
+
+    await store.write([Put(keys[-2], b"new"), Put("k9999", b"new")], [keys[-1]])
+    documents += [document async for document in snapshot]
+
+    assert [(item.key, item.value) for item in documents] == [(key, b"old") for key in keys]
+
+
+async def test_takeover_requires_observed_silence_and_fences_old_holder(store, other_store):
+    clock = ManualClock(now=1e9)
+    holder, candidate = LeaseManager(store, "a"), LeaseManager(other_store, "b", clock)
+    old_fence = await holder.try_acquire("job", duration_seconds=5)
+    await store.put("result", b"old", fence=old_fence)
+
+    assert await candidate.try_acquire("job") is None
+    clock.now += 6
+    await holder.renew(old_fence)
+    assert await candidate.try_acquire("job") is None
+    clock.now += 6
+    new_fence = await candidate.try_acquire("job")
+
+    await other_store.put("result", b"new", fence=new_fence)
+    with pytest.raises(LeaseLostError):
+        await store.put("result", b"stale", fence=old_fence)
+    with pytest.raises(LeaseLostError):
+        await holder.renew(old_fence)
+    await holder.release(old_fence)
+    await candidate.renew(new_fence)
+    assert (await store.get("result")).value == b"new"
+
+
+async def test_fence_stays_invalid_after_release_and_reacquisition(store):
+    leases = LeaseManager(store, "a")
+    old_fence = await leases.try_acquire("job")
+    await leases.release(old_fence)
+
+    assert await leases.try_acquire("job") is not None
+    with pytest.raises(LeaseLostError):
+        await store.put("result", b"", fence=old_fence)
+
+
+async def test_run_exclusively_excludes_others_and_releases(store, other_store):
+    async def run_competitor(fence):
+        assert not await LeaseManager(other_store, "b").run_exclusively("job", run_competitor)
+
+    assert await LeaseManager(store, "a").run_exclusively("job", run_competitor)
+    assert await list_keys(store, "") == []
+
+
+async def test_run_exclusively_cancels_work_after_lease_loss(store, other_store):
+    async def lose_lease(fence):
+        await other_store.put(fence.key, b"another holder")
+        await asyncio.Event().wait()
+
+    leases = LeaseManager(store, "a")
+    assert not await leases.run_exclusively("job", lose_lease, duration_seconds=0.2)
+
+
+async def test_status_counts_replicas(store):
+    status = await store.get_status()
+
+    assert status.is_available
+    expected_counts = {"sqlite": (1, 1), "mongodb": (3, 2)}[status.engine]
+    assert (len(status.replicas), status.quorum_size) == expected_counts
+    assert [replica.role for replica in status.replicas].count("primary") == 1

@@ -1,0 +1,126 @@
+"""Faults of one replica while the other two keep a primary."""
+
+import asyncio
+import random
+
+import msgspec
+import pytest
+from pymongo.errors import OperationFailure
+
+from lattice_exchange.protocol.certificates import CertificateAuthority, get_tls_files
+from lattice_exchange.store.mongodb_client import REPLICA_SET_NAME, create_client
+from lattice_exchange.store.replication.config import load_replica_config
+from lattice_exchange.store.replication.messages import GetStatus, Phase, ReplicationError
+from lattice_exchange.store.replication.provisioning import provision_replica_set
+from lattice_exchange.store.replication.transport import SupervisorClient
+from tests.support.replica_set import create_loopback_endpoints, run_replica_set
+from tests.support.waiting import wait_until
+
+
+@pytest.fixture(scope="module")
+def replica_set(tmp_path_factory):
+    # The small log lets a test overwrite the entries that a stopped replica needs.
+    with run_replica_set(tmp_path_factory.mktemp("replicas"), oplog_megabytes=1) as running_set:
+        yield running_set
+
+
+def assert_replica_is_complete(replica_set, index):
+    replica_set.wait_until_healthy()
+    assert replica_set.list_local_keys(index) >= replica_set.acknowledged_keys
+
+
+def test_leader_returns_with_old_disk(replica_set):
+    leader = replica_set.wait_for_primary()
+    replica_set.pause(leader)
+    replica_set.save_disk(leader)
+    replica_set.resume(leader)
+    replica_set.write_documents()
+    replica_set.kill(leader)
+    replica_set.write_documents()
+    replica_set.restore_disk(leader)
+    replica_set.start(leader)
+
+    assert_replica_is_complete(replica_set, leader)
+
+
+def test_damaged_disk_is_quarantined_and_rebuilt(replica_set):
+    index = replica_set.find_follower()
+    replica_set.write_documents()
+    replica_set.kill(index)
+    replica_set.damage_disk(index)
+    replica_set.start(index)
+
+    assert_replica_is_complete(replica_set, index)
+    assert (replica_set.files.data_directories[index] / "db.quarantined").is_dir()
+
+
+def test_replica_behind_primary_log_is_rebuilt(replica_set):
+    index = replica_set.find_follower()
+    replica_set.kill(index)
+    kill_time = replica_set.get_oplog_bounds()[1]
+
+    def overwrite_oplog():
+        replica_set.write_documents(random.Random(0).randbytes(30_000))
+        return replica_set.get_oplog_bounds()[0] > kill_time
+
+    wait_until(overwrite_oplog, "the primary has truncated its log")
+    replica_set.start(index)
+
+    assert_replica_is_complete(replica_set, index)
+    assert "too stale" in (replica_set.directory / f"supervisor-{index}.log").read_text()
+
+
+def test_full_disk_is_reported_and_left_intact(replica_set):
+    index = replica_set.find_follower()
+    replica_set.kill(index)
+    config_file = replica_set.files.replica_config_files[index]
+    original_config = config_file.read_text()
+    config_file.write_text(f"min_free_megabytes = {10**12}\n{original_config}")
+    database_path = replica_set.files.data_directories[index] / "db"
+    original_files = set(database_path.iterdir())
+    replica_set.start(index)
+
+    def get_failed_status():
+        status = replica_set.get_statuses().get(index)
+        return status if status and "bytes free" in (status.last_error or "") else None
+
+    assert wait_until(get_failed_status, "the full disk is reported").phase is Phase.STOPPED
+    assert set(database_path.iterdir()) == original_files
+    replica_set.write_documents()
+    replica_set.kill(index)
+    config_file.write_text(original_config)
+    replica_set.start(index)
+    assert_replica_is_complete(replica_set, index)
+
+
+def test_supervisor_refuses_certificates_of_other_roles_and_authorities(replica_set, tmp_path):
+    config = load_replica_config(replica_set.files.replica_config_files[0])
+    CertificateAuthority.load_or_create(tmp_path).issue_files(tmp_path, "replica", "replica-0")
+    foreign_tls = msgspec.structs.replace(get_tls_files(tmp_path), ca_file=config.tls.ca_file)
+
+    for tls in (replica_set.store_config.tls, foreign_tls):
+        client = SupervisorClient(msgspec.structs.replace(config, tls=tls))
+        with pytest.raises(ReplicationError, match="did not answer"):
+            asyncio.run(client.send_request(0, GetStatus()))
+
+
+@pytest.mark.anyio
+async def test_exchange_certificate_cannot_administer_set(replica_set):
+    config = replica_set.store_config
+    async with create_client(config.addresses, config.tls, replicaSet=REPLICA_SET_NAME) as client:
+        with pytest.raises(OperationFailure, match="not authorized"):
+            await client.admin.command("replSetGetConfig")
+
+
+def test_dead_machine_is_replaced_at_new_address(replica_set):
+    index = replica_set.wait_for_primary()
+    replica_set.write_documents()
+    replica_set.kill(index)
+    replica_set.erase_disk(index)
+    replica_set.endpoints[index] = create_loopback_endpoints(1)[0]
+    provision_replica_set(replica_set.directory, replica_set.endpoints)
+    replica_set.start(index)
+    wait_until(lambda: index in replica_set.list_voters(), "the replacement votes")
+    replica_set.wait_until_healthy()
+
+    assert replica_set.list_local_keys(index) >= replica_set.acknowledged_keys

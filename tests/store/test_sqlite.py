@@ -1,0 +1,61 @@
+import contextlib
+import sqlite3
+import stat
+import subprocess
+import sys
+
+import pytest
+
+from lattice_exchange.protocol.errors import ErrorCode
+from lattice_exchange.store.base import StoreError
+from lattice_exchange.store.sqlite import SqliteStore
+
+pytestmark = pytest.mark.anyio
+
+INCREMENT_AND_CRASH = """
+import asyncio, os, signal, sys
+from lattice_exchange.store.sqlite import SqliteStore
+
+async def main():
+    store = await SqliteStore.open(sys.argv[1], timeout_seconds=120)
+    for _ in range(50):
+        await store.update_object("count", int, lambda count: (count or 0) + 1)
+    os.kill(os.getpid(), signal.SIGKILL)
+
+asyncio.run(main())
+"""
+
+
+@pytest.fixture
+def shared_database(tmp_path):
+    """A database that four processes created, incremented and died on, all at once."""
+    path = tmp_path / "store.sqlite3"
+    command = [sys.executable, "-c", INCREMENT_AND_CRASH, path]
+    processes = [subprocess.Popen(command) for _ in range(4)]
+    assert [process.wait() for process in processes] == [-9] * 4
+    return path
+
+
+async def test_writes_of_killed_processes_survive(shared_database):
+    store = await SqliteStore.open(shared_database)
+    assert await store.get_object("count", int) == 200
+    await store.close()
+    assert stat.S_IMODE(shared_database.stat().st_mode) == 0o600
+
+
+async def test_held_lock_times_out_writes_but_not_reads(tmp_path):
+    store = await SqliteStore.open(tmp_path / "store.sqlite3", timeout_seconds=0.05)
+    with contextlib.closing(sqlite3.connect(tmp_path / "store.sqlite3")) as connection:
+        connection.execute("BEGIN IMMEDIATE")
+        with pytest.raises(StoreError) as raised:
+            await store.put("a", b"")
+        assert await store.get("a") is None
+    await store.close()
+    assert raised.value.code is ErrorCode.OUTCOME_UNKNOWN
+
+
+async def test_newer_format_is_refused(tmp_path):
+    with contextlib.closing(sqlite3.connect(tmp_path / "store.sqlite3")) as connection:
+        connection.execute("PRAGMA user_version = 2")
+    with pytest.raises(StoreError, match="format version 2"):
+        await SqliteStore.open(tmp_path / "store.sqlite3")
