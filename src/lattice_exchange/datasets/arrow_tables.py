@@ -22,6 +22,7 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 DecimalSeparator = Literal[".", ","]
 
 MAX_COLUMN_COUNT = limits.MAX_INPUT_WIDTH + 256
+_PARQUET_BUFFER_BYTES = 2**14
 _NUMBER_PATTERN = r"(?i)^[+-]?((\d+\.?\d*|\.\d+)(e[+-]?\d+)?|nan|inf|infinity)$"
 _MISSING_VALUE_SPELLINGS = ["", "NA", "N/A", "n/a", "#N/A", "NULL", "null", "None", "\\N"]
 
@@ -130,7 +131,9 @@ def read_parquet_blocks(path: Path, columns: ColumnNames) -> Iterator[RawBlock]:
         limits.require_plausible_compression(decoded_bytes, path.stat().st_size)
         # Text stays dictionary-encoded, so one long value is not copied into every row.
         text_paths = [item.path for item in metadata.schema if item.physical_type == "BYTE_ARRAY"]
-        with pq.ParquetFile(path, read_dictionary=text_paths, pre_buffer=False) as file:
+        # A bounded buffer reads page by page, instead of loading each column of a row group.
+        options = {"pre_buffer": False, "buffer_size": _PARQUET_BUFFER_BYTES}
+        with pq.ParquetFile(path, read_dictionary=text_paths, **options) as file:
             converter = BatchConverter(file.schema_arrow.names, columns)
             batch_size = limits.get_block_row_count(value_count // max(row_count, 1))
             completed_count = 0

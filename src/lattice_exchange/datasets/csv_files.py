@@ -5,6 +5,7 @@ import functools
 import io
 import itertools
 import re
+import statistics
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -21,6 +22,7 @@ from lattice_exchange.datasets.columns import (
     is_label_name,
     list_feature_indices,
 )
+from lattice_exchange.datasets.limits import MAX_BLOCK_ROW_COUNT
 from lattice_exchange.datasets.table import ColumnNames, RawBlock, build_file_error
 
 MAX_LINE_BYTES = 2**22
@@ -51,7 +53,7 @@ def read_csv_blocks(path: Path, columns: ColumnNames) -> Iterator[RawBlock]:
     problems = []
 
     def handle_invalid_row(row: pyarrow.csv.InvalidRow) -> str:
-        if not row.text.strip(_DELIMITERS + '"') or row.text.startswith("#"):
+        if not row.text.strip(_DELIMITERS + '"') or row.text.startswith(("#", "```")):
             return "skip"
         problems.append(
             f"row {row.number} has {row.actual_columns} fields separated by "
@@ -77,11 +79,12 @@ def read_csv_blocks(path: Path, columns: ColumnNames) -> Iterator[RawBlock]:
                 ),
                 pyarrow.csv.ConvertOptions(column_types=dict.fromkeys(field_names, pa.string())),
             )
-            for block_count, batch in enumerate(batches, 1):
-                batch = _remove_empty_rows(batch)
-                if batch.num_rows:
-                    progress = (min(block_count * MAX_LINE_BYTES, file.size()), file.size())
-                    yield converter.convert_batch(batch, progress)
+            # Blocks are measured after transcoding to UTF-8.
+            block_bytes = MAX_LINE_BYTES * (2 if encoding == "utf_16" else 1)
+            for block_count, batch in enumerate(map(_remove_empty_rows, batches), 1):
+                progress = (min(block_count * block_bytes, file.size()), file.size())
+                for start in range(0, batch.num_rows, MAX_BLOCK_ROW_COUNT):
+                    yield converter.convert_batch(batch.slice(start, MAX_BLOCK_ROW_COUNT), progress)
     except (pa.ArrowException, UnicodeError):
         # Arrow's own message quotes the row.
         problems.append(
@@ -111,8 +114,7 @@ def _find_layout(sample: str, columns: ColumnNames) -> _Layout:
             if len(names) < 2 or not any(is_label_name(name, columns) for name in names):
                 continue
             data_rows = [cells for _, cells in rows[index + 1 :]]
-            # A title can mention a label name too, but the next row is then the real header.
-            if data_rows and not _is_data_row(data_rows[0], columns):
+            if data_rows and _is_title(names, data_rows, columns):
                 continue
             names = _align_names(names, data_rows[0]) if data_rows else names
             separator = _find_decimal_separator(names, data_rows, columns)
@@ -133,11 +135,15 @@ def _parse_rows(sample: str, delimiter: str) -> list[tuple[int, list[str]]]:
         return []
 
 
-def _is_data_row(cells: list[str], columns: ColumnNames) -> bool:
-    has_number = any(_NUMBER_PATTERN.fullmatch(cell) for cell in cells)
-    # A data frame's default column names are numbers, so a number does not prove a data row.
-    is_header = "0" in cells and "1" in cells and any(is_label_name(c, columns) for c in cells)
-    return has_number and not is_header
+def _is_title(names: list[str], next_rows: list[list[str]], columns: ColumnNames) -> bool:
+    """Return whether `names`, which mentions a label name, is text above the real header."""
+    has_numbers = any(_NUMBER_PATTERN.fullmatch(cell) for cell in next_rows[0])
+    # A data frame's default column names are numbers, so numbers do not prove a data row.
+    has_numbered_header = "0" in next_rows[0] and any(
+        is_label_name(cell, columns) for cell in next_rows[0]
+    )
+    usual_field_count = statistics.median(sum(map(bool, cells)) for cells in next_rows)
+    return not has_numbers or has_numbered_header or sum(map(bool, names)) < usual_field_count / 2
 
 
 def _align_names(names: list[str], cells: list[str]) -> list[str]:
