@@ -8,7 +8,7 @@ import ssl
 import subprocess
 import sys
 import threading
-from contextlib import closing
+from contextlib import closing, contextmanager
 from pathlib import Path
 
 import msgspec
@@ -129,6 +129,16 @@ class ScriptedGateway:
         """Stop the one of the two listeners that the node is using."""
         (server,) = (server for server in self._servers if server.connections)
         self._run(self._close_server(server))
+
+    @contextmanager
+    def freeze(self):
+        """Block the event loop, leaving its connections open."""
+        thawed = threading.Event()
+        self._loop.call_soon_threadsafe(thawed.wait)
+        try:
+            yield
+        finally:
+            thawed.set()
 
     def request(self, message):
         """Return the node's reply, or its `RefusalCode`."""

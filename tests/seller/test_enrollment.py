@@ -114,6 +114,17 @@ def test_node_fails_over_to_another_gateway(node, gateway, commitment_id):
     assert audit_possession(gateway, commitment_id) is True
 
 
+def test_node_leaves_a_gateway_that_has_stopped(node, gateway):
+    node.start(initial_data_file=None)
+    gateway.wait_for_heartbeat(lambda heartbeat: True)
+    channel = gateway.channel
+
+    with gateway.freeze():
+        wait_until(lambda: "connection closed" in node.log_file.read_text(), "the node gives up")
+
+    wait_until(lambda: gateway.channel not in (None, channel), "the node reconnects")
+
+
 def test_certificate_is_renewed_at_half_of_its_lifetime(node, gateway):
     files = node.config.tls
     request = certificates.create_signing_request(Path(files.key_file))

@@ -103,7 +103,7 @@ def test_guide(cluster, tmp_path):
         assert payment.status == "settled"
         statement = guide.run_command("statement")
         assert payment.amount_cents in [entry["amount_cents"] for entry in statement["earnings"]]
-        assert {"enrollment", "possession"} <= {audit["kind"] for audit in statement["audits"]}
+        assert {"enrollment", "payment"} <= {audit["kind"] for audit in statement["audits"]}
 
         guide.run_command("pause")
         wait_until(lambda: not find_quote(buyer, task), "the clinic is no longer quoted")

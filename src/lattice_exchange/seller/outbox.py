@@ -14,10 +14,11 @@ from lattice_exchange.protocol.seller_channel import Channel, FrameKind, Socket
 from lattice_exchange.protocol.seller_messages import MAX_FRAME_BYTES, Heartbeat, Message
 from lattice_exchange.seller.config import SellerConfig
 from lattice_exchange.seller.documents import SentMessage
+from lattice_exchange.seller.keepalive import PING_INTERVAL_SECONDS, MonitoredConnection
 from lattice_exchange.seller.state import SellerState
 
 REQUEST_TIMEOUT_SECONDS = 30.0
-_KEEPALIVE_SECONDS = 10.0
+_OPEN_TIMEOUT_SECONDS = 5.0
 
 
 class Outbox(Channel):
@@ -67,9 +68,10 @@ async def open_outbox(
         proxy=config.proxy_url,
         compression=None,
         max_size=MAX_FRAME_BYTES,
-        open_timeout=_KEEPALIVE_SECONDS,
-        ping_interval=_KEEPALIVE_SECONDS,
-        ping_timeout=_KEEPALIVE_SECONDS,
+        open_timeout=_OPEN_TIMEOUT_SECONDS,
+        ping_interval=PING_INTERVAL_SECONDS,
+        ping_timeout=None,
+        create_connection=MonitoredConnection,
         close_timeout=1.0,
         user_agent_header=None,
     ) as socket:
