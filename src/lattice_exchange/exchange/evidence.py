@@ -69,6 +69,7 @@ class EvidenceStore:
         self._pilots: dict[str, PilotEntry] = {}
         self._solo_pilot_ids: defaultdict[str, tuple[str, ...]] = defaultdict(tuple)
         self._joint_pilot_ids: tuple[str, ...] = ()
+        self._outcome_audited_ids: set[str] = set()
         self._original_ids: dict[str, str] = {}
         self._latest_ids: dict[str, str] = {}
         self._shared_read = CoalescedCall(self._read_log)
@@ -102,6 +103,10 @@ class EvidenceStore:
     def get_joint_pilot_ids(self) -> tuple[str, ...]:
         """Return the usable joint pilots, outcome audits and training jobs, oldest first."""
         return self._joint_pilot_ids
+
+    def has_outcome_pilot(self, commitment_id: str) -> bool:
+        """Return whether the table of `commitment_id` has completed an outcome audit's pilot."""
+        return self.get_original_id(commitment_id) in self._outcome_audited_ids
 
     async def get_sketch(self, commitment_id: str) -> Sketch:
         """Return the audited sketch of a commitment that is or was listed."""
@@ -192,6 +197,8 @@ class EvidenceStore:
             self._solo_pilot_ids[entry.commitment_ids[0]] += (entry.pilot_id,)
         elif entry.has_checkpoints:
             self._joint_pilot_ids += (entry.pilot_id,)
+        if entry.has_checkpoints and entry.kind == "outcome":
+            self._outcome_audited_ids.update(entry.commitment_ids)
 
 
 def _build_log_key(number: int) -> str:

@@ -35,7 +35,7 @@ OUTCOME_AUDIT_FAILED_REASON = "outcome_audit_failed"
 LearningCurve = list[tuple[float, float]]  # (effective size, gain), in order of size
 
 _MIN_GAIN_AT_RISK = 0.5
-_FIRST_SALE_FACTOR = 3.0
+_UNAUDITED_TABLE_FACTOR = 3.0
 _HIGH_PRICE_POINTS = 10.0
 _SHORTFALL_MARGIN_POINTS = 4.0
 _MIN_POINTS_PER_DOUBLING = 3.0
@@ -64,18 +64,15 @@ class OutcomeAuditor:
     def __init__(self, node: NodeContext, runner: PilotRunner) -> None:
         self._node = node
         self._runner = runner
-        self._sold_commitment_ids: set[str] = set()
 
     def draw_selection(self, quote: Quote) -> bool:
-        """Decide at random whether to audit `quote`, favouring first sales and high prices."""
-        commitment_ids = {line.commitment_id for line in quote.lines}
-        is_first_sale = not commitment_ids <= self._sold_commitment_ids
-        self._sold_commitment_ids |= commitment_ids
+        """Decide at random whether to audit `quote`: more often for high prices and new tables."""
         if compute_paid_gain(quote) - quote.surrogate_gain < _MIN_GAIN_AT_RISK:
             return False
         probability = self._node.config.market.outcome_audit_share
         probability *= max(1.0, quote.priced_gain / _HIGH_PRICE_POINTS)
-        probability *= _FIRST_SALE_FACTOR if is_first_sale else 1.0
+        if not all(self._node.evidence.has_outcome_pilot(x.commitment_id) for x in quote.lines):
+            probability *= _UNAUDITED_TABLE_FACTOR
         return _random.random() < probability
 
     async def audit_purchase(self, payment_id: str, quote: Quote) -> str | None:

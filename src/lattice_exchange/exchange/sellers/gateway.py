@@ -10,10 +10,12 @@ import ssl
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
+from typing import cast
 
 import structlog
 from cryptography import x509
 from websockets.asyncio.server import Server, ServerConnection, serve
+from websockets.exceptions import ConnectionClosed
 
 from lattice_exchange.exchange.audits.possession import PossessionAuditor
 from lattice_exchange.exchange.node_context import NodeContext
@@ -55,6 +57,16 @@ _websockets_logger = logging.getLogger(f"{__name__}.websockets")
 _websockets_logger.setLevel(logging.CRITICAL)
 
 
+class _MeteredConnection(ServerConnection):
+    """Notes the arrival of bytes, since heartbeats queue behind a large upload on a slow link."""
+
+    has_received_data = False
+
+    def data_received(self, data: bytes) -> None:
+        self.has_received_data = True
+        super().data_received(data)
+
+
 class Gateway:
     """Accepts connections and keeps `router.sessions` and this node's presence current."""
 
@@ -64,7 +76,7 @@ class Gateway:
         self._auditor = auditor
         self._credentials = SellerCredentials(node)
         self._requests = SellerRequestHandler(node, self._credentials)
-        self._connections: dict[SellerSession, ServerConnection] = {}
+        self._connections: dict[SellerSession, _MeteredConnection] = {}
 
     def create_server(self) -> Server:
         """Return the listener, which runs while it is entered as an asynchronous context."""
@@ -81,20 +93,28 @@ class Gateway:
             close_timeout=1.0,
             logger=_websockets_logger,
             process_request=_raise_frame_limit,
+            create_connection=_MeteredConnection,
         )
 
     async def monitor_sessions(self) -> None:
         """Act on silence and on revocation. Call it every `MONITOR_INTERVAL_SECONDS`."""
         config = self._node.config.market
         max_silence_seconds = max(_DISCONNECT_SILENCE_SECONDS, 2 * config.presence_timeout_seconds)
+        upload_seconds = config.heartbeat_interval_seconds + 2 * MONITOR_INTERVAL_SECONDS
         for session, connection in self._connections.items():
             session.silent_seconds += MONITOR_INTERVAL_SECONDS
             session.replenish_requests(MONITOR_INTERVAL_SECONDS)
-            if session.silent_seconds > max_silence_seconds or not self._credentials.is_authorized(
-                session.seller_id, session.key_hash
-            ):
+            is_uploading = connection.has_received_data and session.silent_seconds > upload_seconds
+            connection.has_received_data = False
+            if not self._credentials.is_authorized(session.seller_id, session.key_hash):
                 connection.transport.abort()
-            elif session.silent_seconds > config.presence_timeout_seconds:
+            elif is_uploading:
+                # The seller's pings are queued too, so it gets an unsolicited pong (RFC 6455).
+                session.silent_seconds = min(session.silent_seconds, max_silence_seconds / 2)
+                session.tasks.start_task("pong", _send_pong, connection)
+            elif session.silent_seconds > max_silence_seconds:
+                connection.transport.abort()
+            if session.silent_seconds > config.presence_timeout_seconds:
                 session.update_presence(is_responsive=False)
 
     async def _serve_connection(self, connection: ServerConnection) -> None:
@@ -110,14 +130,16 @@ class Gateway:
                 await self._serve_peer(connection)
             elif identity.role == "seller":
                 certificate = x509.load_der_x509_certificate(ssl_object.getpeercert(True))
-                await self._serve_seller(connection, identity.name, certificate)
+                await self._serve_seller(
+                    cast(_MeteredConnection, connection), identity.name, certificate
+                )
         except LatticeError as error:
             _logger.warning("gateway_connection_refused", identity=identity, error=str(error))
         except Exception:
             _logger.exception("gateway_connection_failed", identity=identity)
 
     async def _serve_seller(
-        self, connection: ServerConnection, seller_id: str, certificate: x509.Certificate
+        self, connection: _MeteredConnection, seller_id: str, certificate: x509.Certificate
     ) -> None:
         key_hash = hash_certificate_key(certificate)
         await self._node.directory.refresh()
@@ -169,6 +191,11 @@ class Gateway:
                     channel, request.request, Message, request.timeout_seconds
                 )
         raise RefusedError(RefusalCode.INVALID_REQUEST)
+
+
+async def _send_pong(connection: ServerConnection) -> None:
+    with suppress(ConnectionClosed):
+        await connection.pong()
 
 
 def _raise_frame_limit(connection: ServerConnection, _: object) -> None:

@@ -1,5 +1,6 @@
 """A seller's enrollment, connection and pilot progress, as the seller and the operator see it."""
 
+import asyncio
 from collections.abc import Sequence
 from typing import Literal
 
@@ -18,7 +19,7 @@ async def list_seller_statuses(node: NodeContext, seller_ids: Sequence[str]) -> 
     """Return the status of each of `seller_ids`, in order."""
     presences = dict(node.presence.sellers)
     listings = dict((await node.ledger.get_catalogue()).listings)
-    await node.evidence.refresh()
+    await asyncio.gather(node.evidence.refresh(), node.directory.refresh())
     unlisted_ids = [seller_id for seller_id in seller_ids if seller_id not in listings]
     enrollments = await get_enrollments(node.store, unlisted_ids)
     for seller_id, enrollment in enrollments.items():
@@ -38,11 +39,16 @@ def _build_status(
     presence: Presence | None,
 ) -> SellerStatus:
     state, reason = _classify_state(listing, enrollment, presence)
-    status = SellerStatus(seller_id=seller_id, state=state, reason=reason)
+    party = node.directory.get_party(seller_id)
+    is_paused = party is not None and party.paused
+    status = SellerStatus(seller_id=seller_id, state=state, reason=reason, paused=is_paused)
     if listing is not None:
         status = msgspec.structs.replace(
             status,
             commitment_id=listing.commitment_id,
+            quotable=listing.is_listed
+            and node.market_cache.is_up_to_date(listing)
+            and not node.selector.get_unavailable_reason(listing, node.market_cache.snapshot, None),
             row_count=node.evidence.get_row_count(listing.commitment_id),
             completed_pilot_count=len(node.evidence.get_solo_pilot_ids(listing.commitment_id)),
         )
@@ -53,7 +59,7 @@ def _build_status(
     return msgspec.structs.replace(
         status,
         online=presence.is_responsive,
-        paused=presence.heartbeat.policy.paused,
+        paused=is_paused or presence.heartbeat.policy.paused,
         node_id=presence.node_id,
         pending_pilot_count=int(
             state == "listed" and (presence.has_pilots_due or is_heartbeat_behind)

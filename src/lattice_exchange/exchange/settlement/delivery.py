@@ -1,7 +1,7 @@
 """Turns a settled payment into a model, and releases the sellers' credits.
 
-The model from stored evidence can always be built, so delivery does not depend on any seller. A
-training job, where there is one, only adds to that evidence.
+The model from stored evidence can always be built, so delivery does not depend on any seller. Where
+the purchase has a training job, the buyer gets whichever model scores higher on its task.
 """
 
 import asyncio
@@ -12,6 +12,7 @@ from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.node_context import NodeContext
 from lattice_exchange.exchange.settlement.purchases import (
     DeliveryResult,
+    ModelSource,
     Purchase,
     PurchasedModel,
     PurchaseStore,
@@ -22,13 +23,13 @@ from lattice_exchange.exchange.worker_state import MarketFiles
 from lattice_exchange.ledger.types import Payment, PaymentStatus
 from lattice_exchange.models import export
 from lattice_exchange.models.network import split_layers
+from lattice_exchange.models.private_training import get_input_scale
 from lattice_exchange.protocol.api_payments import Delivery
 from lattice_exchange.protocol.api_quotes import Quote
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.valuation.context import get_input_scale
 from lattice_exchange.valuation.delivery import build_deliverable_model
 from lattice_exchange.valuation.pilot_planning import get_pilot_width, plan_training_job
-from lattice_exchange.valuation.pilots import decode_parameters, encode_parameters
+from lattice_exchange.valuation.pilots import PilotResult, decode_parameters, encode_parameters
 
 # A job spends privacy that the sellers never get back, so it must have this many points to gain.
 _MIN_JOB_HEADROOM = 0.5
@@ -59,6 +60,7 @@ class DeliveryService:
             dimension=schema.dimension,
             class_count=schema.class_count,
             hidden_units=get_pilot_width(task.model),
+            weights=[line.weight for line in quote.lines],
         )
         return None if plan is None else PilotJob("training_job", plan, quote.buyer_id)
 
@@ -122,45 +124,53 @@ class DeliveryService:
         await self._deliveries.close()
 
     async def _deliver_model(self, payment: Payment) -> None:
-        purchase = await self._purchases.get_purchase(payment.payment_id)
+        node, payment_id = self._node, payment.payment_id
+        purchase = await self._purchases.get_purchase(payment_id)
         if (result := purchase.result) is None:
-            quote = purchase.decode_quote()
+            job_results = []
             if purchase.job is not None:
                 async with self._job_slots:
-                    await self._runner.run_job(purchase.job)
-            model, gain, pilot_id = await self._build_model(quote)
-            is_trained = purchase.job is not None and pilot_id == purchase.job.plan.pilot_id
+                    entry = await self._runner.run_job(purchase.job)
+                job_results = await node.evidence.get_pilot_results([entry.pilot_id])
+            quote = purchase.decode_quote()
+            commitment_ids = {line.seller_id: line.commitment_id for line in quote.lines}
+            snapshot = await node.market_cache.get_purchase_snapshot(commitment_ids)
+            task_file = await node.tasks.get_task_file(quote.buyer_id, quote.task_id)
+            gain, source, model = await node.workers.run(
+                _select_model, snapshot.files, task_file, tuple(commitment_ids), job_results
+            )
             result = DeliveryResult(
-                "training_job" if is_trained else "surrogate",
-                round(gain, _GAIN_DECIMALS),
-                compute_refunds(quote, gain),
+                source, round(gain, _GAIN_DECIMALS), compute_refunds(quote, gain)
             )
-            result = await self._purchases.record_delivery(
-                payment.payment_id, purchase, result, model
-            )
-        await self._node.ledger.release_credits(payment.payment_id, result.refunds)
-
-    async def _build_model(self, quote: Quote) -> tuple[PurchasedModel, float, str | None]:
-        commitment_ids = {line.seller_id: line.commitment_id for line in quote.lines}
-        snapshot = await self._node.market_cache.get_purchase_snapshot(commitment_ids)
-        task_file = await self._node.tasks.get_task_file(quote.buyer_id, quote.task_id)
-        return await self._node.workers.run(
-            _train_model, snapshot.files, task_file, tuple(commitment_ids)
-        )
+            result = await self._purchases.record_delivery(payment_id, purchase, result, model)
+        await node.ledger.release_credits(payment_id, result.refunds)
 
 
-def _train_model(
-    files: MarketFiles, task_file: FilePath, seller_ids: tuple[str, ...]
-) -> tuple[PurchasedModel, float, str | None]:
-    """Return the best model that the evidence gives, its gain, and the pilot that it came from."""
-    model = build_deliverable_model(
+def _select_model(
+    files: MarketFiles,
+    task_file: FilePath,
+    seller_ids: tuple[str, ...],
+    job_results: list[PilotResult],
+) -> tuple[float, ModelSource, PurchasedModel]:
+    """Return the best of the model from stored evidence and the job's last checkpoint."""
+    stored = build_deliverable_model(
         worker_state.load_context(files),
         worker_state.load_task(task_file),
         worker_state.load_market(files),
         seller_ids,
     )
-    purchased = PurchasedModel(model.architecture, encode_parameters(model.parameters))
-    return purchased, model.gain, model.pilot_id
+    stored_model = PurchasedModel(stored.architecture, encode_parameters(stored.parameters))
+    candidates: list[tuple[float, ModelSource, PurchasedModel]] = [
+        (stored.gain, "surrogate", stored_model)
+    ]
+    for result in job_results:
+        for checkpoint in result.checkpoints[-1:]:
+            gain = worker_state.load_valuator(files.context, task_file).score_parameters(
+                result.architecture, decode_parameters(checkpoint.parameters)
+            )
+            model = PurchasedModel(result.architecture, checkpoint.parameters)
+            candidates.append((gain, "training_job", model))
+    return max(candidates, key=lambda candidate: candidate[0])
 
 
 def _require_not_voided(payment: Payment) -> Payment:

@@ -15,6 +15,7 @@ from lattice_exchange.exchange.evidence import PilotEntry, PilotKind
 from lattice_exchange.exchange.node_context import NodeContext
 from lattice_exchange.exchange.sellers.router import SellerRouter
 from lattice_exchange.exchange.training.rounds import Federation
+from lattice_exchange.privacy.accounting import DEFAULT_ORDER
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.seller_messages import TrainingPurpose
 from lattice_exchange.store.base import Fence, StoreError
@@ -61,6 +62,7 @@ def build_candidate(
         node.evidence.get_original_id(commitment_id),
         node.evidence.get_row_count(commitment_id),
         0.0 if presence is None else presence.get_remaining_rho(purpose),
+        DEFAULT_ORDER if presence is None else presence.heartbeat.budget.order,
     )
 
 

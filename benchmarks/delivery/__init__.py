@@ -1,0 +1,1 @@
+"""Delivered gain against quoted gain, over many purchases on a running cluster."""
