@@ -4,6 +4,8 @@ import json
 import os
 import signal
 import stat
+import subprocess
+import sys
 from pathlib import Path
 
 import numpy as np
@@ -12,6 +14,7 @@ import pytest
 
 from lattice_exchange import Client, ModelSpec
 from lattice_exchange.client import verify_receipt
+from lattice_exchange.simulation.cluster.processes import stop_cluster_on_crash
 from tests.support.cli import run_lattice, run_lattice_json
 from tests.support.clusters import generate_test_market, write_buyer_files
 from tests.support.waiting import wait_until
@@ -56,10 +59,9 @@ class ClusterCommand:
 def cluster(tmp_path_factory):
     cluster = ClusterCommand(tmp_path_factory.mktemp("cluster-command"))
     np.savez(cluster.market.get_seller_path("narrow"), features=np.ones((500, 3)), labels=[0] * 500)
-    try:
+    with stop_cluster_on_crash(cluster.state_directory):
         cluster.summary = cluster.start("--nodes", 2, "--workers", 1)
         yield cluster
-    finally:
         cluster.stop()
 
 
@@ -158,3 +160,19 @@ def test_down_leaves_no_process_even_if_one_is_paused(cluster):
     cluster.stop()
 
     assert cluster.list_processes() == []
+
+
+def test_cluster_of_a_killed_python_program_is_stopped(tmp_path):
+    cluster = ClusterCommand(tmp_path)
+    code = f"""
+import os
+from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
+options = ClusterOptions(replica_count=1, worker_count=1, wait_for_pilots=False)
+with LocalCluster("{cluster.market.root}", "{cluster.state_directory}", options):
+    os.kill(os.getpid(), 9)
+"""
+
+    assert subprocess.run([sys.executable, "-c", code]).returncode == -signal.SIGKILL
+
+    assert len(cluster.read_pids()) == 3
+    wait_until(lambda: not cluster.list_processes(), "the watchdog stops every process")

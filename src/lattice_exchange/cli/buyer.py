@@ -123,6 +123,9 @@ def request_quote(
     budget_cents: Annotated[
         int | None, typer.Option(help="Search for a mix of at most this price.")
     ] = None,
+    excluded_seller_ids: Annotated[
+        list[str] | None, typer.Option("--exclude", help="Repeat for each seller to leave out.")
+    ] = None,
     require_all: Annotated[
         bool, typer.Option("--require-all", help="Fail instead of returning a partial quote.")
     ] = False,
@@ -139,6 +142,7 @@ def request_quote(
             max_seller_count=max_seller_count,
             budget_cents=budget_cents,
             require_all=require_all,
+            excluded_seller_ids=excluded_seller_ids or (),
         )
     if id_only:
         print(result.quote_id if isinstance(result, Quote) else result.job_id)

@@ -93,6 +93,7 @@ class Client(AccountHolderClient):
         max_seller_count: int | None = None,
         budget_cents: int | None = None,
         require_all: bool = False,
+        excluded_seller_ids: Iterable[str] = (),
     ) -> Quote:
         """Value the mix `seller_ids`, or search for the best mix if a limit is set.
 
@@ -102,9 +103,15 @@ class Client(AccountHolderClient):
             max_seller_count: The most sellers that the search may choose.
             budget_cents: The highest price that the search may reach.
             require_all: Raise `seller_unavailable` instead of returning a partial quote.
+            excluded_seller_ids: Sellers to leave out, such as those already bought.
         """
         request = QuoteRequest(
-            _get_task_id(task), _list_ids(seller_ids), max_seller_count, budget_cents, require_all
+            _get_task_id(task),
+            _list_ids(seller_ids),
+            max_seller_count,
+            budget_cents,
+            require_all,
+            frozenset(_list_ids(excluded_seller_ids) or ()),
         )
         return self._verify_quote(self.transport.call(api_routes.CREATE_QUOTE, request))
 
@@ -129,11 +136,17 @@ class Client(AccountHolderClient):
         max_seller_count: int | None = None,
         budget_cents: int | None = None,
         require_all: bool = False,
+        excluded_seller_ids: Iterable[str] = (),
         idempotency_key: str | None = None,
     ) -> ValuationJob:
         """Start `request_quote` as a job that survives the loss of the client or of a node."""
         request = QuoteRequest(
-            _get_task_id(task), _list_ids(seller_ids), max_seller_count, budget_cents, require_all
+            _get_task_id(task),
+            _list_ids(seller_ids),
+            max_seller_count,
+            budget_cents,
+            require_all,
+            frozenset(_list_ids(excluded_seller_ids) or ()),
         )
         job_request = ValuationJobRequest(_ensure_key(idempotency_key), quote=request)
         return self.transport.call(api_routes.SUBMIT_VALUATION, job_request)

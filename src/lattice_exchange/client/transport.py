@@ -4,7 +4,6 @@ Every route is safe to repeat: tasks are identified by content, payments and tra
 idempotency key, and a duplicate quote commits nobody to anything.
 """
 
-import hashlib
 import itertools
 import random
 import ssl
@@ -13,14 +12,16 @@ import uuid
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from typing import TypeVar, cast
+from typing import Any, TypeVar, cast
 
 import httpx
 import msgspec
 
 from lattice_exchange.client.errors import InputError, OutcomeUnknownError, build_error
+from lattice_exchange.client.routing import NodeRouter
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import MESSAGEPACK_MEDIA_TYPE, ErrorResponse, Page, RequestBody
+from lattice_exchange.protocol.api_quotes import TaskRequest, derive_task_id
 from lattice_exchange.protocol.api_routes import Route
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
@@ -31,8 +32,6 @@ CONNECT_TIMEOUT_SECONDS = 5.0
 # Deadline for a response while another node has not been tried. A paused or partitioned node
 # keeps its connections open, so only a timeout reveals it.
 FAILOVER_TIMEOUT_SECONDS = 20.0
-# How long a node that failed is tried only after the others.
-FAILURE_PENALTY_SECONDS = 30.0
 INITIAL_BACKOFF_SECONDS = 0.1
 MAX_BACKOFF_SECONDS = 2.0
 PAGE_SIZE = 500
@@ -54,7 +53,7 @@ _INCONCLUSIVE_CODES = (
 
 @dataclass(frozen=True)
 class _Request:
-    route: Route[object]
+    route: Route[Any]
     path: str
     query: Mapping[str, str | float]
     content: bytes | None
@@ -84,9 +83,8 @@ class Transport:
         retry_seconds: float,
         http_transport: httpx.BaseTransport | None = None,
     ) -> None:
-        self._api_urls = _parse_api_urls(api_urls)
+        self._router = NodeRouter(_parse_api_urls(api_urls))
         self._default_affinity_key = uuid.uuid4().hex
-        self._penalty_end_times = dict.fromkeys(self._api_urls, 0.0)
         self._timeout_seconds = timeout_seconds
         self._retry_seconds = retry_seconds
         api_key = api_key.strip()
@@ -112,18 +110,18 @@ class Transport:
     ) -> ResponseT:
         """Send one request, with retries, and return its decoded response."""
         encode = msgspec.msgpack.encode if route.is_upload else msgspec.json.encode
-        content = self._send_with_retries(
-            _Request(
-                cast(Route[object], route),
-                route.format_path(**path_parameters),
-                query or {},
-                None if body is None else encode(body, enc_hook=_encode_array_value),
-                getattr(body, "task_id", self._default_affinity_key),
-            )
+        content = None if body is None else encode(body, enc_hook=_encode_array_value)
+        if content is not None and isinstance(body, TaskRequest):
+            affinity_key = derive_task_id(content)
+        else:
+            affinity_key = getattr(body, "task_id", self._default_affinity_key)
+        path = route.format_path(**path_parameters)
+        response = self._send_with_retries(
+            _Request(route, path, query or {}, content, affinity_key)
         )
         if route.response_type is bytes:
-            return cast(ResponseT, content)
-        return msgspec.json.decode(content, type=route.response_type)
+            return cast(ResponseT, response)
+        return msgspec.json.decode(response, type=route.response_type)
 
     def iterate_items(self, route: Route[Page[ItemT]]) -> Iterator[ItemT]:
         """Yield the items of a paged route, requesting each page when it is reached."""
@@ -137,19 +135,20 @@ class Transport:
 
     def _send_with_retries(self, request: _Request) -> bytes:
         """Try each node in turn, then repeat with backoff for `retry_seconds`."""
-        api_urls = self._order_nodes(request.affinity_key)
+        api_urls = self._router.order_nodes(request.affinity_key)
         delays = iterate_backoff_delays()
         deadline = None
         is_ambiguous = False
         for attempt_count, api_url in enumerate(itertools.cycle(api_urls), start=1):
-            result = self._send_once(api_url, request, attempt_count < len(api_urls))
+            with self._router.track_request(api_url):
+                result = self._send_once(api_url, request, attempt_count < len(api_urls))
             if isinstance(result, bytes):
                 return result
             is_ambiguous |= result.is_ambiguous
             if result.code not in _RETRYABLE_CODES:
                 break
             if result.code is not ErrorCode.RATE_LIMITED:
-                self._penalty_end_times[api_url] = time.monotonic() + FAILURE_PENALTY_SECONDS
+                self._router.record_failure(api_url)
             deadline = deadline or time.monotonic() + self._retry_seconds
             if attempt_count % len(api_urls) == 0:
                 delay_seconds = result.retry_after_seconds + next(delays)
@@ -157,17 +156,6 @@ class Transport:
                     break
                 time.sleep(delay_seconds)
         raise _build_final_error(request.route, cast(_Failure, result), is_ambiguous)
-
-    def _order_nodes(self, affinity_key: str) -> list[str]:
-        """Order the nodes by rendezvous hashing, so that a task reaches the node that caches it."""
-        now = time.monotonic()
-        return sorted(
-            self._api_urls,
-            key=lambda api_url: (
-                max(now, self._penalty_end_times[api_url]),
-                hashlib.sha256(f"{api_url} {affinity_key}".encode()).digest(),
-            ),
-        )
 
     def _send_once(
         self, api_url: str, request: _Request, has_untried_node: bool
@@ -215,7 +203,7 @@ def _parse_failure(api_url: str, response: httpx.Response) -> _Failure:
     )
 
 
-def _build_final_error(route: Route[object], failure: _Failure, is_ambiguous: bool) -> LatticeError:
+def _build_final_error(route: Route[Any], failure: _Failure, is_ambiguous: bool) -> LatticeError:
     if is_ambiguous and route in _FUND_MOVING_ROUTES and failure.code in _INCONCLUSIVE_CODES:
         return OutcomeUnknownError(
             ErrorCode.OUTCOME_UNKNOWN, f"{failure.message}; retry with the same idempotency_key"

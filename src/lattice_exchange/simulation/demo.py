@@ -1,6 +1,5 @@
 """One purchase on a local market: a rejected liar, a quote, a payment and a failed audit."""
 
-import signal
 import tempfile
 import time
 from pathlib import Path
@@ -112,9 +111,5 @@ def _print_step(description: str) -> None:
 
 
 if __name__ == "__main__":
-    for signal_number in (signal.SIGTERM, signal.SIGHUP):
-        signal.signal(
-            signal_number, signal.default_int_handler
-        )  # Stops the cluster, as Ctrl-C does.
     with tempfile.TemporaryDirectory(prefix="lattice-demo-") as temporary_directory:
         run_demo(Path(temporary_directory))

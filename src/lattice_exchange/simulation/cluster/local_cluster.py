@@ -5,6 +5,7 @@ import os
 import signal
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Any, Literal, Self
 
@@ -35,7 +36,9 @@ ADMISSION_THREAD_COUNT = 8
 
 
 class LocalCluster:
-    """The processes of one market. As a context manager, it starts and stops them.
+    """The processes of one market.
+
+    As a context manager, it starts them, and stops them at its end or if this process is killed.
 
     Attributes:
         state: The content of `cluster.json`. Set by `start`.
@@ -54,11 +57,15 @@ class LocalCluster:
         self.options = options or ClusterOptions()
 
     def __enter__(self) -> Self:
-        self.start()
+        with ExitStack() as stack:
+            stack.enter_context(processes.stop_cluster_on_crash(self.state_directory))
+            self.start()
+            stack.callback(self.stop)
+            self._exit_stack = stack.pop_all()
         return self
 
     def __exit__(self, *exception_info: object) -> None:
-        self.stop()
+        self._exit_stack.close()
 
     def start(self, report_progress: ProgressCallback = lambda *_: None) -> list[SellerStatus]:
         """Start whatever is not running, and wait until each seller is listed or rejected.

@@ -11,8 +11,8 @@ import subprocess
 import sys
 import time
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence
-from contextlib import suppress
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import psutil
@@ -99,6 +99,24 @@ def kill_processes(records: Sequence[ProcessRecord]) -> None:
         while any(map(_is_alive, processes)):
             time.sleep(POLL_INTERVAL_SECONDS)
     _children[:] = [child for child in _children if child.poll() is None]
+
+
+@contextmanager
+def stop_cluster_on_crash(state_directory: Path) -> Iterator[None]:
+    """Run `lattice cluster down` if this process is killed while the context is open."""
+    # The watchdog reads a pipe that only this process holds, so the read ends when it dies.
+    script = 'read -r _; exec "$0" -m lattice_exchange cluster down --state "$1"'
+    with subprocess.Popen(
+        ["sh", "-c", script, sys.executable, state_directory],
+        stdin=subprocess.PIPE,
+        stdout=subprocess.DEVNULL,
+        stderr=subprocess.DEVNULL,
+        start_new_session=True,
+    ) as watchdog:
+        try:
+            yield
+        finally:
+            watchdog.kill()
 
 
 def read_log_tail(record: ProcessRecord, line_count: int = LOG_TAIL_LINE_COUNT) -> str:
