@@ -42,10 +42,10 @@ def prepare_markets(
     jobs: JobsOption = None,
 ) -> None:
     """Write the markets and compute their ground truth. An interrupted run resumes."""
-    for name, spec in markets.SYNTHETIC_MARKETS.items():
+    for name in markets.SYNTHETIC_MARKETS:
         market = Workspace(work_directory, name).market
         if name in (names or [name]) and not market.root.exists():
-            markets.create_synthetic_market(market, spec)
+            markets.create_synthetic_market(market, name)
     if feature_file is not None:
         market = Workspace(work_directory, feature_file.stem).market
         if not market.root.exists():

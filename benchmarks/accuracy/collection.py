@@ -60,6 +60,13 @@ class TaskSession:
 
     def buy_best_mix(self) -> QuoteRecord | None:
         """Pay for the mix that a search chooses, and score the model that is delivered."""
+        try:
+            return self._buy_best_mix()
+        except LatticeError as error:
+            self.failures.append(f"task {self.index} purchase: {error}")
+            return None
+
+    def _buy_best_mix(self) -> QuoteRecord | None:
         quote = self.client.request_quote(
             self._tasks["accuracy"], self.task.candidate_ids, max_seller_count=SEARCH_SELLER_LIMIT
         )

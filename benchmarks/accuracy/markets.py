@@ -1,6 +1,7 @@
 """The markets that docs/accuracy.md reports on. Seeds below 100 are reserved for tuning."""
 
 from pathlib import Path
+from typing import NamedTuple
 
 from benchmarks.accuracy.workload import build_tasks, write_tasks
 from lattice_exchange.datasets.reader import read_table
@@ -10,24 +11,22 @@ from lattice_exchange.simulation.partitioning import PartitionSpec, partition_ma
 
 _SELLER_COUNT = 24
 _BUYER_COUNT = 6
-_CANDIDATE_COUNT = 7
+_PARTITION_CANDIDATE_COUNT = 7
 
 
-def _build_spec(family: str, seed: int, max_rows: int, large_rows: tuple[int, ...]) -> MarketSpec:
-    return MarketSpec(
-        family=family,
-        seed=seed,
-        seller_count=_SELLER_COUNT,
-        max_seller_rows=max_rows,
-        seller_row_counts=large_rows,
-        buyer_count=_BUYER_COUNT,
-    )
+class SyntheticBenchmark(NamedTuple):
+    """A synthetic market. Ground truth costs more on wide features, which limits their sizes."""
+
+    seed: int
+    max_seller_rows: int
+    large_seller_rows: tuple[int, ...]
+    candidate_count: int
 
 
 SYNTHETIC_MARKETS = {
-    "dermatology": _build_spec("dermatology", 101, 300_000, (2_000_000, 1_000_000, 600_000)),
-    "spherical": _build_spec("spherical", 102, 150_000, (600_000,)),
-    "teacher": _build_spec("teacher", 103, 300_000, (2_000_000, 700_000)),
+    "dermatology": SyntheticBenchmark(101, 300_000, (2_000_000, 1_000_000, 600_000), 7),
+    "spherical": SyntheticBenchmark(102, 80_000, (200_000,), 5),
+    "teacher": SyntheticBenchmark(103, 200_000, (2_000_000, 700_000), 6),
 }
 PARTITION = PartitionSpec(
     seed=104,
@@ -38,21 +37,30 @@ PARTITION = PartitionSpec(
 )
 
 
-def create_synthetic_market(market: MarketDirectory, spec: MarketSpec) -> None:
-    """Generate `market` and store its requests."""
+def create_synthetic_market(market: MarketDirectory, family: str) -> None:
+    """Generate the market of `family` and store its requests."""
+    benchmark = SYNTHETIC_MARKETS[family]
+    spec = MarketSpec(
+        family=family,
+        seed=benchmark.seed,
+        seller_count=_SELLER_COUNT,
+        max_seller_rows=benchmark.max_seller_rows,
+        seller_row_counts=benchmark.large_seller_rows,
+        buyer_count=_BUYER_COUNT,
+    )
     generate_market(market.root, spec)
-    _store_tasks(market, spec.max_seller_rows)
+    _store_tasks(market, benchmark.candidate_count, benchmark.max_seller_rows)
 
 
 def create_partitioned_market(market: MarketDirectory, path: Path) -> None:
     """Partition the feature file `path` into `market` and store its requests."""
     table = read_table(path)
     partition_market(market.root, table.features, table.labels, PARTITION, row_sites=table.sites)
-    _store_tasks(market, PARTITION.seller_rows)
+    _store_tasks(market, _PARTITION_CANDIDATE_COUNT, PARTITION.seller_rows)
 
 
-def _store_tasks(market: MarketDirectory, max_candidate_rows: int) -> None:
+def _store_tasks(market: MarketDirectory, candidate_count: int, max_candidate_rows: int) -> None:
     tasks = build_tasks(
-        market, candidate_count=_CANDIDATE_COUNT, max_candidate_rows=max_candidate_rows
+        market, candidate_count=candidate_count, max_candidate_rows=max_candidate_rows
     )
     write_tasks(market, tasks)

@@ -5,6 +5,7 @@ two pilot sizes. At each size, a regression predicts the score of a mix from its
 distance to the validation set. The two predictions are extended linearly in the logarithm of size.
 """
 
+import functools
 import math
 from typing import Literal
 
@@ -69,16 +70,28 @@ def _predict_gains(truth: TruthCache, task: BenchmarkTask) -> Predictions:
     train, validation, *sellers = map(truth.load_rows, paths)
     membership = np.array([np.isin(task.seller_ids, mix) for mix in task.mixes])
     row_counts = membership * [len(labels) for _, labels in sellers]
+    mix_row_counts = row_counts.sum(axis=1, keepdims=True)
     pilot_ratios = random.dirichlet([_MIX_CONCENTRATION] * len(sellers), PILOT_MIX_COUNT)
-    ratios = np.vstack([pilot_ratios, row_counts / row_counts.sum(axis=1, keepdims=True)])
-    small, large = (
-        _predict_at_size(train, validation, sellers, task, ratios, row_count, random)
-        for row_count in PILOT_ROW_COUNTS
-    )
+    ratios = np.vstack([pilot_ratios, row_counts / mix_row_counts])
+    scores_by_size = []
+    for row_count in PILOT_ROW_COUNTS:
+        samples = [_sample_mix(sellers, mix_ratios, row_count, random) for mix_ratios in ratios]
+        # A buyer's logistic and MLP tasks have the same samples.
+        distances = truth.get_or_compute(
+            paths,
+            ("projektor distances", task.mixes, row_count, PILOT_MIX_COUNT),
+            list[float],
+            functools.partial(_compute_distances, train, validation, samples),
+        )
+        pilots = [
+            measure_scores(train, validation, [sample], task.model, seeds=(index,))
+            for index, sample in enumerate(samples[:PILOT_MIX_COUNT])
+        ]
+        scores_by_size.append(_regress_scores(pilots, np.array(distances), ratios))
     baseline = truth.get_scores(task.buyer_id, (), task.model)
     predictions = {}
     for form in FORMS:
-        scores = project_score(small[form], large[form], row_counts.sum(axis=1, keepdims=True))
+        scores = project_score(*(scores[form] for scores in scores_by_size), mix_row_counts)
         predictions[form] = {
             metric: (scores[:, index] - baseline.get_score(metric)).tolist()
             for index, metric in enumerate(METRICS)
@@ -86,26 +99,24 @@ def _predict_gains(truth: TruthCache, task: BenchmarkTask) -> Predictions:
     return predictions
 
 
-def _predict_at_size(train, validation, sellers, task, ratios, row_count, random):
-    """Fit on the first PILOT_MIX_COUNT `ratios`; return scores of the rest, by form and metric."""
+def _compute_distances(train, validation, samples) -> list[float]:
     scaler = StandardScaler().fit(train[0].astype(np.float32))
 
     def standardize_rows(features, labels):
         return scaler.transform(features.astype(np.float32)), labels
 
     target = standardize_rows(*(array[:_VALIDATION_SAMPLE_COUNT] for array in validation))
-    samples = [_sample_mix(sellers, mix_ratios, row_count, random) for mix_ratios in ratios]
-    distances = np.array([compute_dataset_distance(standardize_rows(*s), target) for s in samples])
-    pilots = [
-        measure_scores(train, validation, [sample], task.model, seeds=(index,))
-        for index, sample in enumerate(samples[:PILOT_MIX_COUNT])
-    ]
+    return [compute_dataset_distance(standardize_rows(*sample), target) for sample in samples]
+
+
+def _regress_scores(pilots, distances, ratios) -> dict[str, np.ndarray]:
+    """Fit on the leading mixes, which have `pilots`. Return the others' scores for each metric."""
     scores = np.array([[pilot.get_score(metric) for metric in METRICS] for pilot in pilots])
     predictions = {}
     for form in FORMS:
         covariates = build_covariates(form, distances / distances.mean(), ratios)
-        coefficients = np.linalg.lstsq(covariates[:PILOT_MIX_COUNT], scores)[0]
-        predictions[form] = covariates[PILOT_MIX_COUNT:] @ coefficients
+        coefficients = np.linalg.lstsq(covariates[: len(pilots)], scores)[0]
+        predictions[form] = covariates[len(pilots) :] @ coefficients
     return predictions
 
 
