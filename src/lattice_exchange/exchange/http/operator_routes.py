@@ -28,7 +28,6 @@ from lattice_exchange.protocol.api_operator import (
     PartyUpdate,
     ReplicaStatus,
     SchemaRequest,
-    SellerStatus,
     SettingsUpdate,
     TransferRequest,
 )
@@ -119,11 +118,13 @@ async def list_actions(
 @implement_route(api_routes.GET_CLUSTER_STATUS)
 async def get_cluster_status(call: ApiCall) -> ClusterStatus:
     """Return the live nodes, the replicas, and each seller's enrollment and pilot progress."""
+    await call.node.directory.refresh()
+    sellers = [party for party in call.node.directory.list_parties() if party.role == "seller"]
     store_status = await call.node.store.get_status()
     return ClusterStatus(
         nodes=await call.node.list_nodes(),
         replicas=[ReplicaStatus(item.address, item.role) for item in store_status.replicas],
-        sellers=await list_seller_statuses(call),
+        sellers=await call.market.list_seller_statuses([party.party_id for party in sellers]),
         pending_joint_pilot_count=await call.market.count_pending_joint_pilots(),
     )
 
@@ -132,28 +133,6 @@ async def get_cluster_status(call: ApiCall) -> ClusterStatus:
 async def get_metrics(call: ApiCall) -> bytes:
     """Return this node's metrics in the Prometheus text format."""
     return generate_latest(call.node.metrics.registry)
-
-
-async def list_seller_statuses(call: ApiCall) -> list[SellerStatus]:
-    """Return every seller's status, with what only this node's cache and directory know."""
-    node = call.node
-    await node.directory.refresh()
-    sellers = [party for party in node.directory.list_parties() if party.role == "seller"]
-    statuses = await call.market.list_seller_statuses([party.party_id for party in sellers])
-    listings = (await node.ledger.get_catalogue()).listings
-    await node.evidence.refresh()
-    quotable_ids = {
-        seller_id
-        for seller_id, listing in listings.items()
-        if node.market_cache.is_up_to_date(listing)
-        and not node.selector.get_unavailable_reason(listing, node.market_cache.snapshot, None)
-    }
-    return [
-        replace(
-            status, paused=status.paused or party.paused, quotable=party.party_id in quotable_ids
-        )
-        for party, status in zip(sellers, statuses, strict=True)
-    ]
 
 
 async def _record_transfer(
