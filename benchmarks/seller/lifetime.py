@@ -23,6 +23,7 @@ from lattice_exchange.seller.config import load_config
 from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
 
 MAX_MIX_SIZE = 4
+SPLITS = ("train", "validation")
 SIZE_CLASSES = ((0, 50_000), (50_000, 200_000), (200_000, 800_000), (800_000, 2**21 + 1))
 
 
@@ -74,8 +75,8 @@ def run_workload(cluster: LocalCluster, arguments: argparse.Namespace) -> list[R
         sessions = []
         for task in read_tasks(market):
             client = stack.enter_context(cluster.create_client(task.buyer_id))
-            files = [market.get_buyer_path(task.buyer_id, name) for name in ("train", "validation")]
-            sessions.append((client, client.create_task(*files, model=task.model)))
+            files = {name: market.get_buyer_path(task.buyer_id, name) for name in SPLITS}
+            sessions.append((client, client.create_task(**files, model=task.model)))
         requests = draw_requests(len(sessions), seller_ids, arguments)
 
         def count_outcomes(requests: list[Request]) -> dict[str, int]:

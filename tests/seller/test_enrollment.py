@@ -3,10 +3,12 @@
 import os
 import subprocess
 import sys
+from contextlib import suppress
 from datetime import timedelta
 from pathlib import Path
 
 import numpy as np
+import psutil
 import pytest
 from filelock import FileLock
 
@@ -151,6 +153,27 @@ def test_enrollment_waits_for_a_slot(node, gateway, tmp_path):
     slot.release()
 
     assert gateway.enroll()
+
+
+def test_worker_ends_when_idle_and_when_the_node_is_killed(node, gateway):
+    node.start(worker_idle_seconds=0.0)
+    process = psutil.Process(node.process.pid)
+    assert audit_possession(gateway, gateway.enroll()) is True
+    wait_until(lambda: not process.children(), "the idle worker exits")
+    assert process.memory_info().rss < 60 * 2**20
+
+    node.kill()
+    node.start(worker_idle_seconds=3_600.0)
+    assert audit_possession(gateway, gateway.commitment_id) is True
+    (worker,) = psutil.Process(node.process.pid).children()
+    node.kill()
+
+    def has_worker_ended():
+        with suppress(psutil.NoSuchProcess):
+            return worker.status() == psutil.STATUS_ZOMBIE
+        return True
+
+    wait_until(has_worker_ended, "the orphaned worker exits")
 
 
 def test_second_node_on_the_same_directory_is_refused(node, gateway):

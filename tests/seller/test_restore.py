@@ -4,8 +4,11 @@ import shutil
 
 import pytest
 
+from lattice_exchange.privacy.accounting import compute_gaussian_curve
 from lattice_exchange.protocol import seller_messages as messages
+from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.seller_messages import RefusalCode
+from lattice_exchange.seller.accountant import Accountant
 from lattice_exchange.seller.ingestion import SourceFile, ingest_file
 from tests.seller.harness import build_open_request, build_round_request, write_records
 
@@ -90,3 +93,20 @@ def test_nothing_is_released_until_the_exchange_holds_the_charge(node, gateway, 
     gateway.stores_checkpoints = True
     assert isinstance(gateway.request(build_round_request(0)), messages.TrainingUpdate)
     assert [entry.release_count for entry in gateway.checkpoint.spending] == [1, 1]
+
+
+def test_false_checkpoint_neither_lowers_spending_nor_damages_the_state(state):
+    accountant = Accountant(state)
+    accountant.charge({1: compute_gaussian_curve(0.5)}, "pilot")
+    spending = accountant.get_checkpoint().spending
+    lower_spending = (messages.Spending(1, "pilot", compute_gaussian_curve(0.1)),)
+
+    accountant.recover_spending(messages.Checkpoint(100, 0, lower_spending))
+    for invalid in (
+        messages.Checkpoint(2**53, 0, ()),
+        messages.Checkpoint(200, 0, (messages.Spending(1, "pilot", (1.0,)),)),
+    ):
+        with pytest.raises(LatticeError, match="invalid_request"):
+            accountant.recover_spending(invalid)
+
+    assert accountant.get_checkpoint() == messages.Checkpoint(101, 0, spending)

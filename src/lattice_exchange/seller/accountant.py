@@ -29,6 +29,8 @@ from lattice_exchange.seller.outbox import REQUEST_TIMEOUT_SECONDS
 from lattice_exchange.seller.state import SellerState
 
 _logger = logging.getLogger(__name__)
+# Far enough below the protocol's limit that a stored checkpoint always decodes.
+_MAX_ADOPTED_VALUE = 2**48
 _EMPTY_CHECKPOINT = Checkpoint(counter=0, manifest_sequence=0, spending=())
 
 
@@ -126,10 +128,7 @@ class Accountant:
 
     def _merge_checkpoint(self, other: Checkpoint) -> None:
         """Adopt any spending that this disk does not know about. Amounts only ever increase."""
-        if any(len(entry.divergences) != len(ORDERS) for entry in other.spending):
-            raise LatticeError(
-                ErrorCode.INVALID_REQUEST, f"a checkpoint must have {len(ORDERS)} divergences"
-            )
+        _validate_checkpoint(other)
         with self._state.transaction():
             local, budget = self.get_checkpoint(), self.get_budget()
             is_known = budget.merge(other.spending) == budget
@@ -157,3 +156,17 @@ class Accountant:
             for entry in combined.spending
             for batch_id in lost_ids
         ]
+
+
+def _validate_checkpoint(checkpoint: Checkpoint) -> None:
+    values: list[float] = [checkpoint.counter, checkpoint.manifest_sequence]
+    for entry in checkpoint.spending:
+        if len(entry.divergences) != len(ORDERS):
+            raise LatticeError(
+                ErrorCode.INVALID_REQUEST, f"a checkpoint entry must have {len(ORDERS)} divergences"
+            )
+        values += [entry.release_count, *entry.divergences]
+    if max(values) > _MAX_ADOPTED_VALUE:
+        raise LatticeError(
+            ErrorCode.INVALID_REQUEST, f"a checkpoint's values must be at most {_MAX_ADOPTED_VALUE}"
+        )

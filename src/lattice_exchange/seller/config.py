@@ -1,5 +1,6 @@
 """The configuration file of a seller's node."""
 
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Annotated
 
@@ -11,6 +12,12 @@ from lattice_exchange.protocol.seller_messages import Identifier
 from lattice_exchange.protocol.tls import TlsFiles
 
 GatewayUrl = Annotated[str, Meta(pattern="^wss://")]
+_PATH_FIELDS = (
+    "data_directory",
+    "initial_data_file",
+    "enrollment_lock_directory",
+    "checkpoint_file",
+)
 
 
 class SellerConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -53,12 +60,21 @@ class SellerConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit
 
 
 def load_config(path: Path) -> SellerConfig:
-    """Read a TOML configuration file.
+    """Read a TOML configuration file. Its relative paths start at its own directory.
 
     Raises:
         LatticeError: The file is missing or invalid.
     """
     try:
-        return msgspec.toml.decode(path.read_bytes(), type=SellerConfig)
+        config = msgspec.toml.decode(path.read_bytes(), type=SellerConfig)
     except (OSError, UnicodeDecodeError, msgspec.DecodeError) as error:
         raise LatticeError(ErrorCode.INVALID_FILE, f"{path}: {error}") from None
+
+    def resolve_paths(struct: msgspec.Struct, names: Iterable[str]) -> dict[str, str]:
+        values = {name: getattr(struct, name) for name in names}
+        return {
+            name: str(path.absolute().parent / value) for name, value in values.items() if value
+        }
+
+    tls = TlsFiles(**resolve_paths(config.tls, TlsFiles.__struct_fields__))
+    return msgspec.structs.replace(config, tls=tls, **resolve_paths(config, _PATH_FIELDS))
