@@ -62,6 +62,11 @@ class DataDirectory:
             shutil.rmtree(self._quarantine_path, ignore_errors=True)
             self.database_path.rename(self._quarantine_path)
 
+    def discard_quarantine_if_full(self) -> None:
+        """Reclaim the space of the previous database. Call this only while a primary exists."""
+        if self.is_full():
+            shutil.rmtree(self._quarantine_path, ignore_errors=True)
+
     def revoke_exclusion(self, config_version: int) -> None:
         """Durably record that the exclusion in this configuration no longer proves anything."""
         write_private_file(self._revocation_path, str(config_version).encode())

@@ -47,7 +47,7 @@ def build_set_config(config: ReplicaConfig, voter_indexes: Collection[int]) -> B
         "settings": {
             "electionTimeoutMillis": 2000,
             "heartbeatIntervalMillis": 500,
-            "heartbeatTimeoutSecs": 2,
+            "heartbeatTimeoutSecs": 1,
             "catchUpTimeoutMillis": 500,
             "chainingAllowed": False,
         },

@@ -41,6 +41,13 @@ _DAMAGE_EXIT_CODES = {14, 62, 100, -signal.SIGABRT, -signal.SIGSEGV, -signal.SIG
 _SERVER_PARAMETERS = {
     # Bounds how long a paused or dead exchange node keeps the ledger's lock.
     "transactionLifetimeLimitSeconds": 3,
+    # By default, a secondary waits 6 s on a silent primary and reconnects to it once, and until
+    # then acknowledges nothing for the new one. Its timeout must still follow the failure of the
+    # heartbeats, or it chooses the silent primary again. See journal/replica-failover.md.
+    "oplogNetworkTimeoutBufferSeconds": 2,
+    "oplogFetcherSteadyStateMaxFetcherRestarts": 0,
+    # By default, a copy whose source has died waits a day for it to return.
+    "initialSyncTransientErrorRetryPeriodSeconds": 10,
     "shutdownTimeoutMillisForSignaledShutdown": 0,
     "diagnosticDataCollectionEnabled": "false",
     "mirrorReads": '{"samplingRate": 0}',
@@ -77,16 +84,16 @@ class MongodServer:
     async def stop(self, *, is_graceful: bool = False) -> None:
         """End the process. Killing it loses nothing, because acknowledged writes are journaled."""
         if (process := self._process) is not None:
-            if process.returncode in _DAMAGE_EXIT_CODES and not self._directory.is_full():
-                self.crash_count += 1
             with contextlib.suppress(ProcessLookupError, TimeoutError):
                 if is_graceful:
                     process.terminate()
                     await asyncio.wait_for(process.wait(), _SHUTDOWN_TIMEOUT_SECONDS)
             with contextlib.suppress(ProcessLookupError):
                 process.kill()
-            await process.wait()
+            exit_code = await process.wait()
             self._process = None
+            if exit_code in _DAMAGE_EXIT_CODES and not self._directory.is_full():
+                self.crash_count += 1
         if (client := self._client) is not None:
             self._client = None
             with pymongo.timeout(_POLL_SECONDS):

@@ -6,6 +6,7 @@ recovery round chooses it.
 """
 
 import asyncio
+import logging
 import signal
 import time
 from collections.abc import Awaitable, Callable
@@ -206,14 +207,18 @@ class Supervisor:
         await self._server.stop()
 
     async def _inspect_disk(self, current: _Round) -> None:
+        await self._server.stop()
+        previous_crash_count = self._server.crash_count
         try:
-            await self._server.stop()
             current.report = await self._server.inspect_disk()
         except _RETRYABLE_ERRORS:
-            if self._server.crash_count >= _MAX_CRASH_COUNT:
-                current.report = DiskReport()
-            self._phase = Phase.STOPPED
-            raise
+            if self._server.crash_count == previous_crash_count:
+                # Not the files' fault, so this replica must not count as the one lost disk.
+                self._phase = Phase.STOPPED
+                raise
+            if self._server.crash_count < _MAX_CRASH_COUNT:
+                raise
+            current.report = DiskReport()
         self._phase = Phase.STOPPED
 
     async def _start_by_plan(self, plan: RecoveryPlan) -> None:
@@ -228,6 +233,7 @@ class Supervisor:
     async def _rejoin_if_primary_exists(self) -> None:
         statuses = await self._peers.collect_statuses()
         if any(status.is_primary for status in statuses.values()):
+            self._directory.discard_quarantine_if_full()
             self._directory.require_free_space()
             address = self._config.endpoint.database_address
             await self._membership.exclude_replica(self._config.index, address)
@@ -265,12 +271,15 @@ class Supervisor:
 
 def run_supervisor(config: ReplicaConfig) -> None:
     """Run a replica until SIGTERM or SIGINT."""
+    # The standard handler survives a full disk, whereas structlog's own logger would raise.
+    logging.basicConfig(level=logging.INFO, format="%(message)s")
     structlog.configure(
+        logger_factory=structlog.stdlib.LoggerFactory(),
         processors=[
             structlog.processors.add_log_level,
             structlog.processors.TimeStamper(fmt="iso"),
             structlog.processors.JSONRenderer(),
-        ]
+        ],
     )
     binary = locate_mongod(config.mongod_path)
 
