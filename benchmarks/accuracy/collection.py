@@ -111,6 +111,7 @@ class TaskSession:
             surrogate_gain=quote.surrogate_gain,
             deliverable_gain=quote.deliverable_gain,
             priced_gain=quote.priced_gain,
+            reference_gain=quote.reference_gain,
             price_cents=quote.price_cents,
             budget_cents=budget_cents,
         )

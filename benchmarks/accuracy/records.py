@@ -37,6 +37,7 @@ class QuoteRecord(msgspec.Struct, frozen=True, kw_only=True):
     surrogate_gain: float
     deliverable_gain: float
     priced_gain: float
+    reference_gain: float = 0.0
     price_cents: int
     budget_cents: int | None = None
     delivered_gain: float | None = None

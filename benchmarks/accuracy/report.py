@@ -66,7 +66,8 @@ def format_report(results: Sequence[MarketResult]) -> str:
             results, lambda result: result.evaluation.list_estimates(result.run, "optimized")
         ),
         "Search regret": _format_regrets(results),
-        "Harmful sellers and prices": _format_sales(results),
+        "Lines that sell a harmful seller": _format_harmful_sales(results),
+        "Priced over delivered gain": _format_purchases(results),
     }
     failures = [f"- {result.name}: {text}" for result in results for text in result.run.failures]
     sections["Failed requests"] = "\n".join(failures) or "None."
@@ -126,24 +127,31 @@ def _format_regrets(results: Sequence[MarketResult]) -> str:
     return _format_table(["Market", "Model", *names, *(f"{name}, budget" for name in names)], rows)
 
 
-def _format_sales(results: Sequence[MarketResult]) -> str:
+def _format_harmful_sales(results: Sequence[MarketResult]) -> str:
     rows = []
     for result in results:
         row = [result.name]
         for request in ("search", "mix"):
             gains = result.evaluation.list_sold_gains(result.run, request)
             row.append(f"{sum(gain < HARMFUL_GAIN for gain in gains)} of {len(gains)}")
-        for kind in KIND_NAMES:
-            ratios = [
-                purchase.priced_gain / purchase.delivered_gain
-                for purchase in result.run.purchases
-                if result.evaluation.tasks[purchase.task_index].model.kind == kind
-                and purchase.delivered_gain >= _MIN_DELIVERED_GAIN
-            ]
-            row.append(f"{statistics.median(ratios):.2f} ({len(ratios)})" if ratios else None)
         rows.append(row)
-    columns = ["Market", "Harmful lines, searches", "Harmful lines, named mixes"]
-    columns += [f"Priced / delivered, {name}" for name in ("logistic", "MLP")]
+    return _format_table(["Market", "In searches", "In named mixes"], rows)
+
+
+def _format_purchases(results: Sequence[MarketResult]) -> str:
+    def format_median_ratio(pairs: list[tuple[float, float]]) -> str | None:
+        ratios = [priced / gain for priced, gain in pairs if gain >= _MIN_DELIVERED_GAIN]
+        return f"{statistics.median(ratios):.2f} ({len(ratios)})" if ratios else None
+
+    rows = []
+    for result, kind in itertools.product(results, KIND_NAMES):
+        tasks = result.evaluation.tasks
+        purchases = [p for p in result.run.purchases if tasks[p.task_index].model.kind == kind]
+        gross = [(p.priced_gain, p.delivered_gain) for p in purchases]
+        net = [(p.priced_gain, p.delivered_gain - max(p.reference_gain, 0)) for p in purchases]
+        ratios = map(format_median_ratio, (gross, net))
+        rows.append([result.name, KIND_NAMES[kind], len(purchases), *ratios])
+    columns = ["Market", "Model", "Purchases", "Median ratio", "Net of the reference set's gain"]
     return _format_table(columns, rows)
 
 
