@@ -95,9 +95,13 @@ def test_spent_share_is_refused_until_a_new_batch_brings_its_own(
     with node.open_clinic() as clinic:
         ingest_file(clinic.state, SourceFile(write_records(tmp_path / "new.npz", 1_500, seed=2)))
         clinic.request_enrollment()
-        opened = gateway.request(build_costly_request(gateway.enroll(2), "second", 0.6))
+        new_commitment_id = gateway.enroll(2)
+        offered = gateway.heartbeat.budget
+        opened = gateway.request(build_costly_request(new_commitment_id, "second", 0.6))
         budgets = clinic.list_budgets()
 
+    assert offered.pilot_rho < 0.6 < offered.fresh_pilot_rho
+    assert offered.fresh_row_share == pytest.approx(1 / 3, abs=0.1)
     assert opened.row_count == pytest.approx(1_500, abs=500)
     assert budgets[0].pilot_rho == pytest.approx(budgets[1].pilot_rho)
     assert max(budget.spent_epsilon for budget in budgets) <= 10

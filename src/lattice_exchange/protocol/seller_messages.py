@@ -99,9 +99,9 @@ class Policy(Part, frozen=True):
 class Budget(Part, frozen=True):
     """The remaining rho, at Renyi order `order`, for work on every committed record.
 
-    `fresh_pilot_rho` and `fresh_training_rho` are the amounts left to the least used ingestion
-    batch. A session that costs more than `pilot_rho` or `training_rho`, but no more than these,
-    runs on the batches that can pay for it.
+    A session that costs more than `pilot_rho` or `training_rho` runs on the ingestion batches that
+    can pay for it. The batches that joined the listing last hold `fresh_row_share` of its rows (by
+    noisy counts, not audited), and have `fresh_pilot_rho` and `fresh_training_rho` left.
     """
 
     order: Annotated[int, Meta(ge=2, le=1024)]
@@ -113,6 +113,7 @@ class Budget(Part, frozen=True):
     spent_epsilon: Rho
     ceiling_epsilon: Rho
     delta: Annotated[float, Meta(gt=0, lt=1)]
+    fresh_row_share: Annotated[float, Meta(gt=0, le=1)] = 1.0
 
 
 class Spending(Part, frozen=True):

@@ -6,7 +6,7 @@ A release takes three steps: `charge` in the transaction that records the releas
 
 import asyncio
 import logging
-from collections.abc import Sequence
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 
 import msgspec
@@ -52,25 +52,30 @@ class Accountant:
         ceiling_epsilon = self._state.get_settings().ceiling_epsilon
         return PrivacyBudget(ceiling_epsilon, self.get_checkpoint().spending)
 
-    def summarize_budget(self, batch_ids: Sequence[int]) -> Budget:
-        """Return what is left for work on `batch_ids`, or on a first batch if there are none."""
+    def summarize_budget(self, unit_counts: Mapping[int, int]) -> Budget:
+        """Return what is left for work on the batches that have these noisy sizes."""
         budget = self.get_budget()
-        batch_ids = batch_ids or [1]
+        enrollment_counts = {
+            batch_id: budget.get_spending(batch_id, "sketch").release_count
+            for batch_id in unit_counts
+        }
+        least_count = min(enrollment_counts.values())
+        fresh_ids = [key for key, count in enrollment_counts.items() if count == least_count]
 
-        def list_remaining(purpose: Purpose) -> list[float]:
-            return [budget.compute_remaining_rho(batch_id, purpose) for batch_id in batch_ids]
+        def compute_remaining(batch_ids: Iterable[int], purpose: Purpose) -> float:
+            return min(budget.compute_remaining_rho(batch_id, purpose) for batch_id in batch_ids)
 
-        pilot_rhos, training_rhos = list_remaining("pilot"), list_remaining("training")
         return Budget(
             order=budget.order,
-            sketch_rho=min(list_remaining("sketch")),
-            pilot_rho=min(pilot_rhos),
-            training_rho=min(training_rhos),
-            fresh_pilot_rho=max(pilot_rhos),
-            fresh_training_rho=max(training_rhos),
-            spent_epsilon=max(map(budget.compute_spent_epsilon, batch_ids)),
+            sketch_rho=compute_remaining(unit_counts, "sketch"),
+            pilot_rho=compute_remaining(unit_counts, "pilot"),
+            training_rho=compute_remaining(unit_counts, "training"),
+            fresh_pilot_rho=compute_remaining(fresh_ids, "pilot"),
+            fresh_training_rho=compute_remaining(fresh_ids, "training"),
+            spent_epsilon=max(map(budget.compute_spent_epsilon, unit_counts)),
             ceiling_epsilon=budget.ceiling_epsilon,
             delta=DEFAULT_DELTA,
+            fresh_row_share=sum(unit_counts[key] for key in fresh_ids) / sum(unit_counts.values()),
         )
 
     def charge(self, costs: dict[int, Curve], purpose: Purpose, *, release_count: int = 1) -> None:

@@ -103,8 +103,9 @@ class SellerNode:
         return messages.Heartbeat(
             commitment_id=commitment.commitment_id if commitment else None,
             policy=settings.policy,
+            # Before a listing, the budget is that of the first batch.
             budget=self.accountant.summarize_budget(
-                list(commitment.unit_counts) if commitment else []
+                commitment.unit_counts if commitment else {1: 1}
             ),
             is_enrolling=is_enrolling,
             has_enrollment_problem=settings.enrollment_problem is not None and not is_enrolling,
