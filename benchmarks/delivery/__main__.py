@@ -38,8 +38,8 @@ def run_purchases(cluster: LocalCluster, arguments: argparse.Namespace) -> list[
         tasks = []
         for buyer_id in cluster.market.list_buyer_ids():
             client = stack.enter_context(cluster.create_client(buyer_id))
-            files = [cluster.market.get_buyer_path(buyer_id, s) for s in ("train", "validation")]
-            tasks += [(client, client.create_task(*files, model=model)) for model in MODELS]
+            files = {s: cluster.market.get_buyer_path(buyer_id, s) for s in ("train", "validation")}
+            tasks += [(client, client.create_task(**files, model=model)) for model in MODELS]
         while len(records) < arguments.purchase_count:
             client, task = generator.choice(tasks)
             mix = generator.choices(seller_ids, popularities, k=generator.randint(1, MAX_MIX_SIZE))

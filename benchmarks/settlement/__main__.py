@@ -41,8 +41,8 @@ class PaymentLoad:
         self._tasks = []
         for buyer_id in cluster.market.list_buyer_ids():
             client = stack.enter_context(cluster.create_client(buyer_id))
-            files = [cluster.market.get_buyer_path(buyer_id, s) for s in ("train", "validation")]
-            self._tasks.append((client, client.create_task(*files)))
+            files = {s: cluster.market.get_buyer_path(buyer_id, s) for s in ("train", "validation")}
+            self._tasks.append((client, client.create_task(**files)))
         self.quote_seconds: list[float] = []
 
     def measure_payments(self, client_count: int) -> dict[str, str]:

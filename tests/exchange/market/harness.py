@@ -16,6 +16,7 @@ from websockets.asyncio.client import connect
 from lattice_exchange.audit import possession
 from lattice_exchange.audit.commitment import commit_table
 from lattice_exchange.audit.enrollment_prover import prove_enrollment
+from lattice_exchange.datasets.transform import quantize_rows
 from lattice_exchange.exchange.background import run_in_background, run_periodically
 from lattice_exchange.exchange.config import load_config
 from lattice_exchange.exchange.market_services import open_market_services
@@ -122,6 +123,7 @@ class TestMarket:
         stack.push_async_callback(store.close)
         node = NodeContext(load_config(config_file), store)
         node.workers.run = asyncio.to_thread
+        node.workers.run_for_buyer = lambda _buyer, _key, *call: asyncio.to_thread(*call)
         stack.push_async_callback(node.ledger.close)
         refreshes = (node.directory.refresh, node.evidence.refresh, node.schemas.find_schema)
         await stack.enter_async_context(
@@ -206,15 +208,16 @@ class TestMarket:
         signed = self.nodes[0].signer.sign_document(Quote(**fields | changes))
         return PaymentRequest(signed, idempotency_key=fields["quote_id"])
 
-    async def hold_payment(self, sellers, node_index=0):
-        request = self.build_payment_request(sellers)
+    async def hold_payment(self, sellers, node_index=0, **quote_changes):
+        request = self.build_payment_request(sellers, **quote_changes)
         return await self.services[node_index].payments.create_payment(BUYER_ID, request)
 
     async def wait_for_payment(self, payment):
         return await self.services[-1].payments.wait_until_final(payment, DEFAULT_TIMEOUT_SECONDS)
 
-    async def pay(self, sellers, node_index=0):
-        return await self.wait_for_payment(await self.hold_payment(sellers, node_index))
+    async def pay(self, sellers, node_index=0, **quote_changes):
+        payment = await self.hold_payment(sellers, node_index, **quote_changes)
+        return await self.wait_for_payment(payment)
 
     async def get_status(self, seller):
         (status,) = await self.services[-1].list_seller_statuses([seller.seller_id])
@@ -234,6 +237,7 @@ class ScriptedSeller:
         requests: Everything that a gateway has sent.
         overrides: By request type, a coroutine function that is awaited first. A result other
             than None replaces the honest reply.
+        logistic_step: What each round adds to the parameters of a logistic model.
         computed_rounds: How often each (pilot_id, round_index) was computed, and so released.
     """
 
@@ -246,6 +250,7 @@ class ScriptedSeller:
         )
         self.commitment_id = None
         self.is_sending_heartbeats = True
+        self.logistic_step = 0.001
         self.requests, self.overrides = [], {}
         self.opened_sessions, self.computed_rounds, self._latest_rounds = {}, Counter(), {}
         self._verdicts = {}
@@ -289,7 +294,9 @@ class ScriptedSeller:
     def commit(self, **changes):
         """Commit to the table with the next sequence number, and return the encoded manifest."""
         self._sequence_number += 1
-        self._table = arrange_honestly(*generate_records(400, dimension=DIMENSION))
+        features, labels = generate_records(400, dimension=DIMENSION)
+        rows = quantize_rows(self._market.schema.transform.project_rows(features))
+        self._table = arrange_honestly(rows, labels)
         arguments = {
             "seller_id": self.seller_id,
             "sequence_number": self._sequence_number,
@@ -350,8 +357,10 @@ class ScriptedSeller:
         if request.round_index < latest_index:
             return messages.Refusal(messages.RefusalCode.STALE_ROUND)
         if request.round_index > latest_index:
-            parameters = np.frombuffer(request.parameters, "<f4") + np.float32(0.001)
-            update = messages.TrainingUpdate(parameters.tobytes())
+            parameters = np.frombuffer(request.parameters, "<f4")
+            is_logistic = self.opened_sessions[request.pilot_id].hidden_units == 0
+            parameters = parameters + (self.logistic_step if is_logistic else 0.001)
+            update = messages.TrainingUpdate(parameters.astype("<f4").tobytes())
             self._latest_rounds[request.pilot_id] = (request.round_index, update)
             self.computed_rounds[request.pilot_id, request.round_index] += 1
         return update

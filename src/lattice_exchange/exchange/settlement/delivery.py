@@ -6,20 +6,16 @@ the purchase has a training job, the buyer gets whichever model scores higher on
 
 import asyncio
 
-from lattice_exchange.exchange import worker_state
-from lattice_exchange.exchange.cache_files import FilePath
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.node_context import NodeContext
+from lattice_exchange.exchange.settlement.model_selection import select_model
 from lattice_exchange.exchange.settlement.purchases import (
     DeliveryResult,
-    ModelSource,
     Purchase,
     PurchasedModel,
     PurchaseStore,
 )
-from lattice_exchange.exchange.settlement.refunds import compute_refunds
 from lattice_exchange.exchange.training.runner import PilotJob, PilotRunner, build_candidate
-from lattice_exchange.exchange.worker_state import MarketFiles
 from lattice_exchange.ledger.types import Payment, PaymentStatus
 from lattice_exchange.models import export
 from lattice_exchange.models.network import split_layers
@@ -27,13 +23,13 @@ from lattice_exchange.models.private_training import get_input_scale
 from lattice_exchange.protocol.api_payments import Delivery
 from lattice_exchange.protocol.api_quotes import Quote
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.valuation.delivery import build_deliverable_model
 from lattice_exchange.valuation.pilot_planning import get_pilot_width, plan_training_job
-from lattice_exchange.valuation.pilots import PilotResult, decode_parameters, encode_parameters
+from lattice_exchange.valuation.pilots import decode_parameters
+from lattice_exchange.valuation.types import Tariff
 
 # A job spends privacy that the sellers never get back, so it must have this many points to gain.
 _MIN_JOB_HEADROOM = 0.5
-_GAIN_DECIMALS = 1
+_LEASE_SECONDS = 4.0
 
 
 class DeliveryService:
@@ -45,6 +41,7 @@ class DeliveryService:
         self._purchases = PurchaseStore(node.store)
         self._deliveries: KeyedTasks[None] = KeyedTasks("delivery")
         self._job_slots = asyncio.Semaphore(node.config.market.max_concurrent_pilots)
+        self._build_slots = asyncio.Semaphore(4 * node.config.worker_count)
 
     async def plan_job(self, payment_id: str, quote: Quote) -> PilotJob | None:
         """Return a training job for `quote`, or None if it is unaffordable or would add nothing."""
@@ -124,53 +121,38 @@ class DeliveryService:
         await self._deliveries.close()
 
     async def _deliver_model(self, payment: Payment) -> None:
-        node, payment_id = self._node, payment.payment_id
+        purchase = await self._purchases.get_purchase(payment.payment_id)
+        if purchase.job is not None:
+            async with self._job_slots:
+                await self._runner.run_job(purchase.job)
+        # The lease is taken only when a worker is about to be free, so that another node can take
+        # over part of a backlog without repeating any of it.
+        async with self._build_slots:
+            await self._node.leases.run_exclusively(
+                f"delivery/{payment.payment_id}",
+                lambda _: self._complete_purchase(payment.payment_id),
+                _LEASE_SECONDS,
+            )
+
+    async def _complete_purchase(self, payment_id: str) -> None:
         purchase = await self._purchases.get_purchase(payment_id)
         if (result := purchase.result) is None:
-            job_results = []
-            if purchase.job is not None:
-                async with self._job_slots:
-                    entry = await self._runner.run_job(purchase.job)
-                job_results = await node.evidence.get_pilot_results([entry.pilot_id])
-            quote = purchase.decode_quote()
-            commitment_ids = {line.seller_id: line.commitment_id for line in quote.lines}
-            snapshot = await node.market_cache.get_purchase_snapshot(commitment_ids)
-            task_file = await node.tasks.get_task_file(quote.buyer_id, quote.task_id)
-            gain, source, model = await node.workers.run(
-                _select_model, snapshot.files, task_file, tuple(commitment_ids), job_results
-            )
-            result = DeliveryResult(
-                source, round(gain, _GAIN_DECIMALS), compute_refunds(quote, gain)
-            )
+            result, model = await self._build_model(purchase)
             result = await self._purchases.record_delivery(payment_id, purchase, result, model)
-        await node.ledger.release_credits(payment_id, result.refunds)
+        await self._node.ledger.release_credits(payment_id, result.refunds)
 
-
-def _select_model(
-    files: MarketFiles,
-    task_file: FilePath,
-    seller_ids: tuple[str, ...],
-    job_results: list[PilotResult],
-) -> tuple[float, ModelSource, PurchasedModel]:
-    """Return the best of the model from stored evidence and the job's last checkpoint."""
-    stored = build_deliverable_model(
-        worker_state.load_context(files),
-        worker_state.load_task(task_file),
-        worker_state.load_market(files),
-        seller_ids,
-    )
-    stored_model = PurchasedModel(stored.architecture, encode_parameters(stored.parameters))
-    candidates: list[tuple[float, ModelSource, PurchasedModel]] = [
-        (stored.gain, "surrogate", stored_model)
-    ]
-    for result in job_results:
-        for checkpoint in result.checkpoints[-1:]:
-            gain = worker_state.load_valuator(files.context, task_file).score_parameters(
-                result.architecture, decode_parameters(checkpoint.parameters)
-            )
-            model = PurchasedModel(result.architecture, checkpoint.parameters)
-            candidates.append((gain, "training_job", model))
-    return max(candidates, key=lambda candidate: candidate[0])
+    async def _build_model(self, purchase: Purchase) -> tuple[DeliveryResult, PurchasedModel]:
+        node, quote, job_result = self._node, purchase.decode_quote(), None
+        if purchase.job is not None:
+            (job_result,) = await node.evidence.get_pilot_results([purchase.job.plan.pilot_id])
+        commitment_ids = {line.seller_id: line.commitment_id for line in quote.lines}
+        snapshot = await node.market_cache.get_purchase_snapshot(commitment_ids)
+        task_file = await node.tasks.get_task_file(quote.buyer_id, quote.task_id)
+        settings = node.directory.settings
+        tariff = Tariff(settings.cents_per_point, settings.reserve_share)
+        return await node.workers.run(
+            select_model, snapshot.files, task_file, quote, tariff, job_result
+        )
 
 
 def _require_not_voided(payment: Payment) -> Payment:

@@ -3,14 +3,25 @@
 from lattice_exchange.exchange.node_context import NodeContext
 from lattice_exchange.exchange.settlement.delivery import DeliveryService
 from lattice_exchange.exchange.settlement.payments import PaymentService
+from lattice_exchange.ledger.types import Payment
 from lattice_exchange.store.base import Fence
 
 SWEEP_INTERVAL_SECONDS = 1.0
 
-# A payment that this many consecutive sweeps have found held is driven here as well.
-_HELD_SWEEP_COUNT = 3
-# Deliveries queue behind quotes and nothing is in escrow, so their own node gets longer.
-_UNDELIVERED_SWEEP_COUNT = 10
+# A payment that this many consecutive sweeps have found at the same step is driven here as well.
+_STALLED_SWEEP_COUNT = 3
+
+
+class _StallDetector:
+    """Counts the consecutive sweeps in which each payment appears, so that no clock is involved."""
+
+    def __init__(self) -> None:
+        self._sweep_counts: dict[str, int] = {}
+
+    def find_stalled(self, payments: list[Payment]) -> list[Payment]:
+        counts = {x.payment_id: self._sweep_counts.get(x.payment_id, 0) + 1 for x in payments}
+        self._sweep_counts = counts
+        return [x for x in payments if counts[x.payment_id] >= _STALLED_SWEEP_COUNT]
 
 
 class RecoverySweeper:
@@ -26,25 +37,17 @@ class RecoverySweeper:
         self._node = node
         self._payments = payments
         self._deliveries = deliveries
-        self._held_counts: dict[str, int] = {}
-        self._undelivered_counts: dict[str, int] = {}
+        self._held = _StallDetector()
+        self._undelivered = _StallDetector()
 
     async def sweep_payments(self, _: Fence) -> None:
         """Examine every unfinished payment. Call it every `SWEEP_INTERVAL_SECONDS`."""
         ledger = self._node.ledger
-        held = await ledger.list_held_payments()
-        self._held_counts = {x.payment_id: self._held_counts.get(x.payment_id, 0) + 1 for x in held}
-        stalled = [x for x in held if self._held_counts[x.payment_id] >= _HELD_SWEEP_COUNT]
-        if stalled:
-            await ledger.void_expired_payments()
-        if stalled and not (await ledger.get_head()).is_paused:
+        if stalled := self._held.find_stalled(await ledger.list_held_payments()):
+            expired_ids = {payment.payment_id for payment in await ledger.void_expired_payments()}
+            is_paused = (await ledger.get_head()).is_paused
             for payment in stalled:
-                self._payments.start_settlement(payment)
-
-        undelivered = await ledger.list_undelivered_payments()
-        self._undelivered_counts = {
-            x.payment_id: self._undelivered_counts.get(x.payment_id, 0) + 1 for x in undelivered
-        }
-        for payment in undelivered:
-            if self._undelivered_counts[payment.payment_id] >= _UNDELIVERED_SWEEP_COUNT:
-                self._deliveries.start_delivery(payment)
+                if not is_paused and payment.payment_id not in expired_ids:
+                    self._payments.start_settlement(payment)
+        for payment in self._undelivered.find_stalled(await ledger.list_undelivered_payments()):
+            self._deliveries.start_delivery(payment)

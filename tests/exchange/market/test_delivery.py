@@ -1,0 +1,229 @@
+"""Outcome audits, training jobs, delivered models and refunds.
+
+The quotes state chosen gains. The tasks, the sketches and the scoring are real.
+"""
+
+import asyncio
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from lattice_exchange.exchange.audits import reports
+from lattice_exchange.exchange.audits.outcome import compute_least_expected_gain
+from lattice_exchange.exchange.settlement.refunds import compute_refunds
+from lattice_exchange.ledger.types import build_buyer_account_id, build_seller_account_id
+from lattice_exchange.models.export import load_estimator
+from lattice_exchange.protocol import seller_messages as messages
+from lattice_exchange.protocol.api import encode_dataset
+from lattice_exchange.protocol.api_operator import SettingsUpdate
+from lattice_exchange.protocol.api_quotes import TaskRequest
+from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.valuation import pilot_planning
+from tests.audit.harness import generate_records
+from tests.exchange.market.harness import (
+    BUYER_ID,
+    DEPOSIT_CENTS,
+    DIMENSION,
+    LINE_CENTS,
+    reply_with,
+    run_with_market,
+    wait_until,
+)
+
+FEATURES, LABELS = generate_records(1_000, dimension=DIMENSION)
+TRAINING_ONLY = messages.Policy(approved_purposes=("training",))
+NOTHING_AT_RISK = {"deliverable_gain": -100.0, "priced_gain": 0.0}
+NEEDS_A_JOB = NOTHING_AT_RISK | {"predicted_gain": 10.0}
+RELIES_ON_PILOTS = {"surrogate_gain": 0.0}
+
+
+@pytest.fixture(autouse=True)
+def allow_jobs_on_small_tables(monkeypatch):
+    monkeypatch.setattr(pilot_planning, "_MIN_JOB_SIZE_RATIO", 0.0)
+
+
+async def create_task(market, labels=LABELS):
+    train, validation = encode_dataset(FEATURES[:4], labels[:4]), encode_dataset(FEATURES, labels)
+    return (
+        await market.nodes[0].tasks.create_task(BUYER_ID, TaskRequest(train, validation))
+    ).task_id
+
+
+def build_step(market, labels=LABELS):
+    """Return logistic parameters that separate the class means under `labels`."""
+    rows = market.schema.transform.project_rows(FEATURES)
+    difference = rows[labels == 1].mean(axis=0) - rows[labels == 0].mean(axis=0)
+    weights = np.append(0.1 * difference / np.linalg.norm(difference), 0.0)
+    return np.stack([-weights, weights], axis=1).ravel()
+
+
+async def wait_for_delivery(market, payment):
+    async def get_released_payment():
+        current = await market.ledger.get_payment(payment.payment_id)
+        return current.is_released and current
+
+    payment, deliveries = await wait_until(get_released_payment), market.services[-1].deliveries
+    estimator = load_estimator(await deliveries.export_model(payment))
+    return await deliveries.get_delivery(payment), estimator
+
+
+async def wait_for_solo_pilots(market, seller):
+    seller.policy = messages.Policy()
+    evidence = market.nodes[0].evidence
+    await wait_until(lambda: len(evidence.get_solo_pilot_ids(seller.commitment_id)) == 2)
+
+
+@run_with_market()
+async def test_model_is_delivered_after_its_seller_has_retired_and_left(market):
+    seller, task_id = await market.add_listed_seller(), await create_task(market)
+    deliveries = market.services[0].deliveries
+    start_delivery, deliveries.start_delivery = deliveries.start_delivery, lambda _: None
+    payment = await market.pay([seller], task_id=task_id, **NOTHING_AT_RISK)
+    account_id = build_seller_account_id(seller.seller_id)
+    with pytest.raises(LatticeError, match="insufficient_funds"):
+        await market.ledger.withdraw(account_id, 1, idempotency_key="before delivery")
+    with pytest.raises(LatticeError, match="not delivered"):
+        await deliveries.export_model(payment)
+    await seller.request(messages.Retire(seller.commitment_id))
+    await seller.disconnect()
+
+    deliveries.start_delivery = start_delivery  # The recovery sweep finds the payment.
+    delivery, estimator = await wait_for_delivery(market, payment)
+
+    assert (delivery.model_source, delivery.refunded_cents) == ("surrogate", 0)
+    assert estimator.score(FEATURES, LABELS) > 0.65
+    await market.ledger.withdraw(account_id, LINE_CENTS, idempotency_key="after delivery")
+
+
+@run_with_market()
+async def test_undelivered_gain_is_refunded_by_a_balanced_entry(market):
+    await market.nodes[0].directory.update_settings(SettingsUpdate(reserve_share=0.0))
+    seller, task_id = await market.add_listed_seller(), await create_task(market)
+    gains = dict.fromkeys(
+        ["predicted_gain", "deliverable_gain", "priced_gain", "surrogate_gain"], 100.0
+    )
+
+    payment = await market.pay([seller], task_id=task_id, **gains)
+    delivery, _ = await wait_for_delivery(market, payment)
+
+    kept_cents = LINE_CENTS - delivery.refunded_cents
+    assert kept_cents == pytest.approx(LINE_CENTS * delivery.realized_gain / 100, abs=1)
+    assert 0 < kept_cents < LINE_CENTS
+    buyer = await market.ledger.get_account(build_buyer_account_id(BUYER_ID))
+    account = await market.ledger.get_account(build_seller_account_id(seller.seller_id))
+    assert buyer.available_cents == DEPOSIT_CENTS - kept_cents
+    assert (account.available_cents, account.locked_cents) == (kept_cents, 0)
+
+
+@pytest.mark.parametrize("expected_source", ["training_job", "surrogate"])
+@run_with_market()
+async def test_buyer_gets_the_better_of_the_job_and_the_surrogate(market, expected_source):
+    # The job learns the swapped labels and the sketch has the original ones.
+    labels = 1 - LABELS if expected_source == "training_job" else LABELS
+    seller = await market.add_listed_seller(policy=TRAINING_ONLY)
+    seller.logistic_step = build_step(market, 1 - LABELS)
+
+    payment = await market.pay([seller], task_id=await create_task(market, labels), **NEEDS_A_JOB)
+
+    (session,) = seller.opened_sessions.values()
+    assert (session.purpose, session.buyer_id) == ("training", BUYER_ID)
+    delivery, estimator = await wait_for_delivery(market, payment)
+    assert delivery.model_source == expected_source
+    assert estimator.score(FEATURES, labels) > 0.65
+    assert market.nodes[0].evidence.get_joint_pilot_ids() == (session.pilot_id,)
+    assert not any(seller.list_requests(messages.TrainingRound)[0].parameters)
+
+
+@run_with_market(node_count=2)
+async def test_job_outlives_its_node_and_one_of_its_sellers(market):
+    lost = await market.add_listed_seller(0, TRAINING_ONLY)
+    remaining = await market.add_listed_seller(1, TRAINING_ONLY)
+    lost.logistic_step = remaining.logistic_step = build_step(market, 1 - LABELS)
+    round_reached = asyncio.Event()
+
+    async def stall_third_round(request):
+        if request.round_index == 2:
+            round_reached.set()
+            await asyncio.Future()
+
+    lost.overrides[messages.TrainingRound] = stall_third_round
+    task_id = await create_task(market, 1 - LABELS)
+    payment = await market.pay([lost, remaining], task_id=task_id, **NEEDS_A_JOB)
+    await round_reached.wait()
+
+    await market.crash_node(0)
+    delivery, _ = await wait_for_delivery(market, payment)
+
+    assert delivery.model_source == "training_job"
+    assert list(remaining.computed_rounds.values()) == [1] * delivery.round_count
+    (result,) = await market.nodes[1].evidence.get_pilot_results(list(remaining.opened_sessions))
+    assert result.missing_seller_ids == (lost.seller_id,)
+
+
+@run_with_market(outcome_audit_share=1.0)
+async def test_outcome_audit_passes_a_consistent_seller_and_is_reused(market):
+    seller, task_id = await market.add_listed_seller(), await create_task(market)
+    seller.logistic_step = build_step(market)
+    await wait_for_solo_pilots(market, seller)
+
+    payments = [await market.pay([seller], task_id=task_id, **RELIES_ON_PILOTS) for _ in range(2)]
+    payments.append(await market.pay([seller], task_id=task_id))
+
+    assert {payment.status for payment in payments} == {"settled"}
+    assert len(seller.opened_sessions) == 3
+    page = await reports.list_seller_reports(market.nodes[0].store, seller.seller_id, None, 100)
+    audited_ids = {report.payment_id for report in page.items if report.kind == "outcome"}
+    assert audited_ids == {payment.payment_id for payment in payments[:2]}
+
+
+@pytest.mark.parametrize("fault", ["shortfall", "refusal"])
+@run_with_market(outcome_audit_share=1.0)
+async def test_failed_outcome_audit_voids_the_payment_and_leaves_no_mark(market, fault):
+    seller, task_id = await market.add_listed_seller(), await create_task(market)
+    seller.logistic_step = build_step(market)
+    await wait_for_solo_pilots(market, seller)
+    if fault == "shortfall":
+        seller.logistic_step = build_step(market, 1 - LABELS)
+    else:
+        refusal = messages.Refusal(messages.RefusalCode.BUDGET_EXCEEDED)
+        seller.overrides[messages.OpenTraining] = reply_with(refusal)
+
+    payment = await market.pay([seller], task_id=task_id, **RELIES_ON_PILOTS)
+
+    assert (payment.status, payment.void_reason) == ("voided", "outcome_audit_failed")
+    store = market.nodes[0].store
+    (report,) = (await reports.list_failed_reports(store, None, 100)).items
+    assert (report.kind, report.payment_id) == ("outcome", payment.payment_id)
+    assert await reports.count_failures(store, seller.seller_id) == 0
+    assert (await market.get_status(seller)).state == "listed"
+
+
+def test_expected_gain_follows_the_weakest_seller_and_allows_for_a_smaller_pilot():
+    strong, weak = [(1e4, 12.0), (4e4, 14.0)], [(1e4, 6.0), (4e4, 8.0)]
+
+    assert compute_least_expected_gain([strong, weak], 2e4) == 2.0
+    assert compute_least_expected_gain([strong, weak], 2.5e3) == -4.0
+    assert compute_least_expected_gain([], 2e4) == -np.inf
+
+
+@pytest.mark.parametrize(
+    ("realized_gain", "expected_refunds"),
+    [
+        (9.0, {}),
+        (5.95, {}),
+        (5.0, {"a": 75, "b": 25}),
+        (2.0, {"a": 300, "b": 60}),
+        (-3.0, {"a": 300, "b": 60}),
+    ],
+)
+def test_refund_is_the_undelivered_share_above_the_reserve(realized_gain, expected_refunds):
+    lines = [
+        SimpleNamespace(seller_id="a", amount_cents=300),
+        SimpleNamespace(seller_id="b", amount_cents=100),
+    ]
+    quote = SimpleNamespace(deliverable_gain=6.0, priced_gain=4.0, reference_gain=2.0, lines=lines)
+
+    assert (
+        compute_refunds(quote, realized_gain, reserve_cents={"a": 0, "b": 40}) == expected_refunds
+    )
