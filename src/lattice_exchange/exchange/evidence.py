@@ -7,7 +7,7 @@ evidence is stored under the table's original ID, and the log records the alias.
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Literal
 
 import msgspec
@@ -69,6 +69,7 @@ class EvidenceStore:
         self._pilots: dict[str, PilotEntry] = {}
         self._solo_pilot_ids: defaultdict[str, tuple[str, ...]] = defaultdict(tuple)
         self._joint_pilot_ids: tuple[str, ...] = ()
+        self._training_jobs: list[PilotEntry] = []
         self._outcome_audited_ids: set[str] = set()
         self._original_ids: dict[str, str] = {}
         self._latest_ids: dict[str, str] = {}
@@ -103,6 +104,11 @@ class EvidenceStore:
     def get_joint_pilot_ids(self) -> tuple[str, ...]:
         """Return the usable joint pilots, outcome audits and training jobs, oldest first."""
         return self._joint_pilot_ids
+
+    def list_training_jobs(self, commitment_ids: Iterable[str]) -> list[PilotEntry]:
+        """Return the usable training jobs that ran on no other tables than these, oldest first."""
+        original_ids = set(map(self.get_original_id, commitment_ids))
+        return [job for job in self._training_jobs if original_ids.issuperset(job.commitment_ids)]
 
     def has_outcome_pilot(self, commitment_id: str) -> bool:
         """Return whether the table of `commitment_id` has completed an outcome audit's pilot."""
@@ -193,12 +199,16 @@ class EvidenceStore:
             self._latest_ids[entry.original_id] = entry.commitment_id
             return
         self._pilots[entry.pilot_id] = entry
-        if entry.has_checkpoints and entry.kind == "solo":
+        if not entry.has_checkpoints:
+            return
+        if entry.kind == "solo":
             self._solo_pilot_ids[entry.commitment_ids[0]] += (entry.pilot_id,)
-        elif entry.has_checkpoints:
+        else:
             self._joint_pilot_ids += (entry.pilot_id,)
-        if entry.has_checkpoints and entry.kind == "outcome":
+        if entry.kind == "outcome":
             self._outcome_audited_ids.update(entry.commitment_ids)
+        elif entry.kind == "training_job":
+            self._training_jobs.append(entry)
 
 
 def _build_log_key(number: int) -> str:

@@ -135,6 +135,20 @@ async def test_buyer_gets_the_better_of_the_job_and_the_surrogate(market, expect
     assert not any(seller.list_requests(messages.TrainingRound)[0].parameters)
 
 
+@run_with_market()
+async def test_later_purchase_reuses_a_finished_job(market):
+    seller = await market.add_listed_seller(policy=TRAINING_ONLY)
+    seller.logistic_step = build_step(market, 1 - LABELS)
+    task_id = await create_task(market, 1 - LABELS)
+
+    for _ in range(2):
+        payment = await market.pay([seller], task_id=task_id, **NEEDS_A_JOB)
+        delivery, _ = await wait_for_delivery(market, payment)
+        assert delivery.model_source == "training_job"
+
+    assert len(seller.opened_sessions) == 1
+
+
 @run_with_market(node_count=2)
 async def test_job_outlives_its_node_and_one_of_its_sellers(market):
     lost = await market.add_listed_seller(0, TRAINING_ONLY)

@@ -5,14 +5,15 @@ import asyncio
 import msgspec
 import pytest
 
+from lattice_exchange.exchange.sellers.presence import Presence
 from lattice_exchange.exchange.sellers.router import SellerRouter
 from lattice_exchange.exchange.training import rounds
-from lattice_exchange.exchange.training.runner import PilotJob, PilotRunner
+from lattice_exchange.exchange.training.runner import PilotJob, PilotRunner, build_candidate
 from lattice_exchange.models.network import Architecture
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.valuation.pilots import Participant, PilotPlan
-from tests.exchange.market.harness import DIMENSION, reply_with, run_with_market, wait_until
+from tests.exchange.market.harness import BUDGET, DIMENSION, reply_with, run_with_market, wait_until
 
 ROUND_COUNT = 8
 
@@ -133,3 +134,29 @@ async def test_tasks_request_pilots_within_their_buyers_quota(market):
 
     documents = await store.scan("pilot/requested-width/")
     assert {document.key.rpartition("/")[2] for document in documents} == {"32", "256"}
+
+
+@pytest.mark.parametrize(
+    ("fresh_row_share", "expected_row_share", "expected_rho"), [(0.5, 0.5, 0.8), (0.1, 1.0, 0.1)]
+)
+@run_with_market()
+async def test_planner_gets_the_newest_batches_if_they_are_worth_more(
+    market, fresh_row_share, expected_row_share, expected_rho
+):
+    seller, node = await market.add_listed_seller(), market.nodes[0]
+    await seller.disconnect()
+    await market.wait_for_reason(seller, "offline")
+    budget = msgspec.structs.replace(
+        BUDGET, training_rho=0.1, fresh_training_rho=0.8, fresh_row_share=fresh_row_share
+    )
+    heartbeat = messages.Heartbeat(seller.commitment_id, messages.Policy(), budget)
+    presence = Presence(
+        seller_id=seller.seller_id, node_id="", gateway_url="", connected_at=0, heartbeat=heartbeat
+    )
+    node.presence.set_local(seller.seller_id, presence)
+
+    candidate = build_candidate(node, seller.seller_id, seller.commitment_id, "training")
+
+    row_count = node.evidence.get_row_count(seller.commitment_id)
+    assert candidate.row_count == pytest.approx(expected_row_share * row_count, abs=1)
+    assert candidate.remaining_rho == expected_rho

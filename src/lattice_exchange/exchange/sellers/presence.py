@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 
 import msgspec
 
-from lattice_exchange.protocol.seller_messages import Heartbeat, TrainingPurpose
+from lattice_exchange.protocol.seller_messages import Heartbeat
 from lattice_exchange.store.base import Document, Put, Store
 
 POLL_INTERVAL_SECONDS = 0.25
@@ -48,13 +48,6 @@ class Presence(msgspec.Struct, frozen=True, kw_only=True):
         is_permitted = not policy.paused and "pilot" in policy.approved_purposes
         is_piloted = self.heartbeat.commitment_id in (None, self.piloted_commitment_id)
         return is_permitted and not is_piloted
-
-    def get_remaining_rho(self, purpose: TrainingPurpose) -> float:
-        """Return the privacy budget for `purpose`, which is 0 if the clinic does not approve it."""
-        if purpose not in self.heartbeat.policy.approved_purposes:
-            return 0.0
-        budget = self.heartbeat.budget
-        return budget.pilot_rho if purpose == "pilot" else budget.training_rho
 
 
 class _Roster(msgspec.Struct, frozen=True):

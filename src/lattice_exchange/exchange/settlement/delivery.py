@@ -6,6 +6,7 @@ the purchase has a training job, the buyer gets whichever model scores higher on
 
 import asyncio
 
+from lattice_exchange.exchange.evidence import PilotEntry
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.node_context import NodeContext
 from lattice_exchange.exchange.settlement.model_selection import select_model
@@ -29,6 +30,7 @@ from lattice_exchange.valuation.types import Tariff
 
 # A job spends privacy that the sellers never get back, so it must have this many points to gain.
 _MIN_JOB_HEADROOM = 0.5
+_MAX_SCORED_JOB_COUNT = 8
 _LEASE_SECONDS = 4.0
 
 
@@ -48,15 +50,16 @@ class DeliveryService:
         if quote.predicted_gain - quote.deliverable_gain < _MIN_JOB_HEADROOM:
             return None
         node, schema = self._node, self._node.schemas.get_schema()
-        task = await node.tasks.get_task(quote.buyer_id, quote.task_id)
-        await node.evidence.refresh()
+        hidden_units, finished_jobs = await self._list_finished_jobs(quote)
+        if any(len(job.commitment_ids) == len(quote.lines) for job in finished_jobs):
+            return None  # Budgets only shrink, so a second job on this mix would be no better.
         plan = await asyncio.to_thread(
             plan_training_job,
             payment_id,
             [build_candidate(node, x.seller_id, x.commitment_id, "training") for x in quote.lines],
             dimension=schema.dimension,
             class_count=schema.class_count,
-            hidden_units=get_pilot_width(task.model),
+            hidden_units=hidden_units,
             weights=[line.weight for line in quote.lines],
         )
         return None if plan is None else PilotJob("training_job", plan, quote.buyer_id)
@@ -142,17 +145,29 @@ class DeliveryService:
         await self._node.ledger.release_credits(payment_id, result.refunds)
 
     async def _build_model(self, purchase: Purchase) -> tuple[DeliveryResult, PurchasedModel]:
-        node, quote, job_result = self._node, purchase.decode_quote(), None
-        if purchase.job is not None:
-            (job_result,) = await node.evidence.get_pilot_results([purchase.job.plan.pilot_id])
+        node, quote = self._node, purchase.decode_quote()
+        _, finished_jobs = await self._list_finished_jobs(quote)
+        job_ids = [job.pilot_id for job in finished_jobs[-_MAX_SCORED_JOB_COUNT:]]
+        job_results = await node.evidence.get_pilot_results(job_ids) if job_ids else []
         commitment_ids = {line.seller_id: line.commitment_id for line in quote.lines}
         snapshot = await node.market_cache.get_purchase_snapshot(commitment_ids)
         task_file = await node.tasks.get_task_file(quote.buyer_id, quote.task_id)
         settings = node.directory.settings
         tariff = Tariff(settings.cents_per_point, settings.reserve_share)
         return await node.workers.run(
-            select_model, snapshot.files, task_file, quote, tariff, job_result
+            select_model, snapshot.files, task_file, quote, tariff, job_results
         )
+
+    async def _list_finished_jobs(self, quote: Quote) -> tuple[int, list[PilotEntry]]:
+        """Return the task's job width, and the jobs of that width on the quote's sellers.
+
+        A job uses no buyer's data, so it serves every later purchase of its sellers for free.
+        """
+        task = await self._node.tasks.get_task(quote.buyer_id, quote.task_id)
+        hidden_units = get_pilot_width(task.model)
+        await self._node.evidence.refresh()
+        jobs = self._node.evidence.list_training_jobs(line.commitment_id for line in quote.lines)
+        return hidden_units, [job for job in jobs if job.hidden_units == hidden_units]
 
 
 def _require_not_voided(payment: Payment) -> Payment:

@@ -23,9 +23,9 @@ def select_model(
     task_file: FilePath,
     quote: Quote,
     tariff: Tariff,
-    job_result: PilotResult | None,
+    job_results: list[PilotResult],
 ) -> tuple[DeliveryResult, PurchasedModel]:
-    """Return the better of the model from stored evidence and the job's last checkpoint."""
+    """Return the best of the model from stored evidence and each job's last checkpoint."""
     market = worker_state.load_market(files)
     seller_ids = [line.seller_id for line in quote.lines]
     stored = build_deliverable_model(
@@ -34,7 +34,7 @@ def select_model(
     source: ModelSource = "surrogate"
     gain = stored.gain
     model = PurchasedModel(stored.architecture, encode_parameters(stored.parameters))
-    if job_result is not None and job_result.checkpoints:
+    for job_result in job_results:
         trained = PurchasedModel(job_result.architecture, job_result.checkpoints[-1].parameters)
         trained_gain = worker_state.load_valuator(files.context, task_file).score_parameters(
             trained.architecture, decode_parameters(trained.parameters)

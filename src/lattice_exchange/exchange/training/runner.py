@@ -6,6 +6,7 @@ the latest round, which a seller answers from its stored update at no further pr
 """
 
 import asyncio
+import math
 from functools import partial
 
 import msgspec
@@ -15,7 +16,6 @@ from lattice_exchange.exchange.evidence import PilotEntry, PilotKind
 from lattice_exchange.exchange.node_context import NodeContext
 from lattice_exchange.exchange.sellers.router import SellerRouter
 from lattice_exchange.exchange.training.rounds import Federation
-from lattice_exchange.privacy.accounting import DEFAULT_ORDER
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.seller_messages import TrainingPurpose
 from lattice_exchange.store.base import Fence, StoreError
@@ -55,15 +55,21 @@ class PilotJob(msgspec.Struct, frozen=True):
 def build_candidate(
     node: NodeContext, seller_id: str, commitment_id: str, purpose: TrainingPurpose
 ) -> PilotCandidate:
-    """Describe a commitment to the planner. A seller that is offline has no budget."""
+    """Describe a commitment to the planner. It has no budget if offline or not approved."""
+    original_id = node.evidence.get_original_id(commitment_id)
+    row_count = node.evidence.get_row_count(commitment_id)
     presence = node.presence.sellers.get(seller_id)
-    return PilotCandidate(
-        seller_id,
-        node.evidence.get_original_id(commitment_id),
-        node.evidence.get_row_count(commitment_id),
-        0.0 if presence is None else presence.get_remaining_rho(purpose),
-        DEFAULT_ORDER if presence is None else presence.heartbeat.budget.order,
-    )
+    if presence is None or purpose not in presence.heartbeat.policy.approved_purposes:
+        return PilotCandidate(seller_id, original_id, row_count, remaining_rho=0.0)
+    budget = presence.heartbeat.budget
+    rho, fresh_rho = {
+        "pilot": (budget.pilot_rho, budget.fresh_pilot_rho),
+        "training": (budget.training_rho, budget.fresh_training_rho),
+    }[purpose]
+    # Private training is worth rows**2 * rho, so the newest batches alone may beat the whole table.
+    if budget.fresh_row_share**2 * fresh_rho > rho:
+        row_count, rho = math.ceil(budget.fresh_row_share * row_count), fresh_rho
+    return PilotCandidate(seller_id, original_id, row_count, rho, budget.order)
 
 
 def choose_attempt(node: NodeContext, plan: pilots.PilotPlan) -> pilots.PilotPlan | None:
