@@ -1,0 +1,1 @@
+"""Records what clients see while processes and networks fail, and checks that record."""

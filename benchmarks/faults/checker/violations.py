@@ -1,0 +1,26 @@
+"""The checker's findings."""
+
+from typing import Literal, NamedTuple
+
+Promise = Literal[
+    "escrow",
+    "durability",
+    "exactly_once",
+    "linearizability",
+    "quote",
+    "receipt",
+    "commitment",
+    "delivery",
+    "suspension",
+    "minority",
+    "refusal",
+    "recovery",
+    "seller",
+]
+
+
+class Violation(NamedTuple):
+    """A broken promise, and the calls or journal entries that show it."""
+
+    promise: Promise
+    message: str

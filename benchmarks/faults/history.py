@@ -1,0 +1,146 @@
+"""The record of one run: client calls, injected faults, and the final statements.
+
+Times are Unix seconds from `read_clock`. All calls of a history come from one process, so their
+order does not depend on any server's clock.
+"""
+
+import gzip
+import time
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from lattice_exchange.protocol.api_operator import AuditReport, ClusterStatus
+from lattice_exchange.protocol.api_payments import Account, Delivery, Payment, StatementEntry
+from lattice_exchange.protocol.api_quotes import QuoteRequest
+from lattice_exchange.protocol.signatures import SignedDocument
+
+# The code of a call that never reached a node, because no connection could be opened.
+NOT_SENT = "not_sent"
+
+CallKind = Literal[
+    "deposit",
+    "withdrawal",
+    "get_account",
+    "request_quote",
+    "get_quote",
+    "pay",
+    "get_payment",
+    "get_delivery",
+    "get_model",
+    "set_status",
+    "reissue",
+    "get_cluster_status",
+]
+Outcome = Literal["success", "refusal", "unknown"]
+
+_CLOCK_OFFSET_SECONDS = time.time() - time.monotonic()
+
+
+class Call(msgspec.Struct, kw_only=True, omit_defaults=True):
+    """One attempt at one node. A retry is another call.
+
+    Attributes:
+        party_id: The buyer that called, or the party that an operator's call names.
+        outcome: A `refusal` changed nothing. An `unknown` call may take effect at any later time.
+        code: The error code of a call that did not succeed.
+        subject: The ID of the quote or payment in the request, or the status to set.
+        value: The commitment ID after a reissue, or the SHA-256 digest of a model.
+    """
+
+    kind: CallKind
+    party_id: str
+    node_index: int = 0
+    start: float = 0.0
+    end: float = 0.0
+    outcome: Outcome = "unknown"
+    code: str | None = None
+    subject: str | None = None
+    idempotency_key: str | None = None
+    amount_cents: int = 0
+    quote_request: QuoteRequest | None = None
+    account: Account | None = None
+    quote: SignedDocument | None = None
+    payment: Payment | None = None
+    delivery: Delivery | None = None
+    cluster_status: ClusterStatus | None = None
+    value: str | None = None
+
+    def describe(self) -> str:
+        """Return the fields that locate this call in the history and in the nodes' logs."""
+        return (
+            f"{self.kind}({self.party_id}, {self.subject or self.idempotency_key or ''}) at node "
+            f"{self.node_index} in [{self.start:.3f}, {self.end:.3f}]: {self.code or self.outcome}"
+        )
+
+
+class FaultRecord(msgspec.Struct, kw_only=True):
+    """A fault that was in force for all of [`start`, `end`].
+
+    Attributes:
+        target: The process or host. Records with the same `fault_id` are parts of one fault.
+        stops_replica: Whether `target` is a replica that could not acknowledge anything.
+        hits_leader: Whether `target` led the store when the fault began.
+        minority_node_indices: Exchange nodes that could not reach a majority of the replicas.
+    """
+
+    fault_id: str
+    kind: str
+    target: str
+    start: float
+    end: float
+    stops_replica: bool = False
+    hits_leader: bool = False
+    minority_node_indices: list[int] = []
+
+
+class History(msgspec.Struct, kw_only=True):
+    """A run on a ledger that was empty at its start.
+
+    Attributes:
+        statements: Each party's statement, read after all faults were healed.
+        payments: Every buyer's list of payments, read at the same time.
+    """
+
+    format_version: Literal[1] = 1
+    public_key: bytes
+    replica_count: int
+    node_count: int
+    calls: list[Call] = []
+    faults: list[FaultRecord] = []
+    statements: dict[str, list[StatementEntry]] = {}
+    payments: list[Payment] = []
+    failed_audits: list[AuditReport] = []
+
+    def list_calls(self, *kinds: CallKind, outcome: Outcome | None = None) -> list[Call]:
+        """Return the calls of `kinds`, with any outcome unless `outcome` is given."""
+        return [
+            call for call in self.calls if call.kind in kinds and outcome in (None, call.outcome)
+        ]
+
+
+def read_clock() -> float:
+    """Return Unix seconds that ignore any later change of the system clock."""
+    return time.monotonic() + _CLOCK_OFFSET_SECONDS
+
+
+def write_history(path: Path, history: History) -> None:
+    """Write `history` as compressed JSON."""
+    path.write_bytes(gzip.compress(msgspec.json.encode(history), compresslevel=3))
+
+
+def read_history(path: Path) -> History:
+    """Read a file of `write_history`."""
+    return msgspec.json.decode(gzip.decompress(path.read_bytes()), type=History)
+
+
+def append_fault(path: Path, record: FaultRecord) -> None:
+    """Add `record` to a JSON Lines file."""
+    with path.open("ab") as file:
+        file.write(msgspec.json.encode(record) + b"\n")
+
+
+def read_faults(path: Path) -> list[FaultRecord]:
+    """Read a file of `append_fault`."""
+    return msgspec.json.Decoder(FaultRecord).decode_lines(path.read_bytes())

@@ -1,0 +1,179 @@
+"""An API client that makes one attempt for each call, at a random node, and records it."""
+
+import asyncio
+import hashlib
+import random
+import ssl
+import sys
+from collections.abc import Awaitable, Callable
+
+import aiohttp
+import msgspec
+
+from benchmarks.faults.history import NOT_SENT, Call, read_clock
+from lattice_exchange.protocol import api_routes
+from lattice_exchange.protocol.api import ErrorResponse
+from lattice_exchange.protocol.api_operator import PartyUpdate, TransferRequest
+from lattice_exchange.protocol.api_payments import PaymentRequest
+from lattice_exchange.protocol.api_quotes import Quote, QuoteRequest
+from lattice_exchange.protocol.api_routes import Route
+from lattice_exchange.protocol.signatures import SignedDocument, decode_document
+from lattice_exchange.simulation.cluster import ClusterState, ProcessRecord
+
+# Shorter than most faults, so that retries overlap the attempts that they replace.
+TIMEOUT_SECONDS = 6.0
+RETRY_DELAY_SECONDS = 0.25
+REISSUE_TIMEOUT_SECONDS = 30
+UNKNOWN_CODES = ("no_response", "outcome_unknown", "internal_error")
+RETRYABLE_CODES = (*UNKNOWN_CODES, NOT_SENT, "unavailable", "rate_limited")
+TRANSFER_ROUTES = {"deposit": api_routes.RECORD_DEPOSIT, "withdrawal": api_routes.RECORD_WITHDRAWAL}
+
+
+class Recorder:
+    """Each request method appends one `Call` to `calls` and returns it."""
+
+    def __init__(self, state: ClusterState, generator: random.Random) -> None:
+        self.calls: list[Call] = []
+        self._state = state
+        self._generator = generator
+        context = ssl.create_default_context(cafile=state.ca_file)
+        self._session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(ssl=context, limit=0),
+            timeout=aiohttp.ClientTimeout(total=TIMEOUT_SECONDS),
+        )
+
+    async def aclose(self) -> None:
+        """Close the connections."""
+        await self._session.close()
+
+    async def transfer_funds(self, kind: str, party_id: str, amount_cents: int, key: str) -> Call:
+        """Record a `deposit` or a `withdrawal`."""
+        call = Call(kind=kind, party_id=party_id, amount_cents=amount_cents, idempotency_key=key)
+        request = TransferRequest(party_id, amount_cents, key)
+        call.account = await self._send(call, None, TRANSFER_ROUTES[kind], request)
+        return call
+
+    async def get_account(self, party_id: str) -> Call:
+        """Read a balance as the operator."""
+        call = Call(kind="get_account", party_id=party_id)
+        call.account = await self._send(call, None, api_routes.GET_PARTY_ACCOUNT, party_id=party_id)
+        return call
+
+    async def set_status(self, party_id: str, status: str) -> Call:
+        """Suspend, reactivate or revoke a party."""
+        call = Call(kind="set_status", party_id=party_id, subject=status)
+        update = PartyUpdate(status)
+        await self._send(call, None, api_routes.UPDATE_PARTY, update, party_id=party_id)
+        return call
+
+    async def get_cluster_status(self) -> Call:
+        """Read the states of the replicas and sellers."""
+        call = Call(kind="get_cluster_status", party_id="operator")
+        call.cluster_status = await self._send(call, None, api_routes.GET_CLUSTER_STATUS)
+        return call
+
+    async def request_quote(self, buyer_id: str, request: QuoteRequest) -> Call:
+        """Request a new quote."""
+        call = Call(kind="request_quote", party_id=buyer_id, quote_request=request)
+        call.quote = await self._send(call, buyer_id, api_routes.CREATE_QUOTE, request)
+        return call
+
+    async def get_quote(self, buyer_id: str, quote_id: str) -> Call:
+        """Read an issued quote back."""
+        call = Call(kind="get_quote", party_id=buyer_id, subject=quote_id)
+        call.quote = await self._send(call, buyer_id, api_routes.GET_QUOTE, quote_id=quote_id)
+        return call
+
+    async def pay_quote(self, signed: SignedDocument, key: str, wait_seconds: int = 0) -> Call:
+        """Submit a payment as the quote's buyer."""
+        quote = decode_document(signed, Quote)
+        call = Call(kind="pay", party_id=quote.buyer_id, subject=quote.quote_id, idempotency_key=key)
+        call.payment = await self._send(
+            call,
+            quote.buyer_id,
+            api_routes.CREATE_PAYMENT,
+            PaymentRequest(signed, key),
+            query={"wait_seconds": wait_seconds},
+        )
+        return call
+
+    async def get_payment(self, buyer_id: str, payment_id: str, wait_seconds: int = 0) -> Call:
+        """Read a payment as the operator, who can also read those of a suspended buyer."""
+        call = Call(kind="get_payment", party_id=buyer_id, subject=payment_id)
+        query = {"wait_seconds": wait_seconds}
+        route = api_routes.GET_PAYMENT
+        call.payment = await self._send(call, None, route, query=query, payment_id=payment_id)
+        return call
+
+    async def get_delivery(self, buyer_id: str, payment_id: str) -> Call:
+        """Read the delivery of a settled payment."""
+        call = Call(kind="get_delivery", party_id=buyer_id, subject=payment_id)
+        route = api_routes.GET_DELIVERY
+        call.delivery = await self._send(call, buyer_id, route, payment_id=payment_id)
+        return call
+
+    async def get_model(self, buyer_id: str, payment_id: str) -> Call:
+        """Download a delivered model, and record its digest."""
+        call = Call(kind="get_model", party_id=buyer_id, subject=payment_id)
+        content = await self._send(call, buyer_id, api_routes.GET_MODEL, payment_id=payment_id)
+        call.value = None if content is None else hashlib.sha256(content).hexdigest()
+        return call
+
+    async def reissue_commitment(self, seller: ProcessRecord) -> Call:
+        """Replace the commitment of a seller on this machine through its command line."""
+        call = Call(kind="reissue", party_id=seller.id, start=read_clock(), code="no_response")
+        self.calls.append(call)
+        process = await asyncio.create_subprocess_exec(
+            *(sys.executable, "-m", "lattice_exchange", "seller", "reissue", "--json"),
+            *("--config", seller.config_file, "--timeout", str(REISSUE_TIMEOUT_SECONDS)),
+            stdout=asyncio.subprocess.PIPE,
+            stderr=asyncio.subprocess.DEVNULL,
+        )
+        output, _ = await process.communicate()
+        call.end = read_clock()
+        if process.returncode == 0:
+            call.outcome, call.code = "success", None
+            call.value = msgspec.json.decode(output)["commitment_id"]
+        return call
+
+    async def _send(
+        self, call: Call, buyer_id: str | None, route: Route, body=None, query=None, **path
+    ):
+        """Complete `call`, as the operator if `buyer_id` is None, and return its result or None."""
+        state = self._state
+        api_key = state.operator_api_key if buyer_id is None else state.buyer_api_keys[buyer_id]
+        call.node_index = self._generator.randrange(len(state.api_urls))
+        url = state.api_urls[call.node_index] + route.format_path(**path)
+        content = None if body is None else msgspec.json.encode(body)
+        headers = {"Authorization": f"Bearer {api_key}"}
+        self.calls.append(call)
+        call.start, call.code = read_clock(), "no_response"
+        try:
+            async with self._session.request(
+                route.method, url, data=content, params=query, headers=headers
+            ) as response:
+                received = await response.read()
+        except aiohttp.ClientConnectorError:
+            call.code = NOT_SENT
+        except (aiohttp.ClientError, TimeoutError):
+            pass
+        else:
+            is_success = response.status == 200
+            error = None if is_success else msgspec.json.decode(received, type=ErrorResponse)
+            call.code = error and error.code.value
+        finally:
+            call.end = read_clock()
+        if call.code is not None:
+            call.outcome = "unknown" if call.code in UNKNOWN_CODES else "refusal"
+            return None
+        call.outcome = "success"
+        if route.response_type is bytes:
+            return received
+        return msgspec.json.decode(received, type=route.response_type)
+
+
+async def retry_call(make_call: Callable[[], Awaitable[Call]]) -> Call:
+    """Repeat a call until it succeeds or is refused for a cause other than a fault."""
+    while (call := await make_call()).code in RETRYABLE_CODES:
+        await asyncio.sleep(RETRY_DELAY_SECONDS)
+    return call
