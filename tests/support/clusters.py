@@ -6,28 +6,9 @@ import numpy as np
 import pandas as pd
 
 from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
-from lattice_exchange.simulation.generation import MarketSpec, generate_market
-from lattice_exchange.simulation.market_directory import MarketDirectory
 from tests.support.cli import run_lattice
+from tests.support.markets import generate_test_market
 from tests.support.waiting import wait_until
-
-
-def generate_test_market(directory, *, seller_count, buyer_count=2):
-    """Write a market that enrolls quickly, and in which every seller helps every buyer."""
-    spec = MarketSpec(
-        family="teacher",
-        seed=0,
-        seller_count=seller_count,
-        min_seller_rows=8_000,
-        max_seller_rows=8_000,
-        buyer_count=buyer_count,
-        min_train_rows=40,
-        max_train_rows=40,
-        validation_rows=2_000,
-        reference_rows=200,
-    )
-    generate_market(directory, spec, worker_count=1)
-    return MarketDirectory(directory)
 
 
 def create_test_cluster(directory, *, seller_count, buyer_count=2, **options):

@@ -6,10 +6,14 @@ import subprocess
 import sys
 import venv
 
+import httpx
 import pytest
 
-from tests.support.clusters import generate_test_market, write_buyer_files
+from lattice_exchange.protocol.tls import create_anonymous_context
+from lattice_exchange.simulation.cluster import read_state
+from tests.support.clusters import write_buyer_files
 from tests.support.guides import REPOSITORY_DIRECTORY, build_environment, run_code
+from tests.support.markets import generate_test_market
 
 SERVER_PACKAGES = {"coincurve", "litestar", "opendp", "pymongo", "uvicorn", "websockets"}
 MAIN_JOB = """
@@ -25,12 +29,11 @@ def run_command(*arguments):
 
 
 def install_package(directory, requirement):
-    """Install `requirement` into the environment in `directory`, and return its package names."""
-    if not directory.exists():
-        venv.create(directory, symlinks=True)
+    """Install `requirement` into a new environment in `directory`, and return its package names."""
+    venv.create(directory, symlinks=True)
     pip = [sys.executable, "-m", "pip", "--python", directory / "bin" / "python"]
     lock_file = REPOSITORY_DIRECTORY / "requirements.lock"
-    run_command(*pip, "install", "--constraint", lock_file, requirement)
+    run_command(*pip, "install", "--no-compile", "--constraint", lock_file, requirement)
     return {
         entry["name"].lower() for entry in json.loads(run_command(*pip, "list", "--format=json"))
     }
@@ -76,10 +79,11 @@ def buyer_exports(directory, source_directory):
 
 def test_wheel_runs_the_main_job_and_serves_the_console(directory, buyer_exports):
     environment = build_environment({}, directory / "server" / "bin")
-    fetch_page = 'httpx --no-verify "$LATTICE_API_URLS/console/sign-in"'
+    state = read_state(directory / "state")
 
     payment = json.loads(run_code(buyer_exports + MAIN_JOB, "sh", directory, environment))
-    page = run_code(buyer_exports + fetch_page, "sh", directory, environment)
+    tls_context = create_anonymous_context(state.ca_file)
+    page = httpx.get(f"{state.api_urls[0]}/console/sign-in", verify=tls_context, timeout=60).text
 
     assert payment["status"] == "settled"
     assert "Sign in" in page
@@ -91,7 +95,7 @@ def test_git_install_runs_the_main_job_without_server_dependencies(
     git_url = f"git+{source_directory.as_uri()}"
     environment = build_environment({}, directory / "buyer" / "bin")
 
-    base_packages = install_package(directory / "buyer", f"lattice-exchange @ {git_url}")
+    base_packages = install_package(directory / "buyer", git_url)
     payment = json.loads(run_code(buyer_exports + MAIN_JOB, "sh", directory, environment))
     message = run_code("! lattice cluster up --help 2>&1", "sh", directory, environment)
 

@@ -3,15 +3,13 @@
 from pathlib import Path
 from typing import Annotated
 
-import msgspec
 import typer
 
 from lattice_exchange.cli.output import JsonOption, print_result
 from lattice_exchange.exchange.config import load_config
 from lattice_exchange.exchange.main import run_node
 from lattice_exchange.exchange.provisioning import MarketKeys, NodeEndpoint, provision_node
-from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.store.config import SqliteConfig, StoreConfig
+from lattice_exchange.store.config import SqliteConfig, load_store_config
 
 app = typer.Typer()
 
@@ -35,7 +33,8 @@ def initialize_node(
 ) -> None:
     """Write a node's configuration and keys. The first call also creates the market's keys."""
     directory = directory.resolve()
-    store = _read_store_config(store_file, default_path=directory / "lattice.sqlite3")
+    embedded_store = SqliteConfig(str(directory / "lattice.sqlite3"))
+    store = load_store_config(store_file) if store_file else embedded_store
     keys = MarketKeys.load_or_create(directory / "keys")
     endpoint = NodeEndpoint(host, api_port, gateway_port, listen_host or host)
     config_file = provision_node(
@@ -61,13 +60,3 @@ def initialize_node(
 def run_exchange(config_file: Annotated[Path, typer.Option("--config")]) -> None:
     """Run a node until SIGTERM or SIGINT."""
     run_node(load_config(config_file))
-
-
-def _read_store_config(store_file: Path | None, default_path: Path) -> StoreConfig:
-    if store_file is None:
-        return SqliteConfig(str(default_path))
-    try:
-        config: StoreConfig = msgspec.toml.decode(store_file.read_bytes(), type=StoreConfig)
-    except msgspec.DecodeError as error:
-        raise LatticeError(ErrorCode.INVALID_FILE, f"{store_file}: {error}") from None
-    return config

@@ -1,0 +1,41 @@
+"""The deployment and operator's guides work as written, with a loopback address for each host."""
+
+import json
+import secrets
+import shutil
+
+from tests.support.guides import build_environment, read_code_blocks, run_code
+from tests.support.markets import generate_test_market
+
+HOST_VARIABLES = ("REPLICA_0", "REPLICA_1", "REPLICA_2", "NODE_0", "NODE_1")
+STOP_SERVERS_ON_EXIT = "trap 'kill $(jobs -p); wait' EXIT"
+SAVE_RESULTS = """
+lattice operator status --json > status.json
+lattice operator account acme --json > account.json
+lattice operator parties --json > parties.json
+"""
+
+
+def test_each_role_starts_from_its_own_configuration(tmp_path):
+    market = generate_test_market(tmp_path, seller_count=1)
+    shutil.copy(market.get_seller_path("s0000"), tmp_path / "records.npz")
+    # The guide uses fixed ports, so concurrent runs need different addresses.
+    subnet = f"127.{1 + secrets.randbelow(250)}.{secrets.randbelow(256)}"
+    hosts = {name: f"{subnet}.{index}" for index, name in enumerate(HOST_VARIABLES, start=1)}
+    blocks = read_code_blocks("deployment.md", "sh") + read_code_blocks("operator.md", "sh")
+    environment = build_environment(hosts | {"STATE": str(tmp_path / "state")})
+
+    run_code("\n".join([STOP_SERVERS_ON_EXIT, *blocks, SAVE_RESULTS]), "sh", tmp_path, environment)
+
+    status, account, parties = (
+        json.loads((tmp_path / f"{name}.json").read_text())
+        for name in ("status", "account", "parties")
+    )
+    assert (len(status["nodes"]), len(status["replicas"])) == (2, 3)
+    assert {seller["seller_id"]: seller["state"] for seller in status["sellers"]} == {
+        "north-clinic": "admitted",
+        "south-clinic": "listed",
+    }
+    assert account["available_cents"] == 4_000_000
+    assert [party["status"] for party in parties] == ["active", "revoked", "active"]
+    assert parties[0]["quota"]["tasks_per_day"] == 500
