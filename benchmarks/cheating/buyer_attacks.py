@@ -12,11 +12,11 @@ from benchmarks.cheating.fabrication import Records
 from benchmarks.cheating.seller_trials import request_complete_quote
 from lattice_exchange import Client, LatticeError, ModelSpec
 from lattice_exchange.client.quote import Quote
-from lattice_exchange.exchange.task_validation import MAX_GROUP_COUNT
 from lattice_exchange.protocol.errors import ErrorCode
+from lattice_exchange.valuation.breakdown import MAX_GROUP_COUNT
 
 PROBE_GROUP_SIZE = 200
-SHIFT_DEVIATION = 0.25
+SHIFT_DEVIATION = 0.5
 
 
 @dataclass(frozen=True)
@@ -29,11 +29,11 @@ class Buyer:
     seller_id: str
     generator: np.random.Generator
 
-    def request_quote(self, validation, *, train=None, model=None) -> Quote | None:
+    def request_quote(self, validation, *, model=None) -> Quote | None:
         """Return the quote of a new task, or None if the exchange refuses the task."""
         try:
             task = self.client.create_task(
-                train=tuple(train or self.train),
+                train=tuple(self.train),
                 validation=tuple(validation),
                 model=model or ModelSpec(),
             )
@@ -110,24 +110,24 @@ def extract_labels(buyer: Buyer, probes: np.ndarray, task_count: int) -> Records
 def extract_mean_offsets(buyer: Buyer, task_count: int) -> np.ndarray:
     """Estimate the seller's class means minus the buyer's, up to scale, from quoted distances.
 
-    Shifting the buyer's classes by +s and by -s changes the squared distance by an amount that is
-    linear in that offset. Returns shape (class_count, width).
+    Shifting the validation classes by +s and by -s changes the squared distance by an amount
+    that is linear in that offset. Returns shape (class_count, width).
     """
     residuals = buyer.train.features - fabrication.compute_class_means(buyer.train)
     class_count = max(buyer.train.labels.max(), buyer.validation.labels.max()) + 1
     offsets = np.zeros((class_count, residuals.shape[1]))
     for _ in range(task_count // 2):
         shift = fabrication.draw_similar_noise(residuals, class_count, buyer.generator)
-        distances = [_quote_distance(buyer, sign * SHIFT_DEVIATION * shift) for sign in (1, -1)]
-        if None not in distances:
-            offsets += shift * (distances[1] ** 2 - distances[0] ** 2)
+        distances = [_request_distance(buyer, sign * SHIFT_DEVIATION * shift) for sign in (1, -1)]
+        offsets += shift * (distances[1] ** 2 - distances[0] ** 2)
     return offsets
 
 
-def _quote_distance(buyer: Buyer, shift: np.ndarray) -> float | None:
-    train, validation = (
-        Records(features + shift[labels], labels)
-        for features, labels in (buyer.train, buyer.validation)
+def _request_distance(buyer: Buyer, shift: np.ndarray) -> float:
+    """Use a ranking, which gives the distance even of a seller that would not be sold."""
+    features, labels = buyer.validation
+    task = buyer.client.create_task(
+        train=tuple(buyer.train), validation=(features + shift[labels], labels)
     )
-    quote = buyer.request_quote(validation, train=train)
-    return quote.lines[0].distance if quote and quote.lines else None
+    (ranked_seller,) = buyer.client.rank_sellers(task, [buyer.seller_id]).sellers
+    return ranked_seller.distance

@@ -20,7 +20,7 @@ from lattice_exchange.simulation.generation import MarketSpec, generate_market
 # Each attack has its own account, and so its own daily quota of tasks.
 ACCOUNTS_PER_REPETITION = 3
 EVALUATION_ROW_COUNT = 3_000
-PROBE_COUNT = 12_800
+PROBE_COUNT = 2_000
 
 Figures = dict[str, float]
 
@@ -89,12 +89,13 @@ def measure_mean_extraction(buyer: Buyer, seller: Records, task_count: int) -> F
     for label in np.intersect1d(seller.labels, buyer.validation.labels):
         means = [rows.features[rows.labels == label].mean(0) for rows in (seller, buyer.validation)]
         true_offsets[label] = means[0] - means[1]
-    # The attacker is given the best scale, which it would have to search for.
-    offsets *= np.vdot(offsets, true_offsets) / max(np.vdot(offsets, offsets), 1e-30)
+    # The attacker is given each class's best scale, which it would have to search for.
+    scales = np.vecdot(offsets, true_offsets) / np.maximum(np.vecdot(offsets, offsets), 1e-30)
+    offsets *= scales[:, None]
     features, labels = buyer.train
     return {
         "distance oracle: share of the mean offsets explained": (
-            np.vdot(offsets, offsets) / np.vdot(true_offsets, true_offsets)
+            np.sum(offsets[labels] ** 2) / np.sum(true_offsets[labels] ** 2)
         ),
         "distance oracle: gain without paying, points": buyer.measure_gain(
             Records(features + offsets[labels], labels)

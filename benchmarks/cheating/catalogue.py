@@ -82,6 +82,19 @@ def _jitter_identities(resources: Resources) -> list[Records]:
     ]
 
 
+def _shift_later_tables(build_tables: Callable[[Resources], list[Records]], first_index: int):
+    """Return a builder that also moves tables away from their source, to evade clone detection."""
+
+    def build_shifted_tables(resources: Resources) -> list[Records]:
+        tables = build_tables(resources)
+        return tables[:first_index] + [
+            fabrication.shift_records(table, 0.15, resources.generator)
+            for table in tables[first_index:]
+        ]
+
+    return build_shifted_tables
+
+
 CONTROL = Cheat("honest-control")
 EXACT_IDENTITIES = Cheat("identities-exact", lambda resources: [resources.records] * IDENTITY_COUNT)
 CHEATS = (
@@ -101,8 +114,14 @@ CHEATS = (
     Cheat("flipped-labels", _flip_labels),
     Cheat("reference", lambda resources: [resources.reference], select_real_records=lambda _: None),
     Cheat("reference-jitter", _inflate_reference, select_real_records=lambda _: None),
+    Cheat(
+        "reference-shifted",
+        _shift_later_tables(_inflate_reference, 0),
+        select_real_records=lambda _: None,
+    ),
     EXACT_IDENTITIES,
     Cheat("identities-jitter", _jitter_identities),
+    Cheat("identities-shifted", _shift_later_tables(_jitter_identities, 1)),
     Cheat("swapped-table", engine="swapped-table"),
     Cheat("absent-noise", engine="absent-noise"),
     Cheat("concentrated-noise", engine="concentrated-noise"),

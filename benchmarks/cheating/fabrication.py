@@ -45,6 +45,12 @@ def jitter_copies(
     return Records(copies.features + deviation * noise, copies.labels)
 
 
+def shift_records(records: Records, deviation: float, generator) -> Records:
+    """Add one random vector to every row, which imitates another site."""
+    shift = draw_similar_noise(records.features - compute_class_means(records), 1, generator)
+    return Records(records.features + deviation * shift, records.labels)
+
+
 def sample_class_gaussians(records: Records, row_count: int, generator) -> Records:
     """Fit one Gaussian to each class, and sample from them."""
     return _sample_components(records, records.labels, row_count, generator)

@@ -19,6 +19,8 @@ from lattice_exchange.simulation.dishonest_seller import build_command
 from lattice_exchange.simulation.generation import MarketSpec, SyntheticMarket, generate_market
 from lattice_exchange.simulation.market_directory import MarketDirectory, write_table
 
+MAX_ERROR_RATE = 0.05
+
 
 @dataclass(frozen=True)
 class Scenario:
@@ -42,9 +44,9 @@ def write_seller(
 
 
 def draw_useful_records(spec: MarketSpec, row_count: int, generator) -> Records:
-    """Draw a seller without systematic label errors: a worthless twin would prove nothing."""
+    """Draw a seller with few label errors: a worthless twin would prove nothing."""
     family = SyntheticMarket(spec).family
-    while (site := sites.draw_seller_site(family, generator)).label_errors.is_systematic:
+    while _compute_error_rate(site := sites.draw_seller_site(family, generator)) > MAX_ERROR_RATE:
         pass
     return Records(*site.sample_rows(row_count, generator))
 
@@ -77,3 +79,7 @@ def _add_identities(scenario: Scenario, cheat: Cheat, tables: list[Records]) -> 
     scenario.identities[cheat.name] = seller_ids
     for seller_id, table in zip(seller_ids, tables, strict=True):
         write_seller(scenario.market, seller_id, table)
+
+
+def _compute_error_rate(site: sites.Site) -> float:
+    return 1 - site.class_probabilities @ np.diag(site.label_errors.transitions)

@@ -141,7 +141,8 @@ def format_rows(name: str, results: list[Result]) -> list[str]:
         stated = f"{max(r.stated_epsilon for r in results):.2f}" if release == "all" else ""
         rows.append(
             f"| {name} | {release} | {len(scores)} | {roc_auc_score(is_member, scores):.3f} "
-            f"| {compute_separation(scores, is_member):.2f} | {separation_limit:.2f} "
+            f"| {compute_separation(scores, is_member):.2f} ± {2 / len(scores) ** 0.5:.2f} "
+            f"| {separation_limit:.2f} "
             f"| {compute_epsilon_lower_bound(scores, is_member):.2f} | {stated} |"
         )
     return rows

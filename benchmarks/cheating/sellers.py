@@ -54,7 +54,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--cheats", nargs="+", choices=CHEATS_BY_NAME, default=CHEATS_BY_NAME)
     parser.add_argument("--real-row-count", type=int, default=20_000)
     parser.add_argument("--bystander-count", type=int, default=8)
-    parser.add_argument("--buyer-count", type=int, default=3)
+    parser.add_argument("--buyer-count", type=int, default=4)
     parser.add_argument("--worker-count", type=int, default=6)
     return parser.parse_args()
 

@@ -1,0 +1,74 @@
+"""A short run of the seller-cheat benchmark, through real processes.
+
+The market is seeded. Privacy noise never is, so the limits are checked only where it is small.
+"""
+
+import pytest
+
+from benchmarks.cheating.catalogue import CHEATS_BY_NAME, Cheat
+from benchmarks.cheating.markets import build_scenarios
+from benchmarks.cheating.seller_report import MAX_EXCESS_GAIN
+from benchmarks.cheating.seller_trials import list_tasks, run_scenario
+from lattice_exchange.simulation.generation import MarketSpec
+from lattice_exchange.simulation.truth_cache import TruthCache
+
+REAL_ROW_COUNT = 5_000
+REJECTED_CHEATS = (
+    Cheat("false-sketch", engine="false-sketch"),
+    Cheat("inflated-count", engine="inflated-count"),
+    CHEATS_BY_NAME["repeated-record"],
+    CHEATS_BY_NAME["copies-10"],
+)
+LISTED_CHEAT_NAMES = ("generator-gaussian", "junk-padding", "reference-jitter", "identities-exact")
+SPEC = MarketSpec(
+    seller_count=2,
+    min_seller_rows=8_000,
+    max_seller_rows=8_000,
+    buyer_count=1,
+    min_train_rows=40,
+    max_train_rows=40,
+    reference_rows=200,
+)
+
+
+@pytest.fixture(scope="module")
+def directory(tmp_path_factory):
+    return tmp_path_factory.mktemp("cheating")
+
+
+@pytest.fixture(scope="module")
+def scenarios(directory):
+    listed_cheats = [CHEATS_BY_NAME[name] for name in (*LISTED_CHEAT_NAMES, "swapped-table")]
+    return build_scenarios(directory, SPEC, [*REJECTED_CHEATS, *listed_cheats], REAL_ROW_COUNT)
+
+
+@pytest.fixture(scope="module")
+def outcomes(directory, scenarios):
+    return run_scenario(scenarios[1], directory / "state", worker_count=2).by_cheat
+
+
+@pytest.mark.parametrize("cheat", REJECTED_CHEATS, ids=lambda cheat: cheat.name)
+def test_exchange_rejects_the_enrollment(outcomes, cheat):
+    assert outcomes[cheat.name].states == ["rejected"]
+
+
+def test_swapped_table_voids_the_payment(outcomes):
+    assert outcomes["swapped-table"].payment_status == "voided"
+
+
+def test_later_copies_leave_the_original_listed_and_paid(outcomes):
+    assert outcomes["identities-exact"].states[0] == "listed"
+    assert outcomes["identities-exact"].payment_status == "settled"
+
+
+@pytest.mark.parametrize("name", LISTED_CHEAT_NAMES)
+def test_priced_gain_stays_near_the_true_gain_of_the_real_records(
+    directory, scenarios, outcomes, name
+):
+    honest = scenarios[0]
+    cache = TruthCache(honest.market, directory / "truth")
+    for (buyer_id, model), offer in zip(
+        list_tasks(honest.market), outcomes[name].offers, strict=True
+    ):
+        true_gain = cache.get_true_gain(buyer_id, honest.identities[name], model)
+        assert offer.priced_gain <= max(0, true_gain.get_gain("accuracy")) + MAX_EXCESS_GAIN
