@@ -10,7 +10,6 @@ from lattice_exchange.simulation.market_directory import MarketDirectory
 from lattice_exchange.simulation.partitioning import PartitionSpec, partition_market
 
 _SELLER_COUNT = 24
-_BUYER_COUNT = 6
 _PARTITION_CANDIDATE_COUNT = 7
 
 
@@ -21,18 +20,19 @@ class SyntheticBenchmark(NamedTuple):
     max_seller_rows: int
     large_seller_rows: tuple[int, ...]
     candidate_count: int
+    buyer_count: int
 
 
 SYNTHETIC_MARKETS = {
-    "dermatology": SyntheticBenchmark(101, 300_000, (2_000_000, 1_000_000, 600_000), 7),
-    "spherical": SyntheticBenchmark(102, 80_000, (200_000,), 5),
-    "teacher": SyntheticBenchmark(103, 200_000, (2_000_000, 700_000), 6),
+    "dermatology": SyntheticBenchmark(101, 300_000, (2_000_000, 1_000_000, 600_000), 7, 6),
+    "spherical": SyntheticBenchmark(102, 80_000, (200_000,), 5, 5),
+    "teacher": SyntheticBenchmark(103, 200_000, (2_000_000, 700_000), 6, 4),
 }
 PARTITION = PartitionSpec(
     seed=104,
     seller_count=_SELLER_COUNT,
     seller_rows=30_000,
-    buyer_count=_BUYER_COUNT,
+    buyer_count=6,
     add_label_errors=True,
 )
 
@@ -46,7 +46,7 @@ def create_synthetic_market(market: MarketDirectory, family: str) -> None:
         seller_count=_SELLER_COUNT,
         max_seller_rows=benchmark.max_seller_rows,
         seller_row_counts=benchmark.large_seller_rows,
-        buyer_count=_BUYER_COUNT,
+        buyer_count=benchmark.buyer_count,
     )
     generate_market(market.root, spec)
     _store_tasks(market, benchmark.candidate_count, benchmark.max_seller_rows)

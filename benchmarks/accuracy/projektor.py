@@ -25,7 +25,8 @@ FORMS: tuple[Form, ...] = ("CS", "PQ")
 PILOT_ROW_COUNTS = (1_000, 4_000)
 PILOT_MIX_COUNT = 66
 _MIX_CONCENTRATION = 0.3
-_VALIDATION_SAMPLE_COUNT = 1_000
+# Exact transport takes superlinear time, so each side is thinned to this many rows.
+_TRANSPORT_ROW_COUNT = 1_000
 
 Predictions = dict[str, dict[str, list[float]]]
 """Predicted gain by form, metric and index into `BenchmarkTask.mixes`."""
@@ -33,7 +34,7 @@ Predictions = dict[str, dict[str, list[float]]]
 
 def get_projektor_gains(truth: TruthCache, task: BenchmarkTask) -> Predictions:
     """Return both estimators' predictions for `task`, computing them on a cache miss."""
-    parameters = ("projektor", task, PILOT_ROW_COUNTS, PILOT_MIX_COUNT)
+    parameters = ("projektor", task, PILOT_ROW_COUNTS, PILOT_MIX_COUNT, _TRANSPORT_ROW_COUNT)
     paths = truth.list_paths(task.buyer_id, task.seller_ids)
     return truth.get_or_compute(paths, parameters, Predictions, lambda: _predict_gains(truth, task))
 
@@ -79,7 +80,7 @@ def _predict_gains(truth: TruthCache, task: BenchmarkTask) -> Predictions:
         # A buyer's logistic and MLP tasks have the same samples.
         distances = truth.get_or_compute(
             paths,
-            ("projektor distances", task.mixes, row_count, PILOT_MIX_COUNT),
+            ("projektor distances", task.mixes, row_count, PILOT_MIX_COUNT, _TRANSPORT_ROW_COUNT),
             list[float],
             functools.partial(_compute_distances, train, validation, samples),
         )
@@ -103,9 +104,10 @@ def _compute_distances(train, validation, samples) -> list[float]:
     scaler = StandardScaler().fit(train[0].astype(np.float32))
 
     def standardize_rows(features, labels):
-        return scaler.transform(features.astype(np.float32)), labels
+        step = max(1, round(len(labels) / _TRANSPORT_ROW_COUNT))
+        return scaler.transform(features[::step].astype(np.float32)), labels[::step]
 
-    target = standardize_rows(*(array[:_VALIDATION_SAMPLE_COUNT] for array in validation))
+    target = standardize_rows(*validation)
     return [compute_dataset_distance(standardize_rows(*sample), target) for sample in samples]
 
 
