@@ -208,6 +208,19 @@ async def test_payment_held_during_a_pause_settles_after_it(market):
 
 
 @run_with_market()
+async def test_suspension_voids_only_the_held_payments_of_that_party(market):
+    sellers = [await market.add_listed_seller() for _ in range(2)]
+    for seller in sellers:
+        seller.block_requests(Challenge)
+    payments = [await market.hold_payment([seller]) for seller in sellers]
+
+    await market.services[0].payments.void_party_payments(sellers[0].seller_id)
+
+    suspended, other = [await market.ledger.get_payment(p.payment_id) for p in payments]
+    assert (suspended.void_reason, other.status) == ("account_suspended", "held")
+
+
+@run_with_market()
 async def test_refused_quotes_change_nothing(market):
     seller = await market.add_listed_seller()
     valid = market.build_payment_request([seller])

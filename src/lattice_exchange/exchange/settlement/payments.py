@@ -89,6 +89,17 @@ class PaymentService:
             payment = await self._node.ledger.get_payment(payment.payment_id) or payment
         return payment
 
+    async def void_party_payments(self, party_id: str) -> None:
+        """Void the held payments of a buyer or seller whose account has just been suspended."""
+        ledger = self._node.ledger
+        await asyncio.gather(
+            *(
+                ledger.void_payment(payment.payment_id, ErrorCode.ACCOUNT_SUSPENDED)
+                for payment in await ledger.list_held_payments()
+                if party_id in (payment.buyer_id, *(line.seller_id for line in payment.lines))
+            )
+        )
+
     async def close(self) -> None:
         """Stop driving payments, which another node resumes."""
         await self._settlements.close()

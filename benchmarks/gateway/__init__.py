@@ -1,0 +1,1 @@
+"""What idle seller connections cost an exchange node."""
