@@ -54,6 +54,7 @@ def measure_price_attacks(buyer: Buyer) -> Figures:
         honest = buyer.request_quote(buyer.validation, model=model)
         if not honest.price_cents:
             continue
+        figures[f"{model.kind}: honest price"] = honest.price_cents / 100
         crafted_quotes = {
             "degraded labels": buyer_attacks.quote_degraded_labels(buyer, model),
             "tiny validation set": buyer_attacks.quote_tiny_validation(buyer, model),
@@ -128,6 +129,8 @@ def main() -> None:
         seller_count=6,
         max_seller_rows=100_000,
         buyer_count=ACCOUNTS_PER_REPETITION * arguments.repeat_count,
+        # With a larger reference set, most honest quotes are already at the reserve.
+        reference_rows=500,
         validation_rows=EVALUATION_ROW_COUNT + PROBE_COUNT,
     )
     values_by_name = defaultdict(list)
@@ -145,7 +148,7 @@ def main() -> None:
                     values_by_name[name].append(value)
     print(f"| Figure, with {task_count} crafted tasks | Each buyer |\n| --- | --- |")
     for name, values in values_by_name.items():
-        print(f"| {name} | {', '.join(f'{value:.3g}' for value in values)} |")
+        print(f"| {name} | {', '.join(f'{round(value, 2):g}' for value in values)} |")
 
 
 if __name__ == "__main__":
