@@ -22,6 +22,7 @@ from benchmarks.load.report import summarize_period
 from benchmarks.load.resources import measure_resources
 from benchmarks.load.workload import compute_zipf_weights
 from lattice_exchange.protocol import api_routes
+from lattice_exchange.protocol.api_operator import Quota, SettingsUpdate
 from lattice_exchange.simulation.cluster import ClusterState, read_state
 from lattice_exchange.simulation.market_directory import MarketDirectory
 
@@ -52,6 +53,9 @@ def parse_arguments() -> argparse.Namespace:
 async def run_periods(arguments: argparse.Namespace, state: ClusterState) -> LoadDriver:
     """Run one period for each rate, and print its summary."""
     async with aclosing(ApiClient(state)) as client:
+        # Repeated runs create more tasks than the default daily quota allows.
+        update = SettingsUpdate(default_quota=Quota(tasks_per_day=1_000))
+        await client.call("operator", api_routes.UPDATE_SETTINGS, update)
         entries = await client.list_items("operator", api_routes.LIST_SELLERS)
         # The order is the popularity rank. It does not depend on --seed, so drivers agree on it.
         seller_ids = np.random.default_rng(0).permutation([item.seller_id for item in entries])

@@ -39,7 +39,7 @@ class AdmissionRequest(RequestBody, frozen=True):
 class Quota(RequestBody, frozen=True):
     """Limits on one buyer."""
 
-    tasks_per_day: PositiveCount = 200
+    tasks_per_day: PositiveCount = 20
     pending_valuation_count: PositiveCount = 64
 
 
