@@ -47,7 +47,7 @@ SIGNED_QUOTE = SIGNER.sign_document(
 def test_quote_text_states_negative_gain_price_and_omissions():
     text = str(verify_quote(SIGNED_QUOTE, SIGNER.public_key))
 
-    assert "-1.50 points (90% interval -2.50 to +0.50)" in text
+    assert "-1.5 points (90% interval -2.5 to +0.5)" in text
     assert "1,234.56" in text
     assert "s2: <script>" in text
 

@@ -104,7 +104,7 @@ def test_buyer_creates_a_task_pays_for_a_quote_and_downloads_the_model(cluster, 
         quote = client.get_quote(page.url.rpartition("/")[2])
         operator.update_party("s0002", paused=False)
     text = page.get_by_role("main").inner_text()
-    assert f"{quote.gain_interval[0]:+.2f} to {quote.gain_interval[1]:+.2f}" in text
+    assert f"{quote.gain_interval[0]:+.1f} to {quote.gain_interval[1]:+.1f}" in text
     assert all(format_cents(line.amount_cents) in text for line in quote.lines)
     assert page.locator("dd").all_inner_texts() == ["s0002"]
     points = page.get_by_role("img", name="Learning curve").locator("circle")

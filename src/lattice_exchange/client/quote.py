@@ -37,13 +37,13 @@ class Quote(api_quotes.Quote, frozen=True, kw_only=True):
 
     def _list_summary_fields(self) -> list[tuple[str, str]]:
         lower, upper = self.gain_interval
-        interval = f"90% interval {lower:+.2f} to {upper:+.2f}"
+        interval = f"90% interval {lower:+.1f} to {upper:+.1f}"
         return [
             ("Quote", f"{self.quote_id} ({self.status})"),
-            ("Baseline", f"{self.baseline_score:.2f}% {self.metric}"),
-            ("Predicted gain", f"{self.predicted_gain:+.2f} points ({interval})"),
-            ("Deliverable gain", f"{self.deliverable_gain:+.2f} points"),
-            ("Priced gain", f"{self.priced_gain:+.2f} points"),
+            ("Baseline", f"{self.baseline_score:.1f}% {self.metric}"),
+            ("Predicted gain", f"{self.predicted_gain:+.1f} points ({interval})"),
+            ("Deliverable gain", f"{self.deliverable_gain:+.1f} points"),
+            ("Priced gain", f"{self.priced_gain:+.1f} points"),
             ("Price", format_cents(self.price_cents)),
             ("Expires", format_time(self.expires_at)),
             *(("Omitted", f"{seller.seller_id}: {seller.reason}") for seller in self.omitted),
@@ -55,7 +55,7 @@ class Quote(api_quotes.Quote, frozen=True, kw_only=True):
                 line.seller_id,
                 line.commitment_id[:12],
                 f"{line.weight:.3f}",
-                f"{line.distance:.3g}",
+                f"{line.distance:.1f}",
                 format_cents(line.amount_cents),
             )
             for line in self.lines

@@ -3,9 +3,10 @@
 import csv
 from collections.abc import Iterable
 from datetime import UTC, datetime
-from typing import TextIO
+from typing import TYPE_CHECKING, TextIO
 
-from lattice_exchange.protocol.api_payments import StatementEntry
+if TYPE_CHECKING:  # The wire types import NumPy, which would slow the start of every command.
+    from lattice_exchange.protocol.api_payments import StatementEntry
 
 _FORMULA_PREFIXES = ("=", "+", "-", "@", "\t", "\r", "\n")
 
@@ -21,7 +22,7 @@ def format_time(unix_seconds: float) -> str:
     return f"{datetime.fromtimestamp(unix_seconds, UTC):%Y-%m-%d %H:%M:%S}Z"
 
 
-def write_statement_csv(entries: Iterable[StatementEntry], file: TextIO) -> None:
+def write_statement_csv(entries: Iterable["StatementEntry"], file: TextIO) -> None:
     """Write `entries` to a file opened with `newline=""`. No cell is a spreadsheet formula."""
     writer = csv.writer(file)
     writer.writerow(("journal_sequence", "created_at", "kind", "amount_cents", "reference"))

@@ -57,7 +57,7 @@ def run_demo(directory: Path) -> None:
 
         _print_step("Training on those sellers' full data, which only a simulation can do")
         true_gain = _measure_true_gain(cluster.market, task, quote)
-        print(f"True gain {true_gain:+.2f} points; predicted {quote.predicted_gain:+.2f}")
+        print(f"True gain {true_gain:+.1f} points; predicted {quote.predicted_gain:+.1f}")
 
         _print_step("Paying: escrow, possession audits, payout and delivery")
         _settle_quote(client, quote)
@@ -91,7 +91,7 @@ def _settle_quote(client: Client, quote: Quote) -> None:
     if payment.status == "settled":
         delivery = client.wait_for_delivery(payment)
         print(
-            f"Delivered a model that gains {delivery.realized_gain:+.2f} points; "
+            f"Delivered a model that gains {delivery.realized_gain:+.1f} points; "
             f"refunded {format_cents(delivery.refunded_cents)}"
         )
     print(f"Balance after:  {format_cents(client.get_account().available_cents)}")

@@ -37,7 +37,7 @@ _ENVIRONMENT = Environment(
 )
 _ENVIRONMENT.filters |= {
     "count": "{:,}".format,
-    "gain": "{:+.2f}".format,
+    "gain": "{:+.1f}".format,
     "model": _format_model,
     "money": format_cents,
     "short_count": charts.format_count,

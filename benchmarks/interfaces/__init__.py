@@ -1,0 +1,1 @@
+"""Timings of the SDK, the HTTP API, the command line and the console."""

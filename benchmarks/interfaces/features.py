@@ -1,0 +1,189 @@
+"""Each buyer feature through the SDK, plain HTTP and the command line, on inputs of four sizes.
+
+python -m benchmarks.interfaces.features [SCENARIO ...]
+
+Prints median seconds. Every repeat uses a new task, so no answer comes from a cache of results.
+"""
+
+import argparse
+import json
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+from collections import defaultdict
+from collections.abc import Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+import httpx
+import msgspec
+import numpy as np
+
+from lattice_exchange.protocol import api_routes
+from lattice_exchange.protocol.api import MESSAGEPACK_MEDIA_TYPE, encode_dataset
+from lattice_exchange.protocol.api_quotes import TaskRequest
+from lattice_exchange.protocol.specs import ModelSpec
+from lattice_exchange.protocol.tls import create_anonymous_context
+from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
+from lattice_exchange.simulation.generation import MarketSpec, generate_market
+
+REPEAT_COUNT = 3
+BUYER_ID = "b0000"
+MIX = ["s0000", "s0001"]
+MODEL = ModelSpec(kind="mlp", l2_penalty=5.0)
+SPLITS = ("train", "validation")
+
+
+class Scenario(NamedTuple):
+    family: str
+    train_row_count: int
+    validation_row_count: int
+    input_width: int | None = None
+
+
+SCENARIOS = {
+    "usual": Scenario("dermatology", 500, 3_000),
+    "ten-times": Scenario("dermatology", 5_000, 30_000),
+    "256x24": Scenario("spherical", 500, 3_000),
+    "6144-wide": Scenario("dermatology", 500, 3_000, input_width=6_144),
+}
+
+
+def write_market(directory: Path, scenario: Scenario) -> None:
+    spec = MarketSpec(
+        family=scenario.family,
+        seller_count=3,
+        min_seller_rows=20_000,
+        max_seller_rows=20_000,
+        buyer_count=1,
+        min_train_rows=scenario.train_row_count,
+        max_train_rows=scenario.train_row_count,
+        validation_rows=scenario.validation_row_count,
+    )
+    manifest = generate_market(directory, spec)
+    if scenario.input_width is None:
+        return
+    random = np.random.default_rng(0)
+    mixing = random.standard_normal((manifest.width, scenario.input_width), np.float32)
+    for path in directory.rglob("*.npz"):
+        with np.load(path) as arrays:
+            features, labels = arrays["features"] @ mixing, arrays["labels"]
+        features += random.standard_normal(features.shape, np.float32)
+        np.savez(path, features=features.astype(np.float16), labels=labels)
+
+
+def use_sdk(cluster: LocalCluster, name: str) -> Iterator[str]:
+    """Use each feature, and yield its name once it has finished."""
+    client = cluster.create_client(BUYER_ID)
+    files = {split: cluster.market.get_buyer_path(BUYER_ID, split) for split in SPLITS}
+    task = client.create_task(**files, model=MODEL, name=name)
+    yield "Create a task"
+    client.request_quote(task, MIX)
+    yield "First quote, 2 sellers"
+    client.rank_sellers(task)
+    yield "Rank sellers"
+    quote = client.request_quote(task, max_seller_count=2)
+    yield "Search"
+    payment = client.settle_quote(quote)
+    yield "Pay"
+    client.download_model(payment, cluster.state_directory / "model.npz")
+    yield "Deliver and download"
+    list(client.iterate_statement())
+    yield "Statement"
+
+
+def use_http(cluster: LocalCluster, name: str) -> Iterator[str]:
+    http = httpx.Client(
+        base_url=cluster.state.api_urls[0],
+        headers={"Authorization": f"Bearer {cluster.state.buyer_api_keys[BUYER_ID]}"},
+        verify=create_anonymous_context(cluster.state.ca_file),
+        timeout=600,
+        event_hooks={"response": [httpx.Response.raise_for_status]},
+    )
+    arrays = [np.load(cluster.market.get_buyer_path(BUYER_ID, split)) for split in SPLITS]
+    request = TaskRequest(*(encode_dataset(**split) for split in arrays), MODEL, name=name)
+    response = http.post(
+        api_routes.CREATE_TASK.path,
+        content=msgspec.msgpack.encode(request),
+        headers={"Content-Type": MESSAGEPACK_MEDIA_TYPE},
+    )
+    task = {"task_id": response.json()["task_id"]}
+    yield "Create a task"
+    http.post(api_routes.CREATE_QUOTE.path, json=task | {"seller_ids": MIX})
+    yield "First quote, 2 sellers"
+    http.post(api_routes.RANK_SELLERS.path, json=task)
+    yield "Rank sellers"
+    quote = http.post(api_routes.CREATE_QUOTE.path, json=task | {"max_seller_count": 2}).json()
+    yield "Search"
+    body, query = {"quote": quote, "idempotency_key": name}, {"wait_seconds": 30}
+    payment = {"status": "held"}
+    while payment["status"] == "held":
+        payment = http.post(api_routes.CREATE_PAYMENT.path, json=body, params=query).json()
+    yield "Pay"
+    delivery_path = api_routes.GET_DELIVERY.format_path(payment_id=payment["payment_id"])
+    while http.get(delivery_path).json()["status"] != "delivered":
+        time.sleep(0.05)
+    http.get(api_routes.GET_MODEL.format_path(payment_id=payment["payment_id"]))
+    yield "Deliver and download"
+    http.get(api_routes.LIST_STATEMENT.path)
+    yield "Statement"
+
+
+def use_command_line(cluster: LocalCluster, name: str) -> Iterator[str]:
+    state = cluster.state
+    command = [sys.executable, "-m", "lattice_exchange", "buyer", "--api-url", state.api_urls[0]]
+    command += ["--ca-file", state.ca_file, "--api-key", state.buyer_api_keys[BUYER_ID]]
+
+    def run_command(*arguments: object) -> dict:
+        return json.loads(subprocess.check_output([*command, *map(str, arguments), "--json"]))
+
+    files = [f"--{split}={cluster.market.get_buyer_path(BUYER_ID, split)}" for split in SPLITS]
+    model = [f"--model={MODEL.kind}", f"--l2-penalty={MODEL.l2_penalty}"]
+    task_id = run_command("create-task", *files, *model, "--name", name)["task_id"]
+    yield "Create a task"
+    run_command("quote", task_id, *(f"--seller={seller_id}" for seller_id in MIX))
+    yield "First quote, 2 sellers"
+    run_command("rank", task_id)
+    yield "Rank sellers"
+    quote = run_command("quote", task_id, "--max-sellers", 2)
+    yield "Search"
+    payment = run_command("pay", quote["quote_id"])
+    yield "Pay"
+    run_command(
+        "download", payment["payment_id"], "--output", cluster.state_directory / "model.npz"
+    )
+    yield "Deliver and download"
+    run_command("statement")
+    yield "Statement"
+
+
+def time_features(cluster: LocalCluster) -> None:
+    seconds = defaultdict(lambda: defaultdict(list))
+    for repeat_index in range(REPEAT_COUNT):
+        for use_interface in (use_sdk, use_http, use_command_line):
+            start_time = time.monotonic()
+            for feature in use_interface(cluster, f"{use_interface.__name__}-{repeat_index}"):
+                seconds[feature][use_interface].append(time.monotonic() - start_time)
+                start_time = time.monotonic()
+    for feature, samples in seconds.items():
+        medians = (f"{statistics.median(values):.2f}" for values in samples.values())
+        print(f"{feature} | {' / '.join(medians)}", flush=True)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("scenarios", nargs="*", default=list(SCENARIOS), metavar="SCENARIO")
+    options = ClusterOptions(node_count=1, worker_count=2)
+    for name in parser.parse_args().scenarios:
+        with tempfile.TemporaryDirectory() as directory:
+            market_directory = Path(directory, "market")
+            write_market(market_directory, SCENARIOS[name])
+            with LocalCluster(market_directory, Path(directory, "state"), options) as cluster:
+                print(f"{name} | SDK / HTTP / CLI")
+                time_features(cluster)
+
+
+if __name__ == "__main__":
+    main()

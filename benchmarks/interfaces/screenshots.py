@@ -1,0 +1,108 @@
+"""Screenshots of every console page on a synthetic market.
+
+python -m benchmarks.interfaces.screenshots OUTPUT_DIRECTORY
+"""
+
+import argparse
+import shutil
+import tempfile
+from pathlib import Path
+
+import numpy as np
+from playwright.sync_api import Browser, sync_playwright
+
+from lattice_exchange import ModelSpec
+from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
+from lattice_exchange.simulation.dishonest_seller import build_command
+from lattice_exchange.simulation.generation import MarketSpec, generate_market
+
+# Display names for the 8 synthetic classes.
+CLASS_NAMES = np.array(
+    [
+        "nevus",
+        "melanoma",
+        "basal cell carcinoma",
+        "benign keratosis",
+        "actinic keratosis",
+        "squamous carcinoma",
+        "vascular lesion",
+        "dermatofibroma",
+    ]
+)
+SPEC = MarketSpec(seller_count=8, min_seller_rows=30_000, max_seller_rows=150_000, buyer_count=1)
+
+
+def write_market(directory: Path) -> None:
+    generate_market(directory, SPEC)
+    for path in directory.rglob("*.npz"):
+        with np.load(path) as arrays:
+            features, labels = arrays["features"], arrays["labels"]
+        np.savez(path, features=features, labels=CLASS_NAMES[labels])
+
+
+def save_pages(
+    browser: Browser, cluster: LocalCluster, api_key: str, paths: dict[str, str], directory: Path
+) -> None:
+    page = browser.new_page(
+        base_url=cluster.state.api_urls[0],
+        ignore_https_errors=True,
+        viewport={"width": 1200, "height": 700},
+        device_scale_factor=1.5,
+    )
+    page.goto("/console")
+    page.screenshot(path=directory / "sign-in.png")
+    page.get_by_label("API key").fill(api_key)
+    page.get_by_role("button", name="Sign in").click()
+    for name, path in paths.items():
+        page.goto(f"/console{path}")
+        page.screenshot(path=directory / f"{name}.png", full_page=True)
+
+
+def save_screenshots(cluster: LocalCluster, browser: Browser, directory: Path) -> None:
+    client, state = cluster.create_client("b0000"), cluster.state
+    task = client.create_task(
+        train=cluster.market.get_buyer_path("b0000", "train"),
+        validation=cluster.market.get_buyer_path("b0000", "validation"),
+        model=ModelSpec(kind="mlp", hidden_units=128, l2_penalty=5.0),
+        name="Lesion triage",
+    )
+    seller_ids = [seller.seller_id for seller in client.rank_sellers(task).sellers]
+    payment = client.settle_quote(client.request_quote(task, seller_ids[:1]))
+    client.wait_for_delivery(payment)
+    cluster.create_operator_client().update_party(seller_ids[4], paused=True)
+    quote = client.request_quote(task, seller_ids[:5])
+    buyer_paths = {
+        "quote": f"/quotes/{quote.quote_id}",
+        "buyer": "",
+        "new-task": "/tasks/new",
+        "task": f"/tasks/{task.task_id}?rank=true",
+        "payment": f"/payments/{payment.payment_id}",
+        "statement": "/statement",
+    }
+    operator_paths = {name: f"/{name}" for name in ("sellers", "audits", "ledger", "actions")}
+    save_pages(browser, cluster, state.buyer_api_keys["b0000"], buyer_paths, directory)
+    save_pages(browser, cluster, state.seller_api_keys[seller_ids[0]], {"clinic": ""}, directory)
+    save_pages(
+        browser, cluster, state.operator_api_key, operator_paths | {"cluster": ""}, directory
+    )
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("output_directory", type=Path)
+    output_directory = parser.parse_args().output_directory
+    options = ClusterOptions(
+        node_count=2, worker_count=2, commands={"s0007": build_command("false-sketch")}
+    )
+    with tempfile.TemporaryDirectory() as directory:
+        write_market(Path(directory, "market"))
+        with (
+            LocalCluster(Path(directory, "market"), Path(directory, "state"), options) as cluster,
+            sync_playwright() as playwright,
+        ):
+            browser = playwright.chromium.launch(executable_path=shutil.which("chromium"))
+            save_screenshots(cluster, browser, output_directory)
+
+
+if __name__ == "__main__":
+    main()
