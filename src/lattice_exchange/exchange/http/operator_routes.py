@@ -67,6 +67,8 @@ async def update_party(call: ApiCall, party_id: str, data: PartyUpdate) -> Party
         await call.node.ledger.set_account_suspended(build_account_id(party), status != "active")
         applied_status = status
         await call.node.directory.refresh()
+    if applied_status != "active":
+        await call.market.payments.void_party_payments(party_id)
     return party
 
 
