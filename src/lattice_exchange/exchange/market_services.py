@@ -4,6 +4,8 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import AsyncExitStack, asynccontextmanager
 from dataclasses import dataclass
 
+from prometheus_client import Gauge
+
 from lattice_exchange.exchange.audits import possession
 from lattice_exchange.exchange.audits.outcome import OutcomeAuditor
 from lattice_exchange.exchange.background import run_in_background, run_periodically
@@ -57,6 +59,11 @@ async def open_market_services(node: NodeContext) -> AsyncIterator[MarketService
     deliveries = DeliveryService(node, runner)
     payments = PaymentService(node, auditor, OutcomeAuditor(node, runner), deliveries)
     sweeper = recovery.RecoverySweeper(node, payments, deliveries)
+    Gauge(
+        "lattice_connected_sellers",
+        "Sellers connected to this node.",
+        registry=node.metrics.registry,
+    ).set_function(lambda: len(router.sessions))
 
     async with AsyncExitStack() as stack:
         await stack.enter_async_context(gateway.create_server())

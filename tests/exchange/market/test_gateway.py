@@ -8,12 +8,15 @@ import pytest
 from websockets.asyncio.client import connect
 
 from lattice_exchange.exchange.background import run_in_background
+from lattice_exchange.exchange.sellers import gateway
 from lattice_exchange.exchange.sellers.relay_messages import AuditRequest, AuditVerdict
 from lattice_exchange.protocol import certificates
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.api_operator import AdmissionRequest, PartyUpdate
+from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.protocol.seller_channel import Channel, RefusedError
 from lattice_exchange.protocol.tls import create_anonymous_context
+from lattice_exchange.store.base import StoreError
 from tests.exchange.market.harness import BUYER_ID, ScriptedSeller, run_with_market
 
 
@@ -187,3 +190,17 @@ async def test_sellers_of_a_dead_node_go_offline_until_they_fail_over(market):
     await seller.connect(node_index=1)
     await market.wait_for_reason(seller, None, node_indices=[1])
     assert market.nodes[1].presence.sellers[seller.seller_id].node_id == "node-1"
+
+
+@run_with_market()
+async def test_node_without_the_store_disconnects_its_sellers(market, monkeypatch):
+    seller = await market.add_seller()
+    monkeypatch.setattr(gateway, "_MAX_ISOLATION_SECONDS", 1.0)
+
+    async def refuse_write(*_):
+        raise StoreError(ErrorCode.OUTCOME_UNKNOWN, "no majority")
+
+    market.nodes[0].store.put_object = refuse_write
+
+    await seller.connection.wait_closed()
+    await market.wait_for_reason(seller, "offline")

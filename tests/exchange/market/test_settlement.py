@@ -5,7 +5,7 @@ import asyncio
 import msgspec
 import pytest
 
-from lattice_exchange.exchange.audits import reports
+from lattice_exchange.exchange.audits import possession, reports
 from lattice_exchange.ledger.types import build_buyer_account_id, build_seller_account_id
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.errors import LatticeError
@@ -93,6 +93,11 @@ async def test_silence_voids_the_payment_is_not_fraud_and_buys_no_second_seed(ma
     with pytest.raises(RefusedError, match="unavailable"):
         await seller.request(messages.Reissue(seller.commitment_id))
     await market.wait_for_reason(seller, "audit_overdue")
+
+    listed_id, seller.commitment_id = seller.commitment_id, "not-listed"
+    await asyncio.sleep(2 * possession.SCHEDULE_INTERVAL_SECONDS)
+    assert market.nodes[1].presence.sellers[seller.seller_id].is_audit_overdue
+    seller.commitment_id = listed_id
 
     answer_allowed.set()
     await market.wait_for_reason(seller, None)
@@ -218,6 +223,16 @@ async def test_suspension_voids_only_the_held_payments_of_that_party(market):
 
     suspended, other = [await market.ledger.get_payment(p.payment_id) for p in payments]
     assert (suspended.void_reason, other.status) == ("account_suspended", "held")
+
+
+@run_with_market()
+async def test_approval_withdrawn_after_the_quote_voids_the_payment(market):
+    seller = await market.add_listed_seller()
+    seller.policy = messages.Policy(approved_buyer_ids=(), approved_purposes=())
+    await market.wait_for_reason(seller, "buyer_not_approved")
+
+    assert (await market.pay([seller])).void_reason == "buyer_not_approved"
+    await assert_paid(market, [seller], 0)
 
 
 @run_with_market()

@@ -11,7 +11,7 @@ import random
 import time
 
 from lattice_exchange.exchange import worker_state
-from lattice_exchange.exchange.audits.reports import build_report_puts, create_audit_id
+from lattice_exchange.exchange.audits.reports import build_report_puts, derive_audit_id
 from lattice_exchange.exchange.cache_files import FilePath
 from lattice_exchange.exchange.node_context import NodeContext
 from lattice_exchange.exchange.settlement.refunds import compute_paid_gain
@@ -21,6 +21,7 @@ from lattice_exchange.exchange.training.runner import (
     build_candidate,
     choose_attempt,
 )
+from lattice_exchange.ledger.types import Payment
 from lattice_exchange.protocol.api_operator import AuditReport
 from lattice_exchange.protocol.api_quotes import Quote, QuoteLine
 from lattice_exchange.valuation.pilot_planning import (
@@ -28,7 +29,7 @@ from lattice_exchange.valuation.pilot_planning import (
     get_pilot_width,
     plan_outcome_pilot,
 )
-from lattice_exchange.valuation.pilots import PilotResult, decode_parameters
+from lattice_exchange.valuation.pilots import PilotPlan, PilotResult, decode_parameters
 
 OUTCOME_AUDIT_FAILED_REASON = "outcome_audit_failed"
 
@@ -75,35 +76,40 @@ class OutcomeAuditor:
             probability *= _UNAUDITED_TABLE_FACTOR
         return _random.random() < probability
 
-    async def audit_purchase(self, payment_id: str, quote: Quote) -> str | None:
-        """Return the reason to void the payment, or None if it may proceed."""
-        evidence = self._node.evidence
-        if (job := await self._plan_job(quote)) is None:
+    async def audit_purchase(self, payment: Payment, quote: Quote) -> str | None:
+        """Return the reason to void `payment`, or None if it may proceed."""
+        if (plan := await self._plan_pilot(quote)) is None:
             return None  # No budget remains for a pilot, and sales continue from stored evidence.
-        if evidence.get_pilot_entry(job.plan.pilot_id) is None:
-            await self._runner.run_job(await self._runner.submit_job(job))
-        (result,) = await evidence.get_pilot_results([job.plan.pilot_id])
-        absent_lines = [line for line in quote.lines if line.seller_id not in result.seller_ids]
-        if absent_lines or not result.checkpoints:
+        result = await self._run_pilot(plan)
+        trained_ids = () if result is None else result.seller_ids
+        absent_lines = [line for line in quote.lines if line.seller_id not in trained_ids]
+        if result is None or absent_lines or not result.checkpoints:
             failure: str | None = "the seller did not take part in the pilot"
         else:
             failure = await self._find_shortfall(quote, result)
-        await self._record_reports(payment_id, absent_lines or quote.lines, failure)
+        await self._record_reports(payment, absent_lines or quote.lines, failure)
         return None if failure is None else OUTCOME_AUDIT_FAILED_REASON
 
-    async def _plan_job(self, quote: Quote) -> PilotJob | None:
+    async def _plan_pilot(self, quote: Quote) -> PilotPlan | None:
         node, schema = self._node, self._node.schemas.get_schema()
         task = await node.tasks.get_task(quote.buyer_id, quote.task_id)
         await node.evidence.refresh()
-        plan = await asyncio.to_thread(
+        return await asyncio.to_thread(
             plan_outcome_pilot,
             [build_candidate(node, x.seller_id, x.commitment_id, "pilot") for x in quote.lines],
             dimension=schema.dimension,
             class_count=schema.class_count,
             hidden_units=SOLO_WIDTH if get_pilot_width(task.model) else 0,
         )
-        plan = plan and choose_attempt(node, plan)
-        return None if plan is None else PilotJob("outcome", plan, quote.buyer_id)
+
+    async def _run_pilot(self, plan: PilotPlan) -> PilotResult | None:
+        """Return the stored result or a new one; None if the mix has used up its attempts."""
+        if (attempt := choose_attempt(self._node, plan)) is None:
+            return None
+        if self._node.evidence.get_pilot_entry(attempt.pilot_id) is None:
+            await self._runner.run_job(await self._runner.submit_job(PilotJob("outcome", attempt)))
+        (result,) = await self._node.evidence.get_pilot_results([attempt.pilot_id])
+        return result
 
     async def _find_shortfall(self, quote: Quote, result: PilotResult) -> str | None:
         node = self._node
@@ -126,19 +132,21 @@ class OutcomeAuditor:
         return "the pilot fell clearly short of the solo pilots" if is_short else None
 
     async def _record_reports(
-        self, payment_id: str, lines: list[QuoteLine], failure: str | None
+        self, payment: Payment, lines: list[QuoteLine], failure: str | None
     ) -> None:
         """Log the result for review. A buyer chose the task, so it is no mark on a seller."""
         reports = [
             AuditReport(
-                audit_id=create_audit_id(),
+                audit_id=derive_audit_id(
+                    payment.created_at, f"{payment.payment_id}/{line.seller_id}"
+                ),
                 seller_id=line.seller_id,
                 commitment_id=line.commitment_id,
                 kind="outcome",
                 outcome="passed" if failure is None else "failed",
                 reason=failure or "",
                 created_at=time.time(),
-                payment_id=payment_id,
+                payment_id=payment.payment_id,
             )
             for line in lines
         ]

@@ -12,6 +12,7 @@ import time
 from dataclasses import dataclass
 
 import msgspec
+from prometheus_client import Counter
 
 from lattice_exchange.audit.manifest import decode_manifest
 from lattice_exchange.audit.parameters import SEED_SIZE
@@ -63,6 +64,15 @@ async def has_pending_audit(store: Store, seller_id: str, commitment_id: str) ->
     return pending is not None and pending.challenge.commitment_id == commitment_id
 
 
+async def refresh_overdue_flag(node: NodeContext, session: SellerSession) -> None:
+    """Withhold the seller from quotes exactly if its listed commitment has an unanswered seed."""
+    listing = (await node.ledger.get_catalogue()).listings.get(session.seller_id)
+    session.set_audit_overdue(
+        listing is not None
+        and await has_pending_audit(node.store, session.seller_id, listing.commitment_id)
+    )
+
+
 class PossessionAuditor:
     """Audits sellers before each payout, and at random times."""
 
@@ -71,6 +81,12 @@ class PossessionAuditor:
         self._router = router
         self._progress: dict[str, _Progress] = {}
         self._audits: KeyedTasks[AuditOutcome] = KeyedTasks("possession audit")
+        self._verdict_counter = Counter(
+            "lattice_possession_audits",
+            "Possession audits that reached a verdict at this node.",
+            ["kind", "outcome"],
+            registry=node.metrics.registry,
+        )
 
     async def audit_for_payment(self, request: AuditRequest) -> AuditOutcome:
         """Return `passed`, `failed`, `replaced`, or `silent` once the audit timeout has passed.
@@ -151,7 +167,7 @@ class PossessionAuditor:
         if listing is None or not is_current or not listing.is_listed:
             self._progress.pop(progress.commitment_id, None)
             if session is not None:
-                session.set_audit_overdue(False)
+                await refresh_overdue_flag(self._node, session)
             has_failed = listing is not None and listing.delisting_reason == AUDIT_FAILED_REASON
             return "failed" if is_current and has_failed else "replaced"
         if session is None:
@@ -230,6 +246,7 @@ class PossessionAuditor:
         await self._node.store.write(
             build_report_puts(report), [key], expected_revisions={key: revision}
         )
+        self._verdict_counter.labels(report.kind, report.outcome).inc()
 
 
 def _find_proof_error(manifest: bytes, challenge: PossessionChallenge, proof: bytes) -> str | None:

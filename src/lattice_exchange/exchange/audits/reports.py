@@ -1,5 +1,6 @@
 """The log of audit results, and the operator's review of failures."""
 
+import hashlib
 import secrets
 import time
 
@@ -22,7 +23,12 @@ class _StoredReport(msgspec.Struct, frozen=True):
 
 def create_audit_id() -> str:
     """Return a unique ID that sorts by creation time."""
-    return f"aud_{time.time_ns():016x}{secrets.token_hex(6)}"
+    return derive_audit_id(time.time(), secrets.token_hex())
+
+
+def derive_audit_id(created_at: float, name: str) -> str:
+    """Return the ID of an audit that several nodes may report, so that it is stored once."""
+    return f"aud_{round(created_at * 1e6):014x}{hashlib.sha256(name.encode()).hexdigest()[:14]}"
 
 
 def build_report_puts(report: AuditReport, *, counts_against_seller: bool = True) -> list[Put]:

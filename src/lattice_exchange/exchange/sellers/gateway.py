@@ -44,6 +44,8 @@ MONITOR_INTERVAL_SECONDS = 0.5
 _ANONYMOUS_FRAME_BYTES = 32 * 1024
 _JOIN_TIMEOUT_SECONDS = 30.0
 _DISCONNECT_SILENCE_SECONDS = 60.0
+# Longer than an election of the store, and well below the default audit timeout.
+_MAX_ISOLATION_SECONDS = 10.0
 _LISTEN_BACKLOG = 4_096
 _REFUSAL_CODES = {
     ErrorCode.INVALID_REQUEST: RefusalCode.INVALID_REQUEST,
@@ -77,6 +79,8 @@ class Gateway:
         self._credentials = SellerCredentials(node)
         self._requests = SellerRequestHandler(node, self._credentials)
         self._connections: dict[SellerSession, _MeteredConnection] = {}
+        self._roster_published_at = 0.0
+        self._isolated_seconds = 0.0
 
     def create_server(self) -> Server:
         """Return the listener, which runs while it is entered as an asynchronous context."""
@@ -97,7 +101,8 @@ class Gateway:
         )
 
     async def monitor_sessions(self) -> None:
-        """Act on silence and on revocation. Call it every `MONITOR_INTERVAL_SECONDS`."""
+        """Act on silence, revocation and isolation. Call it every `MONITOR_INTERVAL_SECONDS`."""
+        is_isolated = self._detect_isolation()
         config = self._node.config.market
         max_silence_seconds = max(_DISCONNECT_SILENCE_SECONDS, 2 * config.presence_timeout_seconds)
         upload_seconds = config.heartbeat_interval_seconds + 2 * MONITOR_INTERVAL_SECONDS
@@ -106,7 +111,8 @@ class Gateway:
             session.replenish_requests(MONITOR_INTERVAL_SECONDS)
             is_uploading = connection.has_received_data and session.silent_seconds > upload_seconds
             connection.has_received_data = False
-            if not self._credentials.is_authorized(session.seller_id, session.key_hash):
+            is_authorized = self._credentials.is_authorized(session.seller_id, session.key_hash)
+            if is_isolated or not is_authorized:
                 connection.transport.abort()
             elif is_uploading:
                 # The seller's pings are queued too, so it gets an unsolicited pong (RFC 6455).
@@ -116,6 +122,15 @@ class Gateway:
                 connection.transport.abort()
             if session.silent_seconds > config.presence_timeout_seconds:
                 session.update_presence(is_responsive=False)
+
+    def _detect_isolation(self) -> bool:
+        """Return True after each long spell without the store, when sellers should fail over."""
+        self._isolated_seconds += MONITOR_INTERVAL_SECONDS
+        is_isolated = self._isolated_seconds > _MAX_ISOLATION_SECONDS
+        if is_isolated or self._node.presence.published_at != self._roster_published_at:
+            self._roster_published_at = self._node.presence.published_at
+            self._isolated_seconds = 0.0
+        return is_isolated
 
     async def _serve_connection(self, connection: ServerConnection) -> None:
         ssl_object = connection.transport.get_extra_info("ssl_object")

@@ -73,6 +73,7 @@ class PresenceView:
     Attributes:
         sellers: The presence of each connected seller, by seller ID.
         version: Rises whenever `sellers` changes.
+        published_at: Monotonic time of the latest roster that the store acknowledged.
     """
 
     def __init__(self, store: Store, node_id: str, timeout_seconds: float) -> None:
@@ -84,7 +85,7 @@ class PresenceView:
         self._max_poll_count = math.ceil(timeout_seconds / POLL_INTERVAL_SECONDS)
         self._local: dict[str, Presence] = {}
         self._published: dict[str, tuple[Presence, int]] = {}
-        self._published_at = -math.inf
+        self.published_at = -math.inf
         self._remote_nodes: dict[str, _RemoteNode] = {}
         self.sellers: dict[str, Presence] = {}
         self.version = 0
@@ -102,10 +103,15 @@ class PresenceView:
             return "audit_overdue"
         if presence.heartbeat.policy.paused:
             return "paused"
-        approved_ids = presence.heartbeat.policy.approved_buyer_ids
-        if buyer_id is not None and approved_ids is not None and buyer_id not in approved_ids:
+        if buyer_id is not None and self.has_declined_buyer(seller_id, buyer_id):
             return "buyer_not_approved"
         return None if presence.heartbeat.commitment_id == commitment_id else "commitment_changing"
+
+    def has_declined_buyer(self, seller_id: str, buyer_id: str) -> bool:
+        """Return whether the seller is connected and its policy excludes `buyer_id`."""
+        presence = self.sellers.get(seller_id)
+        approved_ids = None if presence is None else presence.heartbeat.policy.approved_buyer_ids
+        return approved_ids is not None and buyer_id not in approved_ids
 
     def set_local(self, seller_id: str, presence: Presence | None) -> None:
         """Record the state of this node's connection to `seller_id`; None if it has closed."""
@@ -126,7 +132,7 @@ class PresenceView:
             else (presence, change_number)
             for seller_id, presence in self._local.items()
         }
-        is_due = time.monotonic() - self._published_at >= _PUBLISH_INTERVAL_SECONDS
+        is_due = time.monotonic() - self.published_at >= _PUBLISH_INTERVAL_SECONDS
         if current == self._published and not is_due:
             return
         await self._store.put_many(
@@ -139,7 +145,7 @@ class PresenceView:
         numbers = {seller_id: number for seller_id, (_, number) in current.items()}
         roster = _Roster(self._node_id, time.time(), numbers)
         await self._store.put_object(_ROSTER_PREFIX + self._node_id, roster)
-        self._published, self._published_at = current, time.monotonic()
+        self._published, self.published_at = current, time.monotonic()
 
     async def poll(self) -> None:
         """Read the other nodes' rosters. Call it every `POLL_INTERVAL_SECONDS`."""

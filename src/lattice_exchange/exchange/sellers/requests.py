@@ -2,7 +2,7 @@
 
 import msgspec
 
-from lattice_exchange.exchange.audits.possession import has_pending_audit
+from lattice_exchange.exchange.audits.possession import refresh_overdue_flag
 from lattice_exchange.exchange.audits.reports import list_seller_reports
 from lattice_exchange.exchange.node_context import NodeContext
 from lattice_exchange.exchange.sellers.checkpoints import advance_checkpoint, get_checkpoint
@@ -60,9 +60,7 @@ class SellerRequestHandler:
         schema_hash = await self._wait_for_schema_hash()
         is_schema_known = hello.schema_hash == schema_hash
         listing = (await node.ledger.get_catalogue()).listings.get(seller_id)
-        if listing is not None:
-            is_overdue = await has_pending_audit(node.store, seller_id, listing.commitment_id)
-            session.set_audit_overdue(is_overdue)
+        await refresh_overdue_flag(node, session)
         return messages.Welcome(
             schema_hash=schema_hash,
             schema=None if is_schema_known else msgspec.msgpack.encode(node.schemas.get_schema()),

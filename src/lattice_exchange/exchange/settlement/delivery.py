@@ -24,6 +24,7 @@ from lattice_exchange.models.private_training import get_input_scale
 from lattice_exchange.protocol.api_payments import Delivery
 from lattice_exchange.protocol.api_quotes import Quote
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.store.base import StoreError
 from lattice_exchange.valuation.pilot_planning import get_pilot_width, plan_training_job
 from lattice_exchange.valuation.pilots import decode_parameters
 from lattice_exchange.valuation.types import Tariff
@@ -32,6 +33,7 @@ from lattice_exchange.valuation.types import Tariff
 _MIN_JOB_HEADROOM = 0.5
 _MAX_SCORED_JOB_COUNT = 8
 _LEASE_SECONDS = 4.0
+_FAILURE_BACKOFF_SECONDS = 15.0
 
 
 class DeliveryService:
@@ -130,12 +132,18 @@ class DeliveryService:
                 await self._runner.run_job(purchase.job)
         # The lease is taken only when a worker is about to be free, so that another node can take
         # over part of a backlog without repeating any of it.
-        async with self._build_slots:
-            await self._node.leases.run_exclusively(
-                f"delivery/{payment.payment_id}",
-                lambda _: self._complete_purchase(payment.payment_id),
-                _LEASE_SECONDS,
-            )
+        try:
+            async with self._build_slots:
+                await self._node.leases.run_exclusively(
+                    f"delivery/{payment.payment_id}",
+                    lambda _: self._complete_purchase(payment.payment_id),
+                    _LEASE_SECONDS,
+                )
+        except LatticeError as error:
+            if not isinstance(error, StoreError):
+                # The sweep restarts a delivery once it ends, and a worker may keep failing on it.
+                await asyncio.sleep(_FAILURE_BACKOFF_SECONDS)
+            raise
 
     async def _complete_purchase(self, payment_id: str) -> None:
         purchase = await self._purchases.get_purchase(payment_id)

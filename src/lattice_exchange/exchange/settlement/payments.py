@@ -7,6 +7,8 @@ can therefore drive any held payment from the top, also while another node is st
 import asyncio
 import time
 
+from prometheus_client import Counter
+
 from lattice_exchange.exchange.audits.outcome import OutcomeAuditor
 from lattice_exchange.exchange.audits.possession import AUDIT_FAILED_REASON, PossessionAuditor
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
@@ -43,7 +45,13 @@ class PaymentService:
         self._outcome_auditor = outcome_auditor
         self._deliveries = deliveries
         self._purchases = PurchaseStore(node.store)
-        self._settlements: KeyedTasks[Payment] = KeyedTasks("settlement")
+        self._settlements: KeyedTasks[None] = KeyedTasks("settlement")
+        self._outcome_counter = Counter(
+            "lattice_settlements",
+            "Payments that this node drove to their end, by void reason or `settled`.",
+            ["outcome"],
+            registry=node.metrics.registry,
+        )
 
     async def create_payment(self, buyer_id: str, request: PaymentRequest) -> Payment:
         """Hold the price of a quote and start its settlement, or return its existing payment.
@@ -74,7 +82,7 @@ class PaymentService:
 
     def start_settlement(self, payment: Payment) -> None:
         """Drive the held `payment` in the background, unless this node already does."""
-        self._settlements.start_task(payment.payment_id, self._settle_payment, payment)
+        self._settlements.start_task(payment.payment_id, self._run_settlement, payment)
 
     async def wait_until_final(self, payment: Payment, wait_seconds: float) -> Payment:
         """Return `payment` once it is settled or voided, or as it stands after `wait_seconds`."""
@@ -104,9 +112,13 @@ class PaymentService:
         """Stop driving payments, which another node resumes."""
         await self._settlements.close()
 
+    async def _run_settlement(self, payment: Payment) -> None:
+        payment = await self._settle_payment(payment)
+        self._outcome_counter.labels(payment.void_reason or payment.status).inc()
+
     async def _settle_payment(self, payment: Payment) -> Payment:
         ledger, payment_id = self._node.ledger, payment.payment_id
-        void_reason = await self._audit_possession(payment)
+        void_reason = await self._audit_possession(payment) or self._check_approval(payment)
         if void_reason is not None:
             return await ledger.void_payment(payment_id, void_reason)
 
@@ -114,7 +126,7 @@ class PaymentService:
         if not purchase.is_confirmed:
             quote = purchase.decode_quote()
             if purchase.needs_outcome_audit:
-                void_reason = await self._outcome_auditor.audit_purchase(payment_id, quote)
+                void_reason = await self._outcome_auditor.audit_purchase(payment, quote)
                 if void_reason is not None:
                     return await ledger.void_payment(payment_id, void_reason)
             await self._node.quotes.retain_quote(purchase.signed_quote)
@@ -129,6 +141,12 @@ class PaymentService:
         else:
             await self._deliveries.cancel_job(purchase)
         return payment
+
+    def _check_approval(self, payment: Payment) -> str | None:
+        """Return a void reason if a clinic has withdrawn its approval since the quote."""
+        has_declined = self._node.presence.has_declined_buyer
+        is_declined = any(has_declined(line.seller_id, payment.buyer_id) for line in payment.lines)
+        return "buyer_not_approved" if is_declined else None
 
     async def _audit_possession(self, payment: Payment) -> str | None:
         """Audit all sellers at once, and return the void reason of the first that does not pass."""

@@ -18,8 +18,9 @@ class _StallDetector:
     def __init__(self) -> None:
         self._sweep_counts: dict[str, int] = {}
 
-    def find_stalled(self, payments: list[Payment]) -> list[Payment]:
-        counts = {x.payment_id: self._sweep_counts.get(x.payment_id, 0) + 1 for x in payments}
+    def find_stalled(self, payments: list[Payment], weight: int) -> list[Payment]:
+        previous = self._sweep_counts
+        counts = {x.payment_id: previous.get(x.payment_id, 0) + weight for x in payments}
         self._sweep_counts = counts
         return [x for x in payments if counts[x.payment_id] >= _STALLED_SWEEP_COUNT]
 
@@ -37,17 +38,22 @@ class RecoverySweeper:
         self._node = node
         self._payments = payments
         self._deliveries = deliveries
+        self._fence: Fence | None = None
         self._held = _StallDetector()
         self._undelivered = _StallDetector()
 
-    async def sweep_payments(self, _: Fence) -> None:
+    async def sweep_payments(self, fence: Fence) -> None:
         """Examine every unfinished payment. Call it every `SWEEP_INTERVAL_SECONDS`."""
         ledger = self._node.ledger
-        if stalled := self._held.find_stalled(await ledger.list_held_payments()):
+        # After a takeover, the payments have already waited for the previous holder's lease.
+        weight = 1 if fence == self._fence else _STALLED_SWEEP_COUNT
+        self._fence = fence
+        if stalled := self._held.find_stalled(await ledger.list_held_payments(), weight):
             expired_ids = {payment.payment_id for payment in await ledger.void_expired_payments()}
             is_paused = (await ledger.get_head()).is_paused
             for payment in stalled:
                 if not is_paused and payment.payment_id not in expired_ids:
                     self._payments.start_settlement(payment)
-        for payment in self._undelivered.find_stalled(await ledger.list_undelivered_payments()):
+        undelivered = await ledger.list_undelivered_payments()
+        for payment in self._undelivered.find_stalled(undelivered, weight):
             self._deliveries.start_delivery(payment)

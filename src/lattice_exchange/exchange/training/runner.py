@@ -73,11 +73,12 @@ def build_candidate(
 
 
 def choose_attempt(node: NodeContext, plan: pilots.PilotPlan) -> pilots.PilotPlan | None:
-    """Give `plan` a new ID if earlier attempts ended without evidence; None after too many."""
+    """Give `plan` a new ID if earlier attempts were incomplete; None after too many of them."""
     for attempt_index in range(_MAX_PILOT_ATTEMPT_COUNT):
         pilot_id = f"{plan.pilot_id}.{attempt_index}" if attempt_index else plan.pilot_id
         entry = node.evidence.get_pilot_entry(pilot_id)
-        if entry is None or entry.has_checkpoints:
+        is_complete = entry is not None and len(entry.commitment_ids) == len(plan.participants)
+        if entry is None or (is_complete and entry.has_checkpoints):
             return msgspec.structs.replace(plan, pilot_id=pilot_id)
     return None
 
