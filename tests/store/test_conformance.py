@@ -255,3 +255,21 @@ async def test_status_counts_replicas(store):
     expected_counts = {"sqlite": (1, 1), "mongodb": (3, 2)}[status.engine]
     assert (len(status.replicas), status.quorum_size) == expected_counts
     assert [replica.role for replica in status.replicas].count("primary") == 1
+
+
+async def test_cancellation_always_ends_loop_of_store_calls(store):
+    async def read_until_cancelled(task_started):
+        task_started.set()
+        while not asyncio.current_task().cancelling():
+            await store.get("a", allow_stale=True)
+
+    generator = random.Random(0)
+    for _ in range(200):
+        task_started = asyncio.Event()
+        task = asyncio.create_task(read_until_cancelled(task_started))
+        await task_started.wait()
+        for _ in range(generator.randrange(200)):
+            await asyncio.sleep(0)
+        task.cancel()
+        await asyncio.wait([task])
+        assert task.cancelled()

@@ -6,7 +6,6 @@ import random
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Sequence
 
-import pymongo
 from pymongo import DeleteMany, InsertOne, ReplaceOne, UpdateOne
 from pymongo.asynchronous.client_session import AsyncClientSession
 from pymongo.errors import DuplicateKeyError, PyMongoError
@@ -36,6 +35,7 @@ from lattice_exchange.store.mongodb_client import (
     REPLICA_SET_NAME,
     BsonDocument,
     create_client,
+    limit_driver_calls,
 )
 
 _Operation = InsertOne[BsonDocument] | ReplaceOne[BsonDocument] | UpdateOne | DeleteMany
@@ -139,7 +139,7 @@ class MongoStore(Store):
 
     async def get_status(self) -> StoreStatus:
         is_available = False
-        with contextlib.suppress(PyMongoError), pymongo.timeout(_STATUS_TIMEOUT_SECONDS):
+        with contextlib.suppress(PyMongoError), limit_driver_calls(_STATUS_TIMEOUT_SECONDS):
             await self._linearizable.find_one({"_id": _LOCK_ID})
             is_available = True
         servers = self._client.topology_description.server_descriptions()
@@ -151,7 +151,7 @@ class MongoStore(Store):
 
     async def close(self) -> None:
         # Closing ends the server sessions, which must not wait for an absent primary.
-        with pymongo.timeout(_STATUS_TIMEOUT_SECONDS):
+        with limit_driver_calls(_STATUS_TIMEOUT_SECONDS):
             await self._client.close()
 
     async def _apply_batch(self, batch: WriteBatch) -> bool:
@@ -179,7 +179,7 @@ class MongoStore(Store):
     def _apply_deadline(self, failure_code: ErrorCode) -> Iterator[float]:
         """Bound the enclosed operations. The driver retries meanwhile, and deduplicates writes."""
         try:
-            with pymongo.timeout(self._timeout_seconds):
+            with limit_driver_calls(self._timeout_seconds):
                 yield time.monotonic() + self._timeout_seconds
         except PyMongoError as error:
             raise _convert_error(error, failure_code) from error

@@ -1,8 +1,11 @@
 """Names and connection settings that the store and the replica supervisors share."""
 
-from collections.abc import Sequence
+import asyncio
+import contextlib
+from collections.abc import Iterator, Sequence
 from typing import Any
 
+import pymongo
 from pymongo import AsyncMongoClient
 
 from lattice_exchange.protocol.tls import TlsFiles
@@ -35,3 +38,20 @@ def build_client_options(tls: TlsFiles) -> dict[str, Any]:
 def create_client(addresses: Sequence[str], tls: TlsFiles, **options: Any) -> MongoClient:
     """Return a client that connects on first use."""
     return AsyncMongoClient(list(addresses), **build_client_options(tls), **options)
+
+
+@contextlib.contextmanager
+def limit_driver_calls(timeout_seconds: float) -> Iterator[None]:
+    """Give the enclosed driver calls one deadline, and deliver a cancellation that they lose.
+
+    The driver uses `asyncio.wait_for`, which before Python 3.12 discards a cancellation that
+    arrives together with the reply. A cancelled loop of store calls would then never end.
+    """
+    task = asyncio.current_task()
+    cancellation_count = task.cancelling() if task else 0
+    try:
+        with pymongo.timeout(timeout_seconds):
+            yield
+    finally:
+        if task and task.cancelling() > cancellation_count:
+            raise asyncio.CancelledError

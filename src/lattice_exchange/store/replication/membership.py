@@ -10,7 +10,6 @@ import asyncio
 from collections.abc import Collection
 from typing import Any
 
-import pymongo
 from pymongo.errors import OperationFailure
 
 from lattice_exchange.store.mongodb_client import (
@@ -21,6 +20,7 @@ from lattice_exchange.store.mongodb_client import (
     REPLICA_SET_NAME,
     BsonDocument,
     create_client,
+    limit_driver_calls,
 )
 from lattice_exchange.store.replication.config import ReplicaConfig
 from lattice_exchange.store.replication.messages import Position, ReplicationError
@@ -46,7 +46,8 @@ def build_set_config(config: ReplicaConfig, voter_indexes: Collection[int]) -> B
         "writeConcernMajorityJournalDefault": True,
         "settings": {
             "electionTimeoutMillis": 2000,
-            "heartbeatIntervalMillis": 500,
+            # After a primary goes silent, acknowledgements travel only in heartbeats for a while.
+            "heartbeatIntervalMillis": 150,
             "heartbeatTimeoutSecs": 1,
             "catchUpTimeoutMillis": 500,
             "chainingAllowed": False,
@@ -79,7 +80,7 @@ class Membership:
 
     async def close(self) -> None:
         """Close the connections."""
-        with pymongo.timeout(0.5):
+        with limit_driver_calls(0.5):
             await self._client.close()
 
     async def commit_barrier(self) -> Position:
@@ -117,7 +118,7 @@ class Membership:
     async def _run_command(
         self, database_name: str, command_name: str, value: object = 1, **arguments: Any
     ) -> BsonDocument:
-        with pymongo.timeout(_COMMAND_TIMEOUT_SECONDS):
+        with limit_driver_calls(_COMMAND_TIMEOUT_SECONDS):
             database = self._client[database_name]
             reply = await database.command(command_name, value, writeConcern=_MAJORITY, **arguments)
         # `command` raises for neither of these.
@@ -128,7 +129,7 @@ class Membership:
     async def _update_member(
         self, index: int, fields: BsonDocument, required: BsonDocument | None = None
     ) -> None:
-        with pymongo.timeout(_COMMAND_TIMEOUT_SECONDS):
+        with limit_driver_calls(_COMMAND_TIMEOUT_SECONDS):
             set_config = await self._wait_for_committed_config()
             member = set_config["members"][index]
             if not member.items() >= (required or {}).items():

@@ -9,7 +9,6 @@ import sys
 from pathlib import Path
 from typing import Any
 
-import pymongo
 from pymongo import ReadPreference
 from pymongo.errors import OperationFailure, PyMongoError
 
@@ -18,6 +17,7 @@ from lattice_exchange.store.mongodb_client import (
     BsonDocument,
     MongoClient,
     create_client,
+    limit_driver_calls,
 )
 from lattice_exchange.store.replication.config import ReplicaConfig
 from lattice_exchange.store.replication.data_directory import DataDirectory
@@ -96,12 +96,12 @@ class MongodServer:
                 self.crash_count += 1
         if (client := self._client) is not None:
             self._client = None
-            with pymongo.timeout(_POLL_SECONDS):
+            with limit_driver_calls(_POLL_SECONDS):
                 await client.close()
 
     async def run_command(self, name: str, value: object = 1, **arguments: Any) -> BsonDocument:
         """Run an administrative command on this server."""
-        with pymongo.timeout(_COMMAND_TIMEOUT_SECONDS):
+        with limit_driver_calls(_COMMAND_TIMEOUT_SECONDS):
             return dict(await self._get_client().admin.command(name, value, **arguments))
 
     async def inspect_disk(self) -> DiskReport:
@@ -114,12 +114,12 @@ class MongodServer:
         port = _find_free_port()
         try:
             await self._launch(_LOOPBACK_HOST, port, f"{_LOOPBACK_HOST}:{port}")
-            with pymongo.timeout(_COMMAND_TIMEOUT_SECONDS):
+            with limit_driver_calls(_COMMAND_TIMEOUT_SECONDS):
                 set_config = await self._read_local_document("system.replset")
             if set_config is None:
                 return DiskReport()
             await self._wait_for_log_recovery()
-            with pymongo.timeout(_COMMAND_TIMEOUT_SECONDS):
+            with limit_driver_calls(_COMMAND_TIMEOUT_SECONDS):
                 return await self._read_report(set_config)
         finally:
             await self.stop()
