@@ -70,6 +70,10 @@ class Scheduler(Generic[PayloadT]):
         flow.jobs.append(job)
         self._backlogged_flows[job.flow_id] = flow
 
+    def is_queued(self, job: Job[PayloadT]) -> bool:
+        """Return whether `job` is waiting for a worker."""
+        return job in self._flows[job.flow_id].jobs
+
     def remove_job(self, job: Job[PayloadT]) -> None:
         """Remove `job` from its queue, if it is still waiting."""
         jobs = self._flows[job.flow_id].jobs

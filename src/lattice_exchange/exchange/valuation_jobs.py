@@ -18,6 +18,7 @@ from lattice_exchange.store.leases import LeaseManager
 _JOB_PREFIX = "valuation/job/"
 _PENDING_PREFIX = "valuation/pending/"
 _RETENTION_SECONDS = 86_400.0
+_TRANSIENT_CODES = (ErrorCode.UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN, ErrorCode.RATE_LIMITED)
 
 
 class _JobRecord(msgspec.Struct, frozen=True):
@@ -110,7 +111,7 @@ class ValuationJobService:
                 ranking = await self._quotes.rank_sellers(record.buyer_id, request.ranking)
                 job = replace(job, ranking=ranking)
         except LatticeError as error:
-            if error.code in (ErrorCode.UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN):
+            if error.code in _TRANSIENT_CODES:
                 raise
             return replace(job, status="failed", error=ErrorResponse(error.code, error.message))
         return job

@@ -114,13 +114,27 @@ class WorkerPool:
         job = Job(call, flow_id, time.monotonic(), affinity_key, is_background)
         self._scheduler.enqueue_job(job)
         self._dispatch_jobs()
+        timer = asyncio.get_running_loop().call_later(self._max_queue_seconds, self._shed_job, job)
         try:
             outcome = await call.outcome
         finally:
+            timer.cancel()
             self._scheduler.remove_job(job)
         if isinstance(outcome, LatticeError):
             raise outcome
         return outcome
+
+    def _shed_job(self, job: Job[_Call]) -> None:
+        """Refuse a buyer's job that has waited too long, unless it is the buyer's only one.
+
+        The estimate at admission cannot foresee the other buyers' arrivals, which go first.
+        """
+        if job.is_background or job.payload.outcome.done() or not self._scheduler.is_queued(job):
+            return
+        if self._scheduler.count_queued_jobs(job.flow_id) > 1:
+            self._scheduler.remove_job(job)
+            message = f"no worker was free within max_queue_seconds={self._max_queue_seconds:g}"
+            job.payload.outcome.set_result(RateLimitError(message, self._max_queue_seconds))
 
     def _dispatch_jobs(self) -> None:
         now = time.monotonic()

@@ -99,6 +99,17 @@ def test_cancelled_job_leaves_the_queue():
     run_with_pool(cancel_job)
 
 
+def test_jobs_that_wait_too_long_are_shed_except_a_buyers_last():
+    async def queue_without_workers():
+        pool = WorkerPool(worker_count=1, max_queue_seconds=0.01, metrics=NodeMetrics())
+        jobs = [asyncio.create_task(pool.run_for_buyer("buyer", None, abs, -1)) for _ in range(3)]
+        shed = await asyncio.gather(*jobs[:2], return_exceptions=True)
+        async with pool.start_workers():
+            return [error.code for error in shed], await jobs[2]
+
+    assert asyncio.run(queue_without_workers()) == ([ErrorCode.RATE_LIMITED] * 2, 1)
+
+
 def test_admission_limits_each_buyer_separately():
     pool = WorkerPool(worker_count=1, max_queue_seconds=5.0, metrics=NodeMetrics())
     with ExitStack() as stack:
