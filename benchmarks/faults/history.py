@@ -13,7 +13,7 @@ import msgspec
 
 from lattice_exchange.protocol.api_operator import AuditReport, ClusterStatus
 from lattice_exchange.protocol.api_payments import Account, Delivery, Payment, StatementEntry
-from lattice_exchange.protocol.api_quotes import QuoteRequest
+from lattice_exchange.protocol.api_quotes import QuoteRequest, Task
 from lattice_exchange.protocol.signatures import SignedDocument
 
 # The code of a call that never reached a node, because no connection could be opened.
@@ -107,6 +107,7 @@ class History(msgspec.Struct, kw_only=True):
     public_key: bytes
     replica_count: int
     node_count: int
+    tasks: list[Task] = []
     calls: list[Call] = []
     faults: list[FaultRecord] = []
     statements: dict[str, list[StatementEntry]] = {}

@@ -87,7 +87,9 @@ class Recorder:
     async def pay_quote(self, signed: SignedDocument, key: str, wait_seconds: int = 0) -> Call:
         """Submit a payment as the quote's buyer."""
         quote = decode_document(signed, Quote)
-        call = Call(kind="pay", party_id=quote.buyer_id, subject=quote.quote_id, idempotency_key=key)
+        call = Call(
+            kind="pay", party_id=quote.buyer_id, subject=quote.quote_id, idempotency_key=key
+        )
         call.payment = await self._send(
             call,
             quote.buyer_id,
@@ -125,7 +127,7 @@ class Recorder:
         self.calls.append(call)
         process = await asyncio.create_subprocess_exec(
             *(sys.executable, "-m", "lattice_exchange", "seller", "reissue", "--json"),
-            *("--config", seller.config_file, "--timeout", str(REISSUE_TIMEOUT_SECONDS)),
+            *("--config", seller.config_file, "--timeout-seconds", str(REISSUE_TIMEOUT_SECONDS)),
             stdout=asyncio.subprocess.PIPE,
             stderr=asyncio.subprocess.DEVNULL,
         )
@@ -172,8 +174,8 @@ class Recorder:
         return msgspec.json.decode(received, type=route.response_type)
 
 
-async def retry_call(make_call: Callable[[], Awaitable[Call]]) -> Call:
+async def retry_call(make_call: Callable[..., Awaitable[Call]], *arguments) -> Call:
     """Repeat a call until it succeeds or is refused for a cause other than a fault."""
-    while (call := await make_call()).code in RETRYABLE_CODES:
+    while (call := await make_call(*arguments)).code in RETRYABLE_CODES:  # noqa: ASYNC110
         await asyncio.sleep(RETRY_DELAY_SECONDS)
     return call

@@ -18,7 +18,7 @@ CLOCK_MARGIN_SECONDS = 0.25
 BUYER_CALL_KINDS = ("request_quote", "get_quote", "pay", "get_delivery", "get_model")
 # `get_cluster_status` is missing because an operator needs it most during an outage.
 MAJORITY_CALL_KINDS = (*BUYER_CALL_KINDS, "deposit", "withdrawal", "get_account", "get_payment")
-SUSPENSION_CODES = ("account_suspended", "unauthenticated")
+SUSPENSION_CODES = ("account_suspended", "forbidden", "unauthenticated")
 TRANSIENT_CODES = (NOT_SENT, "no_response", "unavailable", "outcome_unknown", "rate_limited")
 EXPECTED_CODES = {
     "request_quote": ("seller_unavailable",),
@@ -56,7 +56,9 @@ class _PartyStatuses:
                     end = min(end, revoked_by) if is_active else end
                     writes.append(_StatusWrite(is_active, call.start, end))
 
-    def list_inactive_parties(self, party_ids: Iterable[str], start: float, end: float) -> list[str]:
+    def list_inactive_parties(
+        self, party_ids: Iterable[str], start: float, end: float
+    ) -> list[str]:
         """Return those of `party_ids` that were certainly inactive for all of [start, end]."""
         return [key for key in party_ids if not self._may_have_status(key, True, start, end)]
 

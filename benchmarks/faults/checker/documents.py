@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 import msgspec
 
@@ -106,6 +106,7 @@ def check_idempotency_keys(history: History) -> Iterator[Violation]:
 
 def check_deliveries(history: History, quotes: dict[str, Quote]) -> Iterator[Violation]:
     """Each settled payment has one final delivery and one model, and refunds its shortfall."""
+    lowest_prices = _find_lowest_prices(quotes.values())
     deliveries, model_digests = defaultdict(set), defaultdict(set)
     for call in history.list_calls("get_delivery", outcome="success"):
         if call.delivery.status == "delivered":
@@ -120,7 +121,7 @@ def check_deliveries(history: History, quotes: dict[str, Quote]) -> Iterator[Vio
             yield Violation("delivery", message)
         elif is_settled and (quote := quotes.get(payment.quote_id)):
             [delivery] = results
-            if not _is_refund_correct(delivery, payment, quote):
+            if not _is_refund_correct(delivery, payment, quote, lowest_prices):
                 message = f"{delivery} refunds {payment.refunded_cents} cents for {quote}"
                 yield Violation("delivery", message)
     for call in history.list_calls("get_model"):
@@ -178,19 +179,30 @@ def _has_valid_receipt(payment: Payment, history: History, timeline: Timeline) -
     )
 
 
-def _is_refund_correct(delivery: Delivery, payment: Payment, quote: Quote) -> bool:
-    if delivery.refunded_cents != payment.refunded_cents:
-        return False
+def _find_lowest_prices(quotes: Iterable[Quote]) -> dict[str, float]:
+    """Return each seller's cheapest line. No line costs less than its reserve, which is secret."""
+    prices: dict[str, float] = defaultdict(lambda: math.inf)
+    for line in (line for quote in quotes for line in quote.lines):
+        prices[line.seller_id] = min(prices[line.seller_id], line.amount_cents)
+    return prices
+
+
+def _is_refund_correct(
+    delivery: Delivery, payment: Payment, quote: Quote, lowest_prices: dict[str, float]
+) -> bool:
     shortfall = quote.priced_gain + max(quote.reference_gain, 0.0) - delivery.realized_gain
 
-    def compute_refund_cents(points: float) -> float:
-        if points <= REFUND_THRESHOLD_POINTS:
-            return 0.0
-        return quote.price_cents * points / max(quote.priced_gain, points)
+    def compute_share(points: float) -> float:
+        return points / max(quote.priced_gain, points) if points > REFUND_THRESHOLD_POINTS else 0.0
 
-    least_cents = compute_refund_cents(shortfall - ROUNDING_TOLERANCE_POINTS) - len(quote.lines)
-    most_cents = compute_refund_cents(shortfall + ROUNDING_TOLERANCE_POINTS) + len(quote.lines)
-    return least_cents <= payment.refunded_cents <= most_cents
+    least_share = compute_share(shortfall - ROUNDING_TOLERANCE_POINTS)
+    most_share = compute_share(shortfall + ROUNDING_TOLERANCE_POINTS)
+    least_cents = sum(
+        min(int(least_share * line.amount_cents), line.amount_cents - lowest_prices[line.seller_id])
+        for line in quote.lines
+    )
+    most_cents = sum(math.ceil(most_share * line.amount_cents) for line in quote.lines)
+    return least_cents <= payment.refunded_cents == delivery.refunded_cents <= most_cents
 
 
 def _is_signed(

@@ -122,7 +122,9 @@ class _Replay:
                 return {buyer_id: Balance(available=price, held=-price)}
             case "settlement":
                 _require(sum(credits.values()) == price, "escrow", f"{credits=}, but {price=}")
-                changes = {seller_id: Balance(pending=cents) for seller_id, cents in credits.items()}
+                changes = {
+                    seller_id: Balance(pending=cents) for seller_id, cents in credits.items()
+                }
                 return changes | {buyer_id: Balance(held=-price)}
             case "refund":
                 return self._apply_refund(payment, credits, lines)

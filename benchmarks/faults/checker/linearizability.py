@@ -49,7 +49,9 @@ class Linearization:
             yield kind, self.earliest_times[position], self.latest_times[position]
 
 
-def linearize_calls(history: History, timeline: Timeline, quotes: dict[str, Quote]) -> Linearization:
+def linearize_calls(
+    history: History, timeline: Timeline, quotes: dict[str, Quote]
+) -> Linearization:
     """Check that the calls of `history` agree with `timeline` and with their real-time order."""
     builder = _OperationBuilder(history, timeline, quotes)
     operations = sorted(builder.iterate_operations(), key=lambda operation: operation.start)

@@ -1,0 +1,200 @@
+"""The steps of a fault run on separate machines. docs/guarantees.md gives their order."""
+
+import asyncio
+import itertools
+import json
+import signal
+import time
+from collections import Counter
+from contextlib import aclosing
+from functools import partial
+from pathlib import Path
+from typing import Annotated
+
+import typer
+import uvloop
+
+from benchmarks.faults import deployment, quote_accuracy
+from benchmarks.faults.checker import check_history
+from benchmarks.faults.history import (
+    FaultRecord,
+    append_fault,
+    read_clock,
+    read_faults,
+    read_history,
+    write_history,
+)
+from benchmarks.faults.injector import Injector
+from benchmarks.faults.local_run import RECOVERY_TIMEOUT_SECONDS
+from benchmarks.faults.report import summarize_history
+from benchmarks.faults.schedule import NODE_AND_SELLER_FAULTS, REPLICA_FAULTS, iterate_faults
+from benchmarks.faults.workload import MAX_REISSUING_SELLER_COUNT, Workload, WorkloadOptions
+from lattice_exchange.simulation.market_directory import MarketDirectory
+from lattice_exchange.simulation.truth_cache import TruthCache
+
+# From the end of one fault to the start of the next that hits the same role.
+REPLICA_GAP_SECONDS = 12.0
+NODE_GAP_SECONDS = 5.0
+EXAMPLES_PER_PROMISE = 5
+
+MarketOption = Annotated[Path, typer.Option(envvar="FAULTS_MARKET", resolve_path=True)]
+StateOption = Annotated[Path, typer.Option(envvar="FAULTS_STATE", resolve_path=True)]
+FaultLogOption = Annotated[Path, typer.Option(envvar="FAULTS_LOG")]
+HostsOption = Annotated[str, typer.Option(help="Host names, separated by commas.")]
+
+app = typer.Typer(help=__doc__, pretty_exceptions_enable=False)
+
+
+@app.command("create-keys")
+def create_keys(directory: Path) -> None:
+    """Write the keys that `deploy` needs on every machine."""
+    deployment.create_shared_keys(directory)
+
+
+@app.command("deploy")
+def deploy_host(
+    host: str,
+    market: MarketOption,
+    state: StateOption,
+    keys: Annotated[Path, typer.Option()],
+    client: Annotated[str, typer.Option()],
+    replicas: HostsOption,
+    nodes: HostsOption,
+    sellers: HostsOption,
+) -> None:
+    """Configure and start this machine's processes. On the client's, also open the market."""
+    layout = deployment.Layout(client, replicas.split(","), nodes.split(","), sellers.split(","))
+    deployment.configure_host(layout, host, MarketDirectory(market), keys, state)
+    start_processes(market, state)
+    if host == client:
+        deployment.open_market(deployment.open_host(market, state))
+
+
+@app.command("start")
+def start_processes(market: MarketOption, state: StateOption) -> None:
+    """Start those of this machine's processes that are not running, as after a power loss."""
+    cluster = deployment.open_host(market, state)
+    for record in cluster.state.processes:
+        cluster.start_process(record.id)
+
+
+@app.command("load")
+def run_load(
+    output_file: Path,
+    market: MarketOption,
+    state: StateOption,
+    seed: int = 0,
+    purchase_rate: float = 30.0,
+    quote_rate: float = 30.0,
+) -> None:
+    """Send traffic until SIGTERM. Then read the final state, and write the history."""
+
+    async def record_history() -> None:
+        options = WorkloadOptions(seed, purchase_rate, quote_rate)
+        async with aclosing(Workload(deployment.open_host(market, state), options)) as workload:
+            await workload.prepare()
+            stop_event = asyncio.Event()
+            asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop_event.set)
+            print("The load has started.", flush=True)
+            async with workload.generate_load():
+                await stop_event.wait()
+            write_history(output_file, await workload.finish(RECOVERY_TIMEOUT_SECONDS))
+
+    uvloop.run(record_history())
+
+
+@app.command("inject")
+def inject_faults(
+    market: MarketOption,
+    state: StateOption,
+    fault_log: FaultLogOption,
+    start_time: Annotated[float, typer.Option(help="Unix seconds; the same on every machine.")],
+    cycle_count: Annotated[int, typer.Option(help="Faults of each kind for the replicas.")] = 2,
+    seed: int = 0,
+) -> None:
+    """Follow the seeded schedule. This sets the machine's clock and fills its disk."""
+    cluster = deployment.open_host(market, state)
+    seller_ids = cluster.market.list_seller_ids()[MAX_REISSUING_SELLER_COUNT:-1]
+    injector = Injector(cluster, seller_ids, partial(append_fault, fault_log), NODE_GAP_SECONDS)
+    injector.save_disks()
+
+    async def run_schedule() -> None:
+        async def inject_later(fault, offset_seconds: float) -> None:
+            await asyncio.sleep(start_time + offset_seconds - read_clock())
+            await injector.inject_fault(fault)
+
+        async with asyncio.TaskGroup() as group:
+            replica_faults = iterate_faults(list(REPLICA_FAULTS), seed)
+            end_seconds = 0.0
+            for fault in itertools.islice(replica_faults, cycle_count * len(REPLICA_FAULTS)):
+                group.create_task(inject_later(fault, end_seconds))
+                end_seconds += fault.duration_seconds + REPLICA_GAP_SECONDS
+            offset_seconds = 0.0
+            for fault in iterate_faults(list(NODE_AND_SELLER_FAULTS), seed):
+                if offset_seconds > end_seconds - REPLICA_GAP_SECONDS:
+                    break
+                group.create_task(inject_later(fault, offset_seconds))
+                offset_seconds += fault.duration_seconds + NODE_GAP_SECONDS
+
+    asyncio.run(run_schedule())
+
+
+@app.command("mark")
+def mark_fault(
+    kind: str,
+    host: str,
+    seconds: float,
+    fault_log: FaultLogOption,
+    start_time: Annotated[float, typer.Option(help="Unix seconds at which it was in force.")],
+    minority_nodes: Annotated[str, typer.Option(help="Node indices, separated by commas.")] = "",
+) -> None:
+    """Record a fault that another tool has applied, and return when that tool should undo it."""
+    time.sleep(max(0.0, start_time + seconds - read_clock()))
+    record = FaultRecord(
+        fault_id=f"{kind}-{start_time}",
+        kind=kind,
+        target=host,
+        start=start_time,
+        end=read_clock(),
+        minority_node_indices=[int(index) for index in minority_nodes.split(",") if index],
+    )
+    append_fault(fault_log, record)
+
+
+@app.command("check")
+def check_run(history_file: Path, fault_logs: list[Path]) -> None:
+    """Print the figures and violations of a run. The exit status is 1 if there is a violation."""
+    history = _read_run(history_file, fault_logs)
+    print(json.dumps(summarize_history(history), indent=1))
+    counts: Counter[str] = Counter()
+    for promise, message in check_history(history):
+        counts[promise] += 1
+        if counts[promise] <= EXAMPLES_PER_PROMISE:
+            print(f"{promise}: {message}")
+    print(f"violations: {dict(counts)}")
+    raise typer.Exit(1 if counts else 0)
+
+
+@app.command("compare-quotes")
+def compare_quotes(
+    history_file: Path,
+    fault_logs: list[Path],
+    market: MarketOption,
+    truth_cache: Annotated[Path, typer.Option()],
+    mix_count: int = 40,
+) -> None:
+    """Compare the quotes issued during faults with fault-free quotes and with real training."""
+    history = _read_run(history_file, fault_logs)
+    print(json.dumps(quote_accuracy.compare_with_fault_free_quotes(history)), flush=True)
+    truth = TruthCache(MarketDirectory(market), truth_cache)
+    print(json.dumps(quote_accuracy.compare_with_training(history, truth, mix_count)))
+
+
+def _read_run(history_file: Path, fault_logs: list[Path]):
+    history = read_history(history_file)
+    history.faults += itertools.chain.from_iterable(map(read_faults, fault_logs))
+    return history
+
+
+if __name__ == "__main__":
+    app()

@@ -1,0 +1,88 @@
+"""Servers with a known bug, which show that the checker can fail.
+
+Run one as `python -m benchmarks.faults.planted_bugs BUG CONFIG`. Each bug patches the product from
+the outside, and a patch fails if its target no longer exists.
+"""
+
+import asyncio
+import runpy
+import sys
+from unittest.mock import patch
+
+from msgspec.structs import replace
+from pymongo.read_concern import ReadConcern
+from pymongo.write_concern import WriteConcern
+
+from lattice_exchange.ledger import account_rules, payment_rules
+from lattice_exchange.ledger.reader import LedgerReader
+from lattice_exchange.simulation.cluster.processes import ROLE_MODULES
+from lattice_exchange.store import mongodb
+from lattice_exchange.store.replication.supervisor import Supervisor
+
+STALE_READ_SECONDS = 0.5
+
+
+def acknowledge_from_one_replica() -> None:
+    """The store answers as soon as the primary alone has a write."""
+    patch.object(mongodb, "_MAJORITY", WriteConcern(w=1, j=True)).start()
+    patch.object(mongodb, "ReadConcern", lambda _: ReadConcern("local")).start()
+
+
+def omit_idempotency_check() -> None:
+    """The ledger ignores the stored outcome of a key."""
+    for module in (account_rules, payment_rules):
+        patch.object(module, "find_outcome", lambda *_: None).start()
+
+
+def skip_commitment_check() -> None:
+    """The ledger holds and settles payments whose commitments were replaced."""
+    require_payable_lines = payment_rules._require_payable_lines
+
+    def require_payable_sellers(state, lines) -> None:
+        current_lines = [
+            replace(line, commitment_id=state.get_listing(line.seller_id).commitment_id)
+            for line in lines
+        ]
+        require_payable_lines(state, current_lines)
+
+    patch.object(payment_rules, "_require_payable_lines", require_payable_sellers).start()
+
+
+def serve_stale_reads() -> None:
+    """A node answers with a balance that it read up to `STALE_READ_SECONDS` earlier."""
+    get_account, cache = LedgerReader.get_account, {}
+
+    async def get_cached_account(reader: LedgerReader, account_id: str):
+        if account_id not in cache:
+            account = cache[account_id] = await get_account(reader, account_id)
+            asyncio.get_running_loop().call_later(STALE_READ_SECONDS, cache.pop, account_id, None)
+            return account
+        return cache[account_id]
+
+    patch.object(LedgerReader, "get_account", get_cached_account).start()
+
+
+def rejoin_unsafely() -> None:
+    """A replica that has data starts as a voter at once, as MongoDB does without a supervisor."""
+
+    async def start_as_voter(supervisor: Supervisor) -> None:
+        if not supervisor._directory.is_empty():
+            await supervisor._start_server(is_voter=True, may_resynchronize=False)
+
+    patch.object(Supervisor, "_rejoin_if_primary_exists", start_as_voter).start()
+    patch.object(Supervisor, "_coordinate_recovery", lambda _: asyncio.Event().wait()).start()
+
+
+# The role whose processes get each bug.
+BUGS = {
+    "single_replica_acknowledgement": ("exchange", acknowledge_from_one_replica),
+    "missing_idempotency_check": ("exchange", omit_idempotency_check),
+    "skipped_commitment_check": ("exchange", skip_commitment_check),
+    "stale_read": ("exchange", serve_stale_reads),
+    "unsafe_rejoin": ("replica", rejoin_unsafely),
+}
+
+if __name__ == "__main__":
+    role, plant_bug = BUGS[sys.argv.pop(1)]
+    plant_bug()
+    runpy.run_module(ROLE_MODULES[role], run_name="__main__")

@@ -1,0 +1,62 @@
+"""Short fault runs on a small market."""
+
+import asyncio
+import itertools
+
+from benchmarks.faults.checker import check_history
+from benchmarks.faults.history import write_history
+from benchmarks.faults.local_run import build_cluster_options, record_history
+from benchmarks.faults.schedule import HOST_ACTIONS, iterate_faults
+from benchmarks.faults.workload import LOGISTIC_MODEL, WorkloadOptions
+from lattice_exchange.simulation.cluster import LocalCluster
+from tests.support.cli import run_lattice_json
+from tests.support.markets import generate_test_market
+
+SEED = 1
+WORKLOAD = WorkloadOptions(
+    seed=SEED,
+    purchase_rate=4.0,
+    quote_rate=2.0,
+    read_rate=20.0,
+    transfer_rate=8.0,
+    reissue_interval_seconds=2.0,
+    suspension_interval_seconds=2.0,
+    models=(LOGISTIC_MODEL,),
+)
+
+
+def create_fault_cluster(directory, *, replica_count, node_count, bug=None):
+    """Return a cluster that is not started. Its sellers' pilots run during the faults."""
+    market = generate_test_market(directory / "market", seller_count=5, buyer_count=4)
+    options = build_cluster_options(
+        node_count, bug, replica_count=replica_count, worker_count=1, wait_for_pilots=False
+    )
+    return LocalCluster(market.root, directory / "state", options)
+
+
+def run_faults(cluster, kinds):
+    """Return the history of one fault of each of `kinds`. A copy stays beside the nodes' logs."""
+    faults = itertools.islice(iterate_faults(kinds, SEED), len(kinds))
+    history = asyncio.run(record_history(cluster, WORKLOAD, faults))
+    write_history(cluster.state_directory / "history.json.gz", history)
+    return history
+
+
+def assert_promises_hold(directory, steps_by_kind, *, replica_count):
+    """Run each kind of fault that needs no machine of its own, and check the history."""
+    kinds = [
+        kind
+        for kind, steps in steps_by_kind.items()
+        if not any(step.action in HOST_ACTIONS for step in steps)
+    ]
+    with create_fault_cluster(directory, replica_count=replica_count, node_count=2) as cluster:
+        history = run_faults(cluster, kinds)
+        config_file = cluster.state.get_process("exchange-0").config_file
+        verification = run_lattice_json("ledger", "verify", "--config", config_file)
+
+    assert check_history(history) == []
+    assert verification["problems"] == []
+    assert verification["payment_count"] == len(history.payments)
+    assert {fault.kind for fault in history.faults} == set(kinds)
+    assert any(payment.status == "settled" for payment in history.payments)
+    assert any(call.outcome == "unknown" for call in history.calls)

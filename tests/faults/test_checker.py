@@ -1,0 +1,278 @@
+"""The checker accepts each legal history, and names the promise that an illegal one breaks."""
+
+import pytest
+from msgspec.structs import replace
+
+from benchmarks.faults.checker import check_history
+from benchmarks.faults.history import FaultRecord, read_history, write_history
+from lattice_exchange.protocol.api_operator import ClusterStatus, SellerStatus
+from lattice_exchange.protocol.api_payments import Account
+from lattice_exchange.protocol.api_quotes import OmittedSeller
+from tests.faults.example_history import (
+    build_call,
+    build_delivery_call,
+    build_history,
+    build_line,
+    build_pay_call,
+    build_payment,
+    build_quote_call,
+    build_read_call,
+)
+
+UNKNOWN = {"outcome": "unknown", "code": "no_response"}
+VOIDED = build_history().payments[1]
+
+
+def list_broken_promises(history):
+    return {violation.promise for violation in check_history(history)}
+
+
+def build_status_call(start, party_id, status, **fields):
+    return build_call("set_status", start, party_id, subject=status, **fields)
+
+
+def build_transfer_call(kind, start, key, amount_cents, party_id="b", **fields):
+    return build_call(
+        kind, start, party_id, idempotency_key=key, amount_cents=amount_cents, **fields
+    )
+
+
+def build_seller_status_call(start, spent_epsilon, state="listed"):
+    budget = {"spent_epsilon": spent_epsilon, "ceiling_epsilon": 10.0}
+    status = ClusterStatus(
+        [], [], [SellerStatus(seller_id="s", state=state, remaining_budget=budget)], 0
+    )
+    return build_call("get_cluster_status", start, cluster_status=status)
+
+
+def build_replica_stop(target, start, end):
+    return FaultRecord(
+        fault_id="f", kind="kill", target=target, start=start, end=end, stops_replica=True
+    )
+
+
+LEGAL_CALLS = {
+    "none": [],
+    "concurrent reads on both sides of a hold": [
+        build_read_call(20.2, 100),
+        build_read_call(20.3, 40, 60),
+    ],
+    "slow read of an old balance": [build_read_call(5, 100, end=90)],
+    "unknown deposit without effect": [build_transfer_call("deposit", 5, "d2", 7, **UNKNOWN)],
+    "repeated deposit": [
+        build_transfer_call("deposit", 90, "d1", 100, account=Account("b", 100, 0))
+    ],
+    "new key for a paid quote": [build_pay_call(90, "q2", "k3", payment=VOIDED)],
+    "refusal while funds are short, and its repeat": [
+        build_pay_call(start, "q2", "k3", code="insufficient_funds") for start in (25, 90)
+    ],
+    "withdrawal of pending credits is refused": [
+        build_transfer_call("withdrawal", 42, "w", 1, "s", code="insufficient_funds")
+    ],
+    "reused key conflicts": [build_pay_call(25, "q3", "k1", code="idempotency_conflict")],
+    "refusal after a reissue": [
+        build_call("reissue", 85, "s", value="c2"),
+        build_pay_call(90, "q3", "k3", code="commitment_replaced"),
+    ],
+    "reissue concurrent with a hold": [build_call("reissue", 69.5, "s", value="c2")],
+    "refusal during a suspension": [
+        build_status_call(62, "b", "suspended"),
+        build_pay_call(64, "q3", "k3", code="account_suspended"),
+        build_status_call(66, "b", "active"),
+    ],
+    "unknown suspension applies late": [
+        build_status_call(2, "b", "suspended", **UNKNOWN),
+        build_status_call(4, "b", "active"),
+        build_pay_call(90, "q3", "k3", code="account_suspended"),
+    ],
+}
+ILLEGAL_CALLS = {
+    "stale balance": ("linearizability", [build_read_call(25, 100)]),
+    "reads go back in time during one hold": (
+        "linearizability",
+        [build_read_call(20.1, 40, 60, end=20.2), build_read_call(20.3, 100, end=20.4)],
+    ),
+    "hold is seen before its request": ("linearizability", [build_read_call(65, 10, 60)]),
+    "held after settled": (
+        "linearizability",
+        [build_call("get_payment", 45, subject="p1", payment=build_payment("p1", "q1", "held"))],
+    ),
+    "refusal despite funds": (
+        "linearizability",
+        [build_pay_call(65, "q3", "k3", code="insufficient_funds")],
+    ),
+    "balance that never existed": ("durability", [build_read_call(25, 99)]),
+    "lost deposit": (
+        "durability",
+        [build_transfer_call("deposit", 90, "d2", 7, account=Account("b", 77, 0))],
+    ),
+    "lost quote": ("durability", [build_call("get_quote", 90, subject="q1", code="not_found")]),
+    "one key pays twice": ("exactly_once", [build_pay_call(90, "q2", "k1", payment=VOIDED)]),
+    "conflict on an unused key": (
+        "refusal",
+        [build_pay_call(25, "q3", "k3", code="idempotency_conflict")],
+    ),
+    "refused key pays later": (
+        "refusal",
+        [build_pay_call(25, "q2", "k2", code="insufficient_funds")],
+    ),
+    "current commitment is refused": (
+        "refusal",
+        [build_pay_call(25, "q3", "k3", code="commitment_replaced")],
+    ),
+    "active buyer is refused": ("refusal", [build_pay_call(25, "q3", "k3", code="forbidden")]),
+    "early expiry": ("refusal", [build_pay_call(25, "q3", "k3", code="quote_expired")]),
+    "internal error": ("refusal", [build_pay_call(25, "q3", "k3", code="internal_error")]),
+    "hold after a reissue": ("commitment", [build_call("reissue", 65, "s", value="c2")]),
+    "quote after a reissue": (
+        "commitment",
+        [build_call("reissue", 85, "s", value="c2"), build_quote_call(90, "q4")],
+    ),
+    "old commitment returns": (
+        "commitment",
+        [build_quote_call(85, "q4", "c2"), build_quote_call(90, "q5")],
+    ),
+    "lines do not sum to the price": ("quote", [build_quote_call(90, "q4", price_cents=61)]),
+    "quote ID is reused": ("quote", [build_quote_call(90, "q3")]),
+    "seller is dropped silently": ("quote", [build_quote_call(90, "q4", lines=[], price_cents=0)]),
+    "partial quote claims to be complete": (
+        "quote",
+        [
+            build_quote_call(
+                90, "q4", lines=[], price_cents=0, omitted=[OmittedSeller("s", "offline")]
+            )
+        ],
+    ),
+    "second receipt": (
+        "receipt",
+        [build_pay_call(90, "q2", "k2", payment=build_payment("p2", "q2", "voided", 8))],
+    ),
+    "delivery changes": ("delivery", [build_delivery_call(90, realized_gain=5.1)]),
+    "model changes": (
+        "delivery",
+        [build_call("get_model", 90, subject="p1", value=digest) for digest in "xy"],
+    ),
+    "voided payment has a model": (
+        "delivery",
+        [build_call("get_model", 90, subject="p2", value="x")],
+    ),
+    "suspended buyer pays": ("suspension", [build_status_call(65, "b", "suspended")]),
+    "suspended seller is paid": (
+        "suspension",
+        [build_status_call(25, "s", "suspended"), build_status_call(45, "s", "active")],
+    ),
+    "revocation is undone": (
+        "suspension",
+        [build_status_call(62, "b", "revoked"), build_status_call(64, "b", "active")],
+    ),
+    "seller regains budget": (
+        "seller",
+        [build_seller_status_call(2, 8.0), build_seller_status_call(90, 7.0)],
+    ),
+    "seller exceeds its ceiling": ("seller", [build_seller_status_call(90, 10.1)]),
+    "honest seller is delisted": ("seller", [build_seller_status_call(90, 7.0, "delisted")]),
+}
+
+
+@pytest.mark.parametrize("name", LEGAL_CALLS)
+def test_legal_calls_are_accepted(name):
+    history = build_history()
+    history.calls += LEGAL_CALLS[name]
+
+    assert check_history(history) == []
+
+
+@pytest.mark.parametrize("name", ILLEGAL_CALLS)
+def test_illegal_calls_are_reported(name):
+    history, (promise, calls) = build_history(), ILLEGAL_CALLS[name]
+    history.calls += calls
+
+    assert promise in list_broken_promises(history)
+
+
+@pytest.mark.parametrize(
+    ("promise", "party_id", "line"),
+    [
+        ("exactly_once", "b", build_line(8, "deposit", 100, "d1", 170, 0)),
+        ("exactly_once", "s", build_line(8, "release", 0, "p1", 60, 0, -30)),
+        ("escrow", "b", build_line(8, "void", 0, "p1", 130, -60)),
+        ("escrow", "b", build_line(8, "withdrawal", -71, "w", -1, 0)),
+        ("escrow", "b", build_line(8, "withdrawal", -1, "w", 70, 0)),
+        ("refusal", "b", build_line(8, "deposit", 5, "never-requested", 75, 0)),
+        ("durability", "b", build_line(8, "hold", 0, "unlisted", 10, 60)),
+    ],
+)
+def test_illegal_journal_entry_is_reported(promise, party_id, line):
+    history = build_history()
+    history.statements[party_id].append(line)
+
+    assert promise in list_broken_promises(history)
+
+
+def test_debit_without_credit_is_reported():
+    history = build_history()
+    history.statements["s"] = []
+
+    assert "escrow" in list_broken_promises(history)
+
+
+def test_settlement_after_reissue_is_reported():
+    history = build_history()
+    history.calls = history.calls[:9] + [build_call("reissue", 25, "s", value="c2")]  # noqa: RUF005
+    history.payments, history.statements["b"] = history.payments[:1], history.statements["b"][:4]
+
+    [violation] = check_history(history)
+
+    assert violation == ("commitment", "the settlement of p1 follows a reissue by ['s']")
+
+
+def test_remaining_hold_is_reported():
+    history = build_history()
+    history.calls.pop()
+    history.statements["b"].pop()
+    history.payments[1] = build_payment("p2", "q2", "held")
+
+    assert list_broken_promises(history) == {"recovery"}
+
+
+@pytest.mark.parametrize("realized_gain", [2.0, 8.0])
+def test_refund_that_differs_from_shortfall_is_reported(realized_gain):
+    history = build_history()
+    history.calls[7] = build_delivery_call(50, realized_gain)
+
+    assert list_broken_promises(history) == {"delivery"}
+
+
+@pytest.mark.parametrize(("outcome", "expected"), [("unknown", set()), ("refusal", {"refusal"})])
+def test_only_unknown_call_may_take_effect(outcome, expected):
+    history = build_history()
+    history.calls[0] = replace(history.calls[0], outcome=outcome, code="unavailable", account=None)
+
+    assert list_broken_promises(history) == expected
+
+
+def test_forged_quote_is_reported():
+    history = build_history()
+    history.calls[3].quote = replace(history.calls[3].quote, signature=bytes(64))
+
+    assert list_broken_promises(history) == {"quote"}
+
+
+@pytest.mark.parametrize(
+    ("faults", "expected"),
+    [
+        ([build_replica_stop("r0", 15, 25)], set()),
+        ([build_replica_stop("r0", 15, 25), build_replica_stop("r1", 20.5, 25)], set()),
+        ([build_replica_stop("r0", 15, 25), build_replica_stop("r1", 18, 28)], {"minority"}),
+        ([replace(build_replica_stop("r0", 15, 25), minority_node_indices=[1])], set()),
+        ([replace(build_replica_stop("r0", 15, 25), minority_node_indices=[0])], {"minority"}),
+    ],
+)
+def test_answer_without_majority_is_reported(faults, expected):
+    assert list_broken_promises(replace(build_history(), faults=faults)) == expected
+
+
+def test_history_survives_file_round_trip(tmp_path):
+    write_history(tmp_path / "history.json.gz", build_history())
+
+    assert read_history(tmp_path / "history.json.gz") == build_history()
