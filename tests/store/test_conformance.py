@@ -273,3 +273,29 @@ async def test_cancellation_always_ends_loop_of_store_calls(store):
         task.cancel()
         await asyncio.wait([task])
         assert task.cancelled()
+
+
+@pytest.mark.parametrize("store_config", ["mongodb"], indirect=True)
+async def test_paused_lock_holder_neither_blocks_nor_overwrites_others(
+    store, other_store, monkeypatch
+):
+    await store.run_transaction(IncrementProgram())
+    has_lock, may_resume = asyncio.Event(), asyncio.Event()
+    write_rows = store._collection.bulk_write
+
+    async def pause_before_writing(*arguments, **options):
+        has_lock.set()
+        await may_resume.wait()
+        return await write_rows(*arguments, **options)
+
+    monkeypatch.setattr(store._collection, "bulk_write", pause_before_writing)
+    for client in (store, other_store):
+        monkeypatch.setattr(client, "_timeout_seconds", 300.0)
+    paused_transaction = asyncio.create_task(store.run_transaction(IncrementProgram()))
+    await has_lock.wait()
+
+    await other_store.run_transaction(IncrementProgram())
+    may_resume.set()
+    await paused_transaction
+
+    assert (await store.get("ledger/count")).value == b"3"

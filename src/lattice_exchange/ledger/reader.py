@@ -19,7 +19,7 @@ from lattice_exchange.ledger.types import (
 )
 from lattice_exchange.ledger.validation import validate_integer
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.store.base import Store
+from lattice_exchange.store.base import Document, Store
 
 T = TypeVar("T")
 
@@ -117,7 +117,9 @@ class LedgerReader:
 
     async def _get_payments(self, payment_ids: Sequence[str]) -> list[Payment]:
         payment_keys = [keys.PAYMENT_PREFIX + payment_id for payment_id in payment_ids]
-        documents = await self._store.get_many(payment_keys)
+        documents: dict[str, Document] = {}
+        for start in range(0, len(payment_keys), MAX_PAGE_SIZE):
+            documents |= await self._store.get_many(payment_keys[start : start + MAX_PAGE_SIZE])
         return [documents[key].decode(Payment) for key in payment_keys]
 
 

@@ -7,7 +7,7 @@ import time
 from pathlib import Path
 
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.protocol.files import write_private_file
+from lattice_exchange.protocol.files import sync_path, write_private_file
 from lattice_exchange.store.replication.messages import ReplicationError
 
 _LOCK_TIMEOUT_SECONDS = 10.0
@@ -42,6 +42,12 @@ class DataDirectory:
                 return descriptor
         os.close(descriptor)
         raise LatticeError(ErrorCode.UNAVAILABLE, f"another replica is using {self.path}")
+
+    def create_database_directory(self) -> None:
+        """Create `db/` if necessary, so that it survives a power loss."""
+        self.database_path.mkdir(exist_ok=True, mode=0o700)
+        sync_path(self.path)
+        sync_path(self.path.parent)
 
     def is_empty(self) -> bool:
         """Return whether there are no database files."""

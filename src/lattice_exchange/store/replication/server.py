@@ -160,7 +160,7 @@ class MongodServer:
     async def _launch(self, bind_host: str, port: int, address: str) -> None:
         await self.stop()
         self._directory.require_free_space()
-        self._directory.database_path.mkdir(exist_ok=True, mode=0o700)
+        self._directory.create_database_directory()
         launcher = [sys.executable, "-I", "-S", str(_EXEC_SCRIPT), str(os.getpid())]
         with self._directory.log_path.open("ab") as log_file:
             self._process = await asyncio.create_subprocess_exec(
