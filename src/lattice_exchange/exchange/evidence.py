@@ -1,13 +1,14 @@
 """Manifests, audited sketches and pilot results, which cost privacy and are never deleted.
 
-Every result is appended to a numbered log in the write that stores it, so one scan past the last
-known entry tells a node what is new. A reissued commitment has a new ID for the same table: all
-evidence is stored under the table's original ID, and the log records the alias.
+Each is stored once, never changes, and is then announced in a numbered log, so one scan past the
+last known record tells a node what is new. A reissued commitment has a new ID for the same table:
+all evidence is stored under the table's original ID, and the log records the alias.
 """
 
 import asyncio
+import random
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from typing import Literal
 
 import msgspec
@@ -15,13 +16,16 @@ import msgspec
 from lattice_exchange.audit.sketch import Sketch
 from lattice_exchange.exchange.background import CoalescedCall
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.store.base import Fence, Put, Store
+from lattice_exchange.store.base import Fence, Store
+from lattice_exchange.store.batching import Batcher
 from lattice_exchange.store.blobs import get_blob, put_blob
 from lattice_exchange.valuation.pilots import PilotResult
 
 PilotKind = Literal["solo", "joint", "outcome", "training_job"]
 
 _LOG_PREFIX = "evidence/log/"
+_MAX_RECORD_ENTRY_COUNT = 256
+_BACKOFF_SECONDS = (0.02, 1.0)
 
 
 class SketchEntry(msgspec.Struct, frozen=True, tag="sketch"):
@@ -52,14 +56,14 @@ class ReissueEntry(msgspec.Struct, frozen=True, tag="reissue"):
 
 
 _Entry = SketchEntry | PilotEntry | ReissueEntry
-_ENTRY_DECODER = msgspec.msgpack.Decoder(_Entry)
+_RECORD_DECODER = msgspec.msgpack.Decoder(list[_Entry])
 
 
 class EvidenceStore:
     """Reads and writes evidence. The synchronous methods answer as of the latest `refresh`.
 
     Attributes:
-        version: The number of log entries read. It rises whenever any result changes.
+        version: The number of log records read. It rises whenever any result changes.
     """
 
     def __init__(self, store: Store) -> None:
@@ -74,7 +78,9 @@ class EvidenceStore:
         self._original_ids: dict[str, str] = {}
         self._latest_ids: dict[str, str] = {}
         self._shared_read = CoalescedCall(self._read_log)
-        self._append_lock = asyncio.Lock()
+        self._appends: Batcher[_Entry, None] = Batcher(
+            self._append_record, max_batch_size=_MAX_RECORD_ENTRY_COUNT
+        )
 
     async def refresh(self) -> int:
         """Read the entries committed before this call, and return `version`."""
@@ -124,8 +130,11 @@ class EvidenceStore:
 
     async def get_pilot_results(self, pilot_ids: Sequence[str]) -> list[PilotResult]:
         """Return the results of ended pilots, each naming the latest IDs of its commitments."""
-        documents = await self._store.get_many(map(_build_result_key, pilot_ids))
-        results = [documents[_build_result_key(key)].decode(PilotResult) for key in pilot_ids]
+        keys = list(map(_build_result_key, pilot_ids))
+        documents = await self._store.get_many(keys, allow_stale=True) if keys else {}
+        if missing_keys := set(keys) - documents.keys():
+            documents |= await self._store.get_many(missing_keys)
+        results = [documents[key].decode(PilotResult) for key in keys]
         return [
             msgspec.structs.replace(
                 result, commitment_ids=tuple(map(self.get_latest_id, result.commitment_ids))
@@ -138,16 +147,19 @@ class EvidenceStore:
         for kind, data in (("manifest", manifest), ("sketch", msgspec.msgpack.encode(sketch))):
             await put_blob(self._store, _build_blob_key(kind, sketch.commitment_id), data)
         entry = SketchEntry(sketch.commitment_id, sketch.header.credited_row_count)
-        await self._append_entry(entry, lambda: entry.commitment_id in self._row_counts)
+        await self._appends.submit(entry)
 
     async def record_reissue(self, commitment_id: str, reissued_id: str) -> None:
         """Make the evidence of `commitment_id` apply to `reissued_id`, before that is listed."""
         await self.refresh()
         entry = ReissueEntry(self.get_original_id(commitment_id), reissued_id)
-        await self._append_entry(entry, lambda: reissued_id in self._original_ids)
+        await self._appends.submit(entry)
 
     async def record_pilot(self, kind: PilotKind, result: PilotResult, fence: Fence) -> None:
         """Store `result`, unless its pilot already has one."""
+        key = _build_result_key(result.pilot_id)
+        if not await self._store.put_if_absent(key, msgspec.msgpack.encode(result), fence=fence):
+            result = await self._store.get_object(key, PilotResult) or result
         entry = PilotEntry(
             result.pilot_id,
             kind,
@@ -155,8 +167,7 @@ class EvidenceStore:
             result.architecture.hidden_units,
             has_checkpoints=bool(result.checkpoints),
         )
-        put = Put(_build_result_key(result.pilot_id), msgspec.msgpack.encode(result))
-        await self._append_entry(entry, lambda: result.pilot_id in self._pilots, [put], fence)
+        await self._appends.submit(entry)
 
     async def _get_blob(self, kind: str, commitment_id: str) -> bytes:
         if self.get_original_id(commitment_id) not in self._row_counts:
@@ -166,29 +177,30 @@ class EvidenceStore:
             raise LatticeError(ErrorCode.NOT_FOUND, f"no {kind} is stored for {commitment_id=}")
         return data
 
-    async def _append_entry(
-        self,
-        entry: _Entry,
-        is_recorded: Callable[[], bool],
-        puts: Sequence[Put] = (),
-        fence: Fence | None = None,
-    ) -> None:
-        """Claim the next entry number, and try again if another node claimed it first."""
-        async with self._append_lock:
-            while not is_recorded():
-                key = _build_log_key(self.version + 1)
-                await self._store.write(
-                    [Put(key, msgspec.msgpack.encode(entry)), *puts],
-                    expected_revisions={key: None},
-                    fence=fence,
-                )
-                await self.refresh()
+    async def _append_record(self, entries: list[_Entry]) -> list[None]:
+        """Claim the next record number for the new `entries`, backing off from other nodes."""
+        backoff_seconds, max_backoff_seconds = _BACKOFF_SECONDS
+        await self.refresh()
+        while new_entries := [x for x in dict.fromkeys(entries) if not self._is_indexed(x)]:
+            key = _build_log_key(self.version + 1)
+            if not await self._store.put_if_absent(key, msgspec.msgpack.encode(new_entries)):
+                await asyncio.sleep(random.uniform(0, backoff_seconds))
+                backoff_seconds = min(2 * backoff_seconds, max_backoff_seconds)
+            await self.refresh()
+        return [None] * len(entries)
 
     async def _read_log(self) -> int:
         async for document in self._store.iterate(_LOG_PREFIX, after=_build_log_key(self.version)):
-            self._index_entry(_ENTRY_DECODER.decode(document.value))
+            for entry in _RECORD_DECODER.decode(document.value):
+                self._index_entry(entry)
             self.version += 1
         return self.version
+
+    def _is_indexed(self, entry: _Entry) -> bool:
+        if isinstance(entry, PilotEntry):
+            return entry.pilot_id in self._pilots
+        index = self._row_counts if isinstance(entry, SketchEntry) else self._original_ids
+        return entry.commitment_id in index
 
     def _index_entry(self, entry: _Entry) -> None:
         if isinstance(entry, SketchEntry):

@@ -343,7 +343,8 @@ class ScriptedSeller:
             case messages.OpenTraining():
                 if self.opened_sessions.setdefault(request.pilot_id, request) != request:
                     return messages.Refusal(messages.RefusalCode.CONFLICT)
-                return messages.TrainingOpened(rho=0.1, row_count=400, next_round_index=0)
+                latest_index, _ = self._latest_rounds.get(request.pilot_id, (-1, None))
+                return messages.TrainingOpened(0.1, 400, next_round_index=latest_index + 1)
             case messages.TrainingRound():
                 return self._train_round(request)
         return messages.Acknowledgement()

@@ -79,7 +79,8 @@ async def test_replayed_proof_fails(market):
 
 
 @run_with_market(node_count=2)
-async def test_silence_voids_the_payment_is_not_fraud_and_buys_no_second_seed(market):
+async def test_silence_voids_the_payment_is_not_fraud_and_buys_no_second_seed(market, monkeypatch):
+    monkeypatch.setattr(possession, "_SUSPEND_TIMEOUT_SECONDS", 0.1)
     seller = await market.add_listed_seller(node_index=0)
     market.configure(audit_timeout_seconds=0.3)
     answer_allowed = seller.block_requests(Challenge)
@@ -106,6 +107,22 @@ async def test_silence_voids_the_payment_is_not_fraud_and_buys_no_second_seed(ma
     assert (await market.get_status(seller)).state == "listed"
     assert await reports.count_failures(market.nodes[0].store, seller.seller_id) == 0
     await assert_paid(market, [seller], 0)
+
+
+@run_with_market()
+async def test_reissue_takes_its_turn_between_consecutive_audits(market):
+    seller = await market.add_listed_seller()
+    answer_allowed = seller.block_requests(Challenge)
+    await market.hold_payment([seller])
+    await wait_until(lambda: seller.list_requests(Challenge))
+    queued_payment = await market.hold_payment([seller])
+    reissue = asyncio.create_task(seller.request(messages.Reissue(seller.commitment_id)))
+    assert not (await asyncio.wait([reissue], timeout=0.5))[0]
+
+    answer_allowed.set()
+
+    await reissue
+    assert (await market.wait_for_payment(queued_payment)).void_reason == "commitment_replaced"
 
 
 @run_with_market()

@@ -9,7 +9,9 @@ import asyncio
 import os
 import random
 import time
-from dataclasses import dataclass
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from dataclasses import dataclass, field
 
 import msgspec
 from prometheus_client import Counter
@@ -38,6 +40,7 @@ SCHEDULE_INTERVAL_SECONDS = 1.0
 
 _VERDICT_WAIT_SECONDS = 2.0
 _RETRY_DELAY_SECONDS = 0.25
+_SUSPEND_TIMEOUT_SECONDS = 10.0
 
 _random = random.SystemRandom()
 
@@ -56,9 +59,10 @@ class _Progress:
     requested_sequence: int = 0
     covered_sequence: int = 0
     is_waiting_for_seller: bool = False
+    lock: asyncio.Lock = field(default_factory=asyncio.Lock)
 
 
-async def has_pending_audit(store: Store, seller_id: str, commitment_id: str) -> bool:
+async def _has_pending_audit(store: Store, seller_id: str, commitment_id: str) -> bool:
     """Return whether a seed has been drawn for `commitment_id` and not yet answered."""
     pending = await store.get_object(_build_pending_key(seller_id), _PendingAudit)
     return pending is not None and pending.challenge.commitment_id == commitment_id
@@ -69,7 +73,7 @@ async def refresh_overdue_flag(node: NodeContext, session: SellerSession) -> Non
     listing = (await node.ledger.get_catalogue()).listings.get(session.seller_id)
     session.set_audit_overdue(
         listing is not None
-        and await has_pending_audit(node.store, session.seller_id, listing.commitment_id)
+        and await _has_pending_audit(node.store, session.seller_id, listing.commitment_id)
     )
 
 
@@ -130,6 +134,26 @@ class PossessionAuditor:
             if commitment_id is not None and (is_drawn or presence.is_audit_overdue):
                 self._start_audit(seller_id, self._get_progress(commitment_id), "random")
 
+    @asynccontextmanager
+    async def suspend_audits(self, seller_id: str, commitment_id: str) -> AsyncIterator[None]:
+        """Wait for the running audit of a local seller, and draw no seed while the context is open.
+
+        Raises:
+            SellerSilentError: A seed of `commitment_id` remains unanswered.
+        """
+        lock = self._get_progress(commitment_id).lock
+        try:
+            async with asyncio.timeout(_SUSPEND_TIMEOUT_SECONDS):
+                await lock.acquire()
+        except TimeoutError:
+            raise SellerSilentError("an audit is running") from None
+        try:
+            if await _has_pending_audit(self._node.store, seller_id, commitment_id):
+                raise SellerSilentError("an audit is overdue")
+            yield
+        finally:
+            lock.release()
+
     async def close(self) -> None:
         """Cancel running audits. Their stored seeds remain to be answered."""
         await self._audits.close()
@@ -156,9 +180,11 @@ class PossessionAuditor:
     def _start_audit(
         self, seller_id: str, progress: _Progress, kind: str
     ) -> asyncio.Task[AuditOutcome]:
-        return self._audits.start_task(
-            progress.commitment_id, self._run_audit, seller_id, progress, kind
-        )
+        async def run_when_unlocked() -> AuditOutcome:
+            async with progress.lock:
+                return await self._run_audit(seller_id, progress, kind)
+
+        return self._audits.start_task(progress.commitment_id, run_when_unlocked)
 
     async def _run_audit(self, seller_id: str, progress: _Progress, kind: str) -> AuditOutcome:
         listing = await self._node.ledger.get_listing(seller_id)

@@ -17,9 +17,10 @@ from lattice_exchange.audit.manifest import check_manifest_scope, decode_manifes
 from lattice_exchange.audit.parameters import SEED_SIZE
 from lattice_exchange.audit.sketch import Sketch
 from lattice_exchange.exchange.audits import reports
-from lattice_exchange.exchange.audits.possession import has_pending_audit
+from lattice_exchange.exchange.audits.possession import PossessionAuditor
 from lattice_exchange.exchange.node_context import NodeContext
 from lattice_exchange.exchange.sellers.session import SellerSession, SellerSilentError, send_request
+from lattice_exchange.ledger.types import Listing
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.api_operator import AuditReport
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
@@ -59,8 +60,9 @@ async def get_enrollments(store: Store, seller_ids: list[str]) -> dict[str, Enro
 class EnrollmentService:
     """Answers the requests with which a seller changes its listing."""
 
-    def __init__(self, node: NodeContext) -> None:
+    def __init__(self, node: NodeContext, auditor: PossessionAuditor) -> None:
         self._node = node
+        self._auditor = auditor
 
     async def accept_offer(self, session: SellerSession, manifest: bytes, schema_hash: str) -> None:
         """Record `manifest` with its seed, and finish its enrollment in the background."""
@@ -72,21 +74,27 @@ class EnrollmentService:
     async def reissue_commitment(self, seller_id: str, commitment_id: str) -> None:
         """List the same table under a new ID, which invalidates quotes that name the old one."""
         reissued_id = messages.derive_reissued_id(commitment_id)
-        if await has_pending_audit(self._node.store, seller_id, commitment_id):
-            # A new ID would be a new draw for a seller that dislikes the seed it was sent.
-            raise RefusedError(RefusalCode.UNAVAILABLE, retry_after_seconds=0.5)
-        listing = await self._node.ledger.get_listing(seller_id)
-        if listing is not None and listing.commitment_id == reissued_id:
+        if await self._find_reissuable(seller_id, commitment_id) is None:
             return
-        if listing is None or not listing.is_listed or listing.commitment_id != commitment_id:
-            raise RefusedError(RefusalCode.UNKNOWN_COMMITMENT)
-        await self._node.evidence.record_reissue(commitment_id, reissued_id)
-        await self._node.ledger.list_commitment(seller_id, reissued_id, listing.version + 1)
+        # A new ID must not be a new draw for a seller that dislikes the seed it was sent.
+        async with self._auditor.suspend_audits(seller_id, commitment_id):
+            if (listing := await self._find_reissuable(seller_id, commitment_id)) is not None:
+                await self._node.evidence.record_reissue(commitment_id, reissued_id)
+                await self._node.ledger.list_commitment(seller_id, reissued_id, listing.version + 1)
 
     async def retire_commitment(self, seller_id: str, commitment_id: str) -> None:
         """Delist `commitment_id` if it is the seller's listed commitment."""
         if await self._node.ledger.get_listing(seller_id) is not None:
             await self._node.ledger.delist_commitment(seller_id, commitment_id, "retired")
+
+    async def _find_reissuable(self, seller_id: str, commitment_id: str) -> Listing | None:
+        """Return the listing of `commitment_id`, or None if it has already been reissued."""
+        listing = await self._node.ledger.get_listing(seller_id)
+        if listing and listing.commitment_id == messages.derive_reissued_id(commitment_id):
+            return None
+        if listing is None or not listing.is_listed or listing.commitment_id != commitment_id:
+            raise RefusedError(RefusalCode.UNKNOWN_COMMITMENT)
+        return listing
 
     async def _record_manifest(
         self, seller_id: str, manifest: bytes, schema_hash: str

@@ -77,7 +77,7 @@ class Gateway:
         self._router = router
         self._auditor = auditor
         self._credentials = SellerCredentials(node)
-        self._requests = SellerRequestHandler(node, self._credentials)
+        self._requests = SellerRequestHandler(node, self._credentials, auditor)
         self._connections: dict[SellerSession, _MeteredConnection] = {}
         self._roster_published_at = 0.0
         self._isolated_seconds = 0.0

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from lattice_exchange.exchange.audits.possession import refresh_overdue_flag
+from lattice_exchange.exchange.audits.possession import PossessionAuditor, refresh_overdue_flag
 from lattice_exchange.exchange.audits.reports import list_seller_reports
 from lattice_exchange.exchange.node_context import NodeContext
 from lattice_exchange.exchange.sellers.checkpoints import advance_checkpoint, get_checkpoint
@@ -17,10 +17,12 @@ from lattice_exchange.protocol.seller_channel import RefusedError
 class SellerRequestHandler:
     """Dispatches each request to the service that owns it."""
 
-    def __init__(self, node: NodeContext, credentials: SellerCredentials) -> None:
+    def __init__(
+        self, node: NodeContext, credentials: SellerCredentials, auditor: PossessionAuditor
+    ) -> None:
         self._node = node
         self._credentials = credentials
-        self._enrollments = EnrollmentService(node)
+        self._enrollments = EnrollmentService(node, auditor)
         self._schema_hash: str | None = None
 
     async def handle_request(

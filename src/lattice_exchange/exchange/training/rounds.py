@@ -34,7 +34,7 @@ class Federation:
         self._router = router
         self._plan = plan
         self._buyer_id = buyer_id
-        self._opened_ids: set[str] = set()
+        self._latest_round_indices: dict[str, int] = {}
         self._requests: KeyedTasks[bytes | None] = KeyedTasks("training round")
         self.refusals: dict[str, messages.RefusalCode] = {}
 
@@ -94,28 +94,34 @@ class Federation:
         self, participant: Participant, request: RoundRequest
     ) -> bytes | None:
         timeout_seconds = self._node.config.market.round_timeout_seconds
-        message = messages.TrainingRound(
-            self._plan.pilot_id,
-            request.round_index,
-            request.parameters,
-            request.learning_rates,
-            request.weight_decay,
-        )
         try:
-            await self._open_session(participant, timeout_seconds)
+            latest_round_index = await self._open_session(participant, timeout_seconds)
+            # After a crash the seller may be ahead of the stored state. Its latest update includes
+            # the rounds in between, and stands in for each of them.
+            message = messages.TrainingRound(
+                self._plan.pilot_id,
+                max(request.round_index, latest_round_index),
+                request.parameters,
+                request.learning_rates,
+                request.weight_decay,
+            )
             update = await self._router.request_seller(
                 participant.seller_id, message, messages.TrainingUpdate, timeout_seconds
             )
         except SellerSilentError:
             return None
         except RefusedError as error:
-            self.refusals[participant.seller_id] = error.code
+            if error.code is messages.RefusalCode.STALE_ROUND:
+                self._latest_round_indices.pop(participant.seller_id, None)
+            else:
+                self.refusals[participant.seller_id] = error.code
             return None
         return update.parameters
 
-    async def _open_session(self, participant: Participant, timeout_seconds: float) -> None:
-        if participant.seller_id in self._opened_ids:
-            return
+    async def _open_session(self, participant: Participant, timeout_seconds: float) -> int:
+        """Have the seller charge the pilot, once; return the last round it had answered then."""
+        if participant.seller_id in self._latest_round_indices:
+            return self._latest_round_indices[participant.seller_id]
         plan = self._plan
         request = messages.OpenTraining(
             pilot_id=plan.pilot_id,
@@ -129,7 +135,8 @@ class Federation:
             clip_norm=plan.clip_norm,
             buyer_id=self._buyer_id,
         )
-        await self._router.request_seller(
+        opened = await self._router.request_seller(
             participant.seller_id, request, messages.TrainingOpened, timeout_seconds
         )
-        self._opened_ids.add(participant.seller_id)
+        self._latest_round_indices[participant.seller_id] = opened.next_round_index - 1
+        return opened.next_round_index - 1

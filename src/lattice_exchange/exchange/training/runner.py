@@ -1,8 +1,8 @@
 """Runs a pilot or a training job to its end, across crashes.
 
-The plan is stored before any seller is charged, and the state after each round is stored, under
-the pilot's lease, before the next round is sent. A node that takes over therefore repeats at most
-the latest round, which a seller answers from its stored update at no further privacy cost.
+The plan is stored before any seller is charged, and the state is stored under the pilot's lease as
+the rounds proceed. A node that takes over repeats the rounds since then, which each seller answers
+from its stored update at no further privacy cost.
 """
 
 import asyncio
@@ -25,6 +25,7 @@ from lattice_exchange.valuation.pilot_planning import PilotCandidate
 _LEASE_SECONDS = 4.0
 _RETRY_DELAY_SECONDS = 0.5
 _MAX_PILOT_ATTEMPT_COUNT = 8
+_SOLO_STATE_INTERVAL_ROUNDS = 8
 # Attempts at one round without a quorum, after which a pilot ends with what it has. A buyer waits
 # for an outcome audit or a training job; nobody waits for the other kinds.
 _MAX_ROUND_ATTEMPT_COUNTS: dict[PilotKind, int] = {
@@ -142,8 +143,9 @@ class PilotRunner:
                 while state.round_index < plan.round_count:
                     if (next_state := await _run_round(job, state, federation)) is None:
                         break
+                    if _should_store_state(plan, state, next_state):
+                        await store.put_object(state_key, next_state, fence=fence)
                     state = next_state
-                    await store.put_object(state_key, state, fence=fence)
             finally:
                 await federation.cancel_requests()
             await evidence.record_pilot(job.kind, pilots.finish_pilot(plan, state), fence)
@@ -173,6 +175,23 @@ async def _run_round(
             break
         await asyncio.sleep(_RETRY_DELAY_SECONDS)
     return None
+
+
+def _should_store_state(
+    plan: pilots.PilotPlan, previous: pilots.PilotState, state: pilots.PilotState
+) -> bool:
+    """Return whether `state` must survive a crash.
+
+    A lone seller's latest update is the whole model, so only the averaging of a few rounds is at
+    stake. An average of several sellers' updates exists nowhere else, and a buyer follows a
+    training job's progress through its state.
+    """
+    return (
+        len(plan.participants) > 1
+        or plan.purpose == "training"
+        or len(state.checkpoints) > len(previous.checkpoints)
+        or state.round_index % _SOLO_STATE_INTERVAL_ROUNDS == 0
+    )
 
 
 def _build_job_prefix(kind: PilotKind, seller_id: str | None) -> str:

@@ -1,0 +1,64 @@
+# Settlement and delivery
+
+## Problem
+
+A payment has seven steps on up to 64 sellers, and its node may die between any two. It must finish
+within seconds on another node, without a master, and a popular seller must not prove possession
+once for every payment.
+
+## No lease on a payment
+
+The first plan gave each payment a fenced lease. It was dropped before it was built: the ledger
+already takes each decision once, and a verdict is a fact about a commitment, whoever obtained it.
+Two nodes that drive one payment reach the same end, so a lease would only add three store
+operations and make a retry at another node wait for a takeover. Leases remain where duplicate work
+costs something: pilots (privacy), model building (CPU) and the recovery sweep.
+
+Time from the fault of the paying node to settlement, with no retry by the buyer
+(`python -m benchmarks.settlement.failover`):
+
+| Sweep | SIGKILL: median, max | SIGSTOP: median, max |
+| --- | --- | --- |
+| A new lease holder waits three sweeps (4 faults each) | 6.3, 6.4 s | 7.9, 8.6 s |
+| It resumes everything at once (6 faults each) | 3.8, 4.2 s | 7.4, 9.5 s |
+
+A frozen node costs more, because its sellers must first notice the silence and fail over.
+
+## Sharing audits
+
+The obvious rule, "join the next audit that starts after the request", does not survive retries: a
+relayed request that times out and is repeated would wait for yet another audit, so a slow seller
+would never be seen to pass. Requests therefore carry their hold's journal position, and a passed
+audit records the highest position known before its seed was drawn. Repeating a request is then free.
+With 8 sellers and Zipf mixes, audits for each payment line fell from 1.00 with one client to 0.53
+with 16 and 0.18 with 64, and the cost of a purchase from 0.74 to 0.22 core-seconds.
+
+Only an attempt that starts after the deadline may void a payment, and time spent in the exchange's
+own verification queue does not count. Otherwise a frozen or overloaded node would blame the seller.
+
+## Delivery
+
+- **The training budget is reserved after the audits**, while the payment is still held. A seller
+  never gets spent privacy back, so reserving at the hold would let voided payments drain it.
+- **Jobs start from public parameters.** A warm start from the deliverable model would converge
+  sooner, but would send sellers a function of the buyer's rows and of other sellers' sketches. The
+  cold start has a second benefit, noticed later: a job depends on no buyer, so one job serves every
+  later purchase of its sellers. At first each purchase took a quarter of the remaining budget.
+- **A refund stops at the reserve.** The first formula refunded `shortfall / priced_gain` of the
+  whole line. A buyer with a noisy validation set gets a priced gain near zero and a shortfall by
+  chance, and so would have had the model for nothing. This was found by reading, not by a run.
+- **Recovery must not duplicate a backlog.** The sweep first rebuilt every model that was 10 s late,
+  which doubles the work exactly when the workers are behind. A lease taken just before the build
+  turns the sweep into work stealing.
+- With the first estimator, the distilled MLP fell 0.8 points short of `deliverable_gain` on average,
+  and 22 of 25 MLP purchases were refunded 19% of their price in all. Logistic models matched their
+  quotes. Refunds kept the buyer whole, but the fault was in the estimate.
+
+## Outcome audits
+
+An outcome pilot has about a tenth of a solo pilot's privacy budget and none of the buyer's rows, so
+comparing it with the priced gain would void honest payments. It is compared with the same sellers'
+solo pilots at equal effective size instead. That makes it a test of reproducibility, with a wide
+margin: it catches a seller that no longer trains or trains much worse, not a subtle one. The
+protection against subtle cases is that the priced model is built from stored evidence and scored
+before credits unlock.
