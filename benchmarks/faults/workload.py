@@ -63,6 +63,7 @@ class Workload:
         *self._buyer_ids, self._revoked_buyer_id = sorted(cluster.state.buyer_api_keys)
         *self._seller_ids, self._revoked_seller_id = sorted(cluster.state.seller_api_keys)
         self._hot_buyer_ids = self._buyer_ids[: max(1, len(self._buyer_ids) // 4)]
+        self._funded_buyer_ids = self._buyer_ids[len(self._hot_buyer_ids) :]
         self._suspended_ids = [self._buyer_ids[-1], self._seller_ids[-1]]
         self._requests: dict[str, list[QuoteRequest]] = {}
         self._reference_quotes: list[SignedDocument] = []
@@ -186,7 +187,7 @@ class Workload:
 
     async def _purchase_model(self) -> None:
         is_hot = self._is_drawn(HOT_BUYER_SHARE)
-        buyer_id = self._random.choice(self._hot_buyer_ids if is_hot else self._buyer_ids)
+        buyer_id = self._random.choice(self._hot_buyer_ids if is_hot else self._funded_buyer_ids)
         requests = [
             x for x in self._requests[buyer_id] if x.seller_ids != [self._revoked_seller_id]
         ]
@@ -290,7 +291,7 @@ class Workload:
 
     async def _pay_around_reissue(self, seller: ProcessRecord) -> None:
         """Take quotes for `seller`. Pay them one by one during its reissue, and the last after."""
-        buyer_id = self._buyer_ids[len(self._hot_buyer_ids)]
+        buyer_id = self._funded_buyer_ids[0]
         request = QuoteRequest(self._requests[buyer_id][0].task_id, [seller.id])
         calls = [
             await retry_call(self._recorder.request_quote, buyer_id, request)

@@ -165,6 +165,7 @@ ILLEGAL_CALLS = {
         "suspension",
         [build_status_call(62, "b", "revoked"), build_status_call(64, "b", "active")],
     ),
+    "node never answers again": ("recovery", [build_call("get_account", 90, **UNKNOWN)]),
     "seller regains budget": (
         "seller",
         [build_seller_status_call(2, 8.0), build_seller_status_call(90, 7.0)],

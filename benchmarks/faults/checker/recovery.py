@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterator
 
+from benchmarks.faults.checker.access import TRANSIENT_CODES
 from benchmarks.faults.checker.escrow_model import Timeline
 from benchmarks.faults.checker.violations import Violation
 from benchmarks.faults.history import History
@@ -12,7 +13,11 @@ EPSILON_TOLERANCE = 1e-9
 
 
 def check_final_state(history: History, timeline: Timeline) -> Iterator[Violation]:
-    """No funds stay in escrow or locked, and each listed payment is in the journal."""
+    """Each node answers, no funds stay held or locked, and each payment is in the journal."""
+    last_calls = {call.node_index: call for call in sorted(history.calls, key=lambda x: x.start)}
+    for call in last_calls.values():
+        if call.code in TRANSIENT_CODES:
+            yield Violation("recovery", f"a node's last call is {call.describe()}")
     for party_id, changes in timeline.balances.items():
         balance = changes[-1][1]
         if balance.held or balance.pending:
