@@ -44,7 +44,6 @@ def parse_arguments() -> argparse.Namespace:
     add("--truth-samples", type=int, default=0, help="quotes to compare with real training")
     add("--seed", type=int, default=0)
     add("--buyers", type=int, help="buyers of all hosts; this driver sends its share of each rate")
-    add("--nodes", type=int, nargs="+", help="exchange nodes to send to; one count for each period")
     add("--align", type=float, default=0, help="start each period at a multiple of these seconds")
     add("--output", type=Path, help="directory for each period's raw latencies")
     return parser.parse_args()
@@ -81,8 +80,6 @@ async def run_period(
     """Run the period with the given `index` in `--rate`."""
     remaining_count = len(arguments.rate) - index
     seconds = arguments.seconds[min(index, len(arguments.seconds) - 1)]
-    if arguments.nodes:
-        client.select_nodes(state.api_urls[: arguments.nodes[index]])
 
     async def kill_after_a_third() -> None:
         if remaining_count <= len(arguments.kill):

@@ -29,12 +29,8 @@ class ApiClient:
             timeout=aiohttp.ClientTimeout(total=TIMEOUT_SECONDS),
         )
         self._api_keys = {"operator": state.operator_api_key, **state.buyer_api_keys}
-        self.select_nodes(state.api_urls)
+        self._routers = defaultdict(lambda: NodeRouter(state.api_urls))
         self.transferred_bytes = 0
-
-    def select_nodes(self, api_urls: list[str]) -> None:
-        """Send all further requests to `api_urls`."""
-        self._routers = defaultdict(lambda: NodeRouter(api_urls))
 
     async def aclose(self) -> None:
         """Close the connections."""

@@ -154,9 +154,12 @@ class LoadDriver:
                 return ["correct_refusal"]
             raise
         labels = ["quote", f"{slot.model.kind}_{'search' if request.is_search else 'mix'}"]
-        return labels + ["other_buyers"] * (slot.buyer_id != self._slots[-1].buyer_id)
+        if request.seller_ids and self._faults.faulty_ids.isdisjoint(request.seller_ids):
+            labels.append("healthy_mix")
+        return labels
 
     async def _send_flood_quote(self) -> list[str]:
+        """Send a request of the least active buyer, which has 0.4% of the regular stream."""
         slot = self._slots[-1 - int(self._random.integers(len(workload.MODELS)))]
         await self._request_quote(slot, self._generator.draw_request(slot))
         return ["flood"]

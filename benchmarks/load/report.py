@@ -6,6 +6,14 @@ from benchmarks.load.driver import Observations
 from benchmarks.load.resources import ResourceUsage
 
 
+def summarize_latencies(latencies: dict[str, list[float]]) -> dict[str, list[int]]:
+    """Return each label's count, and its median, 99th percentile and maximum in milliseconds."""
+    return {
+        label: [len(values), *(round(1e3 * x) for x in np.percentile(values, [50, 99, 100]))]
+        for label, values in sorted(latencies.items())
+    }
+
+
 def summarize_period(
     observations: Observations,
     duration_seconds: float,
@@ -20,10 +28,7 @@ def summarize_period(
         "offered_per_hour": round(3_600 * counts["quote_sent"] / duration_seconds),
         "quotes_per_hour": round(3_600 * counts["quote_in_period"] / duration_seconds),
         "misses": dict(observations.misses),
-        "count_p50_p99_max_ms": {
-            label: [len(values), *(round(1e3 * x) for x in np.percentile(values, [50, 99, 100]))]
-            for label, values in sorted(latencies.items())
-        },
+        "count_p50_p99_max_ms": summarize_latencies(latencies),
         "core_ms_per_quote": {
             role: round(1e3 * (seconds - before.cpu_seconds[role]) / quote_count, 1)
             for role, seconds in after.cpu_seconds.items()

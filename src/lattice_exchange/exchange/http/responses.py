@@ -12,6 +12,9 @@ from lattice_exchange.exchange.errors import RateLimitError, get_http_status
 from lattice_exchange.protocol.api import ErrorResponse
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
+# Litestar reports a client that hangs up during its request as a server error, with this text.
+_DISCONNECTED_DETAIL = "client disconnected prematurely"
+
 _logger = structlog.get_logger()
 
 
@@ -33,6 +36,8 @@ def build_error_response(
 def _convert_exception(request: Request[Any, Any, Any], exception: Exception) -> LatticeError:
     if isinstance(exception, LatticeError):
         return exception
+    if isinstance(exception, HTTPException) and exception.detail == _DISCONNECTED_DETAIL:
+        return LatticeError(ErrorCode.INVALID_REQUEST, exception.detail)
     if not isinstance(exception, HTTPException) or exception.status_code >= 500:
         _logger.error("request_failed", path=request.scope["path"], exc_info=exception)
         return LatticeError(ErrorCode.INTERNAL_ERROR, "see the log of the exchange node")
