@@ -156,6 +156,7 @@ async def test_blob_round_trip_and_deletion(store, other_store, size):
     data = random.Random(size).randbytes(size)
     await put_blob(store, "task", data)
     assert await get_blob(other_store, "task") == data
+    assert await get_blob(other_store, "task", allow_stale=True) == data
 
     await delete_blob(store, "task")
     assert await get_blob(store, "task") is None

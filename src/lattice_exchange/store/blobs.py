@@ -5,7 +5,7 @@ import hashlib
 import msgspec
 
 from lattice_exchange.protocol.errors import ErrorCode
-from lattice_exchange.store.base import Fence, Store, StoreError
+from lattice_exchange.store.base import Document, Fence, Store, StoreError
 
 CHUNK_BYTES = 2 * 1024 * 1024
 
@@ -39,14 +39,22 @@ async def put_blob(
     await store.put_object(_build_manifest_key(key), manifest, expires_at=expires_at, fence=fence)
 
 
-async def get_blob(store: Store, key: str) -> bytes | None:
-    """Return the blob at `key`, or None if it is absent or being deleted."""
-    manifest = await store.get_object(_build_manifest_key(key), _Manifest)
-    if manifest is None:
+async def get_blob(store: Store, key: str, *, allow_stale: bool = False) -> bytes | None:
+    """Return the blob at `key`, or None if it is absent or being deleted.
+
+    With `allow_stale`, a stored value may be one that was since replaced or deleted, which suits
+    immutable blobs. Absence is always confirmed by a quorum.
+    """
+    manifest_key = _build_manifest_key(key)
+    manifest_document = await _get_document(store, manifest_key, allow_stale)
+    if manifest_document is None:
         return None
+    manifest = manifest_document.decode(_Manifest)
     chunks = [manifest.first_chunk]
     for index in range(1, manifest.chunk_count):
-        document = await store.get(_build_chunk_key(key, manifest.sha256, index))
+        # A chunk's key determines its content, so it cannot be stale.
+        chunk_key = _build_chunk_key(key, manifest.sha256, index)
+        document = await _get_document(store, chunk_key, allow_stale=True)
         if document is None:
             return None
         chunks.append(document.value)
@@ -61,6 +69,11 @@ async def delete_blob(store: Store, key: str) -> None:
     await store.delete(_build_manifest_key(key))
     async for chunk in store.iterate(_build_chunk_prefix(key), page_size=4):
         await store.delete(chunk.key)
+
+
+async def _get_document(store: Store, key: str, allow_stale: bool) -> Document | None:
+    document = await store.get(key, allow_stale=True) if allow_stale else None
+    return document or await store.get(key)
 
 
 def _build_manifest_key(key: str) -> str:

@@ -2,10 +2,11 @@
 
 import asyncio
 import contextlib
-from collections.abc import Iterator, Sequence
-from typing import Any
+import sys
+from collections.abc import Awaitable, Iterator, Sequence
+from typing import Any, TypeVar
 
-import pymongo
+import pymongo.lock
 from pymongo import AsyncMongoClient
 
 from lattice_exchange.protocol.tls import TlsFiles
@@ -20,6 +21,19 @@ EXPIRY_FIELD = "expires_at"
 
 BsonDocument = dict[str, Any]
 MongoClient = AsyncMongoClient[BsonDocument]
+T = TypeVar("T")
+
+
+async def _wait_in_current_task(awaitable: Awaitable[T], timeout_seconds: float | None) -> T:
+    async with asyncio.timeout(timeout_seconds):
+        return await awaitable
+
+
+# Before Python 3.12, `asyncio.wait_for` runs the driver's `Condition.wait` in a second task. After
+# a badly timed cancellation that task reacquires the topology lock, nothing releases it, and every
+# later call hangs past its deadline. This is the implementation of Python 3.12.
+if sys.version_info < (3, 12):
+    vars(pymongo.lock)["wait_for"] = _wait_in_current_task
 
 
 def build_client_options(tls: TlsFiles) -> dict[str, Any]:
