@@ -173,7 +173,7 @@ class EvidenceStore:
         if self.get_original_id(commitment_id) not in self._row_counts:
             await self.refresh()
         key = _build_blob_key(kind, self.get_original_id(commitment_id))
-        if (data := await get_blob(self._store, key)) is None:
+        if (data := await get_blob(self._store, key, allow_stale=True)) is None:
             raise LatticeError(ErrorCode.NOT_FOUND, f"no {kind} is stored for {commitment_id=}")
         return data
 
