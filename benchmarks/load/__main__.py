@@ -38,8 +38,14 @@ def parse_arguments() -> argparse.Namespace:
     add("--task-rate", type=float, default=720, help="validation sets replaced an hour")
     add("--reissue-rate", type=float, default=240, help="commitments replaced an hour")
     add("--purchase-rate", type=float, default=360, help="purchases an hour")
-    add("--flood-rate", type=float, default=0, help="one buyer's extra requests, last period only")
-    add("--kill", choices=["exchange", "leader"], nargs="+", default=[], help="in the last periods")
+    add("--flood-rate", type=float, default=2e6, help="one buyer's extra requests in a flood")
+    add(
+        "--events",
+        choices=["none", "flood", "exchange", "leader"],
+        nargs="+",
+        default=[],
+        help="for each period: a flood, or the server to kill after a third of it",
+    )
     add("--faulty-share", type=float, default=0.05, help="share of sellers offline or slow")
     add("--truth-samples", type=int, default=0, help="quotes to compare with real training")
     add("--seed", type=int, default=0)
@@ -78,17 +84,17 @@ async def run_period(
     index: int,
 ) -> dict:
     """Run the period with the given `index` in `--rate`."""
-    remaining_count = len(arguments.rate) - index
+    event = arguments.events[index] if index < len(arguments.events) else "none"
     seconds = arguments.seconds[min(index, len(arguments.seconds) - 1)]
 
     async def kill_after_a_third() -> None:
-        if remaining_count <= len(arguments.kill):
+        if event in ("exchange", "leader"):
             await asyncio.sleep(seconds / 3)
-            await kill_server(state, client, arguments.kill[-remaining_count])
+            await kill_server(state, client, event)
 
     before, client.transferred_bytes = await asyncio.to_thread(measure_resources, state), 0
     await asyncio.sleep(arguments.align and -time.time() % arguments.align)
-    rates = compute_rates(arguments, state, index)
+    rates = compute_rates(arguments, state, index, has_flood=event == "flood")
     observations, _ = await asyncio.gather(driver.run_period(rates, seconds), kill_after_a_third())
     after = await asyncio.to_thread(measure_resources, state)
     if arguments.output:
@@ -96,7 +102,9 @@ async def run_period(
     return summarize_period(observations, seconds, before, after, client.transferred_bytes)
 
 
-def compute_rates(arguments: argparse.Namespace, state: ClusterState, index: int) -> Rates:
+def compute_rates(
+    arguments: argparse.Namespace, state: ClusterState, index: int, *, has_flood: bool
+) -> Rates:
     """Return this driver's share of the rates of one period, in events a second."""
     buyer_count = arguments.buyers or len(state.buyer_api_keys)
     buyer_indices = [int(buyer_id.removeprefix("b")) for buyer_id in state.buyer_api_keys]
@@ -108,7 +116,7 @@ def compute_rates(arguments: argparse.Namespace, state: ClusterState, index: int
         task_replacements=scale * arguments.task_rate,
         reissues=scale * arguments.reissue_rate,
         purchases=scale * arguments.purchase_rate,
-        flood=scale * arguments.flood_rate if index == len(arguments.rate) - 1 else 0,
+        flood=scale * arguments.flood_rate if has_flood else 0,
     )
 
 
