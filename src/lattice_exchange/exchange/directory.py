@@ -1,12 +1,13 @@
 """Parties, their keys and the market's settings.
 
-The operator's action log is the source of truth: an entry holds an action and its effect, and each
+A numbered log is the source of truth: an entry holds an operator's action and its effect, and each
 node replays the entries that it has not seen. One empty scan therefore proves that a node's copy is
 current, which is how a revocation takes effect at once on every node.
 """
 
 import asyncio
 import hmac
+import secrets
 import time
 from collections.abc import Callable
 
@@ -28,11 +29,12 @@ from lattice_exchange.protocol.api_operator import (
     SettingsUpdate,
 )
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.store.base import Store
+from lattice_exchange.store.base import Put, Store
 
 OPERATOR_IDENTITY = Identity(role="operator", party_id="operator")
 
 _LOG_PREFIX = "directory/log/"
+_HISTORY_PREFIX = "directory/action/"
 
 
 class _PartyRecord(msgspec.Struct, frozen=True):
@@ -185,24 +187,31 @@ class Directory:
             await self._append_entry(build_entry)
         return find_record().party.party_id
 
-    async def log_action(self, action: str, target: str, **parameters: object) -> None:
-        """Log an action whose effect is stored elsewhere."""
-        await self._append_entry(lambda: _LogEntry(_build_action(action, target, **parameters)))
+    async def log_action(
+        self, action: str, target: str, *, once_key: str | None = None, **parameters: object
+    ) -> None:
+        """Log an action whose effect is stored elsewhere, at most once for each `once_key`."""
+        puts = [_build_history_put(_build_action(action, target, **parameters))]
+        marker_keys = [] if once_key is None else [f"directory/logged/{once_key}"]
+        await self._store.write(
+            puts + [Put(key, b"") for key in marker_keys],
+            expected_revisions=dict.fromkeys(marker_keys),
+        )
 
     async def list_actions(self, cursor: str | None, limit: int) -> Page[OperatorAction]:
-        """Return a page of the action log, newest first."""
-        page = await scan_page(self._store, _LOG_PREFIX, _LogEntry, cursor, limit)
-        return Page([entry.action for entry in page.items], page.next_cursor)
+        """Return a page of the operator's actions, newest first."""
+        return await scan_page(self._store, _HISTORY_PREFIX, OperatorAction, cursor, limit)
 
     async def _append_entry(self, build_entry: Callable[[], _LogEntry]) -> None:
         """Claim the next entry number, and rebuild the entry if another node claimed it first."""
+        # Without a majority, all callers fail here together instead of one by one under the lock.
+        await self.refresh()
         async with self._append_lock:
-            await self.refresh()
             is_stored = False
             while not is_stored:
-                is_stored = await self._store.put_if_absent(
-                    _build_log_key(self.version + 1), msgspec.msgpack.encode(build_entry())
-                )
+                key, entry = _build_log_key(self.version + 1), build_entry()
+                puts = [Put(key, msgspec.msgpack.encode(entry)), _build_history_put(entry.action)]
+                is_stored = bool(await self._store.write(puts, expected_revisions={key: None}))
                 await self.refresh()
 
     async def _read_log(self) -> None:
@@ -226,6 +235,11 @@ def _get_changed_fields(update: msgspec.Struct) -> dict[str, object]:
 def _build_action(action: str, target: str, **parameters: object) -> OperatorAction:
     texts = {name: str(value) for name, value in parameters.items()}
     return OperatorAction(time.time(), action, target, texts)
+
+
+def _build_history_put(action: OperatorAction) -> Put:
+    key = f"{_HISTORY_PREFIX}{action.created_at:017.6f}-{secrets.token_hex(4)}"
+    return Put(key, msgspec.msgpack.encode(action))
 
 
 def _build_log_key(number: int) -> str:

@@ -62,6 +62,18 @@ def test_concurrent_updates_on_two_nodes_both_apply_and_are_logged(run_scenario)
     run_scenario(update_concurrently)
 
 
+def test_repeated_action_is_logged_once(run_scenario):
+    async def log_on_both_nodes(_, first, second):
+        for directory in (first, second):
+            await directory.log_action("record_deposit", "b", once_key="7", amount_cents=5)
+
+        (action,) = (await first.list_actions(None, 10)).items
+
+        assert action.parameters == {"amount_cents": "5"}
+
+    run_scenario(log_on_both_nodes)
+
+
 def test_join_token_binds_exactly_one_key(run_scenario):
     async def redeem_concurrently(_, first, second):
         token = (await first.admit_party(AdmissionRequest("s", "seller"))).join_token

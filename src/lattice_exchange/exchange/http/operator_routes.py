@@ -148,6 +148,7 @@ async def _record_transfer(
     await call.node.directory.log_action(
         f"record_{transfer.kind}",
         party.party_id,
+        once_key=f"journal-{transfer.receipt.journal_sequence}",
         amount_cents=request.amount_cents,
         idempotency_key=request.idempotency_key,
         journal_sequence=transfer.receipt.journal_sequence,

@@ -10,6 +10,7 @@ from litestar.exceptions import HTTPException
 
 from lattice_exchange.exchange.errors import RateLimitError, get_http_status
 from lattice_exchange.protocol.api import ErrorResponse
+from lattice_exchange.protocol.api_routes import CREATE_PAYMENT, OPERATOR
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 # Litestar reports a client that hangs up during its request as a server error, with this text.
@@ -23,6 +24,8 @@ def build_error_response(
 ) -> Response[ErrorResponse]:
     """Return the response for `exception`. Only a `LatticeError` reaches the client verbatim."""
     error = _convert_exception(request, exception)
+    if error.code is ErrorCode.UNAVAILABLE and _may_have_written(request):
+        error = LatticeError(ErrorCode.OUTCOME_UNKNOWN, error.message)
     status = get_http_status(error.code)
     headers = {}
     if status in (HTTPStatus.TOO_MANY_REQUESTS, HTTPStatus.SERVICE_UNAVAILABLE):
@@ -31,6 +34,14 @@ def build_error_response(
     if status is HTTPStatus.UNAUTHORIZED:
         headers["WWW-Authenticate"] = "Bearer"
     return Response(ErrorResponse(error.code, error.message), status_code=status, headers=headers)
+
+
+def _may_have_written(request: Request[Any, Any, Any]) -> bool:
+    """Return whether a payment or operator action reached its handler, which may fail midway."""
+    if "user" not in request.scope or request.method == "GET":
+        return False
+    route = request.route_handler.opt.get("route")
+    return route is not None and (route is CREATE_PAYMENT or route.roles == OPERATOR)
 
 
 def _convert_exception(request: Request[Any, Any, Any], exception: Exception) -> LatticeError:
