@@ -1,6 +1,6 @@
 """Simulate small markets, with each seller's evidence and the per-row outcome of real training.
 
-Usage: python -m benchmarks.calibration.simulate OUTPUT_DIRECTORY --real FEATURES.npz --count 200
+Usage: python -m benchmarks.calibration.simulate OUTPUT_DIRECTORY --real FEATURES.npz
 """
 
 import argparse
@@ -21,6 +21,7 @@ from lattice_exchange.simulation.evidence import simulate_evidence
 from lattice_exchange.simulation.families import FAMILIES
 from lattice_exchange.simulation.ground_truth import LabelledRows
 from lattice_exchange.valuation.context import MarketContext, build_context
+from lattice_exchange.valuation.mix import BUYER_SHARES
 from lattice_exchange.valuation.pilots import PilotResult
 from lattice_exchange.valuation.task import PreparedTask, prepare_task, train_and_predict
 from lattice_exchange.valuation.types import ReleasedSketch, TaskData
@@ -31,6 +32,8 @@ FAMILY_CYCLE = (
     *("real", "random", "spherical", "random", "dermatology", "random"),
 )
 FIRST_SEED = 12_000
+# From this seed on, the buyer's rows are up-weighted, as under `optimized` weighting.
+FIRST_WEIGHTED_SEED = 12_204
 SELLER_COUNT = 5
 BUYER_COUNT = 3
 MIX_SIZES = (1, 1, 1, 2, 2, 4)
@@ -42,6 +45,7 @@ class Outcome:
 
     seller_ids: tuple[str, ...]
     probabilities: FloatArray
+    buyer_share: float | None = None
 
 
 @dataclass(frozen=True)
@@ -135,7 +139,8 @@ def simulate_market(seed: int, real_path: Path) -> SimulatedMarket:
             model = ModelSpec(kind, hidden_units, draw_log_uniform(random, 0.2, 30))
             task = TaskData(*train, *validation, model)
             mix_sizes = MIX_SIZES if kind == "mlp" else MIX_SIZES[1:4]
-            tasks.append((prepare_task(context, task), _train(task, sellers, mix_sizes, random)))
+            outcomes = _train(task, sellers, mix_sizes, seed >= FIRST_WEIGHTED_SEED, random)
+            tasks.append((prepare_task(context, task), outcomes))
     return SimulatedMarket(family, context, evidence, tasks)
 
 
@@ -143,6 +148,7 @@ def _train(
     task: TaskData,
     sellers: dict[str, LabelledRows],
     mix_sizes: tuple[int, ...],
+    is_weighted: bool,
     random: np.random.Generator,
 ) -> list[Outcome]:
     center, deviations = task.train_features.mean(axis=0), task.train_features.std(axis=0)
@@ -154,6 +160,12 @@ def _train(
     for index, size in enumerate(mix_sizes):
         mix = tuple(np.roll(seller_ids, -index)[:size].tolist())
         sources = [(task.train_features, task.train_labels), *(sellers[key] for key in mix)]
+        buyer_share, row_weights = None, None
+        if is_weighted:
+            buyer_share = float(random.choice(BUYER_SHARES))
+            counts = np.array([len(task.train_labels), sum(len(y) for _, y in sources[1:])])
+            weights = np.array([buyer_share, 1 - buyer_share]) * counts.sum() / counts
+            row_weights = np.repeat(weights, counts).astype(np.float32)
         probabilities = train_and_predict(
             task.model,
             (np.concatenate([x for x, _ in sources]) - center) / deviations,
@@ -163,8 +175,9 @@ def _train(
                 class_count, task.validation_labels.max() + 1, task.train_labels.max() + 1
             ),
             seed_count=1,
+            row_weights=row_weights,
         )
-        outcomes.append(Outcome(mix, probabilities[0]))
+        outcomes.append(Outcome(mix, probabilities[0], buyer_share))
     return outcomes
 
 
@@ -184,7 +197,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output_directory", type=Path)
     parser.add_argument("--real", type=Path, required=True)
-    parser.add_argument("--count", type=int, default=200)
+    parser.add_argument("--count", type=int, default=252)
     parser.add_argument("--processes", type=int)
     options = parser.parse_args()
     options.output_directory.mkdir(parents=True, exist_ok=True)

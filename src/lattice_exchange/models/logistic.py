@@ -13,23 +13,31 @@ def append_bias_column(features: FloatArray) -> FloatArray:
 
 
 def compute_summed_loss(
-    weights: FloatArray, inputs: FloatArray, labels: IntArray
+    weights: FloatArray, inputs: FloatArray, labels: IntArray, row_weights: FloatArray | None = None
 ) -> tuple[float, FloatArray]:
     """Return the summed cross-entropy of `inputs` (with a bias column) and its gradient."""
     log_probabilities = compute_log_softmax(weights @ inputs.T)
     targets = (labels, np.arange(len(labels)))
     residuals = np.exp(np.maximum(log_probabilities, MIN_LOG_PROBABILITY))
     residuals[targets] -= 1
-    return -float(log_probabilities[targets].sum(dtype=np.float64)), residuals @ inputs
+    losses = -log_probabilities[targets]
+    if row_weights is not None:
+        losses, residuals = losses * row_weights, residuals * row_weights
+    return float(losses.sum(dtype=np.float64)), residuals @ inputs
 
 
 def get_effective_penalty(l2_penalty: float, class_count: int) -> float:
-    """Return the softmax penalty that equals scikit-learn's, which fits two classes by one logit."""
+    """Return the softmax penalty that equals scikit-learn's, which fits 2 classes by 1 logit."""
     return 2 * l2_penalty if class_count == 2 else l2_penalty
 
 
 def train_logistic(
-    features: FloatArray, labels: IntArray, class_count: int, *, l2_penalty: float
+    features: FloatArray,
+    labels: IntArray,
+    class_count: int,
+    *,
+    l2_penalty: float,
+    row_weights: FloatArray | None = None,
 ) -> FloatArray:
     """Minimize the summed cross-entropy plus `l2_penalty / 2` times the squared weights."""
     inputs = append_bias_column(features.astype(np.float32))
@@ -48,7 +56,7 @@ def train_logistic(
 
     def compute_objective(coordinates: FloatArray) -> tuple[float, FloatArray]:
         weights = get_weights(coordinates)
-        loss, gradient = compute_summed_loss(weights, inputs, labels)
+        loss, gradient = compute_summed_loss(weights, inputs, labels, row_weights)
         loss += 0.5 * float((penalties * weights**2).sum())
         gradient = class_scales * (gradient + penalties * weights) @ whitening
         return loss / row_count, gradient.ravel() / row_count

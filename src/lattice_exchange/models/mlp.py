@@ -24,10 +24,9 @@ def count_epochs(row_count: int) -> int:
     return max(MIN_EPOCH_COUNT, math.ceil(MIN_STEP_COUNT / math.ceil(row_count / BATCH_SIZE)))
 
 
-def _iterate_batches(
-    row_count: int, epoch_count: int, rng: np.random.Generator
-) -> Iterator[tuple[IntArray, float]]:
+def _iterate_batches(row_count: int, rng: np.random.Generator) -> Iterator[tuple[IntArray, float]]:
     """Yield the row indices and the learning rate of each step."""
+    epoch_count = count_epochs(row_count)
     for epoch in range(epoch_count):
         learning_rate = LEARNING_RATES[epoch >= epoch_count - epoch_count // 4]
         order = rng.permutation(row_count)
@@ -35,42 +34,56 @@ def _iterate_batches(
             yield order[start : start + BATCH_SIZE], learning_rate
 
 
+class Adam:
+    """The optimizer of Kingma and Ba (2015), which updates `parameters` in place."""
+
+    def __init__(self, parameters: FloatArray, *, second_moment_decay: float = 0.999) -> None:
+        self._parameters = parameters
+        self._decay = second_moment_decay
+        self._first_moment, self._second_moment = np.zeros((2, len(parameters)), parameters.dtype)
+        self._step_count = 0
+
+    def apply_gradient(self, gradient: FloatArray, learning_rate: float) -> None:
+        """Take one step. `gradient` is overwritten."""
+        self._step_count += 1
+        # The moments of inactive units would decay to subnormal values, which are slow.
+        gradient += 1e-15
+        self._first_moment += 0.1 * (gradient - self._first_moment)
+        gradient *= gradient
+        self._second_moment += (1 - self._decay) * (gradient - self._second_moment)
+        correction = math.sqrt(1 - self._decay**self._step_count) / (1 - 0.9**self._step_count)
+        denominator = np.sqrt(self._second_moment, out=gradient)
+        denominator += 1e-8
+        self._parameters -= learning_rate * correction * self._first_moment / denominator
+
+
 def train_mlp(
     architecture: Architecture,
     features: FloatArray,
-    targets: IntArray | FloatArray,
+    labels: IntArray,
     *,
     l2_penalty: float,
     rng: np.random.Generator,
-    epoch_count: int | None = None,
-    initial_parameters: FloatArray | None = None,
+    row_weights: FloatArray | None = None,
 ) -> FloatArray:
-    """Minimize the summed cross-entropy plus `l2_penalty / 2` times the squared weights with Adam.
+    """Minimize the summed cross-entropy plus `l2_penalty / 2` times the squared weights.
 
     Args:
         features: Shape (row_count, dimension), float32.
-        targets: Class indices, or probabilities of shape (class_count, row_count).
+        row_weights: Sample weights. As in scikit-learn, each batch is divided by its own weight.
     """
     row_count = len(features)
-    if initial_parameters is None:
-        parameters = initialize_parameters(architecture, rng)
-    else:
-        parameters = initial_parameters.copy()
+    parameters = initialize_parameters(architecture, rng)
     penalties = np.zeros_like(parameters)
     for weights, _ in split_layers(penalties, architecture):
         weights[:] = l2_penalty * min(BATCH_SIZE, row_count) / row_count
-    first_moment, second_moment = np.zeros_like(parameters), np.zeros_like(parameters)
-    batches = _iterate_batches(row_count, epoch_count or count_epochs(row_count), rng)
-    for step, (indices, learning_rate) in enumerate(batches, start=1):
+    optimizer = Adam(parameters)
+    for indices, learning_rate in _iterate_batches(row_count, rng):
+        batch_weights = None if row_weights is None else row_weights[indices]
         gradient = compute_gradient_sum(
-            parameters, architecture, features[indices], targets[..., indices]
+            parameters, architecture, features[indices], labels[indices], row_weights=batch_weights
         )
         gradient += penalties * parameters
-        gradient /= len(indices)
-        # Decayed weights of inactive units would become subnormal, which slows arithmetic 10 times.
-        gradient += 1e-15
-        first_moment += 0.1 * (gradient - first_moment)
-        second_moment += 0.001 * (gradient * gradient - second_moment)
-        step_size = learning_rate * math.sqrt(1 - 0.999**step) / (1 - 0.9**step)
-        parameters -= step_size * first_moment / (np.sqrt(second_moment) + 1e-8)
+        gradient /= len(indices) if batch_weights is None else batch_weights.sum()
+        optimizer.apply_gradient(gradient, learning_rate)
     return parameters

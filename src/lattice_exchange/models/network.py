@@ -103,6 +103,7 @@ def compute_gradient_sum(
     features: FloatArray,
     targets: IntArray | FloatArray,
     *,
+    row_weights: FloatArray | None = None,
     clip_norm: float | None = None,
 ) -> FloatArray:
     """Sum the cross-entropy gradients of the rows of `features`.
@@ -110,6 +111,7 @@ def compute_gradient_sum(
     Args:
         targets: Class indices of shape (row_count,), or probabilities of shape
             (class_count, row_count).
+        row_weights: Factors of the rows' losses, of shape (row_count,).
         clip_norm: If set, each row's gradient is first scaled to at most this L2 norm. A row whose
             gradient is not finite contributes zero, so the bound holds for any `parameters`.
     """
@@ -117,9 +119,11 @@ def compute_gradient_sum(
     activations = compute_activations(layers, features)
     residuals = compute_softmax(_apply_output_layer(layers[-1], activations[-1]))
     if targets.ndim == 1:
-        residuals[targets, np.arange(len(targets))] -= 1
+        residuals[targets.astype(np.intp, copy=False), np.arange(len(targets))] -= 1
     else:
         residuals -= targets
+    if row_weights is not None:
+        residuals *= row_weights
     deltas = [np.ascontiguousarray(residuals.T)]
     if len(layers) == 2:
         hidden_deltas = deltas[0] @ layers[1][0].T

@@ -58,9 +58,8 @@ def simulate_sketch(table: Table, class_count: int, rng: np.random.Generator) ->
     rho = get_published_rho(len(rows))
     noise = compute_noise_parameters(rho, class_count, dimension)
     margin = compute_count_margin(rho)
-    counts = np.bincount(labels, minlength=class_count) + np.rint(
-        rng.normal(0, np.sqrt(compute_count_variance(rho)), class_count)
-    )
+    counts = np.rint(rng.normal(0, np.sqrt(compute_count_variance(rho)), class_count))
+    counts += np.bincount(labels, minlength=class_count)
     counts[counts < _MIN_CLASS_ROW_COUNT + margin] = 0
     sums = np.zeros((class_count, dimension))
     second_moments = np.zeros((class_count, dimension, dimension), dtype=np.float32)

@@ -17,8 +17,7 @@ from lattice_exchange.valuation.profile import SellerProfile
 _MIN_SIGNIFICANCE = 5.0
 # Tables that share less than about half of their records are different tables.
 _MAX_SAMPLING_RATIO = 0.5
-# A table is the reference set if its means are this close, relative to that set's sampling error.
-_MAX_REFERENCE_RATIO = 0.4
+_BLOCK_SELLER_COUNT = 128
 
 
 def group_clones(profiles: Sequence[SellerProfile]) -> dict[str, str]:
@@ -26,36 +25,44 @@ def group_clones(profiles: Sequence[SellerProfile]) -> dict[str, str]:
     ordered = sorted(profiles, key=lambda profile: (profile.listing_sequence, profile.seller_id))
     if not ordered:
         return {}
-    means = np.stack([profile.released_means for profile in ordered])
-    counts = np.stack([profile.moments.counts for profile in ordered])
-    noise = np.stack([profile.mean_variances for profile in ordered])
-    sampling = np.stack([_compute_sampling_variances(profile.moments) for profile in ordered])
+    means = np.stack([profile.released_means for profile in ordered], axis=1, dtype=np.float64)
+    is_present = np.stack([profile.moments.counts > 0 for profile in ordered], axis=1)
+    noise = np.stack([profile.mean_variances for profile in ordered], axis=1)
+    sampling = np.stack([_compute_sampling_variances(p.moments) for p in ordered], axis=1)
+    squared_norms, dimension = np.vecdot(means, means), means.shape[2]
     originals: dict[str, str] = {}
-    for index, profile in enumerate(ordered[1:], start=1):
-        is_match = _find_matches(
-            np.mean((means[:index] - means[index]) ** 2, axis=2),
-            (counts[:index] > 0) & (counts[index] > 0),
-            noise[:index] + noise[index],
-            sampling[:index] + sampling[index],
-            means.shape[2],
+    for start in range(0, len(ordered), _BLOCK_SELLER_COUNT):
+        stop = start + _BLOCK_SELLER_COUNT
+        later, earlier = np.s_[:, start:stop, None], np.s_[:, None, :stop]
+        products = means[:, start:stop] @ means[:, :stop].transpose(0, 2, 1)
+        ratios, errors = _compare_means(
+            (squared_norms[later] + squared_norms[earlier] - 2 * products) / dimension,
+            is_present[later] & is_present[earlier],
+            noise[later] + noise[earlier],
+            sampling[later] + sampling[earlier],
+            dimension,
         )
-        if is_match.any():
-            original_id = ordered[int(is_match.argmax())].seller_id
-            originals[profile.seller_id] = originals.get(original_id, original_id)
+        is_match = (ratios < _MAX_SAMPLING_RATIO) & (1 - ratios > _MIN_SIGNIFICANCE * errors)
+        for offset, index in np.argwhere(np.tril(is_match, start - 1)):
+            original_id = ordered[index].seller_id
+            copy_id = ordered[start + offset].seller_id
+            originals.setdefault(copy_id, originals.get(original_id, original_id))
     return originals
 
 
 def is_reference_copy(profile: SellerProfile, reference: ClassMoments) -> bool:
-    """Return whether `profile` agrees with the reference set better than an independent sample."""
-    is_match = _find_matches(
-        np.mean((profile.released_means - reference.means) ** 2, axis=1)[None],
-        ((profile.moments.counts > 0) & (reference.counts > 0))[None],
-        profile.mean_variances[None],
-        _compute_sampling_variances(reference)[None],
+    """Return whether `profile` agrees with the reference set better than an independent sample.
+
+    The reference set is small, so a copy of it has a noisy sketch, and less evidence is required.
+    """
+    ratio, error = _compare_means(
+        np.mean((profile.released_means - reference.means) ** 2, axis=1),
+        (profile.moments.counts > 0) & (reference.counts > 0),
+        profile.mean_variances,
+        _compute_sampling_variances(reference),
         reference.means.shape[1],
-        _MAX_REFERENCE_RATIO,
     )
-    return bool(is_match[0])
+    return bool(ratio < _MAX_SAMPLING_RATIO and error < 1)
 
 
 def _compute_sampling_variances(moments: ClassMoments) -> FloatArray:
@@ -64,24 +71,21 @@ def _compute_sampling_variances(moments: ClassMoments) -> FloatArray:
     return variances / np.maximum(moments.counts, 1)
 
 
-def _find_matches(
+def _compare_means(
     squared_differences: FloatArray,
     is_shared: BoolArray,
     noise_variances: FloatArray,
     sampling_variances: FloatArray,
     dimension: int,
-    max_ratio: float = _MAX_SAMPLING_RATIO,
-) -> BoolArray:
-    """Test each pair (row) over its shared classes (columns).
+) -> tuple[FloatArray, FloatArray]:
+    """Return a statistic for each pair, and its standard error. The first axis is the class.
 
     The statistic is the excess of the squared difference over the privacy noise, as a share of the
     sampling variance: 0 for copies, and 1 or more for independent tables.
     """
+    sampling_variances = np.maximum(sampling_variances, 1e-12)
     ratios = (squared_differences - noise_variances) / sampling_variances
     signal_shares = sampling_variances / (sampling_variances + noise_variances)
     precisions = is_shared * dimension / 2 * signal_shares**2
-    total_precisions = np.maximum(precisions.sum(axis=1), 1e-12)
-    ratio = (precisions * ratios).sum(axis=1) / total_precisions
-    is_significant = (1 - ratio) * np.sqrt(total_precisions) > _MIN_SIGNIFICANCE
-    is_match: BoolArray = (ratio < max_ratio) & is_significant
-    return is_match
+    total_precisions = np.maximum(precisions.sum(axis=0), 1e-12)
+    return (precisions * ratios).sum(axis=0) / total_precisions, total_precisions**-0.5

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from lattice_exchange.datasets.transform import PublicTransform
+from lattice_exchange.datasets.transform import PublicTransform, quantize_rows
 from lattice_exchange.models.private_training import get_input_scale
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.valuation.moments import ClassMoments, measure_moments
@@ -13,13 +13,19 @@ from lattice_exchange.valuation.operator_task import OperatorTask, build_operato
 
 @dataclass(frozen=True)
 class MarketContext:
-    """The public part of a market. `reference_features` are in the encoder's original space."""
+    """The public part of a market.
+
+    Attributes:
+        reference_features: In the encoder's original space.
+        reference_table_moments: What a seller that committed the reference set would have.
+    """
 
     transform: PublicTransform
     class_count: int
     reference_features: FloatArray
     reference_labels: IntArray
     reference_moments: ClassMoments
+    reference_table_moments: ClassMoments
     operator_task: OperatorTask
 
     @property
@@ -45,7 +51,11 @@ def build_context(
         inputs, reference_labels, class_count, shrinkage_row_count=4 * transform.dimension
     )
     operator_task = build_operator_task(inputs, reference_labels, class_count)
-    return MarketContext(transform, class_count, features, reference_labels, moments, operator_task)
+    table = quantize_rows(transform.project_rows(features)) * get_input_scale(transform.dimension)
+    table_moments = measure_moments(table, reference_labels, class_count)
+    return MarketContext(
+        transform, class_count, features, reference_labels, moments, table_moments, operator_task
+    )
 
 
 def _project_features(transform: PublicTransform, features: FloatArray) -> FloatArray:

@@ -1,25 +1,81 @@
-"""The gain of one mix on one task."""
+"""The gain of one mix on one task.
 
+1. The evidence yields several classifiers: surrogates from the sketches, and the pilots.
+2. Their consensus predicts, row by row, the class that the really trained model will choose. Its
+   score is the anchor. For logistic regression the surrogate itself is the anchor.
+3. A scaling law, fitted to the pilots' checkpoints on this task, projects to the audited size.
+4. A calibrated regression turns the projection, the Wasserstein distance and the classifiers'
+   disagreement into a correction of the anchor and an interval.
+"""
+
+import math
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
 
-from lattice_exchange.models.network import compute_softmax
+from lattice_exchange.models.metrics import Scorer
+from lattice_exchange.models.network import compute_log_softmax, compute_softmax
 from lattice_exchange.protocol.arrays import FloatArray
-from lattice_exchange.valuation.experts import ExpertPanel, sum_votes
-from lattice_exchange.valuation.market import Market
+from lattice_exchange.valuation.calibration import Calibration, Stage
+from lattice_exchange.valuation.covariates import (
+    compress_points,
+    compute_buyer_influence,
+    describe_regime,
+    stack_opinions,
+)
+from lattice_exchange.valuation.experts import ExpertPanel
 from lattice_exchange.valuation.mix import Mix
-from lattice_exchange.valuation.moments import pool_moments
-from lattice_exchange.valuation.surrogate import train_surrogate
+from lattice_exchange.valuation.predictors import Predictions, Surrogate, compute_predictions
+from lattice_exchange.valuation.scaling_law import JointCurve, ScalingLaw, fit_scaling_law
 from lattice_exchange.valuation.task import PreparedTask
+from lattice_exchange.valuation.twin import predict_with_twins
 
-_LAW_EXPONENT = 0.5
-_EPOCH_FACTOR = 3.0
+_CURVE_SHARES = (0.125, 0.25, 0.5, 1.0)
+# The points that are typically lost when a classifier is distilled into the delivered MLP.
+_DISTILLATION_LOSS = 0.7
+
+
+@dataclass(frozen=True)
+class Evidence:
+    """What is known about one mix on one task, before calibration.
+
+    Attributes:
+        baseline: The buyer's own model's probabilities.
+        twins: Log probabilities of the MLP surrogates; empty unless `stage` is "mlp".
+        distance: The sellers' mean Wasserstein distance to the validation set.
+    """
+
+    stage: Stage
+    predictions: Predictions
+    baseline: FloatArray
+    twins: tuple[FloatArray, ...]
+    regime: dict[str, float]
+    row_count: float
+    distance: float
+
+
+@dataclass(frozen=True)
+class Anchor:
+    """The uncorrected prediction, and the covariates of its correction."""
+
+    score: float
+    row_values: FloatArray
+    law: ScalingLaw
+    covariates: dict[str, float]
 
 
 @dataclass(frozen=True)
 class Estimate:
-    """Gains in points. `row_values` and `row_accuracies` are per validation row."""
+    """Gains over the baseline, in points.
+
+    Attributes:
+        half_width: Of the 90% interval around `predicted_gain`.
+        evidence_gain: The gain of the best classifier that these sellers' own evidence yields.
+            No projection to size enters it.
+        row_values: Each validation row's expected value of the metric, in [0, 1].
+        row_accuracies: The probability that each validation row is classified correctly.
+    """
 
     predicted_gain: float
     half_width: float
@@ -31,54 +87,129 @@ class Estimate:
     learning_curve: tuple[tuple[int, float], ...]
 
 
-def fit_linear_model(task: PreparedTask, mix: Mix) -> FloatArray:
-    """Train the logistic surrogate of `mix`."""
-    moments = pool_moments([profile.moments for profile in mix.profiles], mix.row_weights)
-    initial_weights = np.average(
-        [profile.linear_weights for profile in mix.profiles], axis=0, weights=mix.seller_masses
-    )
-    return train_surrogate(moments, task.train, initial_weights, row_weight=mix.buyer_row_weight)
-
-
-def estimate_gain(task: PreparedTask, panel: ExpertPanel, market: Market, mix: Mix) -> Estimate:
-    """Score the surrogate and the pilots, and project the pilots' curve to the audited size."""
-    scorer, is_mlp = task.scorer, task.model.kind == "mlp"
-    likelihoods = compute_softmax(panel.predict_linear(fit_linear_model(task, mix)))
-    surrogate_gain = scorer.score(likelihoods) - task.baseline_score
-    if is_mlp:
-        likelihoods = sum_votes([panel.get_expert(p) for p in mix.profiles], mix.seller_masses)
-        likelihoods += mix.buyer_mass * task.baseline_probabilities.mean(axis=0)
-    evidence_gain = scorer.score(likelihoods) - task.baseline_score
-    candidates = [p.mlp_pilot if is_mlp else p.logistic_pilot for p in mix.profiles]
-    pilots = [pilot for pilot in candidates if pilot is not None]
-    size = _EPOCH_FACTOR * float(mix.row_counts.sum())
-    evidence_size, slope = size, 0.0
-    if pilots and len((pilot := max(pilots, key=lambda p: p.effective_sizes[-1])).parameters) > 1:
-        scores = [
-            scorer.score(compute_softmax(panel.predict_pilot(pilot, index)))
-            for index in range(len(pilot.parameters))
-        ]
-        slope = max(0.0, -np.polyfit(np.power(pilot.effective_sizes, -_LAW_EXPONENT), scores, 1)[0])
-        evidence_size = sum(p.effective_sizes[-1] for p in pilots) if is_mlp else size
-    curve = tuple(
-        (
-            int(size * share / _EPOCH_FACTOR),
-            evidence_gain
-            + slope * (evidence_size**-_LAW_EXPONENT - (size * share) ** -_LAW_EXPONENT),
-        )
-        for share in (0.125, 0.25, 0.5, 1.0)
-    )
-    predicted_gain = min(curve[-1][1], 100 - task.baseline_score)
-    rows = scorer.score_rows(likelihoods)
-    changes = (rows - scorer.score_rows(task.baseline_probabilities[0])) * scorer.row_weights
-    sampling_deviation = 100 * float(np.linalg.norm(changes))
+def estimate_gain(
+    task: PreparedTask, evidence: Evidence, joint_curves: Sequence[JointCurve]
+) -> Estimate:
+    """Predict the gain of training on the full data that `evidence` describes."""
+    calibration, scorer, baseline_score = Calibration.load(), task.scorer, task.baseline_score
+    consensus = compute_consensus(evidence, calibration)
+    anchor = build_anchor(scorer, evidence, consensus, baseline_score, joint_curves)
+    regression = calibration.get_regression(evidence.stage, scorer.metric)
+    correction, half_width = regression.predict(np.fromiter(anchor.covariates.values(), float))
+    predicted_gain = min(max(anchor.score + correction, 0.0), 100.0) - baseline_score
+    predictions = evidence.predictions
+    surrogate_gain = scorer.score(np.exp(predictions.linear)) - baseline_score
+    evidence_gain = surrogate_gain
+    if evidence.stage != "logistic":
+        teacher_score = max(anchor.score, scorer.score(np.exp(predictions.mixture)))
+        evidence_gain = teacher_score - baseline_score - _DISTILLATION_LOSS
+    row_values = _spread_correction(anchor.row_values, scorer, correction)
+    row_accuracies = row_values
+    if scorer.metric == "auroc":
+        row_accuracies = scorer.find_correct_rows(consensus).astype(np.float16)
+    curve_offset = predicted_gain - anchor.law.project_gain(evidence.row_count)
+    sizes = [evidence.row_count * share for share in _CURVE_SHARES if predictions.pilots]
     return Estimate(
         predicted_gain=predicted_gain,
-        half_width=1.645 * float(np.hypot(sampling_deviation, predicted_gain - evidence_gain)),
+        half_width=half_width,
         evidence_gain=evidence_gain,
         surrogate_gain=surrogate_gain,
-        row_values=rows,
-        row_accuracies=scorer.find_correct_rows(likelihoods).astype(np.float32),
-        pilot_ids=tuple(pilot.pilot_id for pilot in pilots),
-        learning_curve=curve,
+        row_values=row_values,
+        row_accuracies=row_accuracies,
+        pilot_ids=(*(pilot.pilot_id for pilot in predictions.pilots), *anchor.law.joint_pilot_ids),
+        learning_curve=tuple(
+            (int(size), curve_offset + anchor.law.project_gain(size)) for size in sizes
+        ),
     )
+
+
+def _spread_correction(row_values: FloatArray, scorer: Scorer, correction: float) -> FloatArray:
+    """Move each row towards 1, or towards 0, so that the score changes by `correction` points."""
+    room = 1 - row_values if correction > 0 else row_values
+    share = np.clip(correction / 100 / max(float(room @ scorer.row_weights), 1e-6), -1, 1)
+    return np.asarray(row_values + share * room, dtype=np.float16)
+
+
+def gather_evidence(
+    task: PreparedTask,
+    panel: ExpertPanel,
+    mix: Mix,
+    surrogate: Surrogate,
+    *,
+    distance: float,
+    is_final: bool,
+) -> Evidence:
+    """Evaluate the classifiers of `mix`. Only a final estimate trains the twins."""
+    predictions = compute_predictions(task, panel, mix, surrogate)
+    stage: Stage = "logistic"
+    twins: tuple[FloatArray, ...] = ()
+    if task.model.kind == "mlp":
+        stage = "mlp" if is_final else "mlp_screening"
+    if stage == "mlp":
+        twins = tuple(map(compute_log_softmax, predict_with_twins(task, mix, panel.inputs)))
+    return Evidence(
+        stage=stage,
+        predictions=predictions,
+        baseline=panel.buyer_probabilities,
+        twins=twins,
+        regime=describe_regime(task, mix, predictions),
+        row_count=float(mix.row_counts.sum()),
+        distance=distance,
+    )
+
+
+def compute_consensus(evidence: Evidence, calibration: Calibration) -> FloatArray:
+    """Return the probability that the trained model chooses each class on each row."""
+    if evidence.stage == "logistic":
+        return compute_softmax(evidence.predictions.linear)
+    regime = np.fromiter(evidence.regime.values(), dtype=float)
+    opinions = stack_opinions(evidence.predictions, evidence.baseline, evidence.twins)
+    weights = calibration.get_opinion_weights(evidence.stage, regime)
+    return compute_softmax(np.tensordot(weights, opinions, axes=1))
+
+
+def build_anchor(
+    scorer: Scorer,
+    evidence: Evidence,
+    consensus: FloatArray,
+    baseline_score: float,
+    joint_curves: Sequence[JointCurve] = (),
+) -> Anchor:
+    """Score every classifier, fit the scaling law, and collect the covariates."""
+    predictions = evidence.predictions
+    row_values = scorer.score_rows(consensus)
+    score = 100 * float(row_values @ scorer.row_weights)
+    checkpoint_scores = [scorer.score(np.exp(model)) for model in predictions.checkpoints]
+    law = fit_scaling_law(
+        checkpoint_scores, predictions.effective_size, evidence.distance, joint_curves
+    )
+    models = {"mixture": predictions.mixture}
+    if evidence.stage != "logistic":
+        models["linear"], models["quadratic"] = predictions.linear, predictions.quadratic
+        models["teacher"] = predictions.teacher
+        models |= {f"twin_{index}": twin for index, twin in enumerate(evidence.twins)}
+    scores = {name: scorer.score(np.exp(model)) for name, model in models.items()}
+    scores |= {"pilot": checkpoint_scores[-1], "baseline": baseline_score}
+
+    rows = np.arange(len(scorer.labels))
+    own_probabilities = consensus[scorer.labels, rows]
+    seller_shares = predictions.class_shares[scorer.labels]
+    class_count = len(consensus)
+    deviations = (row_values - score / 100) * scorer.row_weights
+    covariates = {
+        **{f"{name}_margin": compress_points(value - score) for name, value in scores.items()},
+        "law_projection": compress_points(law.project_gain(evidence.row_count)),
+        "has_pilots": float(bool(predictions.pilots)),
+        "distance": math.log(evidence.distance + 0.1),
+        "class_balance": float(scorer.row_weights @ np.log(class_count * seller_shares + 1e-2)),
+        "rare_class_share": float(
+            scorer.row_weights @ (1 / (1 + evidence.row_count * seller_shares / 500))
+        ),
+        "buyer_influence": float(compute_buyer_influence(predictions).mean()),
+        "score": score,
+        "soft_margin": compress_points(100 * float(own_probabilities @ scorer.row_weights) - score),
+        "ambiguity": float((own_probabilities * (1 - own_probabilities)) @ scorer.row_weights),
+        "sampling_error": math.log(100 * float(np.linalg.norm(deviations)) + 0.05),
+        **evidence.regime,
+    }
+    return Anchor(score, row_values, law, covariates)

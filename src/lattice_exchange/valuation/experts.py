@@ -1,89 +1,123 @@
-"""Each source's own classifier on a task's validation rows, and their mixture.
+"""Each source's own classifier on a set of rows, and the weight of its vote on each row.
 
 A flexible model trained on several sources predicts, at each point, the labels of the sources that
-have rows near it. The mixture imitates that: a source's vote on a row is its size times a tempered
+have rows near it. A mixture of experts imitates that: a source's vote is its size times a tempered
 Gaussian density. The buyer's few rows thus prevail exactly where the sellers are far away.
 """
 
 from collections import OrderedDict
-from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import Self
 
 import numpy as np
 
 from lattice_exchange.models.network import compute_logits, compute_softmax
 from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.valuation.gaussian import SiteDensity
+from lattice_exchange.valuation.pilots import CHECKPOINT_COUNT
 from lattice_exchange.valuation.profile import PilotCurve, SellerProfile
 from lattice_exchange.valuation.task import PreparedTask
 
 # A trained network tells sites apart less sharply than the Gaussians would.
 DENSITY_EXPONENT = 0.25
 _MAX_LOG_GATE = 20.0
-_CACHE_BYTES = 24 << 20
+_CACHE_BYTES = 12 << 20
 
 
 @dataclass(frozen=True)
 class Expert:
-    """One seller's evidence on the validation rows.
+    """One seller's evidence on the panel's rows.
 
     Attributes:
         gate: Shape (row_count,). The vote of one of its rows, relative to one of the buyer's.
-        probabilities: Shape (class_count, row_count), from its best model of the task's kind.
+        checkpoints: Shape (CHECKPOINT_COUNT, class_count, row_count). The probabilities of its
+            pilot, or of its logistic surrogate while it has no pilot.
     """
 
     gate: FloatArray
-    probabilities: FloatArray
+    checkpoints: FloatArray
 
 
 class ExpertPanel:
-    """Computes and caches the experts of one task."""
+    """Evaluates sellers' models on fixed rows, and caches the results by evidence ID."""
 
-    def __init__(self, task: PreparedTask, inputs: FloatArray | None = None) -> None:
-        """Evaluate on `inputs`, which have no bias column; by default on the validation rows."""
-        self._task = task
-        self.inputs = (
-            np.ascontiguousarray(task.validation_inputs[:, :-1]) if inputs is None else inputs
-        )
+    def __init__(
+        self, task: PreparedTask, inputs: FloatArray, buyer_probabilities: FloatArray
+    ) -> None:
+        """Take rows without a bias column, and the buyer's own model's probabilities on them."""
+        self.inputs = inputs
+        self.buyer_probabilities = buyer_probabilities
+        self._model = task.model
         buyer_density = SiteDensity.from_moments(task.validation_moments)
-        self._buyer_log_density = buyer_density.compute_log_density(self.inputs)
+        self._buyer_log_density = buyer_density.compute_log_density(inputs)
         self._experts: OrderedDict[str, Expert] = OrderedDict()
+        self._votes: OrderedDict[str, FloatArray] = OrderedDict()
+
+    @classmethod
+    def from_validation_set(cls, task: PreparedTask) -> Self:
+        """Build the panel of the task's validation rows."""
+        inputs = np.ascontiguousarray(task.validation_inputs[:, :-1])
+        return cls(task, inputs, task.baseline_probabilities.mean(axis=0))
 
     def get_expert(self, profile: SellerProfile) -> Expert:
-        """Return the expert of `profile`, from a least-recently-used cache."""
+        """Return the gate and the pilot predictions of `profile`."""
         expert = self._experts.pop(profile.evidence_id, None) or self._build_expert(profile)
         self._experts[profile.evidence_id] = expert
-        if len(self._experts) * expert.probabilities.nbytes > _CACHE_BYTES:
+        if (len(self._experts) - 1) * expert.checkpoints.nbytes > _CACHE_BYTES:
             self._experts.popitem(last=False)
         return expert
+
+    def get_votes(self, profile: SellerProfile) -> FloatArray:
+        """Return the class likelihoods that `profile` adds to a mixture."""
+        votes = self._votes.pop(profile.evidence_id, None)
+        self._votes[profile.evidence_id] = votes = (
+            self._compute_votes(profile) if votes is None else votes
+        )
+        if (len(self._votes) - 1) * votes.nbytes > _CACHE_BYTES:
+            self._votes.popitem(last=False)
+        return votes
 
     def predict_linear(self, weights: FloatArray) -> FloatArray:
         """Return the logits of the logistic model `weights`."""
         logits: FloatArray = weights[:, :-1] @ self.inputs.T + weights[:, -1:]
         return logits
 
-    def predict_pilot(self, pilot: PilotCurve, checkpoint_index: int = -1) -> FloatArray:
-        """Return the logits of one checkpoint of `pilot`."""
-        return compute_logits(pilot.parameters[checkpoint_index], pilot.architecture, self.inputs)
+    def predict_pilot(self, pilot: PilotCurve) -> FloatArray:
+        """Return the probabilities at each checkpoint. An early end repeats the first one."""
+        indices = np.maximum(np.arange(-CHECKPOINT_COUNT, 0) + len(pilot.parameters), 0)
+        logits = [
+            compute_logits(pilot.parameters[index], pilot.architecture, self.inputs)
+            for index in indices
+        ]
+        return compute_softmax(np.stack(logits), axis=1)
 
     def _build_expert(self, profile: SellerProfile) -> Expert:
-        log_ratio = profile.density.compute_log_density(self.inputs) - self._buyer_log_density
-        gate = np.exp(np.clip(DENSITY_EXPONENT * log_ratio, -_MAX_LOG_GATE, _MAX_LOG_GATE))
+        if (pilot := get_pilot(profile, self._model)) is not None:
+            return Expert(self._compute_gate(profile), self.predict_pilot(pilot))
+        probabilities = compute_softmax(self.predict_linear(profile.linear_weights))
+        return Expert(self._compute_gate(profile), np.stack([probabilities] * CHECKPOINT_COUNT))
+
+    def _compute_votes(self, profile: SellerProfile) -> FloatArray:
         logits = self.predict_linear(profile.linear_weights)
-        if self._task.model.kind == "mlp" and (pilot := profile.mlp_pilot) is not None:
-            logits += compute_pilot_reliability(pilot) * (self.predict_pilot(pilot) - logits)
-        return Expert(gate, compute_softmax(logits))
+        if self._model.kind == "mlp" and (pilot := profile.mlp_pilot) is not None:
+            pilot_logits = compute_logits(pilot.parameters[-1], pilot.architecture, self.inputs)
+            logits += compute_pilot_reliability(pilot) * (pilot_logits - logits)
+        row_count = np.float32(profile.moments.counts.sum())
+        votes: FloatArray = compute_softmax(logits) * (self._compute_gate(profile) * row_count)
+        return votes
+
+    def _compute_gate(self, profile: SellerProfile) -> FloatArray:
+        log_ratio = profile.density.compute_log_density(self.inputs) - self._buyer_log_density
+        return np.exp(np.clip(DENSITY_EXPONENT * log_ratio, -_MAX_LOG_GATE, _MAX_LOG_GATE))
+
+
+def get_pilot(profile: SellerProfile, model: ModelSpec) -> PilotCurve | None:
+    """Return the solo pilot of `profile` that is evidence for `model`."""
+    return profile.mlp_pilot if model.kind == "mlp" else profile.logistic_pilot
 
 
 def compute_pilot_reliability(pilot: PilotCurve) -> float:
     """Return a weight in (0, 1) that is one half at one effective row a parameter."""
     size = pilot.effective_sizes[-1]
     return size / (size + pilot.architecture.parameter_count)
-
-
-def sum_votes(experts: Sequence[Expert], masses: Sequence[float] | FloatArray) -> FloatArray:
-    """Return the unnormalized class likelihoods of `experts`, whose sizes are `masses`."""
-    votes = np.zeros_like(experts[0].probabilities)
-    for expert, mass in zip(experts, masses, strict=True):
-        votes += expert.probabilities * (expert.gate * np.float32(mass))
-    return votes

@@ -1,5 +1,6 @@
 """The listed sellers, and the evidence that concerns more than one of them."""
 
+import statistics
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
@@ -16,11 +17,14 @@ class MarketSummary:
     Attributes:
         original_ids: For each detected copy, the seller that listed those records first.
         reference_copy_ids: Sellers whose table was made from the public reference set.
+        max_reserve_gain: The median gain on the operator's task. That task is cut from public
+            data, so no seller can raise its reserve above the median by imitating it.
         joint_pilots: Joint pilots, outcome audits and finished training jobs.
     """
 
     original_ids: dict[str, str]
     reference_copy_ids: frozenset[str]
+    max_reserve_gain: float
     joint_pilots: tuple[PilotCurve, ...]
 
 
@@ -44,8 +48,9 @@ def build_market(
         reference_copy_ids=frozenset(
             profile.seller_id
             for profile in listed
-            if is_reference_copy(profile, context.reference_moments)
+            if is_reference_copy(profile, context.reference_table_moments)
         ),
+        max_reserve_gain=statistics.median([p.operator_gain for p in listed] or [0.0]),
         joint_pilots=tuple(
             PilotCurve.from_result(result) for result in joint_pilots if result.checkpoints
         ),

@@ -9,6 +9,9 @@ import numpy as np
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.profile import SellerProfile
 
+# The buyer's shares of the loss among which `optimized` weighting chooses, besides the pooled one.
+BUYER_SHARES = (0.1, 0.3, 0.6)
+
 
 @dataclass(frozen=True)
 class Mix:

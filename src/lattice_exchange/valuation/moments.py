@@ -29,7 +29,7 @@ class ClassMoments:
 
     def compute_within_covariance(self) -> FloatArray:
         """Return the covariance of the rows about their class means."""
-        return np.tensordot(self.shares, self.covariances, axes=1)
+        return np.asarray(np.tensordot(self.shares, self.covariances, axes=1))
 
     def compute_total_moments(self) -> tuple[FloatArray, FloatArray]:
         """Return the mean and the covariance of all rows, ignoring labels."""

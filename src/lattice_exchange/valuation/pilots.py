@@ -112,7 +112,7 @@ def encode_parameters(parameters: FloatArray) -> bytes:
 def start_pilot(plan: PilotPlan) -> PilotState:
     """Return the state before the first round. A cold start is public and equal for all pilots."""
     zeros = np.zeros(plan.architecture.parameter_count)
-    cold_start = zeros
+    cold_start: FloatArray = zeros
     if plan.architecture.hidden_units:
         cold_start = initialize_parameters(plan.architecture, np.random.default_rng(0))
     return PilotState(

@@ -29,7 +29,7 @@ class PilotCurve:
     """
 
     pilot_id: str
-    commitment_ids: tuple[str, ...]
+    seller_ids: tuple[str, ...]
     architecture: Architecture
     effective_sizes: tuple[float, ...]
     parameters: FloatArray
@@ -39,7 +39,7 @@ class PilotCurve:
         """Decode `result`, which must have a checkpoint."""
         return cls(
             result.pilot_id,
-            result.commitment_ids,
+            result.seller_ids,
             result.architecture,
             tuple(checkpoint.effective_size for checkpoint in result.checkpoints),
             np.stack([decode_parameters(point.parameters) for point in result.checkpoints]),

@@ -8,17 +8,24 @@ import functools
 from dataclasses import dataclass
 
 import numpy as np
+from scipy.linalg import eigh
 from scipy.special import ndtri
 
 from lattice_exchange.models.logistic import append_bias_column, compute_summed_loss
-from lattice_exchange.models.network import compute_log_softmax
+from lattice_exchange.models.network import MIN_LOG_PROBABILITY, compute_log_softmax
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.valuation.moments import ClassMoments
 
-_POINT_COUNT = 192
-_MAX_ITERATION_COUNT = 60
-_HISTORY_LENGTH = 8
+Eigenbasis = tuple[FloatArray, FloatArray]
+
+_POINTS_PER_CLASS = 16
+_MIN_POINT_COUNT = 192
+_MAX_BACKTRACK_COUNT = 6
+_MAX_ITERATION_COUNT = 40
+_HISTORY_LENGTH = 10
+_DAMPING = 0.2
+_MAX_LOSS_RISE = 2e-3
 # Stop when the quadratic model promises less than this many nats a row.
 _LOSS_TOLERANCE = 2e-5
 
@@ -41,26 +48,30 @@ class ObservedRows:
 def compute_gaussian_loss(
     weights: FloatArray, moments: ClassMoments
 ) -> tuple[float, FloatArray, FloatArray]:
-    """Return the mean expected cross-entropy, its gradient, and its Hessian in the logits."""
-    class_count = len(weights)
-    identity = np.eye(class_count, dtype=np.float32)
-    shares, slopes = moments.shares, np.ascontiguousarray(weights[:, :-1])
-    means = append_bias_column(moments.means)
+    """Return the mean expected cross-entropy, its gradient, and its Hessian in the logits.
+
+    Raises:
+        LatticeError: `numerical_failure` if `weights` are not finite.
+    """
+    identity, shares = np.eye(len(weights), dtype=np.float32), moments.shares
+    slopes, means = np.ascontiguousarray(weights[:, :-1]), append_bias_column(moments.means)
     cross_covariances = slopes @ moments.covariances
-    logit_covariances = (cross_covariances @ slopes.T).astype(np.float64)
-    jitter = 1e-5 * (1 + logit_covariances.max())
-    factors = np.linalg.cholesky(logit_covariances + jitter * identity).astype(np.float32)
-    logits = factors @ _get_quadrature_points(class_count)
-    logits += (means @ weights.T)[:, :, None]
+    covariances = (cross_covariances @ slopes.T).astype(np.float64)
+    if not np.isfinite(covariances).all():
+        raise LatticeError(ErrorCode.NUMERICAL_FAILURE, "surrogate training diverged")
+    factors = np.linalg.cholesky(covariances + 1e-5 * (1 + covariances.max()) * identity)
+    points = _get_quadrature_points(len(weights))
+    logits = factors.astype(np.float32) @ points + (means @ weights.T)[:, :, None]
     log_probabilities = compute_log_softmax(logits, axis=1)
-    probabilities = np.exp(np.maximum(log_probabilities, -30))
+    loss = -float(shares @ np.einsum("ccq->cq", log_probabilities).mean(axis=1))
+
+    probabilities = np.exp(np.maximum(log_probabilities, MIN_LOG_PROBABILITY))
     expected = probabilities.mean(axis=2)
     hessians = expected[:, :, None] * identity
-    hessians -= probabilities @ probabilities.transpose(0, 2, 1) / _POINT_COUNT
+    hessians -= probabilities @ probabilities.transpose(0, 2, 1) / points.shape[1]
     hessians *= shares[:, None, None]
     gradient = ((expected - identity).T * shares) @ means
     gradient[:, :-1] += (hessians @ cross_covariances).sum(axis=0)
-    loss = -float(shares @ np.einsum("ccq->c", log_probabilities)) / _POINT_COUNT
     return loss, gradient, hessians.sum(axis=0)
 
 
@@ -95,66 +106,78 @@ def train_surrogate(
             hessian,
         )
 
-    weights = initial_weights.astype(np.float32)
+    weights: FloatArray = (initial_weights - initial_weights.mean(axis=0)).astype(np.float32)
     loss, gradient, hessian = evaluate(weights)
-    feature_inverse = _invert_second_moment(moments, penalty)
+    feature_basis = eigh(penalty, _compute_second_moment(moments), check_finite=False)
     class_counts = moments.counts + row_weight * np.bincount(rows.labels, minlength=len(weights))
-    damping = np.diag(0.1 * (class_counts + 1) / total_count).astype(np.float32)
+    damping = np.diag(_DAMPING * (class_counts + 1) / total_count).astype(np.float32)
     history: list[tuple[FloatArray, FloatArray]] = []
     for _ in range(_MAX_ITERATION_COUNT):
-        class_inverse = np.linalg.inv(hessian + damping)
-        step = -_apply_inverse_hessian(gradient, history, class_inverse, feature_inverse)
+        step = -_apply_inverse_hessian(
+            gradient, history, np.linalg.eigh(hessian + damping), feature_basis
+        )
+        step -= step.mean(axis=0)
         decrement = -float(np.vdot(step, gradient))
         if not decrement > 2 * _LOSS_TOLERANCE:
             break
-        # The quadrature loss and the Stein gradient agree only approximately, so the line search
-        # only rejects steps that clearly overshoot.
-        for _ in range(8):
+        # The Stein gradient is closer to the truth than the quadrature loss, and not exactly its
+        # derivative. So the search accepts a small rise in loss, and tests the slope instead.
+        for _ in range(_MAX_BACKTRACK_COUNT):
             new_loss, new_gradient, hessian = evaluate(weights + step)
-            if new_loss <= loss + 2e-3:
+            if new_loss < loss + _MAX_LOSS_RISE and np.vdot(step, new_gradient + gradient) < 0:
                 break
             step *= 0.3
+        else:
+            break
         if np.vdot(step, new_gradient - gradient) > 0:
             history = [*history[1 - _HISTORY_LENGTH :], (step, new_gradient - gradient)]
         weights, loss, gradient = weights + step, new_loss, new_gradient
-    if not np.isfinite(weights).all():
-        raise LatticeError(ErrorCode.NUMERICAL_FAILURE, "surrogate training diverged")
     return weights
 
 
 def _apply_inverse_hessian(
     gradient: FloatArray,
     history: list[tuple[FloatArray, FloatArray]],
-    class_inverse: FloatArray,
-    feature_inverse: FloatArray,
+    class_basis: Eigenbasis,
+    feature_basis: Eigenbasis,
 ) -> FloatArray:
-    """Run the two-loop recursion (Nocedal, 1980) on (step, gradient change) pairs."""
-    direction = gradient.copy()
+    """Run the two-loop recursion (Nocedal, 1980) on (step, gradient change) pairs.
+
+    The initial Hessian is (class Hessian) x (second moment) + (identity) x (penalty). It is
+    diagonal in the class Hessian's eigenvectors and the generalized eigenvectors of the others.
+    """
+    direction: FloatArray = gradient.copy()
     coefficients = []
     for step, change in reversed(history):
         curvature = np.vdot(step, change)
         coefficients.append((np.vdot(step, direction) / curvature, curvature))
         direction -= coefficients[-1][0] * change
-    direction = class_inverse @ direction @ feature_inverse
+    (class_values, class_vectors), (feature_values, feature_vectors) = class_basis, feature_basis
+    curvatures = np.maximum(class_values, 1e-9)[:, None] + np.maximum(feature_values, 0)
+    if history:
+        step, change = history[-1]
+        rotated_change = class_vectors.T @ change @ feature_vectors
+        curvatures *= max(1, np.sum(rotated_change**2 / curvatures) / np.vdot(step, change))
+    direction = class_vectors.T @ direction @ feature_vectors / curvatures
+    direction = class_vectors @ direction @ feature_vectors.T
     for (step, change), (coefficient, curvature) in zip(history, coefficients[::-1], strict=True):
         direction += (coefficient - np.vdot(change, direction) / curvature) * step
     return direction
 
 
-def _invert_second_moment(moments: ClassMoments, penalty: FloatArray) -> FloatArray:
+def _compute_second_moment(moments: ClassMoments) -> FloatArray:
     means = append_bias_column(moments.means)
-    second_moment = (means.T * moments.shares) @ means + len(means) * penalty
+    second_moment: FloatArray = (means.T * moments.shares) @ means
     second_moment[:-1, :-1] += moments.compute_within_covariance()
-    return np.linalg.inv(second_moment).astype(np.float32)
+    return second_moment
 
 
 @functools.cache
 def _get_quadrature_points(class_count: int) -> FloatArray:
     """Return fixed antithetic, stratified standard normal points of shape (class_count, count)."""
     rng = np.random.default_rng(0)
-    half_count = _POINT_COUNT // 2
+    half_count = max(_MIN_POINT_COUNT, _POINTS_PER_CLASS * class_count) // 2
     quantiles = ndtri((np.arange(half_count) + 0.5) / half_count)
     points = rng.permuted(np.tile(quantiles, (class_count, 1)), axis=1)
-    if class_count < half_count:
-        points = np.linalg.solve(np.linalg.cholesky(points @ points.T / half_count), points)
+    points = np.linalg.solve(np.linalg.cholesky(points @ points.T / half_count), points)
     return np.hstack([points, -points]).astype(np.float32)

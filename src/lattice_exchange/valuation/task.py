@@ -1,5 +1,6 @@
 """The part of a valuation that depends on the buyer's task but on no seller."""
 
+import functools
 from dataclasses import dataclass
 
 import numpy as np
@@ -18,7 +19,7 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.specs import ModelSpec, Weighting
 from lattice_exchange.valuation.context import MarketContext
 from lattice_exchange.valuation.distance import Embedding, embed_moments
-from lattice_exchange.valuation.moments import ClassMoments, measure_moments
+from lattice_exchange.valuation.moments import ClassMoments, measure_moments, rebuild_matrices
 from lattice_exchange.valuation.surrogate import ObservedRows
 from lattice_exchange.valuation.types import TaskData
 
@@ -51,6 +52,14 @@ class PreparedTask:
     baseline_probabilities: FloatArray
     baseline_score: float
     reference_gain: float
+
+    @functools.cached_property
+    def standardization(self) -> FloatArray:
+        """The map from model inputs to coordinates in which the penalty is isotropic."""
+        eigenvalues, eigenvectors = np.linalg.eigh(self.train.penalty[:-1, :-1].astype(np.float64))
+        penalty = get_effective_penalty(self.model.l2_penalty, len(self.train_moments.counts))
+        scales = np.sqrt(penalty / np.maximum(eigenvalues, 1e-6 * eigenvalues[-1]))
+        return rebuild_matrices(scales, eigenvectors).astype(np.float32)
 
 
 def prepare_task(context: MarketContext, task: TaskData) -> PreparedTask:
@@ -140,17 +149,28 @@ def train_and_predict(
     *,
     class_count: int,
     seed_count: int,
+    row_weights: FloatArray | None = None,
 ) -> FloatArray:
     """Return probabilities of shape (seed_count, class_count, row_count); 0 for unseen classes."""
     classes, targets = np.unique(labels, return_inverse=True)
+    logits: list[FloatArray]
     if model.kind == "logistic_regression":
-        weights = train_logistic(features, targets, len(classes), l2_penalty=model.l2_penalty)
+        weights = train_logistic(
+            features, targets, len(classes), l2_penalty=model.l2_penalty, row_weights=row_weights
+        )
         logits = [weights @ append_bias_column(validation_features).T]
     else:
         architecture = Architecture(features.shape[1], model.hidden_units, len(classes))
         rngs = map(np.random.default_rng, range(seed_count))
         fits = (
-            train_mlp(architecture, features, targets, l2_penalty=model.l2_penalty, rng=rng)
+            train_mlp(
+                architecture,
+                features,
+                targets,
+                l2_penalty=model.l2_penalty,
+                rng=rng,
+                row_weights=row_weights,
+            )
             for rng in rngs
         )
         logits = [compute_logits(fit, architecture, validation_features) for fit in fits]

@@ -1,6 +1,6 @@
 """Inputs and results of a valuation. Scores and gains are in percentage points."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.protocol.specs import Metric, ModelSpec, Weighting
@@ -47,11 +47,11 @@ class Tariff:
 
     Attributes:
         cents_per_point: Price of one point of priced gain.
-        reserve_share: Share of a seller's gain on the operator's task that each line costs at least.
+        reserve_share: Each line costs at least this share of its gain on the operator's task.
     """
 
     cents_per_point: int = 10_000
-    reserve_share: float = 0.25
+    reserve_share: float = 0.1
 
 
 @dataclass(frozen=True)
@@ -79,6 +79,7 @@ class Valuation:
     """The estimate for one request, rounded for release to the buyer.
 
     Attributes:
+        reference_gain: What the public reference set alone would gain.
         predicted_gain: For a named mix, the gain of all named sellers, sold or not.
         surrogate_gain: Gain of the model that the audited sketches alone give.
         excluded: (seller_id, reason) for each named seller that is not sold.
@@ -88,16 +89,16 @@ class Valuation:
     """
 
     baseline_score: float
-    predicted_gain: float
-    gain_interval: tuple[float, float]
-    deliverable_gain: float
-    priced_gain: float
-    surrogate_gain: float
     reference_gain: float
-    price_cents: int
-    lines: tuple[ValuationLine, ...]
-    excluded: tuple[tuple[str, str], ...]
-    pilot_ids: tuple[str, ...]
-    class_gains: dict[int, float]
-    group_gains: dict[int, float]
-    learning_curve: tuple[tuple[int, float], ...]
+    predicted_gain: float = 0.0
+    gain_interval: tuple[float, float] = (0.0, 0.0)
+    deliverable_gain: float = 0.0
+    priced_gain: float = 0.0
+    surrogate_gain: float = 0.0
+    price_cents: int = 0
+    lines: tuple[ValuationLine, ...] = ()
+    excluded: tuple[tuple[str, str], ...] = ()
+    pilot_ids: tuple[str, ...] = ()
+    class_gains: dict[int, float] = field(default_factory=dict)
+    group_gains: dict[int, float] = field(default_factory=dict)
+    learning_curve: tuple[tuple[int, float], ...] = ()

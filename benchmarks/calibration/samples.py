@@ -1,0 +1,85 @@
+"""The estimator's evidence on each simulated mix, beside the true outcome."""
+
+import dataclasses
+import pickle
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+
+from benchmarks.calibration.simulate import Outcome, SimulatedMarket
+from lattice_exchange.protocol.arrays import FloatArray, IntArray
+from lattice_exchange.valuation.estimator import Evidence
+from lattice_exchange.valuation.mix import Mix
+from lattice_exchange.valuation.prior import fit_market_prior
+from lattice_exchange.valuation.profile import SellerProfile, build_seller_profile
+from lattice_exchange.valuation.session import TaskSession
+
+# Quotes are also served before pilots finish, so one task in this many is seen without them too.
+_TASKS_PER_PILOT_FREE_TASK = 4
+
+
+@dataclass(frozen=True)
+class Sample:
+    """One mix on one task. Probabilities have shape (class_count, row_count)."""
+
+    family: str
+    seed: int
+    task_index: int
+    evidence: Evidence
+    labels: IntArray
+    baseline_probabilities: FloatArray
+    true_probabilities: FloatArray
+
+
+def build_samples(path: Path) -> list[Sample]:
+    """Run the estimator's evidence gathering on the market that `simulate` wrote to `path`."""
+    market: SimulatedMarket = pickle.loads(path.read_bytes())
+    seed = int(path.stem)
+    prior = fit_market_prior(market.context, [sketch for sketch, _ in market.evidence.values()])
+    profiles = {
+        seller_id: build_seller_profile(
+            market.context,
+            prior,
+            seller_id=seller_id,
+            commitment_id=seller_id,
+            listing_sequence=0,
+            sketch=sketch,
+            pilots=pilots,
+        )
+        for seller_id, (sketch, pilots) in market.evidence.items()
+    }
+    bare_profiles = {
+        seller_id: dataclasses.replace(profile, logistic_pilot=None, mlp_pilot=None)
+        for seller_id, profile in profiles.items()
+    }
+    samples = []
+    for index, (task, outcomes) in enumerate(market.tasks):
+        is_also_bare = (seed // 12 + index // 2) % _TASKS_PER_PILOT_FREE_TASK == 0
+        for variant in [profiles, bare_profiles][: 1 + is_also_bare]:
+            session = TaskSession(task)
+            samples += [
+                Sample(
+                    market.family,
+                    seed,
+                    index,
+                    _gather_evidence(session, variant, outcome),
+                    task.scorer.labels,
+                    task.baseline_probabilities,
+                    outcome.probabilities,
+                )
+                for outcome in outcomes
+                if len(outcome.probabilities) == market.context.class_count
+            ]
+    return samples
+
+
+def _gather_evidence(
+    session: TaskSession, profiles: dict[str, SellerProfile], outcome: Outcome
+) -> Evidence:
+    mix = Mix.from_profiles(
+        (profiles[key] for key in outcome.seller_ids), len(session.task.train.labels)
+    )
+    if outcome.buyer_share is not None:
+        mix = mix.reweight(np.asarray(mix.row_counts), outcome.buyer_share)
+    return session.gather_evidence(mix, is_final=True)

@@ -1,0 +1,77 @@
+"""The fitted map from evidence to the outcome of real training.
+
+`benchmarks/calibration` fits it on simulated and real markets and writes `calibration.npz`.
+"""
+
+import functools
+from dataclasses import dataclass, fields
+from importlib import resources
+from typing import Literal, Self
+
+import numpy as np
+
+from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.protocol.specs import Metric
+
+Stage = Literal["logistic", "mlp_screening", "mlp"]
+"""A screening estimate of an MLP omits the twin surrogates, which cost most of the time."""
+
+CALIBRATION_FILE_NAME = "calibration.npz"
+
+
+@dataclass(frozen=True)
+class Regression:
+    """A linear model plus Gaussian radial basis functions, on standardized covariates.
+
+    It has two outputs: the expected error of the anchor score, and the logarithm of the half-width
+    of a 90% interval. Covariates are clipped to the range of the fit.
+    """
+
+    lower_bounds: FloatArray
+    upper_bounds: FloatArray
+    offsets: FloatArray
+    scales: FloatArray
+    centers: FloatArray
+    correction_weights: FloatArray
+    width_weights: FloatArray
+
+    def expand(self, covariates: FloatArray) -> FloatArray:
+        """Return the basis functions of each row of `covariates`."""
+        clipped = np.clip(covariates, self.lower_bounds, self.upper_bounds)
+        points = (clipped - self.offsets) * self.scales
+        squared_distances = (
+            np.vecdot(points, points)[:, None]
+            - 2 * points @ self.centers.T
+            + np.vecdot(self.centers, self.centers)
+        )
+        return np.hstack([np.ones((len(points), 1)), points, np.exp(-squared_distances)])
+
+    def predict(self, covariates: FloatArray) -> tuple[float, float]:
+        """Return the correction and the half-width for one vector of `covariates`, in points."""
+        basis = self.expand(covariates[None])[0]
+        return float(basis @ self.correction_weights), float(np.exp(basis @ self.width_weights))
+
+
+@dataclass(frozen=True)
+class Calibration:
+    """All fitted values, as arrays named `<stage>/consensus` and `<stage>/<metric>/<field>`."""
+
+    arrays: dict[str, FloatArray]
+
+    @classmethod
+    @functools.cache
+    def load(cls) -> Self:
+        """Return the calibration that ships with the package."""
+        path = resources.files(__package__) / CALIBRATION_FILE_NAME
+        with path.open("rb") as file, np.load(file) as archive:
+            return cls(dict(archive))
+
+    def get_opinion_weights(self, stage: Stage, regime: FloatArray) -> FloatArray:
+        """Return the weight of each opinion in the consensus, which is affine in `regime`."""
+        coefficients = self.arrays[f"{stage}/consensus"]
+        weights = coefficients[:, 0] + coefficients[:, 1:] @ np.clip(regime, -1.5, 1.5)
+        return np.asarray(weights, dtype=np.float32)
+
+    def get_regression(self, stage: Stage, metric: Metric) -> Regression:
+        """Return the correction and interval model of `stage` and `metric`."""
+        return Regression(*(self.arrays[f"{stage}/{metric}/{f.name}"] for f in fields(Regression)))

@@ -1,0 +1,139 @@
+"""Which sellers of a mix are sold, and for how much."""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.valuation.market import Market
+from lattice_exchange.valuation.pricing import compute_line_amounts, compute_shapley_values
+from lattice_exchange.valuation.profile import SellerProfile
+from lattice_exchange.valuation.session import TaskSession
+from lattice_exchange.valuation.types import Tariff, ValuationLine
+
+# A seller is sold only if its gain alone is above this, after a share of its interval's half-width.
+_MIN_SOLO_GAIN = -0.5
+_SOLO_CAUTION = 0.3
+# The proxy is optimistic for logistic regression, and pessimistic for the MLP.
+_UNCERTAIN_PROXY_GAINS = {"logistic_regression": (-2.0, 3.0), "mlp": (-6.0, 2.0)}
+# Sellers that harm alone, such as those with few classes, are sold if together they add this much.
+_MIN_COMPLEMENT_GAIN = 3.0
+
+
+@dataclass(frozen=True)
+class Offer:
+    """The sold part of a mix. With no lines, nothing is for sale."""
+
+    lines: tuple[ValuationLine, ...] = ()
+    deliverable_gain: float = 0.0
+    priced_gain: float = 0.0
+    surrogate_gain: float = 0.0
+
+    @property
+    def price_cents(self) -> int:
+        """The sum of the lines."""
+        return sum(line.amount_cents for line in self.lines)
+
+
+def remove_copies(
+    market: Market, profiles: Sequence[SellerProfile]
+) -> tuple[list[SellerProfile], dict[str, str]]:
+    """Keep the first-listed table of each clone group. Also return the others' reasons."""
+    kept: dict[str, SellerProfile] = {}
+    reasons = {}
+    for profile in sorted(profiles, key=lambda p: (p.listing_sequence, p.seller_id)):
+        original_id = market.summary.original_ids.get(profile.seller_id, profile.seller_id)
+        if profile.seller_id in market.summary.reference_copy_ids:
+            reasons[profile.seller_id] = "public_data"
+        elif kept.setdefault(original_id, profile) is not profile:
+            reasons[profile.seller_id] = "duplicate"
+    return list(kept.values()), reasons
+
+
+def compute_shares(
+    session: TaskSession, market: Market, profiles: Sequence[SellerProfile]
+) -> dict[str, float]:
+    """Return the positive Shapley values of those `profiles` that are worth selling, by ID."""
+    named = sorted(profiles, key=lambda profile: profile.seller_id)
+    harmless = [profile for profile in named if _is_harmless(session, market, profile)]
+    is_complementary = len(named) > max(len(harmless), 1) and (
+        _compute_proxy_gain(session, named)
+        > _compute_proxy_gain(session, harmless) + _MIN_COMPLEMENT_GAIN
+    )
+    players = named if is_complementary else harmless
+    if len(players) < 2:
+        return {profile.seller_id: 1.0 for profile in players}
+    votes = [session.panel.get_votes(profile) for profile in players]
+    values = compute_shapley_values(session.buyer_votes, votes, session.score_votes)
+    rounded = {p.seller_id: round(float(v), 2) for p, v in zip(players, values, strict=True)}
+    positive = {seller_id: value for seller_id, value in rounded.items() if value > 0}
+    return positive or {players[int(values.argmax())].seller_id: 1.0}
+
+
+def build_offer(
+    session: TaskSession,
+    market: Market,
+    shares: dict[str, float],
+    tariff: Tariff,
+    max_gain: float | None = None,
+) -> Offer:
+    """Price the sellers in `shares` by the gain that their own evidence can deliver.
+
+    Args:
+        max_gain: The deliverable gain is capped at this; by default at the screening estimate.
+    """
+    if not shares:
+        return Offer()
+    entry = session.estimate_mix(market, [market.profiles[seller_id] for seller_id in shares])
+    mix, estimate = entry.mix, entry.estimate
+    cap = estimate.predicted_gain if max_gain is None else max_gain
+    deliverable_gain = round_figure(min(estimate.evidence_gain, cap))
+    if deliverable_gain <= 0:
+        return Offer()
+    priced_gain = round_figure(max(0, deliverable_gain - max(session.task.reference_gain, 0)))
+    amounts = compute_line_amounts(
+        priced_gain,
+        [shares[profile.seller_id] for profile in mix.profiles],
+        [min(p.operator_gain, market.summary.max_reserve_gain) for p in mix.profiles],
+        tariff,
+    )
+    lines = tuple(
+        ValuationLine(
+            profile.seller_id,
+            profile.commitment_id,
+            float(weight),
+            round_figure(session.get_distance(profile)),
+            amount_cents,
+        )
+        for profile, weight, amount_cents in zip(
+            mix.profiles, mix.loss_shares, amounts, strict=True
+        )
+    )
+    return Offer(lines, deliverable_gain, priced_gain, round_figure(estimate.surrogate_gain))
+
+
+def round_figure(value: float) -> float:
+    """Round a released figure to a tenth. Finer figures would help to rebuild a sketch.
+
+    Raises:
+        LatticeError: `numerical_failure` if `value` is not finite.
+    """
+    if not math.isfinite(value):
+        raise LatticeError(ErrorCode.NUMERICAL_FAILURE, "the estimate is not finite")
+    return round(float(value), 1) + 0.0
+
+
+def _is_harmless(session: TaskSession, market: Market, profile: SellerProfile) -> bool:
+    """Decide on the proxy where it is far from zero, and on an estimate otherwise."""
+    proxy_gain = session.get_proxy_gain(profile)
+    lower, upper = _UNCERTAIN_PROXY_GAINS[session.task.model.kind]
+    if proxy_gain > upper:
+        return True
+    if proxy_gain < lower and session.task.weighting == "pooled":
+        return False
+    estimate = session.estimate_mix(market, [profile]).estimate
+    return estimate.predicted_gain - _SOLO_CAUTION * estimate.half_width > _MIN_SOLO_GAIN
+
+
+def _compute_proxy_gain(session: TaskSession, profiles: Sequence[SellerProfile]) -> float:
+    return session.score_votes(sum(map(session.panel.get_votes, profiles), session.buyer_votes))
