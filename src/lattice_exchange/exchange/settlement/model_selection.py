@@ -42,7 +42,9 @@ def select_model(
         if trained_gain > gain:
             source, gain, model = "training_job", trained_gain, trained
     reserve_cents = {
-        seller_id: compute_reserve_cents(market.profiles[seller_id].operator_gain, tariff)
+        seller_id: compute_reserve_cents(
+            min(market.profiles[seller_id].operator_gain, market.summary.max_reserve_gain), tariff
+        )
         for seller_id in seller_ids
     }
     refunds = compute_refunds(quote, gain, reserve_cents)
