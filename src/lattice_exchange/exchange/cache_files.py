@@ -2,7 +2,7 @@
 
 A file holds a pickle whose array buffers are stored out of band, so that loading maps them into
 memory and all workers share the pages. The directory is private to the node and is emptied at each
-start: nothing that the node did not write is unpickled.
+start: only what a node of this exchange wrote is unpickled.
 """
 
 import mmap

@@ -13,6 +13,7 @@ from lattice_exchange.exchange.directory import Directory
 from lattice_exchange.exchange.evidence import EvidenceStore
 from lattice_exchange.exchange.market_cache import MarketCache
 from lattice_exchange.exchange.metrics import NodeMetrics
+from lattice_exchange.exchange.prepared_tasks import PreparedTaskStore
 from lattice_exchange.exchange.quote_store import QuoteStore
 from lattice_exchange.exchange.quotes import QuoteService
 from lattice_exchange.exchange.schemas import SchemaRegistry
@@ -59,7 +60,13 @@ class NodeContext:
             self.ledger, self.directory, self.presence, self.market_cache
         )
         self.tasks = TaskService(
-            store, self.directory, self.schemas, self.market_cache, self.workers, cache_directory
+            store,
+            self.directory,
+            self.schemas,
+            self.market_cache,
+            self.workers,
+            cache_directory,
+            PreparedTaskStore(store, self.signer),
         )
         self.quotes = QuoteStore(store, config.unsold_quote_retention_seconds)
         self.quote_service = QuoteService(

@@ -1,4 +1,4 @@
-"""Buyers' tasks: stored once, and prepared on each node that values them."""
+"""Buyers' tasks: stored once, and cached in prepared form on each node that values them."""
 
 import asyncio
 import time
@@ -14,6 +14,7 @@ from lattice_exchange.exchange.errors import RateLimitError
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.market_cache import MarketCache
 from lattice_exchange.exchange.paging import scan_page
+from lattice_exchange.exchange.prepared_tasks import PreparedTaskStore
 from lattice_exchange.exchange.schemas import SchemaRegistry
 from lattice_exchange.exchange.worker_pool import WorkerPool
 from lattice_exchange.protocol.api import Page
@@ -52,6 +53,7 @@ class TaskService:
         market_cache: MarketCache,
         workers: WorkerPool,
         cache_directory: CacheDirectory,
+        prepared_tasks: PreparedTaskStore,
     ) -> None:
         self._store = store
         self._directory = directory
@@ -59,6 +61,7 @@ class TaskService:
         self._market_cache = market_cache
         self._workers = workers
         self._cache_directory = cache_directory
+        self._prepared_tasks = prepared_tasks
         self._cached_tasks: OrderedDict[str, CachedTask] = OrderedDict()
         self._preparations: KeyedTasks[CachedTask] = KeyedTasks("prepare_task")
 
@@ -88,7 +91,10 @@ class TaskService:
             group_names=group_names,
             created_at=time.time(),
         )
-        await put_blob(self._store, key, encoded_request)
+        await asyncio.gather(
+            put_blob(self._store, key, encoded_request),
+            self._prepared_tasks.publish_file(key, file),
+        )
         history_key = f"task-history/{buyer_id}/{task.created_at:017.6f}-{task_id}"
         puts = [Put(put_key, msgspec.msgpack.encode(task)) for put_key in (key, history_key)]
         if await self._store.write(puts, expected_revisions={key: None}) is None:
@@ -121,10 +127,13 @@ class TaskService:
 
     async def _restore_task(self, buyer_id: str, task_id: str) -> CachedTask:
         task = await self.get_task(buyer_id, task_id)
-        encoded_request = await get_blob(self._store, _build_task_key(buyer_id, task_id))
-        if encoded_request is None:
-            raise LatticeError(ErrorCode.INTERNAL_ERROR, f"the store has lost task {task_id}")
-        file, _ = await self._prepare_task(buyer_id, encoded_request)
+        await self._schemas.require_schema()
+        key, file = _build_task_key(buyer_id, task_id), self._cache_directory.allocate_file("task")
+        if not await self._prepared_tasks.fetch_file(key, file):
+            if (encoded_request := await get_blob(self._store, key)) is None:
+                raise LatticeError(ErrorCode.INTERNAL_ERROR, f"the store has lost task {task_id}")
+            file, _ = await self._prepare_task(buyer_id, encoded_request)
+            await self._prepared_tasks.publish_file(key, file)
         return self._cache_task(CachedTask(task, file))
 
     async def _prepare_task(

@@ -1,0 +1,35 @@
+"""A node loads another node's prepared task only if the exchange signed it for that task."""
+
+import asyncio
+from pathlib import Path
+
+import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from lattice_exchange.exchange.cache_files import CacheDirectory
+from lattice_exchange.exchange.prepared_tasks import PreparedTaskStore
+from lattice_exchange.protocol.signatures import DocumentSigner
+from lattice_exchange.store.config import SqliteConfig, open_store
+
+
+@pytest.mark.parametrize("change", [None, "content", "task", "signer"])
+def test_only_an_unaltered_file_is_fetched(tmp_path, change):
+    directory = CacheDirectory(tmp_path / "cache")
+    source, destination = directory.allocate_file("task"), directory.allocate_file("task")
+    Path(source).write_bytes(b"original")
+    signer, other_signer = (DocumentSigner(Ed25519PrivateKey.generate()) for _ in range(2))
+
+    async def publish_and_fetch():
+        store = await open_store(SqliteConfig(str(tmp_path / "store.db")))
+        publisher = PreparedTaskStore(store, other_signer if change == "signer" else signer)
+        await publisher.publish_file("second" if change == "task" else "first", source)
+        (document,) = await store.scan("")
+        content = b"modified" if change == "content" else b"original"
+        key = document.key.replace("second", "first")
+        await store.put(key, document.value.replace(b"original", content))
+        is_fetched = await PreparedTaskStore(store, signer).fetch_file("first", destination)
+        await store.close()
+        return is_fetched
+
+    assert asyncio.run(publish_and_fetch()) == (change is None)
+    assert Path(destination).exists() == (change is None)
