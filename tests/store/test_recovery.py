@@ -98,6 +98,7 @@ def test_minority_refuses_reads_and_writes(replica_set):
 
 @pytest.mark.parametrize("fault_name", ["erase_disk", "damage_disk"])
 def test_full_restart_with_lost_disk_and_laggard(replica_set, fault_name):
+    """The second-best log belongs to a replica without a vote, so the round must force one."""
     leader, follower, laggard = assign_roles(replica_set)
     replica_set.kill(laggard)
     replica_set.wait_for_exclusion(laggard)

@@ -1,0 +1,31 @@
+# Resuming within 5 s of losing the primary
+
+## Problem
+
+After `kill -9` of the primary, settlement paused for 2.2 to 2.5 s, as in the prototype. A primary
+that went *silent* (paused, or its packets dropped) stopped settlement for 6.1 to 7.8 s. We first
+suspected the client, but the servers' logs showed a new primary after 2.5 s that could commit
+nothing.
+
+## Steps
+
+Longest gap between payments at 50 a second, on a shared machine with a load average of 50 to 75.
+Each row includes the changes above it, except the second.
+
+| Change | Paused primary | Partitioned primary |
+| --- | --- | --- |
+| Election timeout 2 s, heartbeat 500 ms | 6.1 s in 3 of 3, the whole pause | 6.4 to 7.8 s in 6 |
+| Log fetcher gives up 1 s after its wait, and does not reconnect | 3.4, 3.6, 6.2, 6.2 s | Not run |
+| It gives up after 2 s instead; heartbeats time out after 1 s | 3.7 to 4.7 s in 8 | 2.8 to 5.4 s in 12 |
+| Heartbeat every 150 ms | 3.2 to 3.6 s in 8 | 3.1 to 3.7 s in 12 |
+
+1. The remaining secondary was still waiting for log entries from the old primary. Its socket timeout
+   is half the election timeout plus `oplogNetworkTimeoutBufferSeconds`, 5 by default.
+2. The shortest timeout was wrong. It fired just before the heartbeats had marked the primary as down,
+   so the secondary chose it as its source again and stayed blocked until it resumed. The fetcher has
+   to time out after the heartbeats do.
+3. The first commit still came up to 0.5 s after the secondary had switched. Its progress reporter
+   was blocked on the old primary too, so its position reached the new one only in heartbeats.
+
+A shorter election timeout would gain at most 0.25 s here, since the fetcher sets the pace, and would
+cause elections on a machine that is merely busy.
