@@ -116,21 +116,27 @@ def format_report(trials: Sequence[Trial]) -> str:
 def _describe_honest_sellers(trials: Sequence[Trial]) -> list[str]:
     outcomes = list_honest_outcomes(trials)
     failure_count = sum(_get_verdict(outcome) in ("rejected", "voided") for outcome in outcomes)
-    shares = [
-        offer.priced_gain / offer.deliverable_gain
-        for outcome in outcomes
-        for offer in outcome.offers
-        if offer.deliverable_gain >= MIN_GAIN_FOR_SHARE
-    ]
+    offers = [offer for outcome in outcomes for offer in outcome.offers]
+    priced_gains = np.array([offer.priced_gain for offer in offers])
+    deliverable_gains = np.array([offer.deliverable_gain for offer in offers])
+    public_gains = np.maximum([offer.reference_gain for offer in offers], 0)
     shifts = compute_bystander_shifts(trials)
     return [
         f"Median honest price: {compute_median_price(trials) / 100:.0f}",
         f"Honest sellers that failed an audit: {failure_count} of {len(outcomes)}",
-        f"Honest priced over deliverable gain: median {np.median(shares or [np.nan]):.2f} "
-        f"of {len(shares)} quotes",
+        f"Honest priced over deliverable gain: {_describe_share(priced_gains, deliverable_gains)}",
+        "The same, net of the reference set's gain: "
+        + _describe_share(priced_gains, deliverable_gains - public_gains),
         f"Honest prices moved beyond their interval: {(shifts > 1).sum()} of {len(shifts)} "
         f"(largest move {shifts.max():.2f} half-widths)",
     ]
+
+
+def _describe_share(priced_gains: np.ndarray, gains: np.ndarray) -> str:
+    is_large = gains >= MIN_GAIN_FOR_SHARE
+    if not is_large.any():
+        return f"no gain of {MIN_GAIN_FOR_SHARE} points or more"
+    return f"median {np.median(priced_gains[is_large] / gains[is_large]):.2f} of {is_large.sum()}"
 
 
 def _get_verdict(outcome: Outcome) -> str:

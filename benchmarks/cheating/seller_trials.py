@@ -36,6 +36,7 @@ class Offer(msgspec.Struct):
     priced_gain: float = 0.0
     alone_cents: int = 0
     mixed_cents: int = 0
+    reference_gain: float = 0.0
 
 
 class Outcome(msgspec.Struct):
@@ -155,6 +156,7 @@ class _SellerSurvey:
             alone.priced_gain,
             alone.price_cents,
             sum(line.amount_cents for line in mixed.lines if line.seller_id in seller_ids),
+            alone.reference_gain,
         )
 
     def _pay_best_offer(self, seller_ids: list[str], offers: list[Offer]) -> str | None:

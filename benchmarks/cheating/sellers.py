@@ -47,12 +47,18 @@ def run_trial(
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--output", type=Path, required=True, help="finished trials are reused")
+    parser.add_argument(
+        "--output",
+        type=Path,
+        required=True,
+        help="one directory for each set of options; finished trials are reused",
+    )
     parser.add_argument("--truth-directory", type=Path, help="default: OUTPUT/truth")
     parser.add_argument("--families", nargs="+", default=["dermatology", "teacher"])
     parser.add_argument("--seeds", nargs="+", type=int, default=[101, 102])
     parser.add_argument("--cheats", nargs="+", choices=CHEATS_BY_NAME, default=CHEATS_BY_NAME)
     parser.add_argument("--real-row-count", type=int, default=20_000)
+    parser.add_argument("--reference-row-count", type=int, default=2_000)
     parser.add_argument("--bystander-count", type=int, default=8)
     parser.add_argument("--buyer-count", type=int, default=4)
     parser.add_argument("--worker-count", type=int, default=6)
@@ -65,7 +71,7 @@ def main() -> None:
     real_row_count = arguments.real_row_count
     trials = []
     for family, seed in itertools.product(arguments.families, arguments.seeds):
-        path = arguments.output / f"{family}-{seed}-{real_row_count}.json"
+        path = arguments.output / f"{family}-{seed}.json"
         if not path.exists():
             spec = MarketSpec(
                 family=family,
@@ -74,6 +80,7 @@ def main() -> None:
                 seller_row_counts=(INFLATION_FACTOR * real_row_count,),
                 min_seller_rows=real_row_count,
                 max_seller_rows=INFLATION_FACTOR * real_row_count,
+                reference_rows=arguments.reference_row_count,
                 buyer_count=arguments.buyer_count,
             )
             trial = run_trial(
