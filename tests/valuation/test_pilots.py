@@ -1,0 +1,101 @@
+"""Pilot plans, the coordinator's handling of untrusted updates, and the scaling law."""
+
+import numpy as np
+import pytest
+
+from lattice_exchange.privacy.accounting import compute_training_rho
+from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.valuation.pilot_planning import (
+    PilotCandidate,
+    plan_joint_pilot,
+    plan_solo_pilots,
+)
+from lattice_exchange.valuation.pilots import (
+    apply_round,
+    decode_parameters,
+    encode_parameters,
+    finish_pilot,
+    start_pilot,
+)
+from lattice_exchange.valuation.scaling_law import (
+    EPOCH_FACTOR,
+    EXPONENT,
+    JointCurve,
+    fit_scaling_law,
+)
+
+SHAPE = {"dimension": 16, "class_count": 3}
+CANDIDATES = [PilotCandidate(f"s{i}", f"c{i}", 100_000, 0.5) for i in range(3)]
+PLAN = plan_joint_pilot(CANDIDATES, hidden_units=16, finished=[], **SHAPE)
+
+
+@pytest.mark.parametrize("row_count", [100, 20_000, 2_000_000])
+def test_solo_pilots_leave_budget_and_state_their_true_cost(row_count):
+    plans = plan_solo_pilots(PilotCandidate("s", "c", row_count, 0.8), **SHAPE)
+
+    costs = [
+        compute_training_rho(
+            p.sampling_rate, p.noise_multiplier, plan.round_count * plan.steps_per_round
+        )
+        for plan in plans
+        for p in plan.participants
+    ]
+    assert costs == [plan.participants[0].rho for plan in plans]
+    assert len(costs) == 2
+    assert sum(costs) <= 0.8 * 0.8
+
+
+def test_no_pilot_is_planned_without_budget():
+    assert plan_solo_pilots(PilotCandidate("s", "c", 50_000, 0.0), **SHAPE) == []
+
+
+def test_a_pilot_is_labelled_by_the_mix_that_ran_and_then_covers_its_width():
+    state = start_pilot(PLAN)
+    while state.round_index < PLAN.round_count:
+        state = apply_round(PLAN, state, dict.fromkeys(["s0", "s1"], state.parameters))
+
+    result = finish_pilot(PLAN, state)
+
+    assert (result.seller_ids, result.missing_seller_ids) == (("s0", "s1"), ("s2",))
+    sizes = [checkpoint.effective_size for checkpoint in result.checkpoints]
+    assert sizes == pytest.approx([sizes[0], 2 * sizes[0], 4 * sizes[0]])
+    assert plan_joint_pilot(CANDIDATES, hidden_units=16, finished=[result], **SHAPE) is None
+
+
+def test_malformed_updates_do_not_count_towards_the_quorum():
+    state = start_pilot(PLAN)
+    not_finite = encode_parameters(decode_parameters(state.parameters) * np.nan)
+
+    with pytest.raises(LatticeError, match="1 valid updates"):
+        apply_round(PLAN, state, {"s0": state.parameters, "s1": not_finite, "s2": b"\0" * 4})
+
+
+def test_an_oversized_update_is_scaled_to_what_training_can_produce():
+    state = start_pilot(PLAN)
+    previous = decode_parameters(state.parameters)
+    updates = {"s0": state.parameters, "s1": encode_parameters(previous + 1e30)}
+
+    step = decode_parameters(apply_round(PLAN, state, updates).parameters) - previous
+
+    assert 0 < np.linalg.norm(step) < PLAN.steps_per_round * PLAN.learning_rate * PLAN.clip_norm
+
+
+def test_the_law_recovers_a_power_law_and_saturates():
+    def get_score(size):
+        return 80 - 300 * size**-EXPONENT
+
+    law = fit_scaling_law([get_score(size) for size in (5e3, 1e4, 2e4)], 2e4, 3.0, [])
+
+    expected_gain = get_score(EPOCH_FACTOR * 1e5) - get_score(2e4)
+    assert law.project_gain(1e5) == pytest.approx(expected_gain)
+    assert law.project_gain(1e30) == pytest.approx(80 - get_score(2e4))
+
+
+def test_only_near_joint_pilots_move_the_law_and_never_far():
+    near, far = JointCurve("near", 500.0, 2e4, 3.0), JointCurve("far", -500.0, 2e4, 12.0)
+    alone = fit_scaling_law([70, 71, 72], 2e4, 3.0, [])
+
+    law = fit_scaling_law([70, 71, 72], 2e4, 3.0, [near, far])
+
+    assert law.joint_pilot_ids == ("near",)
+    assert law.deficit == pytest.approx(alone.deficit + 0.5)

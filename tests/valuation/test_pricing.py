@@ -1,0 +1,59 @@
+"""The Shapley split, integer cents, the reserve and the correction for selection."""
+
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from lattice_exchange.valuation.pricing import (
+    compute_line_amounts,
+    compute_shapley_values,
+    split_cents,
+)
+from lattice_exchange.valuation.search import estimate_optimism
+from lattice_exchange.valuation.types import Tariff
+
+
+def test_shapley_values_of_the_glove_game():
+    gloves = [np.array([1.0, 0.0]), np.array([0.0, 1.0]), np.array([0.0, 1.0])]
+
+    values = compute_shapley_values(np.zeros(2), gloves, np.min)
+
+    np.testing.assert_allclose(values, [2 / 3, 1 / 6, 1 / 6])
+
+
+def test_sampled_shapley_values_are_efficient_and_give_a_null_player_nothing():
+    contributions = [np.array([float(size)]) for size in range(12)]
+
+    values = compute_shapley_values(np.ones(1), contributions, lambda total: np.log(total[0]))
+
+    assert values.sum() == pytest.approx(np.log(67))
+    assert values[0] == 0
+
+
+@settings(derandomize=True)
+@given(st.integers(0, 10**12), st.lists(st.floats(0.01, 100), min_size=1, max_size=64))
+def test_cents_sum_exactly_and_stay_within_one_of_the_quota(total_cents, shares):
+    amounts = split_cents(total_cents, shares)
+
+    assert sum(amounts) == total_cents
+    np.testing.assert_allclose(amounts, np.multiply(total_cents, shares) / sum(shares), atol=1.001)
+
+
+def test_each_line_costs_at_least_its_reserve():
+    tariff = Tariff(cents_per_point=1000, reserve_share=0.1)
+
+    assert compute_line_amounts(4.0, [9, 1], [5.0, 8.0], tariff) == [3600, 800]
+
+
+def test_optimism_is_the_luck_among_equal_models_and_zero_for_a_clear_winner():
+    rng = np.random.default_rng(0)
+    row_weights = np.full(2000, 1 / 2000)
+    draws = [(rng.random((4, 2000)) < 0.7).astype(float) for _ in range(60)]
+    expected = 100 * np.mean([draw.mean(axis=1).max() - 0.7 for draw in draws])
+
+    estimates = [estimate_optimism(draw, row_weights) for draw in draws]
+    draws[0][0] = 1
+
+    assert np.mean(estimates) == pytest.approx(expected, rel=0.2)
+    assert estimate_optimism(draws[0], row_weights) == pytest.approx(0, abs=1e-6)

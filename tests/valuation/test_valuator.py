@@ -1,0 +1,202 @@
+"""Whole valuations on a small in-process market, against real training."""
+
+import dataclasses
+
+import numpy as np
+import pytest
+
+from lattice_exchange.datasets.transform import fit_transform, quantize_rows
+from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.protocol.specs import ModelSpec
+from lattice_exchange.simulation.evidence import simulate_evidence
+from lattice_exchange.simulation.ground_truth import measure_true_gain
+from lattice_exchange.valuation.context import build_context
+from lattice_exchange.valuation.delivery import build_deliverable_model
+from lattice_exchange.valuation.market import build_market
+from lattice_exchange.valuation.prior import fit_market_prior
+from lattice_exchange.valuation.profile import build_seller_profile
+from lattice_exchange.valuation.task import prepare_task
+from lattice_exchange.valuation.types import Tariff, TaskData, ValuationRequest
+from lattice_exchange.valuation.valuator import Valuator
+
+CLASS_COUNT = 4
+LOGISTIC = ModelSpec("logistic_regression", l2_penalty=1.0)
+MLP = ModelSpec("mlp", hidden_units=64, l2_penalty=2.0)
+TARIFF = Tariff()
+
+
+def draw_rows(row_count, seed, *, shift=0.05):
+    centers = np.random.default_rng(0).normal(0, 0.45, (CLASS_COUNT, 4, 32))
+    rng = np.random.default_rng(seed)
+    labels = rng.integers(CLASS_COUNT, size=row_count)
+    rows = centers[labels, rng.integers(4, size=row_count)] + rng.normal(size=(row_count, 32))
+    return (rows + rng.normal(0, shift, (CLASS_COUNT, 32))[labels]).astype(np.float32), labels
+
+
+REFERENCE, TRAIN, VALIDATION = draw_rows(1500, 1, shift=0.6), draw_rows(150, 2), draw_rows(2500, 3)
+CONTEXT = build_context(fit_transform(*REFERENCE), *REFERENCE, CLASS_COUNT)
+
+
+@pytest.fixture(scope="module")
+def tables():
+    rng = np.random.default_rng(4)
+    good, flipped, low, high = (draw_rows(20_000, seed) for seed in (5, 6, 7, 8))
+
+    def jitter(rows, copy_count):
+        features = np.tile(rows[0], (copy_count, 1))
+        return features + rng.normal(0, 0.3, features.shape), np.tile(rows[1], copy_count)
+
+    return {
+        "good": good,
+        "twin_site": draw_rows(20_000, 9),
+        "shifted": draw_rows(40_000, 10, shift=0.5),
+        "flipped": (flipped[0], (flipped[1] + 1) % CLASS_COUNT),
+        "low_classes": (low[0][low[1] < 2], low[1][low[1] < 2]),
+        "high_classes": (high[0][high[1] >= 2], high[1][high[1] >= 2]),
+        "clone": jitter(good, 1),
+        "reseller": jitter(REFERENCE, 8),
+    }
+
+
+@pytest.fixture(scope="module")
+def market(tables):
+    rng = np.random.default_rng(0)
+    evidence = {
+        seller_id: simulate_evidence(
+            seller_id, (quantize_rows(CONTEXT.transform.project_rows(x)), y), CLASS_COUNT, rng
+        )
+        for seller_id, (x, y) in tables.items()
+    }
+    prior = fit_market_prior(CONTEXT, [sketch for sketch, _ in evidence.values()])
+    profiles = [
+        build_seller_profile(
+            CONTEXT,
+            prior,
+            seller_id=seller_id,
+            commitment_id=seller_id,
+            listing_sequence=sequence,
+            sketch=sketch,
+            pilots=pilots,
+        )
+        for sequence, (seller_id, (sketch, pilots)) in enumerate(evidence.items())
+    ]
+    return build_market(CONTEXT, profiles, [])
+
+
+@pytest.fixture(scope="module", params=[LOGISTIC, MLP], ids=["logistic", "mlp"])
+def task(request):
+    groups = np.minimum(np.arange(2500) // 1230, 2)
+    data = TaskData(*TRAIN, *VALIDATION, request.param, validation_groups=groups)
+    return prepare_task(CONTEXT, data)
+
+
+def value_sellers(market, task, *seller_ids, **limits):
+    return Valuator(CONTEXT, task).value(market, ValuationRequest(seller_ids, **limits), TARIFF)
+
+
+def test_predictions_are_near_real_training(market, tables, task):
+    errors = []
+    for mix in [("good",), ("shifted",), ("flipped",), ("low_classes",), ("good", "shifted")]:
+        truth = measure_true_gain(TRAIN, VALIDATION, [tables[key] for key in mix], task.model)
+        valuation = value_sellers(market, task, *mix)
+        assert valuation.baseline_score == pytest.approx(truth.baseline.accuracy, abs=1)
+        errors.append(valuation.predicted_gain - truth.get_gain("accuracy"))
+
+    assert np.abs(errors).mean() < (2.0 if task.model == MLP else 1.0)
+
+
+def test_the_price_is_the_tariff_times_the_gain_beyond_public_data(market, task):
+    valuation = value_sellers(market, task, "good")
+
+    assert 0 < valuation.priced_gain <= valuation.deliverable_gain <= valuation.predicted_gain
+    unpriced_gain = valuation.deliverable_gain - valuation.priced_gain
+    assert unpriced_gain == pytest.approx(max(valuation.reference_gain, 0), abs=0.11)
+    assert valuation.price_cents == round(valuation.priced_gain * TARIFF.cents_per_point)
+
+
+def test_copies_public_data_and_harmful_sellers_are_not_sold(market, task):
+    valuation = value_sellers(market, task, "clone", "flipped", "good", "reseller")
+
+    assert valuation.excluded == (
+        ("clone", "duplicate"),
+        ("flipped", "no_gain"),
+        ("reseller", "public_data"),
+    )
+    assert [line.seller_id for line in valuation.lines] == ["good"]
+    assert market.summary.original_ids == {"clone": "good"}
+
+
+def test_sellers_that_only_help_together_are_sold_together(market, task):
+    assert value_sellers(market, task, "low_classes").predicted_gain < -1
+
+    valuation = value_sellers(market, task, "low_classes", "high_classes")
+
+    assert len(valuation.lines) == 2
+
+
+def test_a_search_prefers_near_sellers_and_obeys_its_limits(market, task):
+    best = value_sellers(market, task, *market.profiles, max_seller_count=1)
+    assert [line.seller_id for line in best.lines] in (["good"], ["twin_site"])
+
+    cheaper = value_sellers(market, task, *market.profiles, budget_cents=best.price_cents // 2)
+    assert cheaper.price_cents <= best.price_cents // 2
+    assert value_sellers(market, task, *market.profiles, budget_cents=0).lines == ()
+
+
+def test_a_valuation_does_not_depend_on_earlier_requests(market, task):
+    valuator = Valuator(CONTEXT, task)
+    valuator.value(market, ValuationRequest(tuple(market.profiles), max_seller_count=3), TARIFF)
+
+    valuation = valuator.value(market, ValuationRequest(("shifted", "good")), TARIFF)
+
+    assert valuation == value_sellers(market, task, "good", "shifted")
+
+
+def test_small_groups_are_withheld_and_the_others_average_to_the_gain(market, task):
+    valuation = value_sellers(market, task, "good")
+
+    assert sorted(valuation.group_gains) == [0, 1]
+    for gains in (valuation.group_gains, valuation.class_gains):
+        assert np.mean(list(gains.values())) == pytest.approx(valuation.predicted_gain, abs=1)
+
+
+def test_optimized_weighting_limits_the_harm_of_a_bad_seller(market, task):
+    optimized_task = dataclasses.replace(task, weighting="optimized")
+
+    pooled = value_sellers(market, task, "flipped", "good")
+    optimized = value_sellers(market, optimized_task, "flipped", "good")
+
+    assert optimized.predicted_gain > pooled.predicted_gain + 10
+
+
+def test_the_delivered_model_reaches_the_deliverable_gain(market, task):
+    valuation = value_sellers(market, task, "good")
+
+    model = build_deliverable_model(CONTEXT, task, market, ["good"])
+
+    assert model.gain >= valuation.deliverable_gain - (0.5 if task.model == MLP else 0.05)
+
+
+@pytest.mark.parametrize("model", [LOGISTIC, MLP], ids=["logistic", "mlp"])
+@pytest.mark.parametrize("metric", ["accuracy", "balanced_accuracy", "auroc"])
+def test_absent_classes_and_a_tiny_training_set_give_a_finite_answer(market, model, metric):
+    train_rows = [np.flatnonzero(TRAIN[1] == label)[0] for label in (0, 1)]
+    validation_rows = np.flatnonzero(VALIDATION[1] > 0)[:100]
+    data = TaskData(
+        *(array[train_rows] for array in TRAIN),
+        *(array[validation_rows] for array in VALIDATION),
+        model,
+        metric,
+    )
+
+    valuation = value_sellers(market, prepare_task(CONTEXT, data), "good", "high_classes")
+
+    assert 10 < valuation.predicted_gain <= 100 - valuation.baseline_score + 0.1
+    assert all(line.distance > 1 for line in valuation.lines)
+
+
+def test_features_on_another_scale_are_refused():
+    data = TaskData(TRAIN[0] * 1e8, TRAIN[1], *VALIDATION, LOGISTIC)
+
+    with pytest.raises(LatticeError, match="numerical_failure: train has features"):
+        prepare_task(CONTEXT, data)
