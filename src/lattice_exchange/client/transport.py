@@ -36,6 +36,8 @@ INITIAL_BACKOFF_SECONDS = 0.1
 MAX_BACKOFF_SECONDS = 2.0
 PAGE_SIZE = 500
 
+# Each calling thread gets a connection. Idle ones close before the server closes them.
+_CONNECTION_LIMITS = httpx.Limits(max_keepalive_connections=64, keepalive_expiry=60.0)
 _FUND_MOVING_ROUTES = (
     api_routes.CREATE_PAYMENT,
     api_routes.RECORD_DEPOSIT,
@@ -94,6 +96,8 @@ class Transport:
             headers={"Authorization": f"Bearer {api_key}"},
             verify=_create_tls_context(ca_file),
             transport=http_transport,
+            limits=_CONNECTION_LIMITS,
+            mounts={"all://127.0.0.1": None, "all://localhost": None},  # Never through a proxy.
         )
 
     def close(self) -> None:

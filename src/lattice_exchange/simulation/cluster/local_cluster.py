@@ -138,6 +138,7 @@ class LocalCluster:
         if replicas:
             directory = self.state_directory / REPLICA_DIRECTORY_NAME
             asyncio.run(initialize_replica_set(directory, readiness.SERVER_START_TIMEOUT_SECONDS))
+            asyncio.run(readiness.wait_for_replicas(replicas))
         readiness.wait_for_nodes(self.state)
 
     def _start_processes(self, records: Sequence[ProcessRecord]) -> None:

@@ -42,7 +42,7 @@ def start_process(
         child = subprocess.Popen(
             [sys.executable, *arguments, record.config_file],
             cwd=Path(record.config_file).parent,
-            env={**os.environ, **_SINGLE_THREAD_ENVIRONMENT, **environment},
+            env=_build_environment(environment),
             stdin=subprocess.DEVNULL,
             stdout=log_file,
             stderr=log_file,
@@ -122,6 +122,14 @@ def stop_cluster_on_crash(state_directory: Path) -> Iterator[None]:
 def read_log_tail(record: ProcessRecord, line_count: int = LOG_TAIL_LINE_COUNT) -> str:
     """Return the last `line_count` lines of the log of `record`."""
     return "\n".join(Path(record.log_file).read_text(errors="replace").splitlines()[-line_count:])
+
+
+def _build_environment(overrides: Mapping[str, str]) -> dict[str, str]:
+    environment = {**os.environ, **_SINGLE_THREAD_ENVIRONMENT, **overrides}
+    if python_path := environment.get("PYTHONPATH"):  # The process has another working directory.
+        entries = map(os.path.abspath, python_path.split(os.pathsep))
+        environment["PYTHONPATH"] = os.pathsep.join(entries)
+    return environment
 
 
 def _find_leader(record: ProcessRecord) -> psutil.Process | None:

@@ -1,8 +1,10 @@
-"""Waiting until the nodes of a local cluster answer and its sellers can be quoted."""
+"""Waiting until the servers of a local cluster answer and its sellers can be quoted."""
 
+import asyncio
 import time
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack
+from pathlib import Path
 
 from lattice_exchange.client import OperatorClient, UnavailableError
 from lattice_exchange.protocol import api_routes
@@ -11,11 +13,34 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.simulation.cluster import processes
 from lattice_exchange.simulation.cluster.options import ClusterOptions
 from lattice_exchange.simulation.cluster.state import ClusterState, ProcessRecord
+from lattice_exchange.store.replication.config import load_replica_config
+from lattice_exchange.store.replication.messages import Phase
+from lattice_exchange.store.replication.transport import SupervisorClient
 
 POLL_INTERVAL_SECONDS = 0.2
 SERVER_START_TIMEOUT_SECONDS = 300.0
 
 ProgressCallback = Callable[[int, int], None]
+
+
+async def wait_for_replicas(records: Sequence[ProcessRecord]) -> None:
+    """Wait until each replica that is not paused has caught up, so that any one may fail next."""
+    client = SupervisorClient(load_replica_config(Path(records[0].config_file)))
+    expected_indexes = {i for i, record in enumerate(records) if not processes.is_paused(record)}
+    deadline = time.monotonic() + SERVER_START_TIMEOUT_SECONDS
+    while True:
+        statuses = await client.collect_statuses()
+        voter_indexes = {i for i, status in statuses.items() if status.phase is Phase.VOTING}
+        if expected_indexes <= voter_indexes:
+            return
+        require_running(records)
+        if time.monotonic() > deadline:
+            log_files = [records[index].log_file for index in expected_indexes - voter_indexes]
+            raise LatticeError(
+                ErrorCode.UNAVAILABLE,
+                f"a replica has not caught up in {SERVER_START_TIMEOUT_SECONDS} s; see {log_files}",
+            )
+        await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
 
 def wait_for_nodes(state: ClusterState) -> None:
@@ -87,7 +112,8 @@ def _wait_at_node(
             raise LatticeError(
                 ErrorCode.UNAVAILABLE,
                 f"no progress for {options.stall_timeout_seconds} s; waiting for "
-                f"{joint_pilot_count} joint pilots and {[record.id for record in pending[:10]]}",
+                f"{joint_pilot_count} joint pilots and {len(pending)} sellers, such as "
+                f"{[statuses[record.id] for record in pending[:3]]}",
             )
         # A status response grows with the market, so a large market is polled less often.
         time.sleep(POLL_INTERVAL_SECONDS * max(1.0, len(records) / 50))
