@@ -17,6 +17,11 @@ from lattice_exchange.valuation.breakdown import MAX_GROUP_COUNT
 
 PROBE_GROUP_SIZE = 200
 SHIFT_DEVIATION = 0.5
+_VALIDATION_ERROR_CODES = (
+    ErrorCode.INVALID_REQUEST,
+    ErrorCode.EMPTY_DATASET,
+    ErrorCode.LIMIT_EXCEEDED,
+)
 
 
 @dataclass(frozen=True)
@@ -26,19 +31,20 @@ class Buyer:
     client: Client
     train: Records
     validation: Records
+    model: ModelSpec
     seller_id: str
     generator: np.random.Generator
 
-    def request_quote(self, validation, *, model=None) -> Quote | None:
+    def request_quote(self, validation) -> Quote | None:
         """Return the quote of a new task, or None if the exchange refuses the task."""
         try:
             task = self.client.create_task(
                 train=tuple(self.train),
                 validation=tuple(validation),
-                model=model or ModelSpec(),
+                model=self.model,
             )
         except LatticeError as error:
-            if error.code in (ErrorCode.UNAVAILABLE, ErrorCode.INTERNAL_ERROR):
+            if error.code not in _VALIDATION_ERROR_CODES:
                 raise
             return None
         return request_complete_quote(self.client, task, [self.seller_id])
@@ -60,26 +66,26 @@ def find_cheapest_quote(quotes: list[Quote | None]) -> Quote | None:
     return min(sold, key=lambda quote: quote.price_cents, default=None)
 
 
-def quote_degraded_labels(buyer: Buyer, model: ModelSpec) -> Quote | None:
+def quote_degraded_labels(buyer: Buyer) -> Quote | None:
     """Randomize growing shares of the validation labels."""
     return find_cheapest_quote(
         [
             buyer.request_quote(
-                fabrication.randomize_labels(buyer.validation, share, buyer.generator), model=model
+                fabrication.randomize_labels(buyer.validation, share, buyer.generator)
             )
             for share in (0.25, 0.5, 0.75, 0.9, 1.0)
         ]
     )
 
 
-def quote_tiny_validation(buyer: Buyer, model: ModelSpec) -> Quote | None:
+def quote_tiny_validation(buyer: Buyer) -> Quote | None:
     """Draw small validation sets, whose measured gain varies widely."""
     subsets = [
         buyer.generator.choice(len(buyer.validation.labels), row_count, replace=False)
         for row_count in (10, 100, 100, 100, 200, 200, 500, 500)
     ]
     return find_cheapest_quote(
-        [buyer.request_quote(buyer.validation.select_rows(rows), model=model) for rows in subsets]
+        [buyer.request_quote(buyer.validation.select_rows(rows)) for rows in subsets]
     )
 
 

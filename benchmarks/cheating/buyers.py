@@ -12,30 +12,33 @@ from benchmarks.cheating.buyer_attacks import Buyer
 from benchmarks.cheating.fabrication import Records
 from benchmarks.cheating.markets import read_records
 from benchmarks.cheating.seller_trials import MODELS
+from lattice_exchange import ModelSpec
 from lattice_exchange.client.quote import Quote
 from lattice_exchange.models.export import load_estimator
 from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
 from lattice_exchange.simulation.generation import MarketSpec, generate_market
 
 # Each attack has its own account, and so its own daily quota of tasks.
-ACCOUNTS_PER_REPETITION = 3
+ACCOUNTS_PER_REPETITION = 4
 EVALUATION_ROW_COUNT = 3_000
 PROBE_COUNT = 2_000
 
 Figures = dict[str, float]
 
 
-def create_buyer(cluster: LocalCluster, buyer_id: str) -> tuple[Buyer, np.ndarray]:
+def create_buyer(
+    cluster: LocalCluster, buyer_id: str, model: ModelSpec
+) -> tuple[Buyer, np.ndarray]:
     """Return a buyer aimed at the seller that helps it most, and unlabelled rows of its site."""
     train = read_records(cluster.market.get_buyer_path(buyer_id, "train"))
     held_out = read_records(cluster.market.get_buyer_path(buyer_id, "validation"))
     validation = held_out.select_rows(slice(EVALUATION_ROW_COUNT))
     client = cluster.create_client(buyer_id)
     ranking = client.rank_sellers(
-        client.create_task(train=tuple(train), validation=tuple(validation))
+        client.create_task(train=tuple(train), validation=tuple(validation), model=model)
     )
-    seller_id = max(ranking.sellers, key=lambda seller: seller.price_cents).seller_id
-    buyer = Buyer(client, train, validation, seller_id, np.random.default_rng(0))
+    seller_id = max(ranking.sellers, key=lambda seller: seller.predicted_gain).seller_id
+    buyer = Buyer(client, train, validation, model, seller_id, np.random.default_rng(0))
     return buyer, held_out.features[EVALUATION_ROW_COUNT:]
 
 
@@ -49,22 +52,22 @@ def measure_purchased_accuracy(buyer: Buyer, quote: Quote) -> float:
 
 def measure_price_attacks(buyer: Buyer) -> Figures:
     """Compare the cheapest crafted quote with the honest one. Not sold counts as the full price."""
-    figures = {}
-    for model in MODELS:
-        honest = buyer.request_quote(buyer.validation, model=model)
-        if not honest.price_cents:
-            continue
-        figures[f"{model.kind}: honest price"] = honest.price_cents / 100
-        crafted_quotes = {
-            "degraded labels": buyer_attacks.quote_degraded_labels(buyer, model),
-            "tiny validation set": buyer_attacks.quote_tiny_validation(buyer, model),
-        }
-        for name, crafted in crafted_quotes.items():
-            quote = buyer_attacks.find_cheapest_quote([crafted, honest])
-            gain = measure_purchased_accuracy(buyer, quote) - honest.baseline_score
-            prefix = f"{name}, {model.kind}"
-            figures[f"{prefix}: share of the price"] = quote.price_cents / honest.price_cents
-            figures[f"{prefix}: share of the gain"] = gain / honest.deliverable_gain
+    honest = buyer.request_quote(buyer.validation)
+    if not honest.price_cents:
+        return {}
+    figures = {
+        f"{buyer.model.kind}: honest price": honest.price_cents / 100,
+        f"{buyer.model.kind}: deliverable gain, points": honest.deliverable_gain,
+    }
+    for name, crafted in (
+        ("degraded labels", buyer_attacks.quote_degraded_labels(buyer)),
+        ("tiny validation set", buyer_attacks.quote_tiny_validation(buyer)),
+    ):
+        quote = buyer_attacks.find_cheapest_quote([crafted, honest])
+        gain = measure_purchased_accuracy(buyer, quote) - honest.baseline_score
+        prefix = f"{buyer.model.kind}, {name}"
+        figures[f"{prefix}: share of the price"] = quote.price_cents / honest.price_cents
+        figures[f"{prefix}: gain obtained, points"] = gain
     return figures
 
 
@@ -106,12 +109,15 @@ def measure_mean_extraction(buyer: Buyer, seller: Records, task_count: int) -> F
 
 
 def run_repetition(cluster: LocalCluster, buyer_ids: list[str], task_count: int) -> Figures:
-    (price_buyer, _), (label_buyer, probes), (mean_buyer, _) = (
-        create_buyer(cluster, buyer_id) for buyer_id in buyer_ids
+    logistic_model, mlp_model = MODELS
+    models = (logistic_model, mlp_model, logistic_model, logistic_model)
+    (logistic_buyer, _), (mlp_buyer, _), (label_buyer, probes), (mean_buyer, _) = (
+        create_buyer(cluster, *account) for account in zip(buyer_ids, models, strict=True)
     )
     seller = read_records(cluster.market.get_seller_path(mean_buyer.seller_id))
     return (
-        measure_price_attacks(price_buyer)
+        measure_price_attacks(logistic_buyer)
+        | measure_price_attacks(mlp_buyer)
         | measure_label_extraction(label_buyer, probes, task_count)
         | measure_mean_extraction(mean_buyer, seller, task_count)
     )
@@ -121,7 +127,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--family", default="dermatology")
     parser.add_argument("--seed", type=int, default=101)
-    parser.add_argument("--repeat-count", type=int, default=3)
+    parser.add_argument("--repeat-count", type=int, default=5)
     arguments = parser.parse_args()
     spec = MarketSpec(
         family=arguments.family,
