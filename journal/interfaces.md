@@ -1,0 +1,60 @@
+# The SDK's retries, the local cluster and the console
+
+## What an SDK error may claim
+
+Problem: a payment is retried across nodes, and the last attempt's error says nothing about the
+earlier ones. If attempt 1 loses its response and attempt 2 is refused a connection, "unavailable"
+would tell the buyer that no money moved.
+
+Choice: the transport remembers whether any attempt may have reached a handler. For the three routes
+that move funds, the final error then becomes `outcome_unknown`, unless it came from the ledger,
+whose refusals are final for a key. A 401 or 429 after a lost response counts as unknown too.
+
+Node choice, in the order tried:
+
+1. Stay with one random node until it fails. Every node then prepares and caches every task.
+2. Rendezvous hashing on the task ID. A hot task then loads a single node.
+3. Rendezvous hashing that spills to the next node above two outstanding requests. Kept.
+
+A paused node keeps its connections open, so only a timeout reveals it. One short timeout would also
+cut off a slow first quote. A request therefore gets 20 s while another node is untried, and the
+full timeout at the last. With one of two nodes paused, a search and a payment took 21.4 s, against
+0.4 to 1.1 s without a fault.
+
+## Knowing which processes belong to a cluster
+
+Problem: `cluster down` must end orphans of a killed process, and must not signal a process that
+reuses a PID. Each process leads a session and works in its own directory. The session finds
+descendants after the leader has died, and the working directory proves identity. Start times were
+rejected because they shift with the system clock, and say nothing about orphans.
+
+Wrong guess: that `with LocalCluster(...)` was enough for tests. The first test run that hit its
+timeout left four clusters running, because SIGTERM runs no `__exit__`. A watchdog now waits on a
+pipe from the owner and runs `cluster down` when it closes, which also covers SIGKILL.
+
+Ports come from below the ephemeral range, or an outgoing connection could take one while its
+server restarts. Servers bind seconds after the choice, so the chooser holds the UDP port of the
+same number to exclude concurrent clusters.
+
+`up` first returned as soon as the replica set had a primary. A second fault right after it would
+then have found the restarted replica still catching up, so it now waits for all three to vote.
+
+## A market for system tests
+
+The first tests used a synthetic family with similar sellers. Privacy noise is never seeded, and one
+test in 59 failed because a seller's Shapley value came out at zero and it was not sold. In the
+second market each seller held only a site of its own. An MLP then gained only 1.7 to 2.1 points
+from a single seller, and with two sellers in the market nothing was sold. In the third, which the
+tests use, each seller also holds the buyer's site: a single seller gains 18 to 19 points and a pair
+30, for both models.
+
+## The demo's ground truth
+
+With 8 BLAS threads on a saturated machine, the demo's logistic regression on 330,000 rows had used
+20 CPU-minutes without finishing. With one thread it takes 16 CPU-seconds, so the demo uses one.
+
+## Console
+
+Server-rendered pages with no scripts, whose handlers call the API's own handlers. A separate
+single-page application would need a build step, and a separate data path would need its own access
+checks. Sessions are in the store, because a signed cookie cannot be ended by signing out.
