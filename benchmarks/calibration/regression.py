@@ -14,11 +14,11 @@ ConsensusRows = tuple[FloatArray, FloatArray, IntArray]
 """Opinions on some rows, the regime, and the classes that the trained model chose there."""
 
 COVERAGE = 0.9
-_CENTER_COUNT = 400
-_KERNEL_PRECISION = 0.015
-_LINEAR_PENALTY = 0.5
-_KERNEL_PENALTY = 0.3
-_REWEIGHTING_COUNT = 12
+_CENTER_COUNT = 1_000
+_KERNEL_PRECISION = 0.014
+_LINEAR_PENALTY = 2.0
+_KERNEL_PENALTY = 0.2
+_REWEIGHTING_COUNT = 8
 
 
 def fit_consensus(samples: Sequence[ConsensusRows]) -> FloatArray:
@@ -78,7 +78,7 @@ def fit_width(regression: Regression, covariates: FloatArray, residuals: FloatAr
     weights = np.zeros(basis.shape[1])
     weights[0] = np.log(magnitudes.mean())
     curvature = basis.T @ basis + penalty
-    for _ in range(4 * _REWEIGHTING_COUNT):
+    for _ in range(6 * _REWEIGHTING_COUNT):
         gradient = basis.T @ (1 - magnitudes * np.exp(-basis @ weights)) + penalty @ weights
         weights -= 0.5 * np.linalg.solve(curvature, gradient)
     weights[0] += np.log(np.quantile(magnitudes * np.exp(-basis @ weights), COVERAGE))

@@ -197,7 +197,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output_directory", type=Path)
     parser.add_argument("--real", type=Path, required=True)
-    parser.add_argument("--count", type=int, default=252)
+    parser.add_argument("--count", type=int, default=240)
     parser.add_argument("--processes", type=int)
     options = parser.parse_args()
     options.output_directory.mkdir(parents=True, exist_ok=True)

@@ -4,6 +4,7 @@ import math
 
 import numpy as np
 
+from lattice_exchange.models.metrics import Scorer
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.mix import Mix
 from lattice_exchange.valuation.predictors import Predictions
@@ -28,6 +29,45 @@ def describe_regime(task: PreparedTask, mix: Mix, predictions: Predictions) -> d
         "seller_count": math.log(masses.sum() ** 2 / (masses @ masses)) - 0.3,
         "buyer_row_count": math.log(mix.buyer_row_count / 700),
         "buyer_row_weight": math.log(mix.buyer_row_weight) / 4,
+    }
+
+
+def describe_agreement(
+    scorer: Scorer, consensus: FloatArray, models: dict[str, FloatArray]
+) -> dict[str, float]:
+    """Return how often each of `models` contradicts the consensus, and how overconfident it is."""
+    choices, rows = consensus.argmax(axis=0), np.arange(len(scorer.labels))
+    is_correct = choices == scorer.labels
+    own = consensus[scorer.labels, rows]
+    covariates = {
+        "soft_margin": compress_points(100 * float((own - is_correct) @ scorer.row_weights)),
+        "ambiguity": float((own * (1 - own)) @ scorer.row_weights),
+    }
+    for name, probabilities in models.items():
+        confidences = probabilities.max(axis=0)
+        disagreement = np.mean(probabilities[choices, rows] < confidences)
+        accuracy = np.mean(probabilities[scorer.labels, rows] >= confidences)
+        covariates[f"{name}_disagreement"] = math.log(disagreement + 0.01)
+        covariates[f"{name}_overconfidence"] = float(confidences.mean() - accuracy)
+    return covariates
+
+
+def describe_class_balance(
+    scorer: Scorer, consensus: FloatArray, seller_shares: FloatArray, row_count: float
+) -> dict[str, float]:
+    """Compare the classes of the sellers, of the validation set and of the consensus's choices."""
+    class_count = len(consensus)
+    true_shares, chosen_shares = (
+        np.bincount(labels, minlength=class_count) / len(labels)
+        for labels in (scorer.labels, consensus.argmax(axis=0))
+    )
+    row_shares = seller_shares[scorer.labels]
+    return {
+        "class_balance": float(scorer.row_weights @ np.log(class_count * row_shares + 1e-2)),
+        "rare_class_share": float(scorer.row_weights @ (1 / (1 + row_count * row_shares / 500))),
+        "seller_imbalance": float(np.abs(seller_shares - true_shares).sum()),
+        "choice_imbalance": float(np.abs(chosen_shares - true_shares).sum()),
+        "majority_bias": float((chosen_shares - true_shares) @ seller_shares),
     }
 
 

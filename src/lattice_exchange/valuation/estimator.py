@@ -21,6 +21,8 @@ from lattice_exchange.valuation.calibration import Calibration, Stage
 from lattice_exchange.valuation.covariates import (
     compress_points,
     compute_buyer_influence,
+    describe_agreement,
+    describe_class_balance,
     describe_regime,
     stack_opinions,
 )
@@ -179,37 +181,31 @@ def build_anchor(
     predictions = evidence.predictions
     row_values = scorer.score_rows(consensus)
     score = 100 * float(row_values @ scorer.row_weights)
-    checkpoint_scores = [scorer.score(np.exp(model)) for model in predictions.checkpoints]
+    checkpoints = [np.exp(model) for model in predictions.checkpoints]
+    checkpoint_scores = [*map(scorer.score, checkpoints)]
     law = fit_scaling_law(
         checkpoint_scores, predictions.effective_size, evidence.distance, joint_curves
     )
-    models = {"mixture": predictions.mixture}
+    log_models = {"mixture": predictions.mixture}
     if evidence.stage != "logistic":
-        models["linear"], models["quadratic"] = predictions.linear, predictions.quadratic
-        models["teacher"] = predictions.teacher
-        models |= {f"twin_{index}": twin for index, twin in enumerate(evidence.twins)}
-    scores = {name: scorer.score(np.exp(model)) for name, model in models.items()}
+        log_models["linear"], log_models["quadratic"] = predictions.linear, predictions.quadratic
+        log_models["teacher"] = predictions.teacher
+        log_models |= {f"twin_{index}": twin for index, twin in enumerate(evidence.twins)}
+    models = {name: np.exp(model) for name, model in log_models.items()}
+    scores = {name: scorer.score(model) for name, model in models.items()}
     scores |= {"pilot": checkpoint_scores[-1], "baseline": baseline_score}
-
-    rows = np.arange(len(scorer.labels))
-    own_probabilities = consensus[scorer.labels, rows]
-    seller_shares = predictions.class_shares[scorer.labels]
-    class_count = len(consensus)
+    models |= {"pilot": checkpoints[-1], "early": checkpoints[0], "baseline": evidence.baseline}
     deviations = (row_values - score / 100) * scorer.row_weights
     covariates = {
+        "score": score,
         **{f"{name}_margin": compress_points(value - score) for name, value in scores.items()},
         "law_projection": compress_points(law.project_gain(evidence.row_count)),
-        "has_pilots": float(bool(predictions.pilots)),
         "distance": math.log(evidence.distance + 0.1),
-        "class_balance": float(scorer.row_weights @ np.log(class_count * seller_shares + 1e-2)),
-        "rare_class_share": float(
-            scorer.row_weights @ (1 / (1 + evidence.row_count * seller_shares / 500))
-        ),
-        "buyer_influence": float(compute_buyer_influence(predictions).mean()),
-        "score": score,
-        "soft_margin": compress_points(100 * float(own_probabilities @ scorer.row_weights) - score),
-        "ambiguity": float((own_probabilities * (1 - own_probabilities)) @ scorer.row_weights),
         "sampling_error": math.log(100 * float(np.linalg.norm(deviations)) + 0.05),
+        "has_pilots": float(bool(predictions.pilots)),
+        "buyer_influence": float(compute_buyer_influence(predictions).mean()),
+        **describe_agreement(scorer, consensus, models),
+        **describe_class_balance(scorer, consensus, predictions.class_shares, evidence.row_count),
         **evidence.regime,
     }
     return Anchor(score, row_values, law, covariates)
