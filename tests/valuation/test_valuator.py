@@ -58,8 +58,7 @@ def tables():
     }
 
 
-@pytest.fixture(scope="module")
-def market(tables):
+def build_test_market(tables):
     rng = np.random.default_rng(0)
     evidence = {
         seller_id: simulate_evidence(
@@ -81,6 +80,11 @@ def market(tables):
         for sequence, (seller_id, (sketch, pilots)) in enumerate(evidence.items())
     ]
     return build_market(CONTEXT, profiles, [])
+
+
+@pytest.fixture(scope="module")
+def market(tables):
+    return build_test_market(tables)
 
 
 @pytest.fixture(scope="module", params=[LOGISTIC, MLP], ids=["logistic", "mlp"])
@@ -126,6 +130,17 @@ def test_copies_public_data_and_harmful_sellers_are_not_sold(market, task):
     assert market.summary.original_ids == {"clone": "good"}
 
 
+def test_a_common_shift_does_not_hide_a_copy(tables):
+    shift = np.random.default_rng(0).normal(0, 0.15, 32)
+    shifted = {key: (tables[key][0] + shift, tables[key][1]) for key in ("clone", "reseller")}
+    independent = {"original": tables["good"], "other": tables["twin_site"]}
+
+    summary = build_test_market(independent | shifted).summary
+
+    assert summary.original_ids == {"clone": "original"}
+    assert summary.reference_copy_ids == {"reseller"}
+
+
 def test_sellers_that_only_help_together_are_sold_together(market, task):
     assert value_sellers(market, task, "low_classes").predicted_gain < -1
 
@@ -158,6 +173,27 @@ def test_small_groups_are_withheld_and_the_others_average_to_the_gain(market, ta
     assert sorted(valuation.group_gains) == [0, 1]
     for gains in (valuation.group_gains, valuation.class_gains):
         assert np.mean(list(gains.values())) == pytest.approx(valuation.predicted_gain, abs=1)
+
+
+def test_gains_of_near_copies_of_one_row_are_withheld(market):
+    features, labels = VALIDATION[0].copy(), VALIDATION[1]
+    is_copy = labels == 0
+    features[is_copy] = features[0] + np.random.default_rng(0).normal(0, 0.05, (is_copy.sum(), 32))
+    data = TaskData(*TRAIN, features, labels, LOGISTIC, validation_groups=is_copy.astype(int))
+
+    valuation = value_sellers(market, prepare_task(CONTEXT, data), "good")
+
+    assert (sorted(valuation.group_gains), sorted(valuation.class_gains)) == ([0], [1, 2, 3])
+
+
+def test_the_mlp_reserve_includes_the_pilot_and_is_capped_at_the_median(market):
+    operator_gains = market.profiles["good"].operator_gains
+    mlp_gains = [profile.operator_gains["mlp"] for profile in market.profiles.values()]
+
+    assert operator_gains["mlp"] > operator_gains["logistic_regression"]
+    assert max(market.get_reserve_gain(key, "mlp") for key in market.profiles) == np.median(
+        mlp_gains
+    )
 
 
 def test_optimized_weighting_limits_the_harm_of_a_bad_seller(market, task):

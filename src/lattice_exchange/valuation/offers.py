@@ -94,7 +94,7 @@ def build_offer(
     amounts = compute_line_amounts(
         priced_gain,
         [shares[profile.seller_id] for profile in mix.profiles],
-        [min(p.operator_gain, market.summary.max_reserve_gain) for p in mix.profiles],
+        [market.get_reserve_gain(p.seller_id, session.task.model.kind) for p in mix.profiles],
         tariff,
     )
     lines = tuple(

@@ -23,13 +23,10 @@ class OperatorTask:
     validation_inputs: FloatArray
     scorer: Scorer
 
-    def compute_gain(self, weights: FloatArray) -> float:
-        """Return the gain of the logistic model `weights` over the baseline, in points."""
-        score, baseline_score = (
-            self.scorer.score(model @ self.validation_inputs.T)
-            for model in (weights, self.baseline_weights)
-        )
-        return score - baseline_score
+    def compute_gain(self, logits: FloatArray) -> float:
+        """Return the gain, in points, of a model with these `logits` on `validation_inputs`."""
+        baseline_score = self.scorer.score(self.baseline_weights @ self.validation_inputs.T)
+        return self.scorer.score(logits) - baseline_score
 
 
 def build_operator_task(inputs: FloatArray, labels: IntArray, class_count: int) -> OperatorTask:

@@ -7,12 +7,14 @@ from typing import Self
 
 import numpy as np
 
-from lattice_exchange.models.network import Architecture
+from lattice_exchange.models.network import Architecture, compute_logits
 from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.protocol.specs import ModelKind
 from lattice_exchange.valuation.context import MarketContext
 from lattice_exchange.valuation.distance import Embedding, embed_moments
 from lattice_exchange.valuation.gaussian import SiteDensity
 from lattice_exchange.valuation.moments import ClassMoments
+from lattice_exchange.valuation.operator_task import OperatorTask
 from lattice_exchange.valuation.pilots import PilotResult, decode_parameters
 from lattice_exchange.valuation.prior import MarketPrior
 from lattice_exchange.valuation.sketch import decode_sketch, denoise_moments
@@ -56,7 +58,8 @@ class SellerProfile:
         released_means: Class means before shrinkage, for clone detection.
         mean_variances: The privacy noise variance of one entry of each class's released mean.
         linear_weights: The logistic surrogate of this seller.
-        operator_gain: That surrogate's gain on the operator's task, in points.
+        operator_gains: The gain on the operator's task, in points, by the kind of model sold: that
+            surrogate's, or for the MLP the better of it and the pilot.
     """
 
     seller_id: str
@@ -70,7 +73,7 @@ class SellerProfile:
     embedding: Embedding
     density: SiteDensity
     linear_weights: FloatArray
-    operator_gain: float
+    operator_gains: dict[ModelKind, float]
     logistic_pilot: PilotCurve | None
     mlp_pilot: PilotCurve | None
 
@@ -113,7 +116,18 @@ def build_seller_profile(
         embedding=embed_moments(moments),
         density=SiteDensity.from_moments(moments),
         linear_weights=weights,
-        operator_gain=operator_task.compute_gain(weights),
+        operator_gains=_measure_operator_gains(operator_task, weights, curves.get(True)),
         logistic_pilot=curves.get(False),
         mlp_pilot=curves.get(True),
     )
+
+
+def _measure_operator_gains(
+    task: OperatorTask, linear_weights: FloatArray, mlp_pilot: PilotCurve | None
+) -> dict[ModelKind, float]:
+    linear_gain = mlp_gain = task.compute_gain(linear_weights @ task.validation_inputs.T)
+    if mlp_pilot is not None:
+        inputs = task.validation_inputs[:, :-1]
+        logits = compute_logits(mlp_pilot.parameters[-1], mlp_pilot.architecture, inputs)
+        mlp_gain = max(linear_gain, task.compute_gain(logits))
+    return {"logistic_regression": linear_gain, "mlp": mlp_gain}

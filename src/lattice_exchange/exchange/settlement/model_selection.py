@@ -28,9 +28,8 @@ def select_model(
     """Return the best of the model from stored evidence and each job's last checkpoint."""
     market = worker_state.load_market(files)
     seller_ids = [line.seller_id for line in quote.lines]
-    stored = build_deliverable_model(
-        worker_state.load_context(files), worker_state.load_task(task_file), market, seller_ids
-    )
+    task = worker_state.load_task(task_file)
+    stored = build_deliverable_model(worker_state.load_context(files), task, market, seller_ids)
     source: ModelSource = "surrogate"
     gain = stored.gain
     model = PurchasedModel(stored.architecture, encode_parameters(stored.parameters))
@@ -43,7 +42,7 @@ def select_model(
             source, gain, model = "training_job", trained_gain, trained
     reserve_cents = {
         seller_id: compute_reserve_cents(
-            min(market.profiles[seller_id].operator_gain, market.summary.max_reserve_gain), tariff
+            market.get_reserve_gain(seller_id, task.model.kind), tariff
         )
         for seller_id in seller_ids
     }
