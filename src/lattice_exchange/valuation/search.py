@@ -20,7 +20,8 @@ from lattice_exchange.valuation.types import Tariff, ValuationRequest
 _NEAREST_COUNT = 96
 _SHORTLIST_COUNT = 8
 _BEAM_WIDTH = 3
-_FINALIST_COUNT = 4
+# The proxy imitates an MLP, so it ranks logistic mixes worse; those are also cheaper to estimate.
+_FINALIST_COUNTS = {"logistic_regression": 7, "mlp": 4}
 _MAX_ATTEMPT_COUNT = 16
 # A seller must add this many points to be worth another line.
 _LINE_COST = 0.05
@@ -59,7 +60,7 @@ def search_mixes(
         if offer.lines and offer.price_cents <= budget_cents:
             entry = session.estimate_mix(market, [market.profiles[key] for key in shares])
             finalists[tuple(shares)] = shares, entry
-        if len(finalists) == _FINALIST_COUNT:
+        if len(finalists) == _FINALIST_COUNTS[session.task.model.kind]:
             break
     if not finalists:
         return SearchResult({}, 0.0)

@@ -101,7 +101,8 @@ def train_briefly(
     sizes = (_SELLER_BATCH_SIZE, _BUYER_BATCH_SIZE)
     row_weights = np.repeat(np.divide(masses, sizes) / sum(masses), sizes).astype(np.float32)
     inputs = np.vstack([sellers.inputs, buyer.inputs])
-    targets = np.hstack([sellers.targets, buyer.targets])
+    # One row's targets are contiguous here, so a batch reads one cache line a row.
+    targets = np.ascontiguousarray(np.hstack([sellers.targets, buyer.targets]).T)
     batches = np.hstack(
         [
             rng.integers(len(sellers.inputs), size=(step_count, sizes[0])),
@@ -115,7 +116,7 @@ def train_briefly(
             parameters,
             architecture,
             inputs.take(indices, axis=0),
-            targets.take(indices, axis=1),
+            targets.take(indices, axis=0).T,
             row_weights=row_weights,
         )
         gradient += l2_penalty / sum(masses) * parameters
