@@ -28,6 +28,7 @@ from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.protocol.tls import create_anonymous_context
 from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
 from lattice_exchange.simulation.generation import MarketSpec, generate_market
+from lattice_exchange.simulation.market_directory import MarketDirectory
 
 REPEAT_COUNT = 3
 BUYER_ID = "b0000"
@@ -63,9 +64,14 @@ def write_market(directory: Path, scenario: Scenario) -> None:
         validation_rows=scenario.validation_row_count,
     )
     manifest = generate_market(directory, spec)
+    random = np.random.default_rng(0)
+    train_path = MarketDirectory(directory).get_buyer_path(BUYER_ID, "train")
+    train = dict(np.load(train_path))
+    # With half of its labels shuffled, a training set of any size leaves something to buy.
+    random.shuffle(train["labels"][::2])
+    np.savez(train_path, **train)
     if scenario.input_width is None:
         return
-    random = np.random.default_rng(0)
     mixing = random.standard_normal((manifest.width, scenario.input_width), np.float32)
     for path in directory.rglob("*.npz"):
         with np.load(path) as arrays:

@@ -114,6 +114,19 @@ def test_only_the_last_untried_node_gets_the_full_timeout(network):
     assert timeouts == [failover_timeout, failover_timeout, 99]
 
 
+def test_upload_skips_a_silent_node_and_then_gets_the_full_timeout(network):
+    outcomes = (httpx.ReadTimeout("paused"), httpx.Response(200), build_refusal(400, "wrong_width"))
+    rows = ([[0.0], [1.0]], [0, 1])
+
+    with pytest.raises(InputError):
+        network.connect(*outcomes, timeout_seconds=99).create_task(train=rows, validation=rows)
+
+    silent_probe, answered_probe, upload = network.requests
+    assert (silent_probe.url.path, answered_probe.url.path) == ("/health", "/health")
+    assert silent_probe.url.port != answered_probe.url.port == upload.url.port
+    assert upload.extensions["timeout"]["read"] == 99
+
+
 def test_lost_response_is_retried_with_the_same_generated_key(network):
     client = network.connect(RESPONSE_LOST, build_payment("settled"))
 

@@ -165,10 +165,15 @@ class Transport:
         self, api_url: str, request: _Request, has_untried_node: bool
     ) -> bytes | _Failure:
         timeout_seconds = self._timeout_seconds
-        if has_untried_node:
+        if has_untried_node and not request.route.is_upload:
             timeout_seconds = min(timeout_seconds, FAILOVER_TIMEOUT_SECONDS)
         media_type = MESSAGEPACK_MEDIA_TYPE if request.route.is_upload else "application/json"
         try:
+            if has_untried_node and request.route.is_upload:
+                # An upload can take minutes, and every node would repeat its work after a failover.
+                self._http.get(
+                    api_url + api_routes.GET_HEALTH.path, timeout=CONNECT_TIMEOUT_SECONDS
+                )
             response = self._http.request(
                 request.route.method,
                 api_url + request.path,

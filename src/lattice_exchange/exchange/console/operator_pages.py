@@ -7,8 +7,11 @@ from litestar.response import Redirect
 
 from lattice_exchange.exchange.console.context import PAGE_SIZE, PageContext, build_redirect
 from lattice_exchange.exchange.endpoints import Cursor
+from lattice_exchange.exchange.paging import slice_page
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api_operator import AuditReview, PartyUpdate, SettingsUpdate
+
+_SELLER_PAGE_SIZE = 100
 
 
 async def render_overview(page: PageContext) -> Response[str]:
@@ -29,11 +32,12 @@ async def update_settings(page: PageContext) -> Redirect:
 
 
 @get("/sellers")
-async def show_sellers(page: PageContext) -> Response[str]:
+async def show_sellers(page: PageContext, cursor: Cursor = None) -> Response[str]:
     """Show each seller's state, connection and spent privacy budget."""
     status = await page.call_api(api_routes.GET_CLUSTER_STATUS)
     parties = {party.party_id: party for party in page.call.node.directory.list_parties()}
-    return page.render_page("operator_sellers.html", sellers=status.sellers, parties=parties)
+    sellers = slice_page(status.sellers, lambda seller: seller.seller_id, cursor, _SELLER_PAGE_SIZE)
+    return page.render_page("operator_sellers.html", sellers=sellers, parties=parties)
 
 
 @post("/sellers/{seller_id:str}")
