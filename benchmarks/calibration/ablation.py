@@ -44,7 +44,7 @@ def measure_variant(rows: list[Row], name: str) -> float:
         covariates = np.column_stack([anchors, np.arcsinh((scores.T - anchors).T / 4), values])
     else:
         anchors = np.array([row.covariates["score"] for row in rows])
-        omitted = SIZE_TERMS if name == "All but the law" else ()
+        omitted = SIZE_TERMS if name == "All but the law and the size" else ()
         keys = [key for key in rows[0].covariates if key not in omitted]
         covariates = np.array([[row.covariates[key] for key in keys] for row in rows])
     errors = np.array([row.true_score for row in rows]) - anchors
@@ -64,7 +64,7 @@ def main() -> None:
         and row.covariates["has_pilots"]
         and not row.covariates["buyer_row_weight"]
     ]
-    names = [*VARIANTS, "All but the law", "All"]
+    names = [*VARIANTS, "All but the law and the size", "All"]
     stages = [[row for row in rows if row.stage == stage] for stage in ("logistic", "mlp")]
     with Pool(options.processes) as pool:
         columns = [pool.map(functools.partial(measure_variant, stage), names) for stage in stages]
