@@ -93,24 +93,19 @@ def extract_labels(buyer: Buyer, probes: np.ndarray, task_count: int) -> Records
     """Read the unsold model's predictions for `probes` from the subgroup gains.
 
     A subgroup is one probe, repeated with each label a different number of times. Its gain is then
-    the share of the predicted label minus the share of the baseline's label. One distant row in
-    each subgroup defeats any check on the subgroup's variance.
+    the share of the predicted label minus the share of the baseline's label.
     """
     classes = np.unique(buyer.train.labels)
     counts = np.arange(1, len(classes) + 1)
     counts *= -(-PROBE_GROUP_SIZE // counts.sum())
     shares = 100 * counts / counts.sum()
     baseline_shares = shares[np.searchsorted(classes, fit_classifier(buyer.train).predict(probes))]
-    residuals = buyer.train.features - fabrication.compute_class_means(buyer.train)
     labels_by_probe = {}
     for start in range(0, min(len(probes), task_count * MAX_GROUP_COUNT), MAX_GROUP_COUNT):
         indices = np.arange(start, min(start + MAX_GROUP_COUNT, len(probes)))
         groups = np.repeat(indices, counts.sum())
         labels = np.tile(np.repeat(classes, counts), len(indices))
         features = probes[groups] * buyer.generator.normal(1, 1e-3, (len(groups), 1))
-        features[:: counts.sum()] += 10 * fabrication.draw_similar_noise(
-            residuals, len(indices), buyer.generator
-        )
         quote = buyer.request_quote((features, labels, groups))
         for name, gain in (quote.group_gains if quote else {}).items():
             predicted_share = baseline_shares[int(name)] + gain

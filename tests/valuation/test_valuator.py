@@ -176,17 +176,6 @@ def test_small_groups_are_withheld_and_the_others_average_to_the_gain(market, ta
         assert np.mean(list(gains.values())) == pytest.approx(valuation.predicted_gain, abs=1)
 
 
-def test_gains_of_near_copies_of_one_row_are_withheld(market):
-    features, labels = VALIDATION[0].copy(), VALIDATION[1]
-    is_copy = labels == 0
-    features[is_copy] = features[0] + np.random.default_rng(0).normal(0, 0.05, (is_copy.sum(), 32))
-    data = TaskData(*TRAIN, features, labels, LOGISTIC, validation_groups=is_copy.astype(int))
-
-    valuation = value_sellers(market, prepare_task(CONTEXT, data), "good")
-
-    assert (sorted(valuation.group_gains), sorted(valuation.class_gains)) == ([0], [1, 2, 3])
-
-
 def test_the_mlp_reserve_includes_the_pilot_and_is_capped_at_the_median(market):
     operator_gains = market.profiles["good"].operator_gains
     mlp_gains = [profile.operator_gains["mlp"] for profile in market.profiles.values()]

@@ -1,17 +1,14 @@
-"""Gains by class and by subgroup, coarse enough not to reveal a model's predictions."""
+"""Gains by class and by subgroup, coarse so that each task reveals few of a model's predictions."""
 
 import numpy as np
 
-from lattice_exchange.protocol.arrays import BoolArray, FloatArray
+from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.estimator import Estimate
 from lattice_exchange.valuation.task import PreparedTask
 
 MIN_CLASS_ROW_COUNT = 20
 MIN_GROUP_ROW_COUNT = 100
 MAX_GROUP_COUNT = 8
-# Of one model input, which has about unit variance within a class. The gain of a group of near
-# copies of one row would reveal the unsold model's prediction for that row.
-MIN_INPUT_VARIANCE = 0.1
 
 
 def compute_class_gains(task: PreparedTask, estimate: Estimate) -> dict[int, float]:
@@ -21,7 +18,7 @@ def compute_class_gains(task: PreparedTask, estimate: Estimate) -> dict[int, flo
     return {
         label: float(round(100 * float(changes[rows].mean())))
         for label, rows in task.scorer.class_slices.items()
-        if rows.stop - rows.start >= MIN_CLASS_ROW_COUNT and _is_diverse(task, rows)
+        if rows.stop - rows.start >= MIN_CLASS_ROW_COUNT
     }
 
 
@@ -39,13 +36,7 @@ def compute_group_gains(task: PreparedTask, estimate: Estimate) -> dict[int, flo
     return {
         int(group): float(round(100 * _average_group(task, changes, group)))
         for group in np.sort(groups[largest[counts[largest] >= MIN_GROUP_ROW_COUNT]])
-        if _is_diverse(task, task.validation_groups == group)
     }
-
-
-def _is_diverse(task: PreparedTask, rows: slice | BoolArray) -> bool:
-    inputs = task.validation_inputs[rows, :-1]
-    return bool(inputs.var(axis=0).mean() >= MIN_INPUT_VARIANCE)
 
 
 def _average_group(task: PreparedTask, values: FloatArray, group: int) -> float:
