@@ -17,7 +17,7 @@ _SOLO_CAUTION = 0.3
 # The proxy is optimistic for logistic regression, and pessimistic for the MLP.
 _UNCERTAIN_PROXY_GAINS = {"logistic_regression": (-2.0, 3.0), "mlp": (-6.0, 2.0)}
 # Sellers that harm alone, such as those with few classes, are sold if together they add this much.
-_MIN_COMPLEMENT_GAIN = 3.0
+_MIN_COMPLEMENT_GAIN = 1.5
 
 
 @dataclass(frozen=True)
