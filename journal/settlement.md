@@ -52,7 +52,8 @@ own verification queue does not count. Otherwise a frozen or overloaded node wou
   turns the sweep into work stealing.
 - With the first estimator, the distilled MLP fell 0.8 points short of `deliverable_gain` on average,
   and 22 of 25 MLP purchases were refunded 19% of their price in all. Logistic models matched their
-  quotes. Refunds kept the buyer whole, but the fault was in the estimate.
+  quotes. Refunds kept the buyer whole, but the fault was in the estimate. With the second
+  estimator and shared jobs, on another market, 4 of 88 MLP purchases were refunded.
 
 ## Outcome audits
 

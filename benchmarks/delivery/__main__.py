@@ -51,6 +51,14 @@ def run_purchases(cluster: LocalCluster, arguments: argparse.Namespace) -> list[
     return records
 
 
+def count_outcome_audits(cluster: LocalCluster) -> int:
+    payment_ids = set()
+    for seller_id in cluster.market.list_seller_ids():
+        with cluster.create_seller_client(seller_id) as client:
+            payment_ids |= {x.payment_id for x in client.iterate_audits() if x.kind == "outcome"}
+    return len(payment_ids)
+
+
 def summarize_group(records: list[PurchaseRecord]) -> dict[str, str]:
     columns = {
         field.name: np.array([getattr(record, field.name) for record in records])
@@ -111,11 +119,13 @@ def main() -> None:
         generate_market(Path(directory, "market"), spec)
         with LocalCluster(Path(directory, "market"), Path(directory, "state"), options) as cluster:
             records = run_purchases(cluster, arguments)
+            outcome_audit_count = count_outcome_audits(cluster)
             with cluster.create_operator_client() as operator:
                 statuses = operator.get_cluster_status().sellers
     if arguments.output_file:
         arguments.output_file.write_text(json.dumps(list(map(dataclasses.asdict, records))))
     print_report(records)
+    print(f"payments with an outcome audit: {outcome_audit_count}")
     epsilons = [status.remaining_budget["spent_epsilon"] for status in statuses]
     print(f"spent epsilon: median {np.median(epsilons):.2f}, largest {max(epsilons):.2f}")
 

@@ -72,7 +72,6 @@ class PresenceView:
 
     Attributes:
         sellers: The presence of each connected seller, by seller ID.
-        version: Rises whenever `sellers` changes.
         published_at: Monotonic time of the latest roster that the store acknowledged.
     """
 
@@ -88,7 +87,6 @@ class PresenceView:
         self.published_at = -math.inf
         self._remote_nodes: dict[str, _RemoteNode] = {}
         self.sellers: dict[str, Presence] = {}
-        self.version = 0
 
     def get_unavailable_reason(
         self, seller_id: str, commitment_id: str, buyer_id: str | None = None
@@ -195,7 +193,6 @@ class PresenceView:
             )
         else:
             self.sellers.pop(seller_id, None)
-        self.version += 1
 
 
 def _build_seller_key(node_id: str, seller_id: str) -> str:
