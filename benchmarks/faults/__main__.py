@@ -35,6 +35,8 @@ from lattice_exchange.simulation.truth_cache import TruthCache
 # From the end of one fault to the start of the next that hits the same role.
 REPLICA_GAP_SECONDS = 12.0
 NODE_GAP_SECONDS = 5.0
+# Every machine must have found the leader before any of them applies the fault.
+LEAD_SECONDS = 0.5
 EXAMPLES_PER_PROMISE = 5
 
 MarketOption = Annotated[Path, typer.Option(envvar="FAULTS_MARKET", resolve_path=True)]
@@ -120,8 +122,8 @@ def inject_faults(
 
     async def run_schedule() -> None:
         async def inject_later(fault, offset_seconds: float) -> None:
-            await asyncio.sleep(start_time + offset_seconds - read_clock())
-            await injector.inject_fault(fault)
+            await asyncio.sleep(start_time + offset_seconds - LEAD_SECONDS - read_clock())
+            await injector.inject_fault(fault, start_time + offset_seconds)
 
         async with asyncio.TaskGroup() as group:
             replica_faults = iterate_faults(list(REPLICA_FAULTS), seed)

@@ -69,8 +69,8 @@ class Injector:
                 finally:
                     self._cluster.signal_process(record.id, signal.SIGCONT)
 
-    async def inject_fault(self, fault: Fault) -> None:
-        """Apply and undo `fault`.
+    async def inject_fault(self, fault: Fault, start_time: float = 0.0) -> None:
+        """Choose the targets of `fault` now, apply it at `start_time`, and undo it.
 
         A replica's fault is skipped unless all replicas are healthy, because the product
         tolerates one lost disk at a time.
@@ -79,6 +79,7 @@ class Injector:
         has_replica_step = any(step.target in REPLICA_TARGETS for step in fault.steps)
         if has_replica_step and (leader_index := await self.find_healthy_leader()) is None:
             return
+        await asyncio.sleep(start_time - read_clock())
         await asyncio.gather(
             *[
                 self._run_step(fault, step, self._records[process_id], leader_index)

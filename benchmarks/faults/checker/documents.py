@@ -10,7 +10,7 @@ from benchmarks.faults.checker.escrow_model import Timeline
 from benchmarks.faults.checker.violations import Violation
 from benchmarks.faults.history import Call, History
 from lattice_exchange.protocol.api_payments import Delivery, Payment, PaymentLine, Receipt
-from lattice_exchange.protocol.api_quotes import Quote, QuoteRequest
+from lattice_exchange.protocol.api_quotes import Quote, QuoteRequest, Task
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.signatures import SignedDocument, decode_document, verify_document
 
@@ -106,7 +106,7 @@ def check_idempotency_keys(history: History) -> Iterator[Violation]:
 
 def check_deliveries(history: History, quotes: dict[str, Quote]) -> Iterator[Violation]:
     """Each settled payment has one final delivery and one model, and refunds its shortfall."""
-    lowest_prices = _find_lowest_prices(quotes.values())
+    lowest_prices = _find_lowest_prices(history.tasks, quotes.values())
     deliveries, model_digests = defaultdict(set), defaultdict(set)
     for call in history.list_calls("get_delivery", outcome="success"):
         if call.delivery.status == "delivered":
@@ -121,7 +121,7 @@ def check_deliveries(history: History, quotes: dict[str, Quote]) -> Iterator[Vio
             yield Violation("delivery", message)
         elif is_settled and (quote := quotes.get(payment.quote_id)):
             [delivery] = results
-            if not _is_refund_correct(delivery, payment, quote, lowest_prices):
+            if not _is_refund_correct(delivery, payment, quote, lowest_prices[quote.task_id]):
                 message = f"{delivery} refunds {payment.refunded_cents} cents for {quote}"
                 yield Violation("delivery", message)
     for call in history.list_calls("get_model"):
@@ -179,12 +179,19 @@ def _has_valid_receipt(payment: Payment, history: History, timeline: Timeline) -
     )
 
 
-def _find_lowest_prices(quotes: Iterable[Quote]) -> dict[str, float]:
-    """Return each seller's cheapest line. No line costs less than its reserve, which is secret."""
-    prices: dict[str, float] = defaultdict(lambda: math.inf)
-    for line in (line for quote in quotes for line in quote.lines):
-        prices[line.seller_id] = min(prices[line.seller_id], line.amount_cents)
-    return prices
+def _find_lowest_prices(tasks: list[Task], quotes: Iterable[Quote]) -> dict[str, dict[str, float]]:
+    """Return, by task, each seller's cheapest line for that kind of model.
+
+    It bounds the seller's reserve, which is secret.
+    """
+    prices_by_kind = defaultdict(lambda: defaultdict(lambda: math.inf))
+    kinds = {task.task_id: task.model.kind for task in tasks}
+    prices_by_task = {}
+    for quote in quotes:
+        prices = prices_by_task[quote.task_id] = prices_by_kind[kinds.get(quote.task_id)]
+        for line in quote.lines:
+            prices[line.seller_id] = min(prices[line.seller_id], line.amount_cents)
+    return prices_by_task
 
 
 def _is_refund_correct(
