@@ -112,7 +112,8 @@ class MarketEvaluation:
         quotes = [quote for quote in run.quotes if quote.metric == metric]
         prices = defaultdict(dict)
         for quote in quotes:
-            if quote.request == "mix":
+            # A quote that leaves a named seller unsold is no price for that mix.
+            if quote.request == "mix" and len(quote.sold_weights) == len(quote.seller_ids):
                 prices[quote.task_index][quote.seller_ids] = quote.price_cents
         return [
             self._compute_regret(quote, prices[quote.task_index], run.distances[quote.task_index])
