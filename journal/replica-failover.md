@@ -29,3 +29,11 @@ Each row includes the changes above it, except the second.
 
 A shorter election timeout would gain at most 0.25 s here, since the fetcher sets the pace, and would
 cause elections on a machine that is merely busy.
+
+## Not explained
+
+One immediate restart of the primary paused settlement for 6.0 s, and its server logs were lost with
+the erased disks. In 110 repeats at 20 payments a second, the pause was 2.1 to 3.5 s in 107 and 4.5 to
+4.7 s in three. Two of those came while the whole machine was stalling. In the third, the servers
+committed again after 2.0 s, so the rest was on the client's side. The last 66 repeats traced the
+client and did not reproduce it.
