@@ -30,8 +30,8 @@ def summarize_period(
         "misses": dict(observations.misses),
         "count_p50_p99_max_ms": summarize_latencies(latencies),
         "core_ms_per_quote": {
-            role: round(1e3 * (seconds - before.cpu_seconds[role]) / quote_count, 1)
-            for role, seconds in after.cpu_seconds.items()
+            role: round(1e3 * seconds / quote_count, 1)
+            for role, seconds in (after.cpu_seconds - before.cpu_seconds).items()
         },
         "body_bytes_per_quote": transferred_bytes // quote_count,
         "memory_mib": {role: round(size) for role, size in after.memory_mib.items()},

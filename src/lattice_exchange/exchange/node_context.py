@@ -120,6 +120,7 @@ async def open_node(config: ExchangeConfig) -> AsyncIterator[NodeContext]:
         node = NodeContext(config, store)
         stack.push_async_callback(node.ledger.close)
         await stack.enter_async_context(node.workers.start_workers([worker_jobs.__name__]))
+        stack.push_async_callback(node.tasks.close)
         stack.push_async_callback(node.valuation_jobs.close)
         async with run_in_background(
             run_periodically(node.directory.refresh, _REFRESH_INTERVAL_SECONDS),

@@ -64,11 +64,51 @@ class TaskService:
         self._prepared_tasks = prepared_tasks
         self._cached_tasks: OrderedDict[str, CachedTask] = OrderedDict()
         self._preparations: KeyedTasks[CachedTask] = KeyedTasks("prepare_task")
+        self._creations: KeyedTasks[Task] = KeyedTasks("create_task")
 
     async def create_task(self, buyer_id: str, request: TaskRequest) -> Task:
-        """Validate, prepare and store a task. Repeating a request returns the stored task."""
+        """Validate, prepare and store a task. Repeating a request returns the stored task.
+
+        The work outlives a caller that times out, and a retry joins it.
+        """
         encoded_request = msgspec.msgpack.encode(request)
         task_id = await asyncio.to_thread(derive_task_id, encoded_request)
+        creation = self._creations.start_task(
+            (buyer_id, task_id), self._store_task, buyer_id, task_id, request, encoded_request
+        )
+        return await asyncio.shield(creation)
+
+    async def get_task(self, buyer_id: str, task_id: str) -> Task:
+        """Return the buyer's task, or raise `not_found`."""
+        task = await self._store.get_object(_build_task_key(buyer_id, task_id), Task)
+        if task is None:
+            raise LatticeError(ErrorCode.NOT_FOUND, f"buyer {buyer_id} has no task {task_id!r}")
+        return task
+
+    async def list_tasks(self, buyer_id: str, cursor: str | None, limit: int) -> Page[Task]:
+        """Return a page of the buyer's tasks, newest first."""
+        return await scan_page(self._store, f"task-history/{buyer_id}/", Task, cursor, limit)
+
+    async def load_task(self, buyer_id: str, task_id: str) -> CachedTask:
+        """Return the task with its prepared form, which is rebuilt if this node lacks it."""
+        key = _build_task_key(buyer_id, task_id)
+        if key in self._cached_tasks:
+            self._cached_tasks.move_to_end(key)
+            return self._cached_tasks[key]
+        preparation = self._preparations.start_task(key, self._restore_task, buyer_id, task_id)
+        return await asyncio.shield(preparation)
+
+    async def get_task_file(self, buyer_id: str, task_id: str) -> CacheFile:
+        """Return the file that `worker_state.load_task` reads."""
+        return (await self.load_task(buyer_id, task_id)).file
+
+    async def close(self) -> None:
+        """Cancel the unfinished creations and preparations."""
+        await asyncio.gather(self._creations.close(), self._preparations.close())
+
+    async def _store_task(
+        self, buyer_id: str, task_id: str, request: TaskRequest, encoded_request: bytes
+    ) -> Task:
         key = _build_task_key(buyer_id, task_id)
         if existing := await self._store.get_object(key, Task):
             return existing
@@ -100,30 +140,6 @@ class TaskService:
         if await self._store.write(puts, expected_revisions={key: None}) is None:
             task = await self.get_task(buyer_id, task_id)
         return self._cache_task(CachedTask(task, file)).task
-
-    async def get_task(self, buyer_id: str, task_id: str) -> Task:
-        """Return the buyer's task, or raise `not_found`."""
-        task = await self._store.get_object(_build_task_key(buyer_id, task_id), Task)
-        if task is None:
-            raise LatticeError(ErrorCode.NOT_FOUND, f"buyer {buyer_id} has no task {task_id!r}")
-        return task
-
-    async def list_tasks(self, buyer_id: str, cursor: str | None, limit: int) -> Page[Task]:
-        """Return a page of the buyer's tasks, newest first."""
-        return await scan_page(self._store, f"task-history/{buyer_id}/", Task, cursor, limit)
-
-    async def load_task(self, buyer_id: str, task_id: str) -> CachedTask:
-        """Return the task with its prepared form, which is rebuilt if this node lacks it."""
-        key = _build_task_key(buyer_id, task_id)
-        if key in self._cached_tasks:
-            self._cached_tasks.move_to_end(key)
-            return self._cached_tasks[key]
-        preparation = self._preparations.start_task(key, self._restore_task, buyer_id, task_id)
-        return await asyncio.shield(preparation)
-
-    async def get_task_file(self, buyer_id: str, task_id: str) -> CacheFile:
-        """Return the file that `worker_state.load_task` reads."""
-        return (await self.load_task(buyer_id, task_id)).file
 
     async def _restore_task(self, buyer_id: str, task_id: str) -> CachedTask:
         task = await self.get_task(buyer_id, task_id)

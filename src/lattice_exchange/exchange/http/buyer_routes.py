@@ -100,7 +100,8 @@ async def _admit_request(call: ApiCall) -> AsyncIterator[str]:
     except TimeoutError:
         raise LatticeError(
             ErrorCode.UNAVAILABLE,
-            f"no result within {timeout_seconds:g} s; retry, or submit it as a valuation job",
+            f"no result within request_timeout_seconds={timeout_seconds:g}; a retry continues a "
+            "task's creation, and a valuation job has no deadline",
         ) from None
 
 
