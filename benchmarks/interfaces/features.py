@@ -30,7 +30,6 @@ from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
 from lattice_exchange.simulation.generation import MarketSpec, generate_market
 from lattice_exchange.simulation.market_directory import MarketDirectory
 
-REPEAT_COUNT = 3
 BUYER_ID = "b0000"
 MIX = ["s0000", "s0001"]
 MODEL = ModelSpec(kind="mlp", l2_penalty=5.0)
@@ -165,9 +164,9 @@ def use_command_line(cluster: LocalCluster, name: str) -> Iterator[str]:
     yield "Statement"
 
 
-def time_features(cluster: LocalCluster) -> None:
+def time_features(cluster: LocalCluster, repeat_count: int) -> None:
     seconds = defaultdict(lambda: defaultdict(list))
-    for repeat_index in range(REPEAT_COUNT):
+    for repeat_index in range(repeat_count):
         for use_interface in (use_sdk, use_http, use_command_line):
             start_time = time.monotonic()
             for feature in use_interface(cluster, f"{use_interface.__name__}-{repeat_index}"):
@@ -181,14 +180,16 @@ def time_features(cluster: LocalCluster) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scenarios", nargs="*", default=list(SCENARIOS), metavar="SCENARIO")
+    parser.add_argument("--repeats", type=int, default=3, help="at most 6, by the task quota")
+    arguments = parser.parse_args()
     options = ClusterOptions(node_count=1, worker_count=2)
-    for name in parser.parse_args().scenarios:
+    for name in arguments.scenarios:
         with tempfile.TemporaryDirectory() as directory:
             market_directory = Path(directory, "market")
             write_market(market_directory, SCENARIOS[name])
             with LocalCluster(market_directory, Path(directory, "state"), options) as cluster:
                 print(f"{name} | SDK / HTTP / CLI")
-                time_features(cluster)
+                time_features(cluster, arguments.repeats)
 
 
 if __name__ == "__main__":
