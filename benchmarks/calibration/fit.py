@@ -14,13 +14,16 @@ from typing import get_args
 
 import numpy as np
 
+from benchmarks.calibration.projection import fit_projection
 from benchmarks.calibration.regression import (
+    COVERAGE,
     ConsensusRows,
     fit_consensus,
     fit_correction,
     fit_width,
 )
 from benchmarks.calibration.samples import Sample, build_samples
+from benchmarks.calibration.simulate import FIRST_PROJECTED_SEED
 from lattice_exchange.models.metrics import Scorer
 from lattice_exchange.protocol.arrays import BoolArray, FloatArray
 from lattice_exchange.protocol.specs import Metric
@@ -45,6 +48,7 @@ class Row:
     covariates: dict[str, float]
     true_score: float
     baseline_score: float
+    projection_covariates: FloatArray
 
 
 def load_samples(path: Path) -> list[Sample]:
@@ -95,7 +99,15 @@ def build_rows(calibration: Calibration, path: Path) -> list[Row]:
                 sample.task_index,
             )
             true_score = scorer.score(sample.true_probabilities)
-            rows.append(Row(*identity, anchor.covariates, true_score, baseline_score))
+            rows.append(
+                Row(
+                    *identity,
+                    anchor.covariates,
+                    true_score,
+                    baseline_score,
+                    sample.projection_covariates,
+                )
+            )
     return rows
 
 
@@ -139,6 +151,27 @@ def fit_regression(rows: list[Row]) -> tuple[Regression, str]:
     return regression, f"| {rows[0].stage} | {rows[0].metric} | {' | '.join(cells)} |"
 
 
+def fit_projected_rows(regression: Regression, rows: list[Row]) -> FloatArray:
+    """Fit what `regression` misses on projected markets, and print the held-out errors."""
+    basis = regression.expand(np.array([list(row.covariates.values()) for row in rows]))
+    errors = np.array([row.true_score - row.covariates["score"] for row in rows])
+    errors -= basis @ regression.correction_weights
+    widths = np.exp(basis @ regression.width_weights)
+    covariates, folds = np.array([row.projection_covariates for row in rows]), get_folds(rows)
+    corrections, further_widths = np.empty((2, len(rows)))
+    for is_held in (folds == fold for fold in np.unique(folds)):
+        model = fit_projection(covariates[~is_held], errors[~is_held], widths[~is_held], COVERAGE)
+        corrections[is_held], further_widths[is_held] = model.predict(covariates[is_held])
+    before, after = np.abs(errors), np.abs(errors - corrections)
+    print(
+        f"| {rows[0].stage} | {rows[0].metric} "
+        f"| {before.mean():.2f}, {np.mean(before <= widths):.0%} "
+        f"| {after.mean():.2f}, {np.mean(after <= np.hypot(widths, further_widths)):.0%} |"
+    )
+    model = fit_projection(covariates, errors, widths, COVERAGE)
+    return np.append(model.weights, model.width_factor)
+
+
 def main() -> None:
     """Run the command."""
     parser = argparse.ArgumentParser(description=__doc__)
@@ -146,7 +179,8 @@ def main() -> None:
     parser.add_argument("--output", type=Path, required=True)
     parser.add_argument("--processes", type=int)
     options = parser.parse_args()
-    paths = sorted(options.market_directory.glob("*.pickle"))
+    all_paths = sorted(options.market_directory.glob("*.pickle"))
+    paths = [path for path in all_paths if int(path.stem) < FIRST_PROJECTED_SEED]
     mlp_stages = ("mlp", "mlp_screening")
     with Pool(options.processes) as pool:
         drawn = [item for items in pool.map(draw_consensus_rows, paths, 1) for item in items]
@@ -156,6 +190,11 @@ def main() -> None:
         arrays = {f"{name}/consensus": fit for name, fit in zip(mlp_stages, fits, strict=True)}
         build_market_rows = functools.partial(build_rows, Calibration(arrays))
         rows = [row for items in pool.map(build_market_rows, paths, 1) for row in items]
+        projected_rows = [
+            row
+            for items in pool.map(build_market_rows, all_paths[len(paths) :], 1)
+            for row in items
+        ]
         keys = [(stage, metric) for stage in get_args(Stage) for metric in get_args(Metric)]
         groups = [[row for row in rows if (row.stage, row.metric) == key] for key in keys]
         results = pool.map(fit_regression, groups, 1)
@@ -165,6 +204,10 @@ def main() -> None:
     for (stage, metric), (regression, line) in zip(keys, results, strict=True):
         print(line)
         arrays |= {f"{stage}/{metric}/{name}": array for name, array in vars(regression).items()}
+    print("Projected markets: held-out MAE and coverage, without and with the further correction")
+    for key, (regression, _) in zip(keys, results, strict=True):
+        group = [row for row in projected_rows if (row.stage, row.metric) == key]
+        arrays[f"{key[0]}/{key[1]}/projection"] = fit_projected_rows(regression, group)
     np.savez_compressed(options.output, **arrays)
 
 

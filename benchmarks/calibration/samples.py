@@ -30,6 +30,7 @@ class Sample:
     labels: IntArray
     baseline_probabilities: FloatArray
     true_probabilities: FloatArray
+    projection_covariates: FloatArray
 
 
 def build_samples(path: Path) -> list[Sample]:
@@ -67,6 +68,7 @@ def build_samples(path: Path) -> list[Sample]:
                     task.scorer.labels,
                     task.baseline_probabilities,
                     outcome.probabilities,
+                    task.projection_covariates,
                 )
                 for outcome in outcomes
                 if len(outcome.probabilities) == market.context.class_count

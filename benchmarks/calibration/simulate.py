@@ -13,12 +13,13 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.calibration.families import RandomFamily, draw_log_uniform
-from lattice_exchange.datasets.transform import fit_transform, quantize_rows
+from lattice_exchange.datasets.transform import MAX_DIMENSION, fit_transform, quantize_rows
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.simulation import sites
 from lattice_exchange.simulation.evidence import simulate_evidence
 from lattice_exchange.simulation.families import FAMILIES
+from lattice_exchange.simulation.families.base import draw_normal
 from lattice_exchange.simulation.ground_truth import LabelledRows
 from lattice_exchange.valuation.context import MarketContext, build_context
 from lattice_exchange.valuation.mix import BUYER_SHARES
@@ -34,6 +35,8 @@ FAMILY_CYCLE = (
 FIRST_SEED = 12_000
 # From this seed on, the buyer's rows are up-weighted, as under `optimized` weighting.
 FIRST_WEIGHTED_SEED = 12_204
+# From this seed on, the public transform drops columns, as it does for wide encoders.
+FIRST_PROJECTED_SEED = 12_240
 SELLER_COUNT = 5
 BUYER_COUNT = 3
 MIX_SIZES = (1, 1, 1, 2, 2, 4)
@@ -110,6 +113,24 @@ def draw_real_rows(path: Path, random: np.random.Generator) -> MarketRows:
     return held[0], sellers, buyers
 
 
+def widen_rows(market: MarketRows, random: np.random.Generator) -> MarketRows:
+    """Pass narrow features through a wider random layer. Tables are cut, to bound the cost."""
+    reference, sellers, buyers = market
+    sellers = [(features[:50_000], labels[:50_000]) for features, labels in sellers]
+    width = reference[0].shape[1]
+    if width > 64 and random.random() < 0.7:
+        return reference, sellers, buyers
+    center, deviations = reference[0].mean(axis=0), reference[0].std(axis=0).mean()
+    weights = draw_normal(random, width, int(random.choice([192, 384, 512])), scale=width**-0.5)
+    bias, noise = random.uniform(0, 2.5), draw_log_uniform(random, 0.05, 0.5)
+
+    def widen(rows: LabelledRows) -> LabelledRows:
+        features = np.maximum((rows[0] - center) / deviations @ weights + bias, 0)
+        return features + draw_normal(random, *features.shape, scale=noise), rows[1]
+
+    return widen(reference), [*map(widen, sellers)], [(widen(a), widen(b)) for a, b in buyers]
+
+
 def _draw_train_size(random: np.random.Generator) -> int:
     return int(draw_log_uniform(random, 250, 2_000))
 
@@ -123,8 +144,14 @@ def simulate_market(seed: int, real_path: Path) -> SimulatedMarket:
         if family == "real"
         else draw_synthetic_rows(family, random)
     )
+    max_dimension = MAX_DIMENSION
+    if seed >= FIRST_PROJECTED_SEED:
+        reference, seller_rows, buyers = widen_rows((reference, seller_rows, buyers), random)
+        max_dimension = min(int(reference[0].shape[1] / random.uniform(1.5, 4)), 128)
     class_count = int(max(labels.max() for _, labels in (reference, *seller_rows))) + 1
-    context = build_context(fit_transform(*reference), *reference, class_count)
+    context = build_context(
+        fit_transform(*reference, max_dimension=max_dimension), *reference, class_count
+    )
     sellers = {f"s{index}": rows for index, rows in enumerate(seller_rows)}
     evidence = {
         seller_id: simulate_evidence(
@@ -139,7 +166,9 @@ def simulate_market(seed: int, real_path: Path) -> SimulatedMarket:
             model = ModelSpec(kind, hidden_units, draw_log_uniform(random, 0.2, 30))
             task = TaskData(*train, *validation, model)
             mix_sizes = MIX_SIZES if kind == "mlp" else MIX_SIZES[1:4]
-            outcomes = _train(task, sellers, mix_sizes, seed >= FIRST_WEIGHTED_SEED, random)
+            outcomes = _train(
+                task, sellers, mix_sizes, FIRST_WEIGHTED_SEED <= seed < FIRST_PROJECTED_SEED, random
+            )
             tasks.append((prepare_task(context, task), outcomes))
     return SimulatedMarket(family, context, evidence, tasks)
 
@@ -197,7 +226,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output_directory", type=Path)
     parser.add_argument("--real", type=Path, required=True)
-    parser.add_argument("--count", type=int, default=240)
+    parser.add_argument("--count", type=int, default=288)
     parser.add_argument("--processes", type=int)
     options = parser.parse_args()
     options.output_directory.mkdir(parents=True, exist_ok=True)

@@ -51,7 +51,7 @@ def test_wide_input_with_few_rows_separates_held_out_rows():
     transform = fit_transform(features[:600], labels[:600])
 
     rows = quantize_rows(transform.project_rows(features)) / MAX_ROW_NORM
-    assert transform.dimension == 256
+    assert transform.dimension == 128
     assert LogisticRegression().fit(rows[:600], labels[:600]).score(rows[600:], labels[600:]) > 0.95
 
 

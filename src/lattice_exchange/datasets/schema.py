@@ -96,7 +96,7 @@ def build_schema(
     encoder: str = "unspecified",
     encoder_version: str = "1",
     version: int = 1,
-    max_dimension: int = MAX_DIMENSION,
+    max_dimension: int | None = None,
 ) -> Schema:
     """Fit a schema on a public reference set.
 
@@ -107,7 +107,7 @@ def build_schema(
         encoder: See `Schema`.
         encoder_version: See `Schema`.
         version: See `Schema`.
-        max_dimension: Upper bound on `Schema.dimension`.
+        max_dimension: Upper bound on `Schema.dimension`. See `fit_transform` for the default.
     """
     names = infer_class_names(labels) if class_names is None else tuple(class_names)
     _validate_shape(names, features.shape[1])

@@ -9,6 +9,8 @@ from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 MAX_DIMENSION = 256
+# Further columns of a wide encoder add more privacy noise than signal (journal/wide-features.md).
+PROJECTED_DIMENSION = 128
 MAX_ROW_NORM = 127
 WITHIN_CLASS_RMS_NORM = 96.0
 # Well-separated classes would put every row outside MAX_ROW_NORM at the nominal scale.
@@ -78,7 +80,7 @@ def quantize_rows(rows: FloatArray) -> NDArray[np.int8]:
 
 
 def fit_transform(
-    features: FloatArray, labels: IntArray, *, max_dimension: int = MAX_DIMENSION
+    features: FloatArray, labels: IntArray, *, max_dimension: int | None = None
 ) -> PublicTransform:
     """Fit the public transform on a reference set.
 
@@ -89,11 +91,14 @@ def fit_transform(
     Args:
         features: Shape (row_count, input_width). `input_width` may exceed `row_count`.
         labels: Shape (row_count,), class indices.
-        max_dimension: Upper bound on the number of table columns.
+        max_dimension: Upper bound on the number of table columns. By default, features
+            that fit a table are kept whole, and wider ones get `PROJECTED_DIMENSION` columns.
 
     Raises:
         LatticeError: The reference set is not finite or has no within-class variance.
     """
+    if max_dimension is None:
+        max_dimension = MAX_DIMENSION if features.shape[1] <= MAX_DIMENSION else PROJECTED_DIMENSION
     if not 1 <= max_dimension <= MAX_DIMENSION:
         raise LatticeError(
             ErrorCode.INVALID_REQUEST,

@@ -82,7 +82,7 @@ def fit_schema(request: SchemaRequest) -> Schema:
         class_names=request.class_names,
         encoder=request.encoder,
         encoder_version=request.encoder_version,
-        **({"max_dimension": request.max_dimension} if request.max_dimension else {}),
+        max_dimension=request.max_dimension,
     )
 
 

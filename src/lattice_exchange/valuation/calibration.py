@@ -53,6 +53,19 @@ class Regression:
 
 
 @dataclass(frozen=True)
+class ProjectionModel:
+    """A further correction and error for the columns that the public transform drops."""
+
+    weights: FloatArray
+    width_factor: float
+
+    def predict(self, covariates: FloatArray) -> tuple[FloatArray, FloatArray]:
+        """Return the correction and a further half-width, in points. Zeros give zeros."""
+        half_width = self.width_factor * (np.abs(covariates) @ np.abs(self.weights))
+        return covariates @ self.weights, half_width
+
+
+@dataclass(frozen=True)
 class Calibration:
     """All fitted values, as arrays named `<stage>/consensus` and `<stage>/<metric>/<field>`."""
 
@@ -75,3 +88,8 @@ class Calibration:
     def get_regression(self, stage: Stage, metric: Metric) -> Regression:
         """Return the correction and interval model of `stage` and `metric`."""
         return Regression(*(self.arrays[f"{stage}/{metric}/{f.name}"] for f in fields(Regression)))
+
+    def get_projection_model(self, stage: Stage, metric: Metric) -> ProjectionModel:
+        """Return the model of what the transform's projection hides."""
+        values = self.arrays[f"{stage}/{metric}/projection"]
+        return ProjectionModel(values[:-1], float(values[-1]))

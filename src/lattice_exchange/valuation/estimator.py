@@ -88,6 +88,11 @@ class Estimate:
     pilot_ids: tuple[str, ...]
     learning_curve: tuple[tuple[int, float], ...]
 
+    @property
+    def confirmed_gain(self) -> float:
+        """The part of the predicted gain that the evidence itself delivers."""
+        return min(self.evidence_gain, self.predicted_gain)
+
 
 def estimate_gain(
     task: PreparedTask, evidence: Evidence, joint_curves: Sequence[JointCurve]
@@ -98,6 +103,9 @@ def estimate_gain(
     anchor = build_anchor(scorer, evidence, consensus, baseline_score, joint_curves)
     regression = calibration.get_regression(evidence.stage, scorer.metric)
     correction, half_width = regression.predict(np.fromiter(anchor.covariates.values(), float))
+    projection_model = calibration.get_projection_model(evidence.stage, scorer.metric)
+    hidden_gain, hidden_width = projection_model.predict(task.projection_covariates)
+    correction, half_width = correction + float(hidden_gain), math.hypot(half_width, hidden_width)
     predicted_gain = min(max(anchor.score + correction, 0.0), 100.0) - baseline_score
     predictions = evidence.predictions
     surrogate_gain = scorer.score(np.exp(predictions.linear)) - baseline_score

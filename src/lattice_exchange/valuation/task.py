@@ -20,10 +20,13 @@ from lattice_exchange.protocol.specs import ModelSpec, Weighting
 from lattice_exchange.valuation.context import MarketContext
 from lattice_exchange.valuation.distance import Embedding, embed_moments
 from lattice_exchange.valuation.moments import ClassMoments, measure_moments, rebuild_matrices
+from lattice_exchange.valuation.projection import describe_projection
 from lattice_exchange.valuation.surrogate import ObservedRows
 from lattice_exchange.valuation.types import TaskData
 
 BASELINE_SEED_COUNT = 3
+# Beyond this width a fit takes many seconds, and the projection's error dwarfs a seed's.
+_MAX_RESEEDED_WIDTH = 1_024
 # Model inputs have unit variance in the reference set. Far larger values overflow float32 losses.
 MAX_INPUT_MAGNITUDE = 1e4
 
@@ -38,6 +41,7 @@ class PreparedTask:
         baseline_probabilities: Shape (seed_count, class_count, row_count), from the buyer's model
             trained on the buyer's rows alone.
         reference_gain: What adding the public reference set to the buyer's rows gains.
+        projection_covariates: See `describe_projection`.
     """
 
     model: ModelSpec
@@ -52,6 +56,7 @@ class PreparedTask:
     baseline_probabilities: FloatArray
     baseline_score: float
     reference_gain: float
+    projection_covariates: FloatArray
 
     @functools.cached_property
     def standardization(self) -> FloatArray:
@@ -93,7 +98,10 @@ def prepare_task(context: MarketContext, task: TaskData) -> PreparedTask:
             seed_count=seed_count,
         )
 
-    baseline = predict(task.train_features, task.train_labels, BASELINE_SEED_COUNT)
+    is_wide = task.train_features.shape[1] > _MAX_RESEEDED_WIDTH
+    baseline = predict(
+        task.train_features, task.train_labels, 1 if is_wide else BASELINE_SEED_COUNT
+    )
     baseline_score = float(np.mean([scorer.score(probabilities) for probabilities in baseline]))
     with_reference = predict(
         np.vstack([task.train_features, context.reference_features]),
@@ -123,6 +131,11 @@ def prepare_task(context: MarketContext, task: TaskData) -> PreparedTask:
         baseline_probabilities=baseline,
         baseline_score=baseline_score,
         reference_gain=scorer.score(with_reference[0]) - baseline_score,
+        projection_covariates=describe_projection(
+            np.vstack([task.train_features, validation_features], dtype=np.float32),
+            np.vstack([train_inputs, validation_inputs]),
+            np.concatenate([task.train_labels, labels]),
+        ),
     )
 
 
