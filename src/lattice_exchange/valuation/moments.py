@@ -25,11 +25,12 @@ class ClassMoments:
     @property
     def shares(self) -> FloatArray:
         """Each class's share of the rows, as float32."""
-        return (self.counts / self.counts.sum()).astype(np.float32)
+        return np.asarray(self.counts / self.counts.sum(), dtype=np.float32)
 
     def compute_within_covariance(self) -> FloatArray:
         """Return the covariance of the rows about their class means."""
-        return np.asarray(np.tensordot(self.shares, self.covariances, axes=1))
+        covariance: FloatArray = np.tensordot(self.shares, self.covariances, axes=1)
+        return covariance
 
     def compute_total_moments(self) -> tuple[FloatArray, FloatArray]:
         """Return the mean and the covariance of all rows, ignoring labels."""

@@ -14,8 +14,8 @@ from lattice_exchange.valuation.types import Tariff, ValuationLine
 # A seller is sold only if its gain alone is above this, after a share of its interval's half-width.
 _MIN_SOLO_GAIN = -0.5
 _SOLO_CAUTION = 0.3
-# The proxy is optimistic for logistic regression, and pessimistic for the MLP.
-_UNCERTAIN_PROXY_GAINS = {"logistic_regression": (-2.0, 3.0), "mlp": (-6.0, 2.0)}
+# Between these gains, the proxy alone cannot tell a useful seller from a harmful one.
+_UNCERTAIN_PROXY_GAINS = {"logistic_regression": (-2.0, 3.0), "mlp": (-6.0, 6.0)}
 # Sellers that harm alone, such as those with few classes, are sold if together they add this much.
 _MIN_COMPLEMENT_GAIN = 1.5
 
@@ -56,11 +56,7 @@ def compute_shares(
     """Return the positive Shapley values of those `profiles` that are worth selling, by ID."""
     named = sorted(profiles, key=lambda profile: profile.seller_id)
     harmless = [profile for profile in named if _is_harmless(session, market, profile)]
-    is_complementary = len(named) > max(len(harmless), 1) and (
-        _compute_proxy_gain(session, named)
-        > _compute_proxy_gain(session, harmless) + _MIN_COMPLEMENT_GAIN
-    )
-    players = named if is_complementary else harmless
+    players = named if _are_complementary(session, market, named, harmless) else harmless
     if len(players) < 2:
         return {profile.seller_id: 1.0 for profile in players}
     votes = [session.panel.get_votes(profile) for profile in players]
@@ -75,19 +71,19 @@ def build_offer(
     market: Market,
     shares: dict[str, float],
     tariff: Tariff,
-    max_gain: float | None = None,
+    max_gain: float = math.inf,
 ) -> Offer:
     """Price the sellers in `shares` by the gain that their own evidence can deliver.
 
     Args:
-        max_gain: The deliverable gain is capped at this; by default at the screening estimate.
+        max_gain: A further cap on the deliverable gain. It can only lower the price, so an offer
+            that a search found affordable stays so.
     """
     if not shares:
         return Offer()
     entry = session.estimate_mix(market, [market.profiles[seller_id] for seller_id in shares])
     mix, estimate = entry.mix, entry.estimate
-    cap = estimate.predicted_gain if max_gain is None else max_gain
-    deliverable_gain = round_figure(min(estimate.evidence_gain, cap))
+    deliverable_gain = round_figure(min(estimate.confirmed_gain, max_gain))
     if deliverable_gain <= 0:
         return Offer()
     priced_gain = round_figure(max(0, deliverable_gain - max(session.task.reference_gain, 0)))
@@ -135,5 +131,18 @@ def _is_harmless(session: TaskSession, market: Market, profile: SellerProfile) -
     return estimate.predicted_gain - _SOLO_CAUTION * estimate.half_width > _MIN_SOLO_GAIN
 
 
-def _compute_proxy_gain(session: TaskSession, profiles: Sequence[SellerProfile]) -> float:
-    return session.score_votes(sum(map(session.panel.get_votes, profiles), session.buyer_votes))
+def _are_complementary(
+    session: TaskSession, market: Market, named: list[SellerProfile], harmless: list[SellerProfile]
+) -> bool:
+    """Return whether all of `named` clearly beat `harmless`, by the proxy and then by estimate."""
+
+    def compute_proxy_gain(profiles: list[SellerProfile]) -> float:
+        return session.score_votes(sum(map(session.panel.get_votes, profiles), session.buyer_votes))
+
+    def predict_gain(profiles: list[SellerProfile]) -> float:
+        return session.estimate_mix(market, profiles).estimate.predicted_gain if profiles else 0.0
+
+    return len(named) > max(len(harmless), 1) and all(
+        get_gain(named) > get_gain(harmless) + _MIN_COMPLEMENT_GAIN
+        for get_gain in (compute_proxy_gain, predict_gain)
+    )

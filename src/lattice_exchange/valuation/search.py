@@ -55,8 +55,7 @@ def search_mixes(
     finalists: dict[tuple[str, ...], tuple[dict[str, float], EstimatedMix]] = {}
     for profiles in proposals[:_MAX_ATTEMPT_COUNT]:
         shares = compute_shares(session, market, profiles)
-        # Priced without a cap, since the final estimate may be above the screening one.
-        offer = build_offer(session, market, shares, tariff, max_gain=math.inf)
+        offer = build_offer(session, market, shares, tariff)
         if offer.lines and offer.price_cents <= budget_cents:
             entry = session.estimate_mix(market, [market.profiles[key] for key in shares])
             finalists[tuple(shares)] = shares, entry
@@ -88,9 +87,10 @@ def estimate_optimism(row_values: FloatArray, row_weights: FloatArray) -> float:
 
 def _rate_finalist(entry: EstimatedMix) -> float:
     """Count gain that only a projection to size supports by half, so size alone cannot win."""
-    predicted_gain = entry.estimate.predicted_gain
-    confirmed_gain = min(entry.estimate.evidence_gain, predicted_gain)
-    return (predicted_gain + confirmed_gain) / 2 - _LINE_COST * len(entry.mix.profiles)
+    estimate = entry.estimate
+    return (estimate.predicted_gain + estimate.confirmed_gain) / 2 - _LINE_COST * len(
+        entry.mix.profiles
+    )
 
 
 def _propose_mixes(
@@ -106,7 +106,7 @@ def _propose_mixes(
     # Each seller's own estimate shows the proxy's error for it, and a mix inherits those errors.
     offsets = np.array(
         [
-            session.estimate_mix(market, [profile]).estimate.evidence_gain
+            session.estimate_mix(market, [profile]).estimate.confirmed_gain
             - session.get_proxy_gain(profile)
             for profile in shortlist
         ]

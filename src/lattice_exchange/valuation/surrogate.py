@@ -162,7 +162,7 @@ def _apply_inverse_hessian(
     direction = class_vectors @ direction @ feature_vectors.T
     for (step, change), (coefficient, curvature) in zip(history, coefficients[::-1], strict=True):
         direction += (coefficient - np.vdot(change, direction) / curvature) * step
-    return direction
+    return np.asarray(direction)
 
 
 def _compute_second_moment(moments: ClassMoments) -> FloatArray:

@@ -51,7 +51,7 @@ class Tariff:
     """
 
     cents_per_point: int = 10_000
-    reserve_share: float = 0.1
+    reserve_share: float = 0.25
 
 
 @dataclass(frozen=True)

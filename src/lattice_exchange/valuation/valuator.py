@@ -1,5 +1,6 @@
 """From a request to a valuation: choose the mix, estimate its gain, and price it."""
 
+import math
 from collections.abc import Sequence
 
 from lattice_exchange.models.network import Architecture, compute_logits, compute_softmax
@@ -90,7 +91,7 @@ class Valuator:
             return Valuation(baseline_score=baseline_score, reference_gain=reference_gain)
         estimate = self._session.estimate_mix(market, profiles, is_final=is_final).estimate
         gain, half_width = estimate.predicted_gain - optimism, estimate.half_width
-        max_gain = gain if len(shares) == len(profiles) else None
+        max_gain = gain if len(shares) == len(profiles) else math.inf
         offer = build_offer(self._session, market, shares, tariff, max_gain)
         return Valuation(
             baseline_score=baseline_score,
