@@ -47,9 +47,10 @@ mixes, rankings and a search's finalists skip them. Without pilots the error is 
   buyer's rows. The gaps between classifiers measure that better. Joint pilots steady the slope, but
   their own gain was not measured: the calibration markets have none.
 - I expected the spherical family's logistic error (1.7) to be privacy noise. A noise-free sketch
-  gave 1.71 against 1.76. Training on sampled Gaussian rows of the true size recovered about a
+  gave 1.71 against 1.76, though with a solver that had not converged. Training on sampled Gaussian rows of the true size recovered about a
   quarter of the error for seconds of work, and training on the quantized table itself was within
-  half a point. What is missing is in neither the moments nor the noise alone. It is still open.
+  half a point. Noise and overfitting probably each hide the other. The next thing to try is a larger
+  sketch rho for wide schemas together with sampled rows.
 
 ## What does not transfer
 
@@ -66,3 +67,19 @@ distillation. On 32 purchases from the tuning markets the distilled MLP was betw
 above it. It is furthest above for small sellers of wide features, where distillation also averages
 out noise, so those sellers are underpaid. Delivering the warm twin would have made the figure exact,
 but it scored 2 points below the mixture on dermatology.
+
+## Searches and harmful sellers
+
+The first run through the cluster showed two logic faults. A budgeted search priced its finalists
+without the cap at the predicted gain, so it rejected mixes that a named quote sold within budget
+(regret 12.7 on the spherical family). And an MLP seller was taken as harmless once its proxy gain
+passed 2 points, although the proxy flatters mislabelling sellers on Fashion (38 of 582 lines sold
+were harmful). Finalists are now priced as their quotes are, the threshold is 6, and a complement must
+also pass the full estimate. On the tuning markets, budgeted regret is then at most 1.8, and 7 of 412
+lines are harmful, all for one buyer.
+
+## Next
+
+The unseen family's MLP error is mostly bias that grows with the seller's size. Pilots run 1,024
+steps whatever the size, and few calibration mixes pass 500,000 rows. Longer pilots for large sellers,
+which cost them almost no privacy, and larger calibration markets are the first things to try.
