@@ -126,7 +126,7 @@ def run_repetition(cluster: LocalCluster, buyer_ids: list[str], task_count: int)
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--family", default="dermatology")
-    parser.add_argument("--seed", type=int, default=101)
+    parser.add_argument("--seed", type=int, default=102)
     parser.add_argument("--repeat-count", type=int, default=5)
     arguments = parser.parse_args()
     spec = MarketSpec(

@@ -151,7 +151,7 @@ def format_rows(name: str, results: list[Result]) -> list[str]:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--family", default="dermatology")
-    parser.add_argument("--seed", type=int, default=101)
+    parser.add_argument("--seed", type=int, default=102)
     parser.add_argument("--seller-count", type=int, default=8)
     parser.add_argument("--row-count", type=int, default=5_000)
     parser.add_argument("--canary-count", type=int, default=500)

@@ -51,11 +51,11 @@ def parse_arguments() -> argparse.Namespace:
         "--output",
         type=Path,
         required=True,
-        help="one directory for each set of options; finished trials are reused",
+        help="one directory for each set of options; the report covers all trials in it",
     )
     parser.add_argument("--truth-directory", type=Path, help="default: OUTPUT/truth")
-    parser.add_argument("--families", nargs="+", default=["dermatology", "teacher"])
-    parser.add_argument("--seeds", nargs="+", type=int, default=[101, 102])
+    parser.add_argument("--families", nargs="+", default=["dermatology"])
+    parser.add_argument("--seeds", nargs="+", type=int, default=[102, 103, 104])
     parser.add_argument("--cheats", nargs="+", choices=CHEATS_BY_NAME, default=CHEATS_BY_NAME)
     parser.add_argument("--real-row-count", type=int, default=20_000)
     parser.add_argument("--reference-row-count", type=int, default=2_000)
@@ -69,7 +69,6 @@ def main() -> None:
     arguments = parse_arguments()
     arguments.output.mkdir(parents=True, exist_ok=True)
     real_row_count = arguments.real_row_count
-    trials = []
     for family, seed in itertools.product(arguments.families, arguments.seeds):
         path = arguments.output / f"{family}-{seed}.json"
         if not path.exists():
@@ -91,8 +90,8 @@ def main() -> None:
                 worker_count=arguments.worker_count,
             )
             path.write_bytes(msgspec.json.encode(trial))
-        trials.append(msgspec.json.decode(path.read_bytes(), type=Trial))
-    print(format_report(trials))
+    paths = sorted(arguments.output.glob("*.json"))
+    print(format_report([msgspec.json.decode(path.read_bytes(), type=Trial) for path in paths]))
 
 
 if __name__ == "__main__":
