@@ -19,7 +19,9 @@ Node choice, in the order tried:
 A paused node keeps its connections open, so only a timeout reveals it. One short timeout would also
 cut off a slow first quote. A request therefore gets 20 s while another node is untried, and the
 full timeout at the last. With one of two nodes paused, a search and a payment took 21.4 s, against
-0.4 to 1.1 s without a fault.
+0.4 to 1.1 s without a fault. Creating an MLP task 6,144 wide takes longer than 20 s, so every node
+would have trained its baseline in turn: an upload now follows a health probe and gets the full
+timeout.
 
 ## Knowing which processes belong to a cluster
 
@@ -58,3 +60,13 @@ With 8 BLAS threads on a saturated machine, the demo's logistic regression on 33
 Server-rendered pages with no scripts, whose handlers call the API's own handlers. A separate
 single-page application would need a build step, and a separate data path would need its own access
 checks. Sessions are in the store, because a signed cookie cannot be ended by signing out.
+
+With all 400 sellers on one page, the operator's list answered in 139 ms but took a median of 332 ms
+to load, because the browser laid out 400 forms. With 100 a page it takes 124 ms. The machine's load
+also fell between the two runs, which by itself gave about 1.7 times on the other pages.
+
+## A stall at 400 sellers
+
+The first start of 400 sellers never finished: 10 or more listed sellers never became ready, and `up` gave up after
+900 s without progress. The load benchmark met the same stall, and traced it to a cancellation that
+the MongoDB driver swallowed. No test with 2 or 3 sellers had shown it.

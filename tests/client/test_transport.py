@@ -16,7 +16,7 @@ from lattice_exchange.client import (
     UnavailableError,
     transport,
 )
-from lattice_exchange.protocol.api_payments import Payment
+from lattice_exchange.protocol.api_payments import Delivery, Payment
 from lattice_exchange.protocol.signatures import SignedDocument
 
 API_URLS = ["https://localhost:1", "https://localhost:2", "https://localhost:3"]
@@ -75,6 +75,17 @@ def build_payment(status):
         created_at=0.0,
     )
     return httpx.Response(200, content=msgspec.json.encode(payment))
+
+
+def test_failed_delivery_ends_the_wait_and_has_no_model(network):
+    gains = {"predicted_gain": 1.0, "deliverable_gain": 1.0, "priced_gain": 1.0}
+    failed = Delivery(payment_id="p", status="failed", refunded_cents=5, **gains)
+    response = httpx.Response(200, content=msgspec.json.encode(failed))
+    client = network.connect(response, response, build_refusal(404, "not_found"))
+
+    assert client.wait_for_delivery("p", timeout_seconds=0) == failed
+    with pytest.raises(AccessError):
+        client.fetch_estimator("p")
 
 
 def test_fails_over_without_delay_and_stays_with_the_working_node(network):

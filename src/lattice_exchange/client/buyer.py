@@ -244,8 +244,9 @@ class Client(AccountHolderClient):
     def wait_for_delivery(
         self, payment: Payment | str, *, timeout_seconds: float = DEFAULT_WAIT_SECONDS
     ) -> Delivery:
-        """Wait until the model of a settled payment can be downloaded."""
-        return _poll_state(lambda: self.get_delivery(payment), ("delivered",), timeout_seconds)
+        """Wait until a settled payment's model is `delivered`, or has `failed` and is refunded."""
+        final_statuses = ("delivered", "failed")
+        return _poll_state(lambda: self.get_delivery(payment), final_statuses, timeout_seconds)
 
     def download_model(self, payment: Payment | str, path: str | Path) -> Delivery:
         """Wait for delivery, then write the model to `path`. Read it with `load_estimator`."""
