@@ -89,7 +89,10 @@ def _execute_request(request: bytes) -> bytes:
     except Exception as error:
         traceback.print_exc()
         message = f"a worker raised {type(error).__name__}; see the log of the exchange node"
-        return pickle.dumps(LatticeError(ErrorCode.INTERNAL_ERROR, message))
+        # A full disk or exhausted memory is an outage of this node, not a property of the call.
+        is_outage = isinstance(error, OSError | MemoryError)
+        code = ErrorCode.UNAVAILABLE if is_outage else ErrorCode.INTERNAL_ERROR
+        return pickle.dumps(LatticeError(code, message))
 
 
 def _serve_calls(socket_descriptor: int, preloaded_modules: list[str]) -> None:

@@ -8,6 +8,7 @@ from lattice_exchange.protocol.api import IdempotencyKey, RequestBody
 from lattice_exchange.protocol.signatures import SignedDocument
 
 PaymentStatus = Literal["held", "settled", "voided"]
+DeliveryStatus = Literal["pending", "training", "delivered", "failed"]
 
 
 class PaymentRequest(RequestBody, frozen=True):
@@ -60,10 +61,13 @@ class Payment(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class Delivery(msgspec.Struct, frozen=True, kw_only=True):
-    """The model that a settled payment bought, and its gain beside the quoted gains."""
+    """The model that a settled payment bought, and its gain beside the quoted gains.
+
+    `delivered` and `failed` are final. A failed delivery has no model and is refunded in full.
+    """
 
     payment_id: str
-    status: Literal["pending", "training", "delivered"]
+    status: DeliveryStatus
     predicted_gain: float
     deliverable_gain: float
     priced_gain: float

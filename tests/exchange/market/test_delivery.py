@@ -11,14 +11,17 @@ import pytest
 
 from lattice_exchange.exchange.audits import reports
 from lattice_exchange.exchange.audits.outcome import compute_least_expected_gain
+from lattice_exchange.exchange.settlement import delivery as delivery_module
+from lattice_exchange.exchange.settlement import purchases, recovery
 from lattice_exchange.exchange.settlement.refunds import compute_refunds
 from lattice_exchange.ledger.types import build_buyer_account_id, build_seller_account_id
 from lattice_exchange.models.export import load_estimator
+from lattice_exchange.models.network import Architecture
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.api import encode_dataset
 from lattice_exchange.protocol.api_operator import SettingsUpdate
 from lattice_exchange.protocol.api_quotes import TaskRequest
-from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.valuation import pilot_planning
 from tests.audit.harness import generate_records
 from tests.exchange.market.harness import (
@@ -58,12 +61,32 @@ def build_step(market, labels=LABELS):
     return np.stack([-weights, weights], axis=1).ravel()
 
 
-async def wait_for_delivery(market, payment):
+@pytest.fixture
+def build_errors(monkeypatch):
+    """Return a list of error codes. Each model build raises the next one, while any remains."""
+    error_codes, select_model = [], delivery_module.select_model
+
+    def fail_or_select_model(*arguments):
+        if error_codes:
+            raise LatticeError(error_codes.pop(0), "injected build failure")
+        return select_model(*arguments)
+
+    monkeypatch.setattr(delivery_module, "select_model", fail_or_select_model)
+    monkeypatch.setattr(delivery_module, "_FAILURE_BACKOFF_SECONDS", 0.0)
+    monkeypatch.setattr(recovery, "SWEEP_INTERVAL_SECONDS", 0.05)
+    return error_codes
+
+
+async def wait_for_release(market, payment):
     async def get_released_payment():
         current = await market.ledger.get_payment(payment.payment_id)
         return current.is_released and current
 
-    payment, deliveries = await wait_until(get_released_payment), market.services[-1].deliveries
+    return await wait_until(get_released_payment)
+
+
+async def wait_for_delivery(market, payment):
+    payment, deliveries = await wait_for_release(market, payment), market.services[-1].deliveries
     estimator = load_estimator(await deliveries.export_model(payment))
     return await deliveries.get_delivery(payment), estimator
 
@@ -114,6 +137,44 @@ async def test_undelivered_gain_is_refunded_by_a_balanced_entry(market):
     account = await market.ledger.get_account(build_seller_account_id(seller.seller_id))
     assert buyer.available_cents == DEPOSIT_CENTS - kept_cents
     assert (account.available_cents, account.locked_cents) == (kept_cents, 0)
+
+
+@run_with_market()
+async def test_repeated_build_failure_is_final_and_refunds_the_whole_payment(market, build_errors):
+    build_errors += [ErrorCode.NUMERICAL_FAILURE] * purchases.MAX_BUILD_FAILURE_COUNT
+    seller, task_id = await market.add_listed_seller(), await create_task(market)
+
+    payment = await market.pay([seller], task_id=task_id, **NOTHING_AT_RISK)
+    payment = await wait_for_release(market, payment)
+    # A node that lost its lease during a build must not add a model to a refunded payment.
+    await purchases.PurchaseStore(market.nodes[0].store).record_delivery(
+        payment.payment_id,
+        purchases.DeliveryResult("surrogate", 1.0, {}),
+        purchases.PurchasedModel(Architecture(DIMENSION, 0, 2), b""),
+    )
+
+    deliveries = market.services[0].deliveries
+    delivery = await deliveries.get_delivery(payment)
+    assert (delivery.status, delivery.refunded_cents) == ("failed", LINE_CENTS)
+    assert (delivery.realized_gain, build_errors) == (None, [])
+    with pytest.raises(LatticeError, match="could not be built"):
+        await deliveries.export_model(payment)
+    buyer = await market.ledger.get_account(build_buyer_account_id(BUYER_ID))
+    account = await market.ledger.get_account(build_seller_account_id(seller.seller_id))
+    assert buyer.available_cents == DEPOSIT_CENTS
+    assert (account.available_cents, account.locked_cents) == (0, 0)
+
+
+@run_with_market()
+async def test_outages_do_not_count_as_build_failures(market, build_errors):
+    build_errors += [ErrorCode.INTERNAL_ERROR] * (purchases.MAX_BUILD_FAILURE_COUNT - 1)
+    build_errors += [ErrorCode.UNAVAILABLE] * purchases.MAX_BUILD_FAILURE_COUNT
+    seller, task_id = await market.add_listed_seller(), await create_task(market)
+
+    payment = await market.pay([seller], task_id=task_id, **NOTHING_AT_RISK)
+    delivery, _ = await wait_for_delivery(market, payment)
+
+    assert (delivery.status, delivery.refunded_cents, build_errors) == ("delivered", 0, [])
 
 
 @pytest.mark.parametrize("expected_source", ["training_job", "surrogate"])

@@ -50,9 +50,12 @@ def test_errors_propagate_and_the_worker_survives():
             await pool.run(ModelSpec, "forest")
         with pytest.raises(LatticeError) as defect:
             await pool.run(int, "record value")
+        with pytest.raises(LatticeError) as outage:
+            await pool.run(os.fstat, -1)
 
         assert refusal.value.code is ErrorCode.INVALID_REQUEST
         assert defect.value.code is ErrorCode.INTERNAL_ERROR
+        assert outage.value.code is ErrorCode.UNAVAILABLE
         assert "record value" not in defect.value.message
         assert await pool.run(os.getpid) == pid
         assert await pool.run(os.getenv, "OPENBLAS_NUM_THREADS") == "1"

@@ -1,10 +1,13 @@
 """Turns a settled payment into a model, and releases the sellers' credits.
 
 The model from stored evidence can always be built, so delivery does not depend on any seller. Where
-the purchase has a training job, the buyer gets whichever model scores higher on its task.
+the purchase has a training job, the buyer gets whichever model scores higher on its task. If the
+build fails repeatedly, outages excepted, the whole payment is refunded.
 """
 
 import asyncio
+
+import structlog
 
 from lattice_exchange.exchange.evidence import PilotEntry
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
@@ -21,7 +24,7 @@ from lattice_exchange.ledger.types import Payment, PaymentStatus
 from lattice_exchange.models import export
 from lattice_exchange.models.network import split_layers
 from lattice_exchange.models.private_training import get_input_scale
-from lattice_exchange.protocol.api_payments import Delivery
+from lattice_exchange.protocol.api_payments import Delivery, DeliveryStatus
 from lattice_exchange.protocol.api_quotes import Quote
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.base import StoreError
@@ -34,6 +37,9 @@ _MIN_JOB_HEADROOM = 0.5
 _MAX_SCORED_JOB_COUNT = 8
 _LEASE_SECONDS = 4.0
 _FAILURE_BACKOFF_SECONDS = 15.0
+_OUTAGE_CODES = (ErrorCode.UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN, ErrorCode.RATE_LIMITED)
+
+_logger = structlog.get_logger()
 
 
 class DeliveryService:
@@ -81,17 +87,16 @@ class DeliveryService:
         self._deliveries.start_task(payment.payment_id, self._deliver_model, payment)
 
     async def get_delivery(self, payment: Payment) -> Delivery:
-        """Return the progress of delivery. It is `delivered` once the credits are released."""
+        """Return the progress of delivery. It is final once the ledger has released the funds."""
         purchase = await self._purchases.get_purchase(_require_not_voided(payment).payment_id)
         quote, job = purchase.decode_quote(), purchase.job
         result = purchase.result if payment.is_released else None
         round_count = completed_round_count = 0 if job is None else job.plan.round_count
         if job is not None and self._node.evidence.get_pilot_entry(job.plan.pilot_id) is None:
             completed_round_count = await self._runner.count_completed_rounds(job)
-        is_training = job is not None and payment.status is PaymentStatus.SETTLED
         return Delivery(
             payment_id=payment.payment_id,
-            status="delivered" if result else "training" if is_training else "pending",
+            status=_get_delivery_status(payment, purchase),
             predicted_gain=quote.predicted_gain,
             deliverable_gain=quote.deliverable_gain,
             priced_gain=quote.priced_gain,
@@ -106,9 +111,9 @@ class DeliveryService:
         """Return the delivered model in the format of `models.export`."""
         model = await self._purchases.get_model(_require_not_voided(payment).payment_id)
         if model is None:
-            raise LatticeError(
-                ErrorCode.NOT_FOUND, f"the model of {payment.payment_id} is not delivered yet"
-            )
+            is_failed = (await self._purchases.get_purchase(payment.payment_id)).is_failed
+            cause = "could not be built and is refunded" if is_failed else "is not delivered yet"
+            raise LatticeError(ErrorCode.NOT_FOUND, f"the model of {payment.payment_id} {cause}")
         schema = await self._node.schemas.wait_for_schema()
 
         def encode_model() -> bytes:
@@ -136,7 +141,7 @@ class DeliveryService:
             async with self._build_slots:
                 await self._node.leases.run_exclusively(
                     f"delivery/{payment.payment_id}",
-                    lambda _: self._complete_purchase(payment.payment_id),
+                    lambda _: self._complete_purchase(payment),
                     _LEASE_SECONDS,
                 )
         except LatticeError as error:
@@ -145,12 +150,27 @@ class DeliveryService:
                 await asyncio.sleep(_FAILURE_BACKOFF_SECONDS)
             raise
 
-    async def _complete_purchase(self, payment_id: str) -> None:
-        purchase = await self._purchases.get_purchase(payment_id)
-        if (result := purchase.result) is None:
+    async def _complete_purchase(self, payment: Payment) -> None:
+        purchase = await self._purchases.get_purchase(payment.payment_id)
+        if not purchase.is_final:
+            purchase = await self._attempt_build(payment.payment_id, purchase)
+        full_refunds = {line.seller_id: line.amount_cents for line in payment.lines}
+        refunds = full_refunds if purchase.result is None else purchase.result.refunds
+        await self._node.ledger.release_credits(payment.payment_id, refunds)
+
+    async def _attempt_build(self, payment_id: str, purchase: Purchase) -> Purchase:
+        """Return the final purchase, or raise the error of a build that is to be retried."""
+        try:
             result, model = await self._build_model(purchase)
-            result = await self._purchases.record_delivery(payment_id, purchase, result, model)
-        await self._node.ledger.release_credits(payment_id, result.refunds)
+        except LatticeError as error:
+            if error.code in _OUTAGE_CODES:
+                raise
+            purchase = await self._purchases.record_build_failure(payment_id)
+            if not purchase.is_final:
+                raise
+            _logger.error("final_model_build_failed", payment_id=payment_id, error=str(error))
+            return purchase
+        return await self._purchases.record_delivery(payment_id, result, model)
 
     async def _build_model(self, purchase: Purchase) -> tuple[DeliveryResult, PurchasedModel]:
         node, quote = self._node, purchase.decode_quote()
@@ -176,6 +196,13 @@ class DeliveryService:
         await self._node.evidence.refresh()
         jobs = self._node.evidence.list_training_jobs(line.commitment_id for line in quote.lines)
         return hidden_units, [job for job in jobs if job.hidden_units == hidden_units]
+
+
+def _get_delivery_status(payment: Payment, purchase: Purchase) -> DeliveryStatus:
+    if payment.is_released:
+        return "failed" if purchase.is_failed else "delivered"
+    is_training = purchase.job is not None and payment.status is PaymentStatus.SETTLED
+    return "training" if is_training else "pending"
 
 
 def _require_not_voided(payment: Payment) -> Payment:

@@ -13,6 +13,7 @@ from lattice_exchange.store.base import Put, Store
 
 # An unconfirmed purchase outlives any hold that its quote can still get by this much.
 _UNCONFIRMED_RETENTION_SECONDS = 7 * 86_400
+MAX_BUILD_FAILURE_COUNT = 5
 
 ModelSource = Literal["surrogate", "training_job"]
 
@@ -40,6 +41,8 @@ class Purchase(msgspec.Struct, frozen=True):
         needs_outcome_audit: Drawn once, so that a retry is not a second draw.
         is_confirmed: Whether the audits have passed and `job` has been decided.
         job: The training job, if the purchase gets one.
+        build_failure_count: Model builds that failed for a reason other than an outage.
+        is_failed: Whether delivery was abandoned. It excludes a `result`.
     """
 
     signed_quote: SignedDocument
@@ -47,7 +50,14 @@ class Purchase(msgspec.Struct, frozen=True):
     is_confirmed: bool = False
     job: PilotJob | None = None
     result: DeliveryResult | None = None
+    build_failure_count: int = 0
+    is_failed: bool = False
     format_version: int = 1
+
+    @property
+    def is_final(self) -> bool:
+        """Whether delivery has succeeded or was abandoned."""
+        return self.result is not None or self.is_failed
 
     def decode_quote(self) -> Quote:
         """Return the quote, whose signature was verified before the purchase was stored."""
@@ -87,18 +97,38 @@ class PurchaseStore:
         return await self._store.update_object(_build_key(payment_id), Purchase, confirm)
 
     async def record_delivery(
-        self, payment_id: str, purchase: Purchase, result: DeliveryResult, model: PurchasedModel
-    ) -> DeliveryResult:
-        """Store `model` and `result` in one write, and return the result that stands."""
-        model_key = _build_model_key(payment_id)
-        completed = msgspec.structs.replace(purchase, result=result)
-        puts = [
-            Put(model_key, msgspec.msgpack.encode(model)),
-            Put(_build_key(payment_id), msgspec.msgpack.encode(completed)),
-        ]
-        if await self._store.write(puts, expected_revisions={model_key: None}):
-            return result
-        return (await self.get_purchase(payment_id)).result or result
+        self, payment_id: str, result: DeliveryResult, model: PurchasedModel
+    ) -> Purchase:
+        """Store `model` and `result` in one write, unless the purchase is already final."""
+        key = _build_key(payment_id)
+        while True:
+            document = await self._store.get(key)
+            if document is None:
+                raise _build_not_found_error(payment_id)
+            if (purchase := document.decode(Purchase)).is_final:
+                return purchase
+            completed = msgspec.structs.replace(purchase, result=result)
+            puts = [
+                Put(_build_model_key(payment_id), msgspec.msgpack.encode(model)),
+                Put(key, msgspec.msgpack.encode(completed)),
+            ]
+            if await self._store.write(puts, expected_revisions={key: document.revision}):
+                return completed
+
+    async def record_build_failure(self, payment_id: str) -> Purchase:
+        """Count a failed model build, and abandon delivery at `MAX_BUILD_FAILURE_COUNT`."""
+
+        def count_failure(stored: Purchase | None) -> Purchase:
+            purchase = _require_purchase(payment_id, stored)
+            if purchase.is_final:
+                return purchase
+            failure_count = purchase.build_failure_count + 1
+            is_failed = failure_count >= MAX_BUILD_FAILURE_COUNT
+            return msgspec.structs.replace(
+                purchase, build_failure_count=failure_count, is_failed=is_failed
+            )
+
+        return await self._store.update_object(_build_key(payment_id), Purchase, count_failure)
 
     async def get_model(self, payment_id: str) -> PurchasedModel | None:
         """Return the delivered model, or None before delivery."""
@@ -107,8 +137,12 @@ class PurchaseStore:
 
 def _require_purchase(payment_id: str, purchase: Purchase | None) -> Purchase:
     if purchase is None:
-        raise LatticeError(ErrorCode.NOT_FOUND, f"payment {payment_id} has no purchase")
+        raise _build_not_found_error(payment_id)
     return purchase
+
+
+def _build_not_found_error(payment_id: str) -> LatticeError:
+    return LatticeError(ErrorCode.NOT_FOUND, f"payment {payment_id} has no purchase")
 
 
 def _build_key(payment_id: str) -> str:
