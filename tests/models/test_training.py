@@ -14,6 +14,7 @@ from lattice_exchange.models.network import (
     compute_logits,
     compute_softmax,
     initialize_parameters,
+    split_layers,
 )
 from lattice_exchange.models.private_training import run_private_steps
 from lattice_exchange.protocol.specs import ModelSpec
@@ -99,6 +100,23 @@ def test_one_row_moves_the_clipped_sum_by_at_most_the_clip_norm(hidden_units, sc
             others = np.delete(features, index, axis=0), np.delete(labels, index)
             rest = compute_gradient_sum(parameters, architecture, *others, clip_norm=0.5)
             assert np.linalg.norm(total - rest) <= 0.5 * (1 + 1e-4)
+
+
+@pytest.mark.parametrize("hidden_units", [0, 128])
+@pytest.mark.parametrize("row_count", [2, 17, 100, 512])
+def test_sensitivity_holds_when_rounding_decides_the_softmax(hidden_units, row_count):
+    rng, architecture = np.random.default_rng(0), Architecture(256, hidden_units, 8)
+    parameters = rng.uniform(-9e5, 9e5, architecture.parameter_count).astype(np.float32)
+    weights, biases = split_layers(parameters, architecture)[-1]
+    # The classes' weights differ by one unit in the last place, so their logits nearly tie.
+    weights[:], biases[:] = weights[:, :1] * (1 + 2.0**-23 * rng.integers(-1, 2, weights.shape)), 0
+    features = rng.standard_normal((row_count, 256), np.float32)
+    labels = rng.integers(0, 8, row_count)
+
+    total = compute_gradient_sum(parameters, architecture, features, labels, clip_norm=1.0)
+    rest = compute_gradient_sum(parameters, architecture, features[1:], labels[1:], clip_norm=1.0)
+
+    assert np.linalg.norm(total - rest) <= 1 + 1e-3
 
 
 def test_an_empty_batch_gives_noise_of_the_stated_scale():

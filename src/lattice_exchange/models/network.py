@@ -1,5 +1,6 @@
 """Forward and backward passes of a softmax classifier with zero or one hidden layer."""
 
+from collections.abc import Callable
 from itertools import pairwise
 
 import msgspec
@@ -8,6 +9,7 @@ import numpy as np
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 
 Layer = tuple[FloatArray, FloatArray]
+MatrixProduct = Callable[[FloatArray, FloatArray], FloatArray]
 
 # Keeps probabilities out of the subnormal float32 range, where arithmetic is many times slower.
 MIN_LOG_PROBABILITY = -35.0
@@ -52,11 +54,13 @@ def initialize_parameters(architecture: Architecture, rng: np.random.Generator) 
     return np.concatenate(blocks).astype(np.float32)
 
 
-def compute_activations(layers: list[Layer], features: FloatArray) -> list[FloatArray]:
+def compute_activations(
+    layers: list[Layer], features: FloatArray, multiply: MatrixProduct = np.matmul
+) -> list[FloatArray]:
     """Return the input of each layer, each of shape (row_count, layer input size)."""
     activations = [features]
     for weights, biases in layers[:-1]:
-        hidden = activations[-1] @ weights
+        hidden = multiply(activations[-1], weights)
         hidden += biases
         activations.append(np.maximum(hidden, 0, out=hidden))
     return activations
@@ -116,8 +120,14 @@ def compute_gradient_sum(
             gradient is not finite contributes zero, so the bound holds for any `parameters`.
     """
     layers = split_layers(parameters, architecture)
-    activations = compute_activations(layers, features)
-    residuals = compute_softmax(_apply_output_layer(layers[-1], activations[-1]))
+    multiply: MatrixProduct = np.matmul if clip_norm is None else _multiply_each_row
+    activations = compute_activations(layers, features, multiply)
+    if clip_norm is None:
+        residuals = compute_softmax(_apply_output_layer(layers[-1], activations[-1]))
+    else:
+        # The summation order along the trailing axis does not depend on the row count.
+        logits = multiply(activations[-1], layers[-1][0]) + layers[-1][1]
+        residuals = compute_softmax(logits, axis=1).T
     if targets.ndim == 1:
         residuals[targets.astype(np.intp, copy=False), np.arange(len(targets))] -= 1
     else:
@@ -126,7 +136,7 @@ def compute_gradient_sum(
         residuals *= row_weights
     deltas = [np.ascontiguousarray(residuals.T)]
     if len(layers) == 2:
-        hidden_deltas = deltas[0] @ layers[1][0].T
+        hidden_deltas = multiply(deltas[0], layers[1][0].T)
         hidden_deltas *= activations[1] > 0
         deltas.insert(0, hidden_deltas)
     if clip_norm is not None:
@@ -138,6 +148,17 @@ def compute_gradient_sum(
         np.matmul(inputs.T, delta, out=weights)
         np.matmul(ones, delta, out=biases)
     return gradient
+
+
+def _multiply_each_row(rows: FloatArray, weights: FloatArray) -> FloatArray:
+    """Return `rows @ weights`, with each row's rounding independent of the other rows.
+
+    A BLAS matrix product chooses its summation order by a row's index and by the row count. With
+    ill-conditioned `weights`, adding one row would then change the gradients of the others, and
+    move the clipped sum by several times `clip_norm`.
+    """
+    products: FloatArray = (rows[:, None] @ np.ascontiguousarray(weights))[:, 0]
+    return products
 
 
 def _clip_rows(
