@@ -109,6 +109,20 @@ def test_spent_share_is_refused_until_a_new_batch_brings_its_own(
     assert isinstance(gateway.request(build_round_request(0, "job")), messages.TrainingUpdate)
 
 
+def test_retirement_closes_the_session_of_a_rejected_commitment(node, gateway):
+    node.start()
+    manifest_hash = messages.hash_manifest(gateway.wait_for_manifest(1))
+    gateway.request(messages.EnrollmentChallenge(manifest_hash, bytes(32)))
+    with node.open_clinic() as clinic:
+        gateway.request(build_open_request(clinic.state.get_commitment(1).commitment_id))
+        assert isinstance(gateway.request(build_round_request(0)), messages.TrainingUpdate)
+        gateway.request(messages.EnrollmentVerdict(manifest_hash, None))
+
+        clinic.retire()
+
+    assert gateway.request(build_round_request(1)) == RefusalCode.UNKNOWN_PILOT
+
+
 def test_policy_applies_to_the_next_request(node, gateway, commitment_id):
     def open_job(buyer_id):
         request = build_open_request(commitment_id, "job", purpose="training", buyer_id=buyer_id)

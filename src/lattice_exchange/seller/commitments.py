@@ -52,6 +52,7 @@ def retire_commitment(state: SellerState, sequence_number: int) -> None:
 def retire_all_commitments(state: SellerState) -> None:
     """Retire every commitment for which the node would still answer or train."""
     with state.transaction():
+        close_sessions(state)  # A rejected commitment may also have open sessions.
         while commitment := state.find_commitment(*PENDING_STATES, "listed", "replaced"):
             retire_commitment(state, commitment.sequence_number)
 
