@@ -2,6 +2,9 @@
 
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
+# The codes with which a verifier rejects the prover's message.
+INVALID_PROOF_CODES = (ErrorCode.AUDIT_FAILED, ErrorCode.UNSUPPORTED_VERSION)
+
 
 class SelfCheckError(LatticeError):
     """The prover's own statement is false, so no proof may leave the seller.

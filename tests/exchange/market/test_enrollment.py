@@ -1,5 +1,6 @@
 """Enrollment, replacement, reissue and the limits on each."""
 
+import msgspec
 import pytest
 
 from lattice_exchange.exchange.audits import reports
@@ -36,6 +37,20 @@ async def test_manifest_keeps_its_seed_across_a_node_crash(market):
     sketch = await market.nodes[1].evidence.get_sketch(commitment_id)
     assert status.row_count == sketch.header.credited_row_count > 0
     assert await market.nodes[1].evidence.get_manifest(commitment_id) == manifest
+
+
+@run_with_market()
+async def test_answer_of_an_unsupported_version_fails_the_enrollment(market):
+    seller = await market.add_seller()
+
+    async def change_version(request):
+        fields = msgspec.msgpack.decode((await seller.answer_honestly(request)).answer)
+        return messages.EnrollmentAnswer(msgspec.msgpack.encode(fields | {"version": 2}))
+
+    seller.overrides[messages.EnrollmentChallenge] = change_version
+
+    assert await seller.enroll() is None
+    assert "version must be 1" in (await market.get_status(seller)).reason
 
 
 @run_with_market(max_failure_count=2)

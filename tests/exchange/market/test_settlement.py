@@ -5,6 +5,8 @@ import asyncio
 import msgspec
 import pytest
 
+from lattice_exchange.audit.encoding import encode_message
+from lattice_exchange.audit.possession import PossessionProof
 from lattice_exchange.exchange.audits import possession, reports
 from lattice_exchange.ledger.types import build_buyer_account_id, build_seller_account_id
 from lattice_exchange.protocol import seller_messages as messages
@@ -50,10 +52,11 @@ async def test_one_audit_covers_only_the_payments_held_before_its_seed(market):
     "reply",
     [
         messages.PossessionAnswer(bytes(8_257)),
+        messages.PossessionAnswer(encode_message(PossessionProof(b"", b"", version=2))),
         messages.Refusal(messages.RefusalCode.SELF_CHECK_FAILED),
         messages.Acknowledgement(),
     ],
-    ids=["invalid proof", "refusal", "wrong reply type"],
+    ids=["invalid proof", "unsupported version", "refusal", "wrong reply type"],
 )
 @run_with_market(node_count=2)
 async def test_failed_audit_voids_the_payment_and_delists_only_that_seller(market, reply):

@@ -16,6 +16,7 @@ from dataclasses import dataclass, field
 import msgspec
 from prometheus_client import Counter
 
+from lattice_exchange.audit.errors import INVALID_PROOF_CODES
 from lattice_exchange.audit.manifest import decode_manifest
 from lattice_exchange.audit.parameters import SEED_SIZE
 from lattice_exchange.audit.possession import PossessionChallenge, verify_possession
@@ -31,7 +32,7 @@ from lattice_exchange.exchange.sellers.router import SellerRouter
 from lattice_exchange.exchange.sellers.session import SellerSession, SellerSilentError, send_request
 from lattice_exchange.protocol import seller_messages
 from lattice_exchange.protocol.api_operator import AuditReport
-from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.seller_channel import RefusedError
 from lattice_exchange.store.base import Store
 
@@ -281,7 +282,7 @@ def _find_proof_error(manifest: bytes, challenge: PossessionChallenge, proof: by
     try:
         verify_possession(decoded_manifest, challenge, proof)
     except LatticeError as error:
-        if error.code is not ErrorCode.AUDIT_FAILED:
+        if error.code not in INVALID_PROOF_CODES:
             raise
         return error.message
     return None

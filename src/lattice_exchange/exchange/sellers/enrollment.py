@@ -13,6 +13,7 @@ from typing import Literal
 import msgspec
 
 from lattice_exchange.audit.enrollment_verifier import verify_enrollment
+from lattice_exchange.audit.errors import INVALID_PROOF_CODES
 from lattice_exchange.audit.manifest import check_manifest_scope, decode_manifest
 from lattice_exchange.audit.parameters import SEED_SIZE
 from lattice_exchange.audit.sketch import Sketch
@@ -195,7 +196,7 @@ class EnrollmentService:
         except RefusedError as error:
             return _mark_failed(enrollment, f"the seller refused: {error.code}")
         except LatticeError as error:
-            if error.code is not ErrorCode.AUDIT_FAILED:
+            if error.code not in INVALID_PROOF_CODES:
                 raise
             return _mark_failed(enrollment, error.message)
         await self._node.evidence.record_table(manifest, sketch)
