@@ -15,6 +15,7 @@ from benchmarks.cheating.seller_trials import MODELS
 from lattice_exchange import ModelSpec
 from lattice_exchange.client.quote import Quote
 from lattice_exchange.models.export import load_estimator
+from lattice_exchange.protocol.api_operator import Quota
 from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
 from lattice_exchange.simulation.generation import MarketSpec, generate_market
 
@@ -145,9 +146,8 @@ def main() -> None:
         buyer_ids = generate_market(directory / "market", spec, worker_count=2).buyer_ids
         options = ClusterOptions(replica_count=1, node_count=1, worker_count=3)
         with LocalCluster(directory / "market", directory / "state", options) as cluster:
-            with cluster.create_operator_client() as operator:
-                # One task of the daily quota is the honest one.
-                task_count = operator.get_settings().default_quota.tasks_per_day - 1
+            # One task of a deployment's default daily quota is the honest one.
+            task_count = Quota().tasks_per_day - 1
             for start in range(0, len(buyer_ids), ACCOUNTS_PER_REPETITION):
                 accounts = buyer_ids[start : start + ACCOUNTS_PER_REPETITION]
                 for name, value in run_repetition(cluster, accounts, task_count).items():

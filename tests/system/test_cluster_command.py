@@ -14,6 +14,7 @@ import pytest
 
 from lattice_exchange import Client, ModelSpec
 from lattice_exchange.client import verify_receipt
+from lattice_exchange.protocol.api_operator import Quota
 from lattice_exchange.simulation.cluster.processes import stop_cluster_on_crash
 from tests.support.cli import run_lattice, run_lattice_json
 from tests.support.clusters import write_buyer_files
@@ -117,6 +118,22 @@ def test_search_quote_and_payment(client, task):
     assert client.get_account().available_cents == (
         available_cents - quote.price_cents + refunded_cents
     )
+
+
+def test_buyer_can_exceed_the_deployment_default_task_quota(cluster, client, tmp_path):
+    write_buyer_files(cluster.market, tmp_path)
+    task_count = Quota().tasks_per_day + 6
+
+    task_ids = {
+        client.create_task(
+            train=tmp_path / "train.npz",
+            validation=tmp_path / "validation.csv",
+            model=ModelSpec(kind="logistic_regression", l2_penalty=1.0 + index),
+        ).task_id
+        for index in range(task_count)
+    }
+
+    assert len(task_ids) == task_count
 
 
 def test_up_restarts_only_what_is_not_running(cluster, client, task):

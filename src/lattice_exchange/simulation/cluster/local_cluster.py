@@ -12,14 +12,14 @@ from typing import Any, Literal, Self
 from filelock import FileLock
 
 from lattice_exchange.client import Client, OperatorClient, SellerClient
-from lattice_exchange.protocol.api_operator import SellerStatus
+from lattice_exchange.protocol.api_operator import Quota, SellerStatus, SettingsUpdate
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.simulation.cluster import processes, readiness
 from lattice_exchange.simulation.cluster.configuration import (
     REPLICA_DIRECTORY_NAME,
     configure_cluster,
 )
-from lattice_exchange.simulation.cluster.options import ClusterOptions
+from lattice_exchange.simulation.cluster.options import LOCAL_TASKS_PER_DAY, ClusterOptions
 from lattice_exchange.simulation.cluster.readiness import ProgressCallback
 from lattice_exchange.simulation.cluster.state import (
     ClusterState,
@@ -152,7 +152,7 @@ class LocalCluster:
             write_state(self.state_directory, self.state)
 
     def _admit_parties(self) -> None:
-        """Publish the schema, then admit each party that has no key yet."""
+        """Publish the schema and the default quota, then admit each party that has no key yet."""
         buyer_ids = set(self.market.list_buyer_ids()) - self.state.buyer_api_keys.keys()
         seller_ids = set(self.market.list_seller_ids()) - self.state.seller_api_keys.keys()
         with self.create_operator_client(retry_seconds=60.0) as operator:
@@ -167,6 +167,8 @@ class LocalCluster:
 
             if not (self.state.buyer_api_keys or self.state.seller_api_keys):
                 operator.publish_schema(self.market.reference_path)
+                quota = Quota(tasks_per_day=LOCAL_TASKS_PER_DAY)
+                operator.update_settings(SettingsUpdate(default_quota=quota))
             with ThreadPoolExecutor(ADMISSION_THREAD_COUNT) as pool:
                 buyers = {id_: pool.submit(admit_party, id_, "buyer") for id_ in sorted(buyer_ids)}
                 sellers = {

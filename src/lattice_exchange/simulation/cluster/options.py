@@ -7,6 +7,8 @@ from typing import Any
 
 DEFAULT_REPLICA_COUNT = 3
 DEFAULT_DEPOSIT_CENTS = 1_000_000_000
+# Tests and experiments on a local cluster create more tasks than `Quota` allows by default.
+LOCAL_TASKS_PER_DAY = 1_000
 # One event loop keeps about this many workers busy.
 WORKERS_PER_NODE = 8
 MIN_WORKER_COUNT = 4
