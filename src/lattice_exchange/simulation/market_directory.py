@@ -10,6 +10,7 @@ import msgspec
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
+from lattice_exchange.protocol.api import Identifier
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
@@ -57,12 +58,28 @@ class MarketDirectory:
         return self.root / "buyers" / buyer_id / f"{split}.npz"
 
     def list_seller_ids(self) -> list[str]:
-        """Return the sorted ids of the sellers on disk."""
-        return sorted(path.stem for path in self.root.glob("sellers/*.npz"))
+        """Return the sorted ids of the sellers on disk, ignoring hidden files."""
+        return sorted(path.stem for path in self.root.glob("sellers/[!.]*.npz"))
 
     def list_buyer_ids(self) -> list[str]:
-        """Return the sorted ids of the buyers on disk."""
-        return sorted(path.parent.name for path in self.root.glob("buyers/*/train.npz"))
+        """Return the sorted ids of the buyers on disk, ignoring hidden directories."""
+        return sorted(path.parent.name for path in self.root.glob("buyers/[!.]*/train.npz"))
+
+    def validate_party_ids(self) -> None:
+        """Refuse a seller or buyer ID that the exchange would not admit."""
+        seller_ids, buyer_ids = set(self.list_seller_ids()), set(self.list_buyer_ids())
+        if shared_ids := sorted(seller_ids & buyer_ids):
+            raise LatticeError(
+                ErrorCode.INVALID_FILE,
+                f"{self.root}: seller and buyer IDs must differ, got {shared_ids} in both roles",
+            )
+        for party_id in sorted(seller_ids | buyer_ids):
+            try:
+                msgspec.convert(party_id, Identifier)
+            except msgspec.ValidationError as error:
+                raise LatticeError(
+                    ErrorCode.INVALID_FILE, f"{self.root}: invalid party ID {party_id!r}: {error}"
+                ) from error
 
     def require_no_market(self) -> None:
         """Refuse a directory whose existing tables would be overwritten or mixed in."""

@@ -48,6 +48,7 @@ def configure_cluster(
         raise LatticeError(
             ErrorCode.INVALID_REQUEST, f"replica_count must be 1 or 3, got {options.replica_count}"
         )
+    market.validate_party_ids()
     keys = MarketKeys.load_or_create(state_directory / "keys")
     state = _load_or_create_state(state_directory, keys, options)
     _add_exchange_nodes(state, state_directory, keys, options, len(market.list_seller_ids()))
