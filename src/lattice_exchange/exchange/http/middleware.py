@@ -1,12 +1,18 @@
 """ASGI middleware: latency metrics, and a bound on the memory that uploads hold."""
 
+import asyncio
 import time
 
 from litestar.datastructures import Headers
-from litestar.types import ASGIApp, Message, Receive, Scope, Send
+from litestar.types import ASGIApp, Message, Receive, ReceiveMessage, Scope, Send
 
 from lattice_exchange.exchange.errors import RateLimitError
 from lattice_exchange.exchange.metrics import NodeMetrics
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+
+# An upload must keep this average rate after the grace period, or it would hold its share for ever.
+MIN_UPLOAD_BYTES_PER_SECOND = 32_768
+UPLOAD_GRACE_SECONDS = 30.0
 
 
 def record_latency(app: ASGIApp, metrics: NodeMetrics) -> ASGIApp:
@@ -48,8 +54,33 @@ class UploadBudget:
                 raise RateLimitError("too many uploads are in progress", retry_after_seconds=2)
             self._free_bytes -= reserved_bytes
             try:
-                await app(scope, receive, send)
+                await app(scope, enforce_upload_rate(receive, UPLOAD_GRACE_SECONDS), send)
             finally:
                 self._free_bytes += reserved_bytes
 
         return handle_request
+
+
+def enforce_upload_rate(receive: Receive, grace_seconds: float) -> Receive:
+    """Return `receive`, refusing a body that falls `grace_seconds` behind the minimum rate."""
+    allowance_seconds: float | None = grace_seconds
+
+    async def receive_message() -> ReceiveMessage:
+        nonlocal allowance_seconds
+        started_at = time.monotonic()
+        try:
+            async with asyncio.timeout(allowance_seconds):
+                message = await receive()
+        except TimeoutError:
+            raise LatticeError(
+                ErrorCode.LIMIT_EXCEEDED,
+                f"the body arrived at under {MIN_UPLOAD_BYTES_PER_SECOND} bytes a second",
+            ) from None
+        if allowance_seconds is not None and message["type"] == "http.request":
+            allowance_seconds += len(message.get("body", b"")) / MIN_UPLOAD_BYTES_PER_SECOND
+            allowance_seconds -= time.monotonic() - started_at
+            if not message.get("more_body"):
+                allowance_seconds = None
+        return message
+
+    return receive_message
