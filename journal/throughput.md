@@ -18,12 +18,12 @@ led to each, not its own gain.
 | Test a named seller for harm on the cached proxy, not with its own surrogate fit | The fits took 75% of valuation time in a profile. The same commit added the MLP surrogates, which cost 260 ms below 400,000 rows |
 | Refuse a job that has waited `max_queue_seconds` | Under overload the p99 was 22 s before and 7 s after, together with the cheaper quotes |
 | Share prepared tasks through the store | At 4,000 sellers one node served 85,000 an hour and each of 16 served 55,000. Nodes logged many repeated preparations of spilled tasks, at 1 to 3 core-seconds each. Not measured again |
-| Read immutable evidence without a quorum round trip, store a pilot's state less often, and batch the evidence log | With 37 nodes the primary used 5 cores and finished about 7 pilots a second. Three concurrent pilots a node instead of 16, with the reads changed, gave about 12. The other two came later |
+| Read immutable evidence without a quorum round trip, store a pilot's state less often, and batch the evidence log | With 37 nodes the primary used 5 cores and finished 9 to 16 pilots a second. Three concurrent pilots a node instead of 16, with the reads changed, gave 14: no clear gain. The other two came later and were not measured at this scale |
 
 ## Wrong guesses
 
 - **The store would limit quotes.** Two linearizable reads and a write cost 20 of 223 core-milliseconds.
-  With 37 nodes at saturation the primary used under 2 of its 8 cores in one sample. It limits enrollment.
+  With 37 nodes the workers were still the limit, at 0.41 s a quote. The store limits enrollment.
 - **A 30 s sweep finds the sustainable rate.** It showed no refusal at 503,000 an hour, and ten minutes
   at 518,000 refused 11%. A short period ends on its burst and drains afterwards, and starts few training jobs.
 - **A quote has one cost.** Worker time rose from 94 ms at 250,000 an hour to 205 ms in overload. Two
