@@ -1,12 +1,12 @@
 """The figures of a history."""
 
 import math
-from bisect import bisect_left
-from collections import Counter, defaultdict
-from itertools import accumulate
-from statistics import median
+from collections import Counter
+from typing import NamedTuple
 
-from benchmarks.faults.checker.documents import decode_quote
+from benchmarks.faults.checker.documents import decode_quote, index_quotes
+from benchmarks.faults.checker.escrow_model import replay_statements
+from benchmarks.faults.checker.linearizability import linearize_calls
 from benchmarks.faults.history import FaultRecord, History
 
 # Faults after which the other two replicas must elect a leader.
@@ -14,6 +14,12 @@ LEADER_LOSS_KINDS = (
     *("kill_leader", "pause_leader", "old_disk", "empty_disk"),
     *("isolated_replica", "one_way_partition_replica", "power_loss_replica"),
 )
+
+
+class _Settlement(NamedTuple):
+    quote_id: str
+    earliest_time: float
+    latest_time: float
 
 
 def summarize_history(history: History) -> dict:
@@ -36,38 +42,41 @@ def summarize_history(history: History) -> dict:
     }
 
 
-def measure_failovers(history: History) -> dict[str, dict]:
-    """Return, for each loss of the leader, the seconds until settlement had resumed.
+def measure_failovers(history: History) -> list[dict]:
+    """Return the seconds without settlement at each loss of the leader.
 
-    They run from the last settlement before the loss to the first settlement of a payment that was
-    submitted after it, so they include that payment's hold and audits.
+    Both figures start at the last settlement seen before the loss. `any_payment` ends when a client
+    has seen a settlement that the journal orders after the loss. `new_payment` ends when it has
+    seen that of a payment first submitted after the loss, so it includes a hold and its audits.
     """
-    submission_times, settlement_times = (
-        defaultdict(lambda: math.inf),
-        defaultdict(lambda: math.inf),
-    )
-    for call in history.calls:
-        if call.kind == "pay":
-            submission_times[call.subject] = min(submission_times[call.subject], call.start)
-        if call.payment is not None and call.payment.status == "settled":
-            quote_id = call.payment.quote_id
-            settlement_times[quote_id] = min(settlement_times[quote_id], call.end)
-    payments = sorted((submission_times[key], time) for key, time in settlement_times.items())
-    later_settlement_times = [*accumulate((time for _, time in reversed(payments)), min)][::-1]
-    sorted_settlement_times = [-math.inf, *sorted(settlement_times.values())]
-    seconds_by_kind = defaultdict(list)
-    for fault in history.faults:
-        if fault.kind in LEADER_LOSS_KINDS and _hits_leader(history, fault):
-            index = bisect_left(payments, (fault.start,))
-            resume_time = later_settlement_times[index] if index < len(payments) else math.inf
-            index = bisect_left(sorted_settlement_times, fault.start) - 1
-            seconds_by_kind[fault.kind].append(
-                round(resume_time - sorted_settlement_times[index], 2)
-            )
-    return {
-        kind: {"median": median(seconds), "all": seconds}
-        for kind, seconds in seconds_by_kind.items()
-    }
+    timeline = replay_statements(history)
+    linearization = linearize_calls(history, timeline, index_quotes(history))
+    settlements = []
+    for payment in history.payments:
+        windows = linearization.iterate_step_windows(payment.payment_id)
+        bounds = {kind: (earliest, latest) for kind, earliest, latest in windows}
+        if "settlement" in bounds:
+            settlements.append(_Settlement(payment.quote_id, *bounds["settlement"]))
+    submission_times: dict[str, float] = {}
+    for call in history.list_calls("pay"):
+        submission_times.setdefault(call.subject, call.start)
+
+    def measure_failover(fault: FaultRecord) -> dict:
+        previous = [x.latest_time for x in settlements if x.latest_time < fault.start]
+        later = [x for x in settlements if x.earliest_time > fault.start]
+        new = [x for x in later if submission_times[x.quote_id] > fault.start]
+        start = max(previous, default=fault.start)
+        return {
+            "kind": fault.kind,
+            "any_payment": round(min((x.latest_time for x in later), default=math.inf) - start, 2),
+            "new_payment": round(min((x.latest_time for x in new), default=math.inf) - start, 2),
+        }
+
+    return [
+        measure_failover(fault)
+        for fault in sorted(history.faults, key=lambda fault: fault.kind)
+        if fault.kind in LEADER_LOSS_KINDS and _hits_leader(history, fault)
+    ]
 
 
 def _hits_leader(history: History, fault: FaultRecord) -> bool:
