@@ -1,0 +1,72 @@
+# Fault testing
+
+## Problem
+
+The ledger's own tests share its author's assumptions. The promises needed a check that knows only
+what a client knows. The checker was therefore written from the manuals and the wire types, and
+committed before its author read the ledger, the store or the exchange. Two rules changed afterwards,
+both to follow the manuals: a suspended key may answer `forbidden`, and a seller keeps its reserve
+in a refund.
+
+## Choosing the linearizability check
+
+| Option | Result |
+| --- | --- |
+| Search over orders, as Knossos and Porcupine do | Not built. A payment touches several accounts, so the history does not split by key, and the first run had 22,900 calls of unknown outcome, each open to the end |
+| Invariants on the final state only | Not built. It cannot see a stale read |
+| The statements as a witness order, then a greedy position for each call | Chosen. 207,000 calls take 30 s, most of it outside this step. A false witness can only make the check fail |
+
+Commitments and statuses are not in the statements. They are checked as registers, against the
+period in which an entry can have applied, so a violation inside that period goes unseen.
+
+## What the runs found
+
+| Finding | How it showed | Fix |
+| --- | --- | --- |
+| A node hung for good after a loss of the majority | The first run of all local faults stalled. A dump of the node's tasks showed the driver's topology lock held by nobody: before Python 3.12, a cancelled `asyncio.wait_for` can leave an orphan task that takes it | `store/mongodb_client.py` replaces that function |
+| Transfers never recovered after an outage | 1,300 requests waited on the action log's lock, with suspensions behind them. Six minutes after healing, 521 transfers were still retrying | One log key for each transfer, without the lock |
+| A transfer or hold could apply and then answer `unavailable` | Reading the code behind that queue | It answers `outcome_unknown` |
+| A seller that sells steadily could not reissue | With no fault, one reissue in three timed out after 30 s, because an audit was always pending | A reissue queues between two audits |
+| A revoked seller's payment stayed held | A manual probe of the operator's guide | A suspension voids held payments at once |
+| Refunds were too small | 154 `delivery` violations in the first run on separate machines. A quote capped the reserve and a refund did not | Already fixed in a commit just after the one that ran |
+
+No run lost, doubled or unbalanced funds, or served a stale read.
+
+## What the harness got wrong
+
+- The planted commitment bug was not caught at first: too few payments straddled a reissue by chance.
+  The workload now takes quotes before each reissue and pays them during and after it.
+- The final reads retry at random nodes, which would have hidden the hung node. Each node's last call
+  must now succeed.
+- Machines looked up the leader at the instant of the fault. One that was slower saw the other's
+  paused replica and skipped its own part. They now look it up half a second earlier.
+- In the first run, Python wrote no bytecode, so each restart took about 10 s. One power loss hit a
+  second replica before the first was back, and that outage lasted 50 s.
+
+## The two runs on separate machines
+
+Both had the same machines, workload and seed. Fewer replica faults applied in the second, because a
+fault is skipped while a replica is still catching up, so it got four more network and disk faults to
+pass 100. [docs/guarantees.md](../docs/guarantees.md) has its figures.
+
+| | First, `873bee7` | Second, `add5806` |
+| --- | --- | --- |
+| Payments; faults | 12,295; 103 | 12,855; 103 |
+| Violations | 154, all of the refund bug | 0 |
+| Error of quotes during faults, logistic; MLP | 0.62; 1.59 | 0.45; 0.93 |
+| Losses of the leader after which any payment settled within 5 s | 12 of 12, without the double fault | 8 of 11 |
+| Slowest of those; slowest new payment | 4.8 s; 7.4 s | 5.4 s; 7.4 s |
+| p99 for healthy sellers with 0, 5% and 25% faulty, worst of three | 5.9, 1.1 and 1.2 s | 0.74, 0.56 and 0.45 s |
+
+## Failover is not yet fast enough
+
+The first measure was the time until a newly submitted payment settles. It exceeded 5 s, and the time
+until any payment settles was added beside it afterwards, as the literal reading of "settlement
+resumes". Both are reported, and both miss the target when the leader goes silent.
+
+In the first run, reads answered again after 2.0 to 2.6 s at most nodes if the leader's connections
+were reset, and after 3.0 to 3.9 s if it was silent. A new hold took up to 1.1 s more, and its
+settlement another 0.7 to 2.5 s. The last part is probably queueing: an MLP delivery takes about 3 s
+of a worker, deliveries may fill every background slot, and a 70 ms proof check waits for one while
+the quotes of the outage arrive together. Not tried: a slot reserved for proof checks, and a shorter
+driver timeout for a silent primary.
