@@ -40,3 +40,19 @@ Fashion-MNIST has 70,000 rows. Split without overlap, 24 sellers would hold 2,00
 smallest clinic, and privacy noise would dominate. So the benchmark lets sellers share rows with each
 other. The cost is that a mix has fewer distinct rows than its size says, which the estimator cannot
 see. Buyers and the reference set never share a row with a seller.
+
+## A held-out family
+
+`histogram` was written after the estimator's tuning had ended, and its parameters were never changed
+after a quote was seen. It was worth having: the MLP's error there was 4.0 points, against 1.2 to 2.4
+on new seeds of the families used for calibration, and interval coverage was 47%. New seeds of a known
+family alone would have overstated the accuracy.
+
+## The cost of ground truth
+
+The first plan gave every market 6 buyers and 7 candidates. An MLP truth took 76 s on average in the
+default market on the shared machine, and one exact 4,000 x 1,000 transport problem for the projektor
+comparison took 2.3 s. Before any quote was taken on those markets, the wide ones were given smaller
+sellers and fewer candidates, and transport problems were thinned to 1,000 x 1,000 (0.36 s). Quoting
+every subset of a small candidate set lets one set of truths serve the error tables, exhaustive search and
+the test for harmful sellers, whatever the estimator chooses.
