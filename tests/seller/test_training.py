@@ -1,8 +1,10 @@
 """Pilots and training jobs on a real node process, including requests that it must refuse."""
 
 import math
+import threading
 
 import numpy as np
+import psutil
 import pytest
 
 from lattice_exchange.privacy.accounting import calibrate_noise_multiplier, compute_training_rho
@@ -148,3 +150,17 @@ def test_policy_applies_to_the_next_request(node, gateway, commitment_id):
         assert gateway.request(build_round_request(1)) == RefusalCode.UNKNOWN_PILOT
         other = build_open_request(commitment_id, "other")
         assert gateway.request(other) == RefusalCode.BUDGET_EXCEEDED
+
+
+def test_a_round_that_outlasts_the_keepalive_keeps_its_connection(node, gateway, commitment_id):
+    gateway.request(build_open_request(commitment_id))
+    gateway.request(build_round_request(0))
+    channel = gateway.channel
+    (worker,) = psutil.Process(node.process.pid).children()
+    worker.suspend()
+    threading.Timer(10, worker.resume).start()
+
+    update = gateway.request(build_round_request(1))
+
+    assert isinstance(update, messages.TrainingUpdate)
+    assert gateway.channel is channel

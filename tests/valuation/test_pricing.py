@@ -57,3 +57,16 @@ def test_optimism_is_the_luck_among_equal_models_and_zero_for_a_clear_winner():
 
     assert np.mean(estimates) == pytest.approx(expected, rel=0.2)
     assert estimate_optimism(draws[0], row_weights) == pytest.approx(0, abs=1e-6)
+
+
+def test_the_largest_mix_needs_few_evaluations():
+    totals = []
+
+    def score_total(total):
+        totals.append(total)
+        return total[0]
+
+    values = compute_shapley_values(np.zeros(1), list(np.arange(64.0)[:, None]), score_total)
+
+    np.testing.assert_allclose(values, np.arange(64))
+    assert len(totals) <= 4 * 64 + 1

@@ -156,3 +156,10 @@ def test_surrogate_matches_training_on_gaussian_rows(class_count):
 
     differences = compute_softmax(weights @ inputs.T) - compute_softmax(expected @ inputs.T)
     assert np.abs(differences).mean() < 0.005
+
+
+def test_a_sketch_without_rows_is_refused():
+    sketch, _ = draw_sketch(3000, 1)
+
+    with pytest.raises(LatticeError, match="numerical_failure: the sketch is empty"):
+        decode_sketch(dataclasses.replace(sketch, counts=np.zeros(3)))

@@ -226,3 +226,19 @@ def test_features_on_another_scale_are_refused():
 
     with pytest.raises(LatticeError, match="numerical_failure: train has features"):
         prepare_task(CONTEXT, data)
+
+
+def test_row_order_and_float_width_do_not_change_a_logistic_valuation(market):
+    def sort_rows(rows):
+        order = np.argsort(rows[1])
+        return rows[0][order].astype(np.float64), rows[1][order]
+
+    original, reordered = (
+        value_sellers(
+            market, prepare_task(CONTEXT, TaskData(*train, *validation, LOGISTIC)), "good"
+        )
+        for train, validation in [(TRAIN, VALIDATION), (sort_rows(TRAIN), sort_rows(VALIDATION))]
+    )
+
+    assert reordered.predicted_gain == pytest.approx(original.predicted_gain, abs=0.11)
+    assert reordered.lines[0].distance == original.lines[0].distance
