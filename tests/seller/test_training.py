@@ -156,7 +156,8 @@ def test_a_round_that_outlasts_the_keepalive_keeps_its_connection(node, gateway,
     gateway.request(build_open_request(commitment_id))
     gateway.request(build_round_request(0))
     channel = gateway.channel
-    (worker,) = psutil.Process(node.process.pid).children()
+    # The enrollment's worker may still be exiting; the newest child answers rounds.
+    worker = max(psutil.Process(node.process.pid).children(), key=psutil.Process.create_time)
     worker.suspend()
     threading.Timer(10, worker.resume).start()
 
