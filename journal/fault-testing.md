@@ -70,3 +70,14 @@ settlement another 0.7 to 2.5 s. The last part is probably queueing: an MLP deli
 of a worker, deliveries may fill every background slot, and a 70 ms proof check waits for one while
 the quotes of the outage arrive together. Not tried: a slot reserved for proof checks, and a shorter
 driver timeout for a silent primary.
+
+## A shorter third run
+
+Commit `f958ac1` ran for 12 min 13 s on the same machine sizes, workload and seed, with one cycle of
+the schedule and 17 of the 26 network, power and disk-speed faults. It had 129,770 calls, 8,219
+payments and 56 faults, with no full disk among them. The checker found no violation, no funds stayed
+held, and `lattice ledger verify` passed on 29,073 entries. After 8 losses of the leader, any payment
+settled in 2.9 to 5.0 s and a new one in 3.9 to 6.7 s. Quote accuracy was not measured.
+
+The history was written about 4 minutes after the load stopped, against about 1 minute in the second
+run. The cause was not investigated.
