@@ -14,7 +14,7 @@ from lattice_exchange.ledger.account_rules import (
     TransferFunds,
 )
 from lattice_exchange.ledger.committer import CommandBatch
-from lattice_exchange.ledger.listing_rules import ListCommitment, SetDelistingReason
+from lattice_exchange.ledger.listing_rules import DelistCommitment, PublishCommitment
 from lattice_exchange.ledger.payment_rules import (
     HoldPayment,
     ReleaseCredits,
@@ -47,8 +47,8 @@ ALL_COMMITMENT_IDS = frozenset({"x0", "x1", "y0", "y1"})
 SETUP_COMMANDS = [
     TransferFunds(EntryKind.DEPOSIT, "buyer:a", 100, "setup"),
     TransferFunds(EntryKind.DEPOSIT, "buyer:b", 100, "setup"),
-    ListCommitment("x", "x0", None),
-    ListCommitment("y", "y0", None),
+    PublishCommitment("x", "x0", None),
+    PublishCommitment("y", "y0", None),
 ]
 
 
@@ -76,14 +76,11 @@ other_commands = st.one_of(
         account_ids,
         st.sampled_from([10, 70]),
         idempotency_keys,
+        st.booleans(),
     ),
-    commitment_ids.map(lambda item: ListCommitment(item[0], item, None)),
-    st.builds(
-        lambda item, reason: SetDelistingReason(item[0], item, reason),
-        commitment_ids,
-        st.sampled_from([None, "audit_failed"]),
-    ),
-    st.builds(SetAccountSuspended, account_ids, st.booleans()),
+    commitment_ids.map(lambda item: PublishCommitment(item[0], item, None)),
+    commitment_ids.map(lambda item: DelistCommitment(item[0], item, "audit_failed")),
+    st.builds(SetAccountSuspended, account_ids, st.booleans(), st.integers(0, 3)),
     st.builds(SetSettlementPaused, st.booleans()),
 )
 command_lists = st.lists(payment_commands | other_commands, min_size=1, max_size=8)
@@ -95,7 +92,7 @@ class EscrowModel:
     def __init__(self):
         self.available, self.held, self.locked = Counter(), Counter(), Counter()
         self.current, self.seen, self.delisted, self.suspended = {}, set(), set(), set()
-        self.is_paused = False
+        self.is_paused, self.suspension_versions = False, Counter()
         self.outcomes, self.holds, self.statuses, self.released = {}, {}, {}, set()
 
     def apply(self, command):
@@ -105,7 +102,7 @@ class EscrowModel:
             SettlePayment: self.settle_payment,
             VoidPayment: self.void_payment,
             ReleaseCredits: self.release_credits,
-            ListCommitment: self.list_commitment,
+            PublishCommitment: self.publish_commitment,
         }
         if hasattr(command, "payment_id") and command.payment_id not in self.holds:
             return "not_found"
@@ -115,13 +112,15 @@ class EscrowModel:
         if isinstance(command, SetSettlementPaused):
             self.is_paused = command.is_paused
         elif isinstance(command, SetAccountSuspended):
-            update = self.suspended.add if command.is_suspended else self.suspended.discard
-            update(command.account_id)
+            if command.version >= self.suspension_versions[command.account_id]:
+                self.suspension_versions[command.account_id] = command.version
+                update = self.suspended.add if command.is_suspended else self.suspended.discard
+                update(command.account_id)
         elif self.current[command.seller_id] == command.commitment_id:
-            (self.delisted.add if command.reason else self.delisted.discard)(command.commitment_id)
+            self.delisted.add(command.commitment_id)
         return "ok"
 
-    def list_commitment(self, command):
+    def publish_commitment(self, command):
         if command.commitment_id not in self.seen:
             self.seen.add(command.commitment_id)
             self.current[command.seller_id] = command.commitment_id
@@ -131,8 +130,8 @@ class EscrowModel:
         is_current = self.current[item.seller_id] == item.commitment_id
         return is_current and item.commitment_id not in self.delisted
 
-    def find_debit_refusal(self, account_id, amount_cents):
-        if account_id in self.suspended:
+    def find_debit_refusal(self, account_id, amount_cents, allow_suspended=False):
+        if account_id in self.suspended and not allow_suspended:
             return "account_suspended"
         return "insufficient_funds" if self.available[account_id] < amount_cents else None
 
@@ -148,12 +147,15 @@ class EscrowModel:
         key = (command.account_id, command.idempotency_key)
         if key not in self.outcomes:
             is_deposit = command.kind is EntryKind.DEPOSIT
-            refusal = self.find_debit_refusal(command.account_id, command.amount_cents)
+            refusal = self.find_debit_refusal(
+                command.account_id, command.amount_cents, command.allow_suspended
+            )
             self.outcomes[key] = (command, "ok" if is_deposit else refusal or "ok")
             if self.outcomes[key][1] == "ok":
                 self.available[command.account_id] += command.amount_cents * (is_deposit or -1)
         first_command, answer = self.outcomes[key]
-        return answer if first_command == command else "idempotency_conflict"
+        requests = {(item.kind, item.amount_cents) for item in (first_command, command)}
+        return answer if len(requests) == 1 else "idempotency_conflict"
 
     def hold_payment(self, command):
         key, payment_id = (
@@ -271,6 +273,7 @@ class LedgerMachine(RuleBasedStateMachine):
                 self.model.held[account_id],
                 self.model.locked[account_id],
                 account_id in self.model.suspended,
+                self.model.suspension_versions[account_id],
             )
 
     def teardown(self):

@@ -77,6 +77,10 @@ async def hold_payment(ledger, quote_id="quote", **overrides):
     return await ledger.hold_payment(quote_id=quote_id, **fields | overrides)
 
 
+async def list_accounts(store):
+    return [document.decode(Account) for document in await store.scan(keys.ACCOUNT_PREFIX)]
+
+
 async def assert_refused(call, expected_code):
     with pytest.raises(LatticeError) as raised:
         await call
@@ -97,7 +101,7 @@ async def test_credits_are_locked_until_delivery_and_refund_is_new_entry(ledger,
     for _ in range(2):
         await ledger.release_credits(PAYMENT_ID, {"y": 20})
         await ledger.withdraw("seller:y", 45, idempotency_key="payout")
-    assert await ledger.list_accounts() == [
+    assert await list_accounts(store) == [
         Account(BUYER, 920),
         Account("seller:x", 30),
         Account("seller:y", 5),
@@ -133,14 +137,14 @@ async def test_two_nodes_cannot_overdraw_one_buyer(ledger, other_ledger):
     assert await ledger.get_account(BUYER) == Account(BUYER, 0, held_cents=1000)
 
 
-async def test_replacement_refuses_hold_and_voids_held_payment(ledger, other_ledger):
+async def test_replacement_refuses_hold_and_voids_held_payment(ledger, other_ledger, store):
     await hold_payment(ledger)
     await other_ledger.list_commitment("y", "y2")
 
     await assert_refused(hold_payment(ledger, "later"), ErrorCode.COMMITMENT_REPLACED)
     payment = await ledger.settle_payment(PAYMENT_ID, AUDITED_IDS)
     assert (payment.status, payment.void_reason) == (PaymentStatus.VOIDED, "commitment_replaced")
-    assert await ledger.list_accounts() == [Account(BUYER, 1000)]
+    assert await list_accounts(store) == [Account(BUYER, 1000)]
 
 
 async def test_commitment_version_must_rise(ledger):
@@ -237,6 +241,9 @@ async def test_node_stops_when_store_loses_confirmed_entry(ledger, store):
         (keys.PAYMENT_PREFIX + PAYMENT_ID, None, "has no row"),
         (keys.HELD_PREFIX + PAYMENT_ID, None, "not indexed"),
         (keys.LISTING_PREFIX + "x", {"commitment_id": "x9"}, "listing of x differs"),
+        (keys.build_sequence_key(keys.CATALOGUE_PREFIX, 2), None, "catalogue row of x differs"),
+        (keys.ACCOUNT_PREFIX + BUYER, {"is_suspended": True}, "suspension of buyer:b differs"),
+        (keys.build_sequence_key(keys.JOURNAL_PREFIX, 1), {"postings": []}, "cannot be decoded"),
     ],
 )
 async def test_verification_detects_changed_row(ledger, store, key, fields, expected_problem):
@@ -286,7 +293,8 @@ async def test_interrupted_restore_blocks_ledger_and_resumes(
         patch.setattr(store, "put_many", fail_write)
         await assert_refused(restore_backup(store, tmp_path / "backup"), ErrorCode.OUTCOME_UNKNOWN)
     deposit = Ledger(store).deposit(BUYER, 1, idempotency_key="early")
-    await assert_refused(deposit, ErrorCode.UNSUPPORTED_VERSION)
+    with pytest.raises(LatticeError, match="incomplete restore"):
+        await deposit
 
     await restore_backup(store, tmp_path / "backup")
     assert await Ledger(store).get_account(BUYER) == Account(BUYER, 7)
@@ -304,6 +312,25 @@ async def test_damaged_backup_changes_nothing(store, spare_store, tmp_path, dama
 
     await assert_refused(restore_backup(store, path), ErrorCode.INVALID_FILE)
     assert await store.scan("") == []
+
+
+async def test_backup_is_replaced_only_by_its_consistent_successor(
+    ledger, store, spare_store, tmp_path
+):
+    path = tmp_path / "backup"
+    await write_backup(store, path)
+    await hold_payment(ledger)
+    assert (await write_backup(store, path)).payment_count == 1
+    expected_content = path.read_bytes()
+
+    with pytest.raises(LatticeError, match="lacks its journal entry 4"):
+        await write_backup(spare_store, path)
+    await store.run_transaction(RawChanges(RowChanges(deletes=[keys.ACCOUNT_PREFIX + BUYER])))
+    with pytest.raises(LatticeError, match="inconsistent"):
+        await write_backup(store, path)
+
+    assert path.read_bytes() == expected_content
+    assert (await write_backup(store, tmp_path / "damaged-backup")).problems
 
 
 async def test_commands_back_up_restore_and_verify(ledger, store, store_config, tmp_path):

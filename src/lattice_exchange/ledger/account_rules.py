@@ -19,10 +19,14 @@ from lattice_exchange.ledger.validation import (
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 
-def require_spendable_funds(account: Account, amount_cents: int) -> None:
-    """Refuse unless `account` is active and has `amount_cents` available."""
+def require_active_account(account: Account) -> None:
+    """Refuse if `account` is suspended."""
     if account.is_suspended:
         raise LatticeError(ErrorCode.ACCOUNT_SUSPENDED, f"{account.account_id} is suspended")
+
+
+def require_available_funds(account: Account, amount_cents: int) -> None:
+    """Refuse unless `account` has `amount_cents` available."""
     if account.available_cents < amount_cents:
         raise LatticeError(
             ErrorCode.INSUFFICIENT_FUNDS,
@@ -37,6 +41,7 @@ class TransferFunds(msgspec.Struct, frozen=True):
     account_id: str
     amount_cents: int
     idempotency_key: str
+    allow_suspended: bool = False
 
     def __post_init__(self) -> None:
         validate_account_id(self.account_id)
@@ -74,7 +79,10 @@ class TransferFunds(msgspec.Struct, frozen=True):
 
     def _check_funds(self, state: LedgerState) -> None:
         if self.kind is EntryKind.WITHDRAWAL:
-            require_spendable_funds(state.get_account(self.account_id), self.amount_cents)
+            account = state.get_account(self.account_id)
+            if not self.allow_suspended:
+                require_active_account(account)
+            require_available_funds(account, self.amount_cents)
         elif state.head.deposited_cents + self.amount_cents > MAX_TOTAL_CENTS:
             raise LatticeError(
                 ErrorCode.LIMIT_EXCEEDED, f"total deposits would exceed {MAX_TOTAL_CENTS} cents"
@@ -86,22 +94,29 @@ class TransferFunds(msgspec.Struct, frozen=True):
 
 
 class SetAccountSuspended(msgspec.Struct, frozen=True):
-    """Block or unblock an account's payments and withdrawals. Refunds still reach it."""
+    """Block or unblock an account's payments and withdrawals. Refunds still reach it.
+
+    A command with a lower `version` than the account's is a delayed one, and has no effect.
+    """
 
     account_id: str
     is_suspended: bool
+    version: int
 
     def __post_init__(self) -> None:
         validate_account_id(self.account_id)
+        validate_integer("version", self.version, minimum=0)
 
     def list_required_keys(self, rows: Mapping[str, bytes | None]) -> list[str]:
         return [keys.ACCOUNT_PREFIX + self.account_id]
 
     def apply(self, state: LedgerState) -> Account:
-        account = state.get_account(self.account_id)
-        if account.is_suspended != self.is_suspended:
-            account = replace(account, is_suspended=self.is_suspended)
-            state.put(keys.ACCOUNT_PREFIX + self.account_id, account)
+        previous = state.get_account(self.account_id)
+        if self.version < previous.suspension_version:
+            return previous
+        account = replace(previous, is_suspended=self.is_suspended, suspension_version=self.version)
+        state.put(keys.ACCOUNT_PREFIX + self.account_id, account)
+        if account.is_suspended != previous.is_suspended:
             details = {"state": "suspended" if self.is_suspended else "active"}
             state.append_entry(EntryKind.SUSPENSION, self.account_id, details=details)
         return account

@@ -6,20 +6,25 @@ the SHA-256 hash of everything before it. It does not depend on the engine.
 
 import hashlib
 import os
+import re
 import struct
 import tempfile
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncGenerator, Mapping
+from contextlib import aclosing
 from pathlib import Path
 
 import msgspec
 
 from lattice_exchange.ledger import keys
-from lattice_exchange.ledger.types import LEDGER_FORMAT_VERSION, LedgerHead
+from lattice_exchange.ledger.state import decode_head
+from lattice_exchange.ledger.types import LedgerHead
 from lattice_exchange.ledger.verification import VerificationReport, verify_documents
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.files import sync_path
+from lattice_exchange.protocol.formats import require_format_version
 from lattice_exchange.store.base import (
     MAX_VALUE_BYTES,
+    STORE_FORMAT_VERSION,
     TRANSACTION_PREFIX,
     Document,
     Put,
@@ -28,7 +33,12 @@ from lattice_exchange.store.base import (
 )
 from lattice_exchange.store.leases import LEASE_PREFIXES
 
-_HEADER = b"lattice-exchange backup 1\n"
+BACKUP_FORMAT_VERSION = 1
+
+# The documents have the meaning that the second version gives them.
+_HEADER = b"lattice-exchange backup %d store %d\n" % (BACKUP_FORMAT_VERSION, STORE_FORMAT_VERSION)
+_HEADER_PATTERN = re.compile(rb"lattice-exchange backup (\d+)(?: store (\d+))?")
+_MAX_HEADER_BYTES = 256
 _LENGTH = struct.Struct(">I")
 _MAX_FRAME_BYTES = 2 * MAX_VALUE_BYTES
 _BATCH_BYTES = 4 * 1024 * 1024
@@ -38,7 +48,10 @@ _BATCH_DOCUMENT_COUNT = 1000
 async def write_backup(store: Store, path: Path) -> VerificationReport:
     """Save one snapshot of `store`, which may be in use, and verify the saved ledger.
 
-    The file is private to its owner, and replaces `path` only once it is complete.
+    The file is private to its owner, and appears only once it is complete.
+
+    Raises:
+        LatticeError: `path` exists, and the new backup is inconsistent or is not its successor.
     """
     digest = hashlib.sha256(_HEADER)
     with tempfile.TemporaryDirectory(dir=path.parent, prefix=f".{path.name}.") as directory:
@@ -54,17 +67,18 @@ async def write_backup(store: Store, path: Path) -> VerificationReport:
             file.write(_LENGTH.pack(0) + digest.digest())
         sync_path(partial_path)
         report = await verify_documents(read_backup(partial_path))
+        if _has_content(path):
+            await _require_successor(partial_path, report, path)
         os.replace(partial_path, path)
     sync_path(path.parent)
     return report
 
 
-async def read_backup(path: Path) -> AsyncIterator[Document]:
+async def read_backup(path: Path) -> AsyncGenerator[Document, None]:
     """Yield the documents of a backup. The checksum is checked after the last one."""
     digest = hashlib.sha256(_HEADER)
     with path.open("rb") as file:
-        if file.read(len(_HEADER)) != _HEADER:
-            raise LatticeError(ErrorCode.INVALID_FILE, f"{path} is not a backup of version 1")
+        _check_header(path, file.readline(_MAX_HEADER_BYTES))
         try:
             while 0 < (length := _LENGTH.unpack(file.read(_LENGTH.size))[0]) <= _MAX_FRAME_BYTES:
                 encoded = file.read(length)
@@ -79,15 +93,17 @@ async def read_backup(path: Path) -> AsyncIterator[Document]:
 async def restore_backup(store: Store, path: Path) -> VerificationReport:
     """Verify a backup and load it into an empty store, or resume its interrupted restore.
 
-    Until the end, the head row has an unsupported version, so the ledger refuses every command.
+    Until the end, the head row has `is_restoring`, so the ledger refuses every command.
     """
     report = await verify_documents(read_backup(path))
     if report.problems:
         raise LatticeError(ErrorCode.INVALID_FILE, f"{path} is inconsistent: {report.problems[0]}")
-    placeholder = msgspec.msgpack.encode(LedgerHead(version=0, journal_hash=report.journal_hash))
+    placeholder = msgspec.msgpack.encode(
+        LedgerHead(is_restoring=True, journal_hash=report.journal_hash)
+    )
     await _require_empty_store(store, placeholder)
     await store.run_transaction(_PutRows({keys.HEAD_KEY: placeholder}))
-    head = msgspec.msgpack.encode(LedgerHead(LEDGER_FORMAT_VERSION))
+    head = msgspec.msgpack.encode(LedgerHead())
     batch: list[Document] = []
     batch_bytes = 0
     async for document in read_backup(path):
@@ -102,6 +118,41 @@ async def restore_backup(store: Store, path: Path) -> VerificationReport:
     await _restore_documents(store, batch)
     await store.run_transaction(_PutRows({keys.HEAD_KEY: head}))
     return report
+
+
+def _has_content(path: Path) -> bool:
+    return path.exists() and path.stat().st_size > 0
+
+
+async def _require_successor(new_path: Path, new_report: VerificationReport, path: Path) -> None:
+    """Keep the backup of an emptied, rolled back or damaged store from replacing a good one."""
+    head = decode_head(await _find_value(path, keys.HEAD_KEY))
+    entry_key = keys.build_sequence_key(keys.JOURNAL_PREFIX, head.journal_sequence)
+    if new_report.problems:
+        cause = f"the ledger is inconsistent ({new_report.problems[0]})"
+    elif await _find_value(new_path, entry_key) != await _find_value(path, entry_key):
+        cause = f"the store lacks its journal entry {head.journal_sequence}"
+    else:
+        return
+    raise LatticeError(
+        ErrorCode.INVALID_REQUEST, f"{path} was not replaced, because {cause}; use a new path"
+    )
+
+
+async def _find_value(path: Path, key: str) -> bytes | None:
+    async with aclosing(read_backup(path)) as documents:
+        async for document in documents:
+            if document.key == key:
+                return document.value
+    return None
+
+
+def _check_header(path: Path, header: bytes) -> None:
+    if match := _HEADER_PATTERN.match(header):
+        require_format_version(str(path), int(match[1]), BACKUP_FORMAT_VERSION)
+        require_format_version(f"the store in {path}", int(match[2] or 0), STORE_FORMAT_VERSION)
+    if header != _HEADER:
+        raise LatticeError(ErrorCode.INVALID_FILE, f"{path} is not a backup of a store")
 
 
 async def _require_empty_store(store: Store, placeholder: bytes) -> None:

@@ -5,7 +5,7 @@ from typing import TypeVar, cast
 
 from lattice_exchange.ledger import keys
 from lattice_exchange.ledger.state import Command, LedgerState, hash_journal_entry
-from lattice_exchange.ledger.types import LEDGER_FORMAT_VERSION, LedgerHead
+from lattice_exchange.ledger.types import LedgerHead
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.base import RowChanges, Store, StoreError
 from lattice_exchange.store.batching import Batcher
@@ -76,7 +76,7 @@ class Committer:
     def __init__(self, store: Store, clock: Callable[[], float]) -> None:
         self._store = store
         self._clock = clock
-        self._confirmed_head = LedgerHead(LEDGER_FORMAT_VERSION)
+        self._confirmed_head = LedgerHead()
         self._batcher = Batcher(self._commit_batch, max_batch_size=MAX_BATCH_SIZE)
 
     async def submit(self, command: Command[T]) -> T:

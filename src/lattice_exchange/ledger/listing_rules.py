@@ -12,7 +12,7 @@ from lattice_exchange.ledger.validation import validate_integer, validate_text
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 
-class ListCommitment(msgspec.Struct, frozen=True):
+class PublishCommitment(msgspec.Struct, frozen=True):
     """Make a commitment the seller's current one. A `version` of None means the next one."""
 
     seller_id: str
@@ -62,17 +62,16 @@ class ListCommitment(msgspec.Struct, frozen=True):
             )
 
 
-class SetDelistingReason(msgspec.Struct, frozen=True):
-    """Delist a commitment, or reinstate it if `reason` is None. A replaced one is left alone."""
+class DelistCommitment(msgspec.Struct, frozen=True):
+    """End the sales of a commitment permanently. One that is no longer listed is unchanged."""
 
     seller_id: str
     commitment_id: str
-    reason: str | None
+    reason: str
 
     def __post_init__(self) -> None:
         validate_text(seller_id=self.seller_id, commitment_id=self.commitment_id)
-        if self.reason is not None:
-            validate_text(reason=self.reason)
+        validate_text(reason=self.reason)
 
     def list_required_keys(self, rows: Mapping[str, bytes | None]) -> list[str]:
         return [keys.LISTING_PREFIX + self.seller_id]
@@ -83,12 +82,11 @@ class SetDelistingReason(msgspec.Struct, frozen=True):
             raise LatticeError(
                 ErrorCode.UNKNOWN_SELLER, f"seller {self.seller_id} has never listed a commitment"
             )
-        is_listed = self.reason is None
-        if previous.commitment_id != self.commitment_id or previous.is_listed == is_listed:
+        if previous.commitment_id != self.commitment_id or not previous.is_listed:
             return previous
         listing = replace(
             previous,
-            is_listed=is_listed,
+            is_listed=False,
             delisting_reason=self.reason,
             change_sequence=state.head.journal_sequence + 1,
         )

@@ -6,7 +6,7 @@ import msgspec
 from msgspec.structs import replace
 
 from lattice_exchange.ledger import keys
-from lattice_exchange.ledger.account_rules import require_spendable_funds
+from lattice_exchange.ledger.account_rules import require_active_account, require_available_funds
 from lattice_exchange.ledger.idempotency import Outcome, find_outcome, record_refusal
 from lattice_exchange.ledger.state import LedgerState
 from lattice_exchange.ledger.types import (
@@ -79,7 +79,8 @@ class HoldPayment(msgspec.Struct, frozen=True):
             raise LatticeError(ErrorCode.QUOTE_EXPIRED, f"quote {self.quote_id} has expired")
         _require_payable_lines(state, self.lines)
         buyer_account = state.get_account(build_buyer_account_id(self.buyer_id))
-        require_spendable_funds(buyer_account, self.amount_cents)
+        require_active_account(buyer_account)
+        require_available_funds(buyer_account, self.amount_cents)
 
     def _create_payment(self, state: LedgerState) -> Payment:
         payment_id = derive_payment_id(self.quote_id)
@@ -151,7 +152,7 @@ class SettlePayment(_PaymentCommand, frozen=True):
         buyer_account_id = build_buyer_account_id(payment.buyer_id)
         try:
             _require_payable_lines(state, payment.lines)
-            require_spendable_funds(state.get_account(buyer_account_id), 0)
+            require_active_account(state.get_account(buyer_account_id))
         except LatticeError as refusal:
             return _void_payment(state, payment, refusal.code.value)
         _require_unpaused(state)

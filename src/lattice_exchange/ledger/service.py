@@ -11,7 +11,7 @@ from lattice_exchange.ledger.account_rules import (
 )
 from lattice_exchange.ledger.catalogue import CatalogueReader
 from lattice_exchange.ledger.committer import MAX_BATCH_SIZE, Committer
-from lattice_exchange.ledger.listing_rules import ListCommitment, SetDelistingReason
+from lattice_exchange.ledger.listing_rules import DelistCommitment, PublishCommitment
 from lattice_exchange.ledger.payment_rules import (
     HoldPayment,
     ReleaseCredits,
@@ -59,10 +59,17 @@ class Ledger(LedgerReader):
         return await self._committer.submit(command)
 
     async def withdraw(
-        self, account_id: str, amount_cents: int, *, idempotency_key: str
+        self,
+        account_id: str,
+        amount_cents: int,
+        *,
+        idempotency_key: str,
+        allow_suspended: bool = False,
     ) -> Transfer:
         """Remove available funds from the market, once for each `idempotency_key`."""
-        command = TransferFunds(EntryKind.WITHDRAWAL, account_id, amount_cents, idempotency_key)
+        command = TransferFunds(
+            EntryKind.WITHDRAWAL, account_id, amount_cents, idempotency_key, allow_suspended
+        )
         return await self._committer.submit(command)
 
     async def hold_payment(
@@ -147,16 +154,12 @@ class Ledger(LedgerReader):
             LatticeError: `COMMITMENT_REPLACED` if this commitment was replaced or delisted, or
                 `version` does not exceed the current one.
         """
-        return await self._committer.submit(ListCommitment(seller_id, commitment_id, version))
+        return await self._committer.submit(PublishCommitment(seller_id, commitment_id, version))
 
     async def delist_commitment(self, seller_id: str, commitment_id: str, reason: str) -> Listing:
         """Stop sales of `commitment_id`. Has no effect if the seller has since replaced it."""
-        command = SetDelistingReason(seller_id, commitment_id, str(reason))
+        command = DelistCommitment(seller_id, commitment_id, str(reason))
         return await self._committer.submit(command)
-
-    async def reinstate_commitment(self, seller_id: str, commitment_id: str) -> Listing:
-        """Undo the delisting of `commitment_id`, unless the seller has since replaced it."""
-        return await self._committer.submit(SetDelistingReason(seller_id, commitment_id, None))
 
     async def get_catalogue(self) -> Catalogue:
         """Return the commitments listed at one instant of this call. Callers share one read."""
@@ -166,6 +169,8 @@ class Ledger(LedgerReader):
         """Stop or resume all holds and payouts."""
         await self._committer.submit(SetSettlementPaused(is_paused))
 
-    async def set_account_suspended(self, account_id: str, is_suspended: bool) -> Account:
-        """Block or unblock the payments and withdrawals of one account."""
-        return await self._committer.submit(SetAccountSuspended(account_id, is_suspended))
+    async def set_account_suspended(
+        self, account_id: str, is_suspended: bool, *, version: int = 0
+    ) -> Account:
+        """Block or unblock one account, unless a call with a higher `version` has applied."""
+        return await self._committer.submit(SetAccountSuspended(account_id, is_suspended, version))

@@ -9,7 +9,6 @@ import msgspec
 from lattice_exchange.ledger import keys
 from lattice_exchange.ledger.types import (
     EXTERNAL_ACCOUNT_ID,
-    LEDGER_FORMAT_VERSION,
     Account,
     EntryKind,
     JournalEntry,
@@ -20,6 +19,7 @@ from lattice_exchange.ledger.types import (
     StatementLine,
 )
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.formats import decode_record
 from lattice_exchange.store.base import RowChanges
 
 T = TypeVar("T")
@@ -38,14 +38,12 @@ def hash_journal_entry(encoded_entry: bytes) -> str:
 
 
 def decode_head(encoded_head: bytes | None) -> LedgerHead:
-    """Decode the head row, whose version covers every ledger row. None is an empty ledger."""
-    if encoded_head is None:
-        return LedgerHead(LEDGER_FORMAT_VERSION)
-    head = msgspec.msgpack.decode(encoded_head, type=LedgerHead)
-    if head.version != LEDGER_FORMAT_VERSION:
+    """Decode the head row of a usable ledger. None is an empty ledger."""
+    head = LedgerHead() if encoded_head is None else decode_record(encoded_head, LedgerHead)
+    if head.is_restoring:
         raise LatticeError(
-            ErrorCode.UNSUPPORTED_VERSION,
-            f"the ledger has format version {head.version}, expected {LEDGER_FORMAT_VERSION}",
+            ErrorCode.UNAVAILABLE,
+            "the store holds an incomplete restore; run the same `lattice ledger restore` again",
         )
     return head
 
@@ -58,6 +56,7 @@ def apply_posting(account: Account, posting: Posting) -> Account:
         account.held_cents + posting.held_cents,
         account.locked_cents + posting.locked_cents,
         account.is_suspended,
+        account.suspension_version,
     )
     if min(updated.available_cents, updated.held_cents, updated.locked_cents) < 0:
         raise LedgerInvariantError(f"{posting} would overdraw {account}")
@@ -125,7 +124,6 @@ class LedgerState:
         if sum_postings(postings) != 0:
             raise LedgerInvariantError(f"{kind} of {reference!r} is unbalanced: {postings}")
         entry = JournalEntry(
-            version=LEDGER_FORMAT_VERSION,
             sequence=self.head.journal_sequence + 1,
             previous_hash=self.head.journal_hash,
             timestamp=self.now,

@@ -70,6 +70,7 @@ class Account(msgspec.Struct, frozen=True):
         available_cents: Funds that can be spent or withdrawn.
         held_cents: A buyer's escrow for payments that await their audits.
         locked_cents: A seller's credits for payments that await delivery.
+        suspension_version: The version of the latest command that set `is_suspended`.
     """
 
     account_id: str
@@ -77,6 +78,7 @@ class Account(msgspec.Struct, frozen=True):
     held_cents: int = 0
     locked_cents: int = 0
     is_suspended: bool = False
+    suspension_version: int = 0
 
 
 class PaymentLine(msgspec.Struct, frozen=True):
@@ -164,10 +166,10 @@ class Posting(msgspec.Struct, frozen=True, array_like=True):
     locked_cents: int = 0
 
 
-class JournalEntry(msgspec.Struct, frozen=True):
+class JournalEntry(msgspec.Struct, frozen=True, kw_only=True):
     """One event. Its postings sum to zero, and the next entry contains its hash."""
 
-    version: int
+    format_version: int = LEDGER_FORMAT_VERSION
     sequence: int
     previous_hash: str
     timestamp: float
@@ -196,9 +198,15 @@ class StatementLine(msgspec.Struct, frozen=True, array_like=True):
 
 
 class LedgerHead(msgspec.Struct):
-    """The end of the journal, the pause switch and running totals."""
+    """The end of the journal, the pause switch and running totals.
 
-    version: int
+    Attributes:
+        format_version: The version of every ledger row.
+        is_restoring: Whether the restore of a backup that ends at `journal_hash` is incomplete.
+    """
+
+    format_version: int = LEDGER_FORMAT_VERSION
+    is_restoring: bool = False
     journal_sequence: int = 0
     journal_hash: str = GENESIS_HASH
     is_paused: bool = False

@@ -9,7 +9,6 @@ from lattice_exchange.ledger import keys
 from lattice_exchange.ledger.state import decode_head, hash_journal_entry, sum_postings
 from lattice_exchange.ledger.types import (
     EXTERNAL_ACCOUNT_ID,
-    LEDGER_FORMAT_VERSION,
     Account,
     EntryKind,
     JournalEntry,
@@ -55,8 +54,8 @@ async def verify_documents(documents: AsyncIterable[Document]) -> VerificationRe
     async for document in documents:
         try:
             verifier.add_document(document)
-        except msgspec.DecodeError as error:
-            verifier.report_problem(f"{document.key} cannot be decoded: {error}")
+        except (msgspec.DecodeError, LookupError) as error:
+            verifier.report_problem(f"{document.key} cannot be decoded: {error!r}")
     return verifier.build_report()
 
 
@@ -65,18 +64,20 @@ class _Verifier:
 
     def __init__(self) -> None:
         self._problems: list[str] = []
-        self._stored_head = LedgerHead(LEDGER_FORMAT_VERSION)
+        self._stored_head = LedgerHead()
         self._stored_accounts: dict[str, Account] = {}
         self._held_ids: set[str] = set()
         self._undelivered_ids: set[str] = set()
-        self._head = LedgerHead(LEDGER_FORMAT_VERSION)
+        self._head = LedgerHead()
         self._balances: Counter[tuple[str, str]] = Counter()
         self._payment_states: dict[str, str] = {}
         self._payment_count = 0
         self._expected_undelivered_ids: set[str] = set()
         self._balances_from_payments: Counter[tuple[str, str]] = Counter()
         self._listed_commitments: dict[str, str] = {}
-        self._stored_commitments: dict[str, str] = {}
+        self._listings: set[Listing] = set()
+        self._catalogue_listings: set[Listing] = set()
+        self._suspended_ids: set[str] = set()
 
     def report_problem(self, problem: str) -> None:
         if len(self._problems) < _MAX_PROBLEM_COUNT:
@@ -91,8 +92,9 @@ class _Verifier:
         elif key.startswith(keys.ACCOUNT_PREFIX):
             self._stored_accounts[key.removeprefix(keys.ACCOUNT_PREFIX)] = document.decode(Account)
         elif key.startswith(keys.LISTING_PREFIX):
-            if (listing := document.decode(Listing)).is_listed:
-                self._stored_commitments[listing.seller_id] = listing.commitment_id
+            self._listings.add(document.decode(Listing))
+        elif key.startswith(keys.CATALOGUE_PREFIX):
+            self._catalogue_listings.add(document.decode(Listing))
         elif key.startswith(keys.HELD_PREFIX):
             self._held_ids.add(document.decode(str))
         elif key.startswith(keys.UNDELIVERED_PREFIX):
@@ -110,9 +112,11 @@ class _Verifier:
             self._undelivered_ids ^ self._expected_undelivered_ids,
             "the index of undelivered payments is wrong about {}",
         )
+        self._check_listings()
         self._report_each(
-            dict(self._listed_commitments.items() ^ self._stored_commitments.items()),
-            "the listing of {} differs from the journal",
+            self._suspended_ids
+            ^ {key for key, account in self._stored_accounts.items() if account.is_suspended},
+            "the suspension of {} differs from the journal",
         )
         return VerificationReport(
             entry_count=self._head.journal_sequence,
@@ -147,6 +151,10 @@ class _Verifier:
             self._listed_commitments[entry.reference] = entry.details["commitment_id"]
         elif entry.kind is EntryKind.DELISTING:
             self._listed_commitments.pop(entry.reference, None)
+        elif entry.kind is EntryKind.SUSPENSION:
+            self._suspended_ids.discard(entry.reference)
+            if entry.details["state"] == "suspended":
+                self._suspended_ids.add(entry.reference)
 
     def _replay_totals(self, entry: JournalEntry) -> None:
         head = self._head
@@ -199,6 +207,17 @@ class _Verifier:
             for line in payment.lines:
                 seller_account_id = build_seller_account_id(line.seller_id)
                 self._balances_from_payments[seller_account_id, "locked_cents"] += line.amount_cents
+
+    def _check_listings(self) -> None:
+        stored = {(item.seller_id, item.commitment_id) for item in self._listings if item.is_listed}
+        self._report_each(
+            dict(stored ^ self._listed_commitments.items()),
+            "the listing of {} differs from the journal",
+        )
+        self._report_each(
+            {listing.seller_id for listing in self._listings ^ self._catalogue_listings},
+            "the catalogue row of {} differs from its listing",
+        )
 
     def _check_balances(self) -> None:
         account_ids = {account_id for account_id, _ in self._balances} | set(self._stored_accounts)

@@ -8,7 +8,9 @@ from typing import Protocol, TypeVar
 import msgspec
 
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.formats import decode_record
 
+# Covers the engines' layouts, the keys, and each document that has no `format_version` of its own.
 STORE_FORMAT_VERSION = 1
 MAX_VALUE_BYTES = 15 * 1024 * 1024
 # Keys under this prefix change only through `Store.run_transaction`.
@@ -40,8 +42,8 @@ class Document(msgspec.Struct, frozen=True):
     expires_at: float | None = None
 
     def decode(self, value_type: type[T]) -> T:
-        """Decode `value` as MessagePack."""
-        return msgspec.msgpack.decode(self.value, type=value_type)
+        """Decode `value` as MessagePack, and refuse an unknown `format_version`."""
+        return decode_record(self.value, value_type)
 
 
 class Put(msgspec.Struct, frozen=True):

@@ -14,7 +14,7 @@ class _Manifest(msgspec.Struct, frozen=True):
     sha256: str
     chunk_count: int
     first_chunk: bytes
-    version: int = 1
+    format_version: int = 1
 
 
 async def put_blob(

@@ -25,7 +25,7 @@ _RENEWALS_PER_DURATION = 4
 class _Owner(msgspec.Struct, frozen=True):
     holder_id: str
     duration_seconds: float
-    version: int = 1
+    format_version: int = 1
 
 
 class LeaseManager:
