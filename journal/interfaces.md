@@ -16,12 +16,19 @@ Node choice, in the order tried:
 2. Rendezvous hashing on the task ID. A hot task then loads a single node.
 3. Rendezvous hashing that spills to the next node above two outstanding requests. Kept.
 
-A paused node keeps its connections open, so only a timeout reveals it. One short timeout would also
-cut off a slow first quote. A request therefore gets 20 s while another node is untried, and the
-full timeout at the last. With one of two nodes paused, a search and a payment took 21.4 s, against
-0.4 to 1.1 s without a fault. Creating an MLP task 6,144 wide takes longer than 20 s, so every node
-would have trained its baseline in turn: an upload now follows a health probe and gets the full
-timeout.
+A paused node keeps its connections open, and one short timeout would also cut off a slow first
+quote. Tried:
+
+1. 20 s while another node is untried, and the full timeout at the last. With one of two nodes
+   paused, a search and a payment took 21.4 s, against 0.4 to 1.1 s without a fault. A request that
+   needed more than 20 s was also repeated on every node.
+2. The attempt runs in a thread, and the caller probes `/health` while it waits. Kept: failover
+   takes the probe interval plus the probe timeout, and a slow request stays on its node.
+
+A probe before each request was rejected: it misses a node that pauses during the request. Uploads
+and the operator's changes get only such a probe. A large upload can delay its own probes, and a
+paused node still executes an abandoned request when it resumes, which could undo a later
+suspension.
 
 ## Knowing which processes belong to a cluster
 

@@ -1,6 +1,7 @@
 """Failover, retries and error classification of the SDK, against a scripted network."""
 
 import json
+import threading
 
 import httpx
 import msgspec
@@ -14,6 +15,7 @@ from lattice_exchange.client import (
     PaymentError,
     RateLimitError,
     UnavailableError,
+    connections,
     transport,
 )
 from lattice_exchange.protocol.api_payments import Delivery, Payment
@@ -23,6 +25,7 @@ API_URLS = ["https://localhost:1", "https://localhost:2", "https://localhost:3"]
 ACCOUNT = {"account_id": "buyer/b", "available_cents": 5, "held_cents": 0}
 SIGNED_QUOTE = SignedDocument("{}", b"signature", "key")
 CONNECTION_REFUSED = httpx.ConnectError("refused")
+ROWS = ([[0.0], [1.0]], [0, 1])
 RESPONSE_LOST = httpx.ReadError("reset")
 
 
@@ -47,7 +50,7 @@ class ScriptedNetwork:
     def sleep(self, seconds):
         self.now += seconds
 
-    def connect(self, *outcomes, client_type=Client, api_urls=API_URLS, **options):
+    def create_client(self, *outcomes, client_type=Client, api_urls=API_URLS, **options):
         self.outcomes = outcomes
         http_transport = httpx.MockTransport(self.handle_request)
         return client_type(api_urls, api_key="key", http_transport=http_transport, **options)
@@ -57,6 +60,7 @@ class ScriptedNetwork:
 def network(monkeypatch):
     network = ScriptedNetwork()
     monkeypatch.setattr(transport, "time", network)
+    monkeypatch.setattr(connections, "PROBE_INTERVAL_SECONDS", None)  # Scripts hold no probes.
     return network
 
 
@@ -81,7 +85,7 @@ def test_failed_delivery_ends_the_wait_and_has_no_model(network):
     gains = {"predicted_gain": 1.0, "deliverable_gain": 1.0, "priced_gain": 1.0}
     failed = Delivery(payment_id="p", status="failed", refunded_cents=5, **gains)
     response = httpx.Response(200, content=msgspec.json.encode(failed))
-    client = network.connect(response, response, build_refusal(404, "not_found"))
+    client = network.create_client(response, response, build_refusal(404, "not_found"))
 
     assert client.wait_for_delivery("p", timeout_seconds=0) == failed
     with pytest.raises(AccessError):
@@ -89,7 +93,7 @@ def test_failed_delivery_ends_the_wait_and_has_no_model(network):
 
 
 def test_fails_over_without_delay_and_stays_with_the_working_node(network):
-    client = network.connect(
+    client = network.create_client(
         CONNECTION_REFUSED, build_refusal(503, "unavailable"), httpx.Response(200, json=ACCOUNT)
     )
 
@@ -105,7 +109,7 @@ def test_fails_over_without_delay_and_stays_with_the_working_node(network):
 def test_every_client_sends_one_task_to_one_node_and_tasks_spread_over_all(network):
     ports_by_task = {f"task_{index}": set() for index in range(30)}
     for api_urls in (API_URLS, API_URLS[::-1]):
-        client = network.connect(build_refusal(404, "not_found"), api_urls=api_urls)
+        client = network.create_client(build_refusal(404, "not_found"), api_urls=api_urls)
         for task_id, ports in ports_by_task.items():
             with pytest.raises(AccessError):
                 client.request_quote(task_id)
@@ -114,32 +118,77 @@ def test_every_client_sends_one_task_to_one_node_and_tasks_spread_over_all(netwo
     assert {tuple(ports) for ports in ports_by_task.values()} == {(1,), (2,), (3,)}
 
 
-def test_only_the_last_untried_node_gets_the_full_timeout(network):
-    client = network.connect(httpx.ReadTimeout("paused"), retry_seconds=0, timeout_seconds=99)
+def create_slow_node_client(handle_probe, handle_first_request):
+    """Return a client whose first request goes to `handle_first_request`, and the ports it uses."""
+    ports = []
 
-    with pytest.raises(UnavailableError):
+    def handle_request(request):
+        if request.url.path == "/health":
+            return handle_probe()
+        ports.append(request.url.port)
+        if len(ports) == 1:
+            handle_first_request()
+        return httpx.Response(200, json=ACCOUNT)
+
+    http_transport = httpx.MockTransport(handle_request)
+    return Client(API_URLS, api_key="key", http_transport=http_transport), ports
+
+
+def test_request_fails_over_while_its_node_is_still_paused():
+    is_resumed = threading.Event()
+
+    def time_out_probe():
+        raise httpx.ReadTimeout("paused")
+
+    client, ports = create_slow_node_client(time_out_probe, lambda: is_resumed.wait(60))
+    with client:
         client.get_account()
+    is_resumed.set()
 
-    failover_timeout = transport.FAILOVER_TIMEOUT_SECONDS
-    timeouts = [request.extensions["timeout"]["read"] for request in network.requests]
-    assert timeouts == [failover_timeout, failover_timeout, 99]
+    assert len(set(ports)) == len(ports) == 2
 
 
-def test_upload_skips_a_silent_node_and_then_gets_the_full_timeout(network):
+def test_slow_request_stays_at_a_node_that_answers_probes():
+    probes = threading.Semaphore(0)
+    observed_probes = []
+
+    def answer_probe():
+        probes.release()
+        return httpx.Response(200)
+
+    def wait_for_two_probes():
+        observed_probes.extend(probes.acquire(timeout=60) for _ in range(2))
+
+    client, ports = create_slow_node_client(answer_probe, wait_for_two_probes)
+    client.get_account()
+
+    assert (observed_probes, len(ports)) == ([True, True], 1)
+
+
+@pytest.mark.parametrize(
+    ("client_type", "send_request"),
+    [
+        (Client, lambda client: client.create_task(train=ROWS, validation=ROWS)),
+        (OperatorClient, lambda client: client.update_party("b", status="suspended")),
+        (OperatorClient, lambda client: client.admit_party("b", "buyer")),
+    ],
+)
+def test_upload_or_operator_change_is_sent_only_to_a_node_that_answered_a_probe(
+    network, client_type, send_request
+):
     outcomes = (httpx.ReadTimeout("paused"), httpx.Response(200), build_refusal(400, "wrong_width"))
-    rows = ([[0.0], [1.0]], [0, 1])
 
     with pytest.raises(InputError):
-        network.connect(*outcomes, timeout_seconds=99).create_task(train=rows, validation=rows)
+        send_request(network.create_client(*outcomes, client_type=client_type, timeout_seconds=99))
 
-    silent_probe, answered_probe, upload = network.requests
-    assert (silent_probe.url.path, answered_probe.url.path) == ("/health", "/health")
-    assert silent_probe.url.port != answered_probe.url.port == upload.url.port
-    assert upload.extensions["timeout"]["read"] == 99
+    failed_probe, answered_probe, request = network.requests
+    assert (failed_probe.url.path, answered_probe.url.path) == ("/health", "/health")
+    assert failed_probe.url.port != answered_probe.url.port == request.url.port
+    assert request.extensions["timeout"]["read"] == 99
 
 
 def test_lost_response_is_retried_with_the_same_generated_key(network):
-    client = network.connect(RESPONSE_LOST, build_payment("settled"))
+    client = network.create_client(RESPONSE_LOST, build_payment("settled"))
 
     assert client.settle_quote(SIGNED_QUOTE).status == "settled"
 
@@ -164,18 +213,20 @@ def test_payment_is_reported_as_refused_only_if_no_attempt_can_have_succeeded(
     network, outcomes, expected_type
 ):
     with pytest.raises(expected_type):
-        network.connect(*outcomes).settle_quote(SIGNED_QUOTE, "key")
+        network.create_client(*outcomes).settle_quote(SIGNED_QUOTE, "key")
 
 
 def test_deposit_with_a_lost_response_has_an_unknown_outcome(network):
-    operator = network.connect(RESPONSE_LOST, client_type=OperatorClient)
+    operator = network.create_client(RESPONSE_LOST, client_type=OperatorClient)
 
     with pytest.raises(OutcomeUnknownError):
         operator.record_deposit("b", 5, idempotency_key="key")
 
 
 def test_held_payment_is_polled_until_it_is_final(network):
-    client = network.connect(build_payment("held"), build_payment("held"), build_payment("voided"))
+    client = network.create_client(
+        build_payment("held"), build_payment("held"), build_payment("voided")
+    )
 
     assert client.settle_quote(SIGNED_QUOTE, "key").status == "voided"
     assert [request.method for request in network.requests] == ["POST", "GET", "GET"]
@@ -183,7 +234,7 @@ def test_held_payment_is_polled_until_it_is_final(network):
 
 def test_retry_after_is_honored(network):
     refusal = build_refusal(429, "rate_limited", **{"Retry-After": "7"})
-    client = network.connect(refusal, httpx.Response(200, json=ACCOUNT), api_urls=API_URLS[0])
+    client = network.create_client(refusal, httpx.Response(200, json=ACCOUNT), api_urls=API_URLS[0])
 
     client.get_account()
 
@@ -191,7 +242,7 @@ def test_retry_after_is_honored(network):
 
 
 def test_retry_after_beyond_retry_seconds_raises_without_waiting(network):
-    client = network.connect(build_refusal(429, "rate_limited", **{"Retry-After": "3600"}))
+    client = network.create_client(build_refusal(429, "rate_limited", **{"Retry-After": "3600"}))
 
     with pytest.raises(RateLimitError):
         client.get_account()
@@ -199,7 +250,7 @@ def test_retry_after_beyond_retry_seconds_raises_without_waiting(network):
 
 
 def test_refusal_is_typed_and_not_retried(network):
-    client = network.connect(build_refusal(404, "not_found"))
+    client = network.create_client(build_refusal(404, "not_found"))
 
     with pytest.raises(AccessError) as error:
         client.get_task("../account?x")
@@ -210,7 +261,7 @@ def test_refusal_is_typed_and_not_retried(network):
 
 def test_pages_are_requested_lazily_by_cursor(network):
     entry = {"created_at": 0, "kind": "deposit", "amount_cents": 1, "reference": ""}
-    client = network.connect(
+    client = network.create_client(
         httpx.Response(200, json={"items": [entry | {"journal_sequence": 2}], "next_cursor": "c"}),
         httpx.Response(200, json={"items": [entry | {"journal_sequence": 1}]}),
     )

@@ -29,30 +29,30 @@ def build_model_spec(estimator: Any, *, train_row_count: int) -> ModelSpec:
     if type_name == "Pipeline":
         *preprocessors, (_, classifier) = estimator.steps
         step_names = [type(step).__name__ for _, step in preprocessors]
-        _require(step_names in ([], ["StandardScaler"]), f"the pipeline steps {step_names}")
+        _require_support(step_names in ([], ["StandardScaler"]), f"the pipeline steps {step_names}")
         return build_model_spec(classifier, train_row_count=train_row_count)
     if type_name == "LogisticRegression":
         return _build_logistic_spec(estimator.get_params())
-    _require(type_name == "MLPClassifier", f"the type {type_name}")
+    _require_support(type_name == "MLPClassifier", f"the type {type_name}")
     return _build_mlp_spec(estimator.get_params(), train_row_count)
 
 
 def _build_logistic_spec(parameters: dict[str, Any]) -> ModelSpec:
     penalty = parameters.get("penalty", "l2")
-    _require(penalty in ("l2", "deprecated"), f"{penalty=}")
-    _require(not parameters.get("l1_ratio"), f"l1_ratio={parameters.get('l1_ratio')}")
-    _require(parameters["class_weight"] is None, "class_weight")
-    _require(parameters["fit_intercept"], "fit_intercept=False")
-    _require(0 < parameters["C"] < math.inf, f"C={parameters['C']}")
+    _require_support(penalty in ("l2", "deprecated"), f"{penalty=}")
+    _require_support(not parameters.get("l1_ratio"), f"l1_ratio={parameters.get('l1_ratio')}")
+    _require_support(parameters["class_weight"] is None, "class_weight")
+    _require_support(parameters["fit_intercept"], "fit_intercept=False")
+    _require_support(0 < parameters["C"] < math.inf, f"C={parameters['C']}")
     return ModelSpec(kind="logistic_regression", l2_penalty=float(1 / parameters["C"]))
 
 
 def _build_mlp_spec(parameters: dict[str, Any], train_row_count: int) -> ModelSpec:
     sizes = parameters["hidden_layer_sizes"]
     layer_sizes = list(sizes) if isinstance(sizes, Iterable) else [sizes]
-    _require(len(layer_sizes) == 1, f"hidden_layer_sizes={sizes}")
-    _require(parameters["activation"] == "relu", f"activation={parameters['activation']!r}")
-    _require(parameters["alpha"] > 0, f"alpha={parameters['alpha']}")
+    _require_support(len(layer_sizes) == 1, f"hidden_layer_sizes={sizes}")
+    _require_support(parameters["activation"] == "relu", f"activation={parameters['activation']!r}")
+    _require_support(parameters["alpha"] > 0, f"alpha={parameters['alpha']}")
     batch_size = train_row_count if parameters["solver"] == "lbfgs" else parameters["batch_size"]
     batch_size = _AUTO_BATCH_SIZE if batch_size == "auto" else batch_size
     batch_count = max(1.0, train_row_count / max(batch_size, 1))
@@ -60,7 +60,7 @@ def _build_mlp_spec(parameters: dict[str, Any], train_row_count: int) -> ModelSp
     return ModelSpec(kind="mlp", hidden_units=int(layer_sizes[0]), l2_penalty=l2_penalty)
 
 
-def _require(is_supported: bool, description: str) -> None:
+def _require_support(is_supported: bool, description: str) -> None:
     if not is_supported:
         raise InputError(
             ErrorCode.INVALID_REQUEST,

@@ -1,12 +1,11 @@
 """HTTPS requests with failover between exchange nodes.
 
-Every route is safe to repeat: tasks are identified by content, payments and transfers carry an
-idempotency key, and a duplicate quote commits nobody to anything.
+Tasks are identified by content, payments and transfers carry an idempotency key, and a duplicate
+quote commits nobody to anything, so each of them is safe to repeat at another node.
 """
 
 import itertools
 import random
-import ssl
 import time
 import uuid
 from collections.abc import Iterator, Mapping, Sequence
@@ -17,6 +16,7 @@ from typing import Any, TypeVar, cast
 import httpx
 import msgspec
 
+from lattice_exchange.client.connections import ConnectionPool
 from lattice_exchange.client.errors import InputError, OutcomeUnknownError, build_error
 from lattice_exchange.client.routing import NodeRouter
 from lattice_exchange.protocol import api_routes
@@ -28,16 +28,20 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 ResponseT = TypeVar("ResponseT")
 ItemT = TypeVar("ItemT")
 
-CONNECT_TIMEOUT_SECONDS = 5.0
-# Deadline for a response while another node has not been tried. A paused or partitioned node
-# keeps its connections open, so only a timeout reveals it.
-FAILOVER_TIMEOUT_SECONDS = 20.0
 INITIAL_BACKOFF_SECONDS = 0.1
 MAX_BACKOFF_SECONDS = 2.0
 PAGE_SIZE = 500
 
-# Each calling thread gets a connection. Idle ones close before the server closes them.
-_CONNECTION_LIMITS = httpx.Limits(max_keepalive_connections=64, keepalive_expiry=60.0)
+# These are never abandoned early. Another node would repeat the minutes that an upload can take,
+# and a node that resumes could apply an operator's abandoned change over a later one.
+_UNMONITORED_ROUTES = (
+    api_routes.CREATE_TASK,
+    api_routes.PUBLISH_SCHEMA,
+    api_routes.ADMIT_PARTY,
+    api_routes.UPDATE_PARTY,
+    api_routes.UPDATE_SETTINGS,
+    api_routes.REVIEW_AUDIT,
+)
 _FUND_MOVING_ROUTES = (
     api_routes.CREATE_PAYMENT,
     api_routes.RECORD_DEPOSIT,
@@ -73,7 +77,7 @@ class _Failure:
 
 
 class Transport:
-    """A thread-safe connection pool over all nodes."""
+    """Thread-safe calls with routing, failover and retries."""
 
     def __init__(
         self,
@@ -87,22 +91,17 @@ class Transport:
     ) -> None:
         self._router = NodeRouter(_parse_api_urls(api_urls))
         self._default_affinity_key = uuid.uuid4().hex
-        self._timeout_seconds = timeout_seconds
         self._retry_seconds = retry_seconds
-        api_key = api_key.strip()
-        if not (api_key and api_key.isascii() and api_key.isprintable()):
-            raise InputError(ErrorCode.INVALID_REQUEST, "api_key must be printable ASCII text")
-        self._http = httpx.Client(
-            headers={"Authorization": f"Bearer {api_key}"},
-            verify=_create_tls_context(ca_file),
-            transport=http_transport,
-            limits=_CONNECTION_LIMITS,
-            mounts={"all://127.0.0.1": None, "all://localhost": None},  # Never through a proxy.
+        self._connections = ConnectionPool(
+            api_key=api_key,
+            ca_file=ca_file,
+            timeout_seconds=timeout_seconds,
+            http_transport=http_transport,
         )
 
     def close(self) -> None:
         """Close the pooled connections."""
-        self._http.close()
+        self._connections.close()
 
     def call(
         self,
@@ -164,24 +163,22 @@ class Transport:
     def _send_once(
         self, api_url: str, request: _Request, has_untried_node: bool
     ) -> bytes | _Failure:
-        timeout_seconds = self._timeout_seconds
-        if has_untried_node and not request.route.is_upload:
-            timeout_seconds = min(timeout_seconds, FAILOVER_TIMEOUT_SECONDS)
         media_type = MESSAGEPACK_MEDIA_TYPE if request.route.is_upload else "application/json"
+        http_request = self._connections.build_request(
+            request.route.method,
+            api_url + request.path,
+            params=request.query,
+            content=request.content,
+            headers={"Content-Type": media_type} if request.content else None,
+        )
         try:
-            if has_untried_node and request.route.is_upload:
-                # An upload can take minutes, and every node would repeat its work after a failover.
-                self._http.get(
-                    api_url + api_routes.GET_HEALTH.path, timeout=CONNECT_TIMEOUT_SECONDS
-                )
-            response = self._http.request(
-                request.route.method,
-                api_url + request.path,
-                params=request.query,
-                content=request.content,
-                headers={"Content-Type": media_type} if request.content else None,
-                timeout=httpx.Timeout(timeout_seconds, connect=CONNECT_TIMEOUT_SECONDS),
-            )
+            if not has_untried_node:
+                response = self._connections.send_request(http_request)
+            elif request.route in _UNMONITORED_ROUTES:
+                self._connections.probe_node(api_url)
+                response = self._connections.send_request(http_request)
+            else:
+                response = self._connections.send_monitored_request(api_url, http_request)
         except httpx.TransportError as error:
             was_sent = not isinstance(error, httpx.ConnectError | httpx.ConnectTimeout)
             message = f"no response from {api_url}: {type(error).__name__}: {error}"
@@ -231,13 +228,6 @@ def _parse_api_urls(api_urls: str | Sequence[str]) -> list[str]:
             ErrorCode.INVALID_REQUEST, f"api_urls must be one or more https URLs, got {urls}"
         )
     return urls
-
-
-def _create_tls_context(ca_file: str | Path | None) -> ssl.SSLContext:
-    try:
-        return ssl.create_default_context(cafile=ca_file)
-    except OSError as error:
-        raise InputError(ErrorCode.INVALID_FILE, f"ca_file {ca_file}: {error}") from None
 
 
 def _encode_array_value(value: object) -> object:
