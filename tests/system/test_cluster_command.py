@@ -1,5 +1,6 @@
 """`lattice cluster up` and `down` with three replicas, used as an outside program would."""
 
+import asyncio
 import json
 import os
 import signal
@@ -12,9 +13,9 @@ import numpy as np
 import psutil
 import pytest
 
-from lattice_exchange import Client, ModelSpec
+from lattice_exchange import Client, ModelSpec, OperatorClient
 from lattice_exchange.client import verify_receipt
-from lattice_exchange.protocol.api_operator import Quota
+from lattice_exchange.simulation.cluster import LocalCluster
 from lattice_exchange.simulation.cluster.processes import stop_cluster_on_crash
 from tests.support.cli import run_lattice, run_lattice_json
 from tests.support.clusters import write_buyer_files
@@ -61,6 +62,7 @@ class ClusterCommand:
 def cluster(tmp_path_factory):
     cluster = ClusterCommand(tmp_path_factory.mktemp("cluster-command"))
     np.savez(cluster.market.get_seller_path("narrow"), features=np.ones((500, 3)), labels=[0] * 500)
+    cluster.market.get_seller_path("corrupt").write_bytes(b"PK\x03\x04")
     with stop_cluster_on_crash(cluster.state_directory):
         cluster.summary = cluster.start("--nodes", 2, "--workers", 1)
         yield cluster
@@ -91,16 +93,19 @@ def test_state_file_lists_every_process_and_is_private(cluster):
     state = cluster.read_state()
 
     roles = sorted(process["role"] for process in state["processes"])
-    assert roles == ["exchange"] * 2 + ["replica"] * 3 + ["seller"] * 3
+    assert roles == ["exchange"] * 2 + ["replica"] * 3 + ["seller"] * 4
     assert all(Path(process["data_directory"]).is_dir() for process in state["processes"])
     assert set(cluster.read_pids().values()) <= {p.pid for p in cluster.list_processes()}
     assert (len(state["api_urls"]), sorted(state["buyer_api_keys"])) == (2, ["b0000", "b0001"])
     assert stat.S_IMODE((cluster.state_directory / "cluster.json").stat().st_mode) == 0o600
 
 
-def test_seller_with_an_invalid_file_is_reported_as_rejected(cluster):
+def test_each_seller_with_an_invalid_file_is_rejected_with_its_own_cause(cluster):
     assert cluster.summary["listed_seller_count"] == 2
-    assert list(cluster.summary["rejected_sellers"]) == ["narrow"]
+    reasons = cluster.summary["rejected_sellers"]
+    assert sorted(reasons) == ["corrupt", "narrow"]
+    assert "expected 32 features" in reasons["narrow"]
+    assert "NPZ archive is truncated" in reasons["corrupt"]
 
 
 def test_search_quote_and_payment(client, task):
@@ -120,20 +125,31 @@ def test_search_quote_and_payment(client, task):
     )
 
 
-def test_buyer_can_exceed_the_deployment_default_task_quota(cluster, client, tmp_path):
-    write_buyer_files(cluster.market, tmp_path)
-    task_count = Quota().tasks_per_day + 6
+def test_task_quota_is_the_local_default(cluster):
+    state = cluster.read_state()
+    connection = {"api_key": state["operator_api_key"], "ca_file": state["ca_file"]}
 
-    task_ids = {
-        client.create_task(
-            train=tmp_path / "train.npz",
-            validation=tmp_path / "validation.csv",
-            model=ModelSpec(kind="logistic_regression", l2_penalty=1.0 + index),
-        ).task_id
-        for index in range(task_count)
-    }
+    with OperatorClient(state["api_urls"], **connection) as operator:
+        assert operator.get_settings().default_quota.tasks_per_day == 1_000
 
-    assert len(task_ids) == task_count
+
+@pytest.mark.parametrize("node_id", ["exchange-0", "exchange-1"])
+def test_client_fails_over_from_a_paused_node(cluster, client, task, node_id):
+    pid = cluster.read_pids()[node_id]
+    os.killpg(pid, signal.SIGSTOP)
+    try:
+        assert client.get_task(task.task_id) == task
+    finally:
+        os.killpg(pid, signal.SIGCONT)
+
+
+def test_cluster_can_be_started_inside_a_running_event_loop(cluster):
+    async def start_cluster():
+        return LocalCluster(cluster.market.root, cluster.state_directory).start()
+
+    statuses = asyncio.run(start_cluster())
+
+    assert [status.seller_id for status in statuses if status.state == "listed"] == SELLER_IDS
 
 
 def test_up_restarts_only_what_is_not_running(cluster, client, task):

@@ -7,7 +7,7 @@ from typing import Annotated
 
 import typer
 
-from lattice_exchange.cli.output import JsonOption, print_result, show_progress
+from lattice_exchange.cli.output import JsonOption, print_fields, print_result, show_progress
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.simulation.cluster import (
     ClusterOptions,
@@ -16,7 +16,7 @@ from lattice_exchange.simulation.cluster import (
     read_state,
     stop_cluster,
 )
-from lattice_exchange.simulation.cluster.options import DEFAULT_DEPOSIT_CENTS
+from lattice_exchange.simulation.cluster.options import DEFAULT_DEPOSIT_CENTS, LOCAL_TASKS_PER_DAY
 from lattice_exchange.simulation.cluster.state import STATE_FILE_NAME
 
 app = typer.Typer()
@@ -45,6 +45,9 @@ def start_cluster(
     deposit_cents: Annotated[
         int, typer.Option(min=0, help="The one-time deposit of each buyer.")
     ] = DEFAULT_DEPOSIT_CENTS,
+    tasks_per_day: Annotated[
+        int, typer.Option(min=1, help="New tasks that each buyer may create in 24 hours.")
+    ] = LOCAL_TASKS_PER_DAY,
     wait_for_pilots: Annotated[
         bool, typer.Option(help="Wait for the first pilots, which MLP quotes need to be accurate.")
     ] = True,
@@ -57,6 +60,7 @@ def start_cluster(
         replica_count=replica_count,
         worker_count=worker_count,
         deposit_cents=deposit_cents,
+        tasks_per_day=tasks_per_day,
         wait_for_pilots=wait_for_pilots,
     )
     cluster = LocalCluster(market_directory, state_directory, options)
@@ -70,9 +74,11 @@ def start_cluster(
         "replica_count": cluster.state.replica_count,
         "buyer_count": len(cluster.state.buyer_api_keys),
         "listed_seller_count": len(statuses) - len(unlisted),
-        "rejected_sellers": unlisted,
     }
-    print_result(summary, as_json=as_json)
+    if as_json:
+        print_result(summary | {"rejected_sellers": unlisted}, as_json=True)
+    else:
+        print_fields(summary | {f"rejected {id_}": reason for id_, reason in unlisted.items()})
 
 
 @app.command("down")

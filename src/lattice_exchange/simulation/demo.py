@@ -1,4 +1,4 @@
-"""One purchase on a local market: a rejected liar, a quote, a payment and a failed audit."""
+"""One purchase on a local market: a rejected seller, a quote, a payment and a failed audit."""
 
 import tempfile
 import time
@@ -6,6 +6,7 @@ from pathlib import Path
 
 from lattice_exchange.client import Client, Quote
 from lattice_exchange.datasets.reader import read_table
+from lattice_exchange.protocol.api_operator import Quota
 from lattice_exchange.protocol.api_quotes import Task
 from lattice_exchange.protocol.formatting import format_cents
 from lattice_exchange.protocol.specs import ModelSpec
@@ -24,7 +25,7 @@ MARKET_SPEC = MarketSpec(
     buyer_count=1,
 )
 BUYER_ID = "b0000"
-LIAR_ID = "s0011"
+DISHONEST_SELLER_ID = "s0011"
 MAX_SELLER_COUNT = 2
 BUDGET_CENTS = 500_000
 
@@ -35,9 +36,13 @@ def run_demo(directory: Path) -> None:
     """Run every step, with the market and the cluster's state in `directory`."""
     _print_step(f"Generating {MARKET_SPEC.seller_count} sellers, four with 300,000 rows")
     generate_market(directory / "market", MARKET_SPEC)
-    options = ClusterOptions(replica_count=1, commands={LIAR_ID: build_command("inflated-count")})
+    options = ClusterOptions(
+        replica_count=1,
+        tasks_per_day=Quota().tasks_per_day,
+        commands={DISHONEST_SELLER_ID: build_command("inflated-count")},
+    )
 
-    _print_step(f"Enrolling them: commitments, proofs and pilots. {LIAR_ID} inflates its size")
+    _print_step(f"Enrolling: commitments, proofs, pilots. {DISHONEST_SELLER_ID} inflates its size")
     with (
         LocalCluster(directory / "market", directory / "state", options) as cluster,
         cluster.create_client(BUYER_ID) as client,

@@ -4,22 +4,22 @@ import asyncio
 import os
 import signal
 from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
-from typing import Any, Literal, Self
+from typing import Any, Self
 
 from filelock import FileLock
 
 from lattice_exchange.client import Client, OperatorClient, SellerClient
-from lattice_exchange.protocol.api_operator import Quota, SellerStatus, SettingsUpdate
+from lattice_exchange.client.threads import start_daemon_call
+from lattice_exchange.protocol.api_operator import SellerStatus
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.simulation.cluster import processes, readiness
+from lattice_exchange.simulation.cluster import admission, processes, readiness
 from lattice_exchange.simulation.cluster.configuration import (
     REPLICA_DIRECTORY_NAME,
     configure_cluster,
 )
-from lattice_exchange.simulation.cluster.options import LOCAL_TASKS_PER_DAY, ClusterOptions
+from lattice_exchange.simulation.cluster.options import ClusterOptions
 from lattice_exchange.simulation.cluster.readiness import ProgressCallback
 from lattice_exchange.simulation.cluster.state import (
     ClusterState,
@@ -32,7 +32,6 @@ from lattice_exchange.store.replication.installation import locate_mongod
 from lattice_exchange.store.replication.provisioning import initialize_replica_set
 
 LOCK_FILE_NAME = "cluster.lock"
-ADMISSION_THREAD_COUNT = 8
 
 
 class LocalCluster:
@@ -83,13 +82,15 @@ class LocalCluster:
             was_running = any(map(processes.is_running, self.state.processes))
             try:
                 self._start_servers()
-                self._admit_parties()
+                with self.create_operator_client(retry_seconds=60.0) as operator:
+                    admission.admit_parties(operator, self.market, self.state, self.options)
                 self._start_processes(self._list_sellers_by_descending_size())
-                return readiness.wait_for_sellers(self.state, self.options, report_progress)
+                statuses = readiness.wait_for_sellers(self.state, self.options, report_progress)
             except BaseException:
                 if not was_running:
                     _stop_all_processes(self.state)
                 raise
+        return [admission.add_rejection_cause(self.state, status) for status in statuses]
 
     def stop(self) -> None:
         """Stop every process. The data stays, and `start` resumes from it."""
@@ -132,14 +133,18 @@ class LocalCluster:
     def _start_servers(self) -> None:
         replicas = self.state.list_processes("replica")
         nodes = self.state.list_processes("exchange")
+        # Both calls run an event loop. They get a thread, because a notebook's thread has a loop.
         if replicas:
-            locate_mongod()  # Installs it once, and fails with the cause instead of a timeout.
+            start_daemon_call(locate_mongod).result()  # Fails with the cause, not with a timeout.
         self._start_processes(replicas + nodes)
         if replicas:
-            directory = self.state_directory / REPLICA_DIRECTORY_NAME
-            asyncio.run(initialize_replica_set(directory, readiness.SERVER_START_TIMEOUT_SECONDS))
-            asyncio.run(readiness.wait_for_replicas(replicas))
+            start_daemon_call(lambda: asyncio.run(self._initialize_replicas(replicas))).result()
         readiness.wait_for_nodes(self.state)
+
+    async def _initialize_replicas(self, replicas: Sequence[ProcessRecord]) -> None:
+        directory = self.state_directory / REPLICA_DIRECTORY_NAME
+        await initialize_replica_set(directory, readiness.SERVER_START_TIMEOUT_SECONDS)
+        await readiness.wait_for_replicas(replicas)
 
     def _start_processes(self, records: Sequence[ProcessRecord]) -> None:
         exited_records = [record for record in records if not processes.is_running(record)]
@@ -150,32 +155,6 @@ class LocalCluster:
                 processes.start_process(record, command, self.options.environment)
         finally:
             write_state(self.state_directory, self.state)
-
-    def _admit_parties(self) -> None:
-        """Publish the schema and the default quota, then admit each party that has no key yet."""
-        buyer_ids = set(self.market.list_buyer_ids()) - self.state.buyer_api_keys.keys()
-        seller_ids = set(self.market.list_seller_ids()) - self.state.seller_api_keys.keys()
-        with self.create_operator_client(retry_seconds=60.0) as operator:
-
-            def admit_party(party_id: str, role: Literal["buyer", "seller"]) -> str:
-                api_key = operator.admit_party(party_id, role).api_key
-                if role == "buyer" and self.options.deposit_cents:
-                    operator.record_deposit(
-                        party_id, self.options.deposit_cents, idempotency_key=f"initial-{party_id}"
-                    )
-                return api_key
-
-            if not (self.state.buyer_api_keys or self.state.seller_api_keys):
-                operator.publish_schema(self.market.reference_path)
-                quota = Quota(tasks_per_day=LOCAL_TASKS_PER_DAY)
-                operator.update_settings(SettingsUpdate(default_quota=quota))
-            with ThreadPoolExecutor(ADMISSION_THREAD_COUNT) as pool:
-                buyers = {id_: pool.submit(admit_party, id_, "buyer") for id_ in sorted(buyer_ids)}
-                sellers = {
-                    id_: pool.submit(admit_party, id_, "seller") for id_ in sorted(seller_ids)
-                }
-        self.state.buyer_api_keys |= {id_: key.result() for id_, key in buyers.items()}
-        self.state.seller_api_keys |= {id_: key.result() for id_, key in sellers.items()}
 
     def _list_sellers_by_descending_size(self) -> list[ProcessRecord]:
         """Order the sellers so that the longest enrollments start first."""

@@ -7,7 +7,8 @@ from typing import Any
 
 DEFAULT_REPLICA_COUNT = 3
 DEFAULT_DEPOSIT_CENTS = 1_000_000_000
-# Tests and experiments on a local cluster create more tasks than `Quota` allows by default.
+# The task quota limits what quotes reveal about sketches. Whoever runs a local cluster already
+# holds every seller's file, so its default leaves room for experiments.
 LOCAL_TASKS_PER_DAY = 1_000
 # One event loop keeps about this many workers busy.
 WORKERS_PER_NODE = 8
@@ -23,6 +24,7 @@ class ClusterOptions:
         replica_count: 3 for MongoDB, or 1 for SQLite. Defaults to the existing store, or to 3.
         worker_count: Valuation processes in each node. By default the nodes share the cores.
         deposit_cents: The one-time deposit of each buyer.
+        tasks_per_day: The default task quota of a buyer.
         wait_for_pilots: Also wait for the first pilots, without which MLP quotes are less accurate.
         stall_timeout_seconds: How long start-up may make no progress before it fails.
         exchange_settings: Further fields of `ExchangeConfig`, such as `{"market": {...}}`.
@@ -36,6 +38,7 @@ class ClusterOptions:
     replica_count: int | None = None
     worker_count: int | None = None
     deposit_cents: int = DEFAULT_DEPOSIT_CENTS
+    tasks_per_day: int = LOCAL_TASKS_PER_DAY
     wait_for_pilots: bool = True
     stall_timeout_seconds: float = 900.0
     exchange_settings: Mapping[str, Any] = field(default_factory=dict)

@@ -1,0 +1,64 @@
+"""Admission of a local cluster's buyers and sellers, and the cause of a seller's rejection."""
+
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from pathlib import Path
+
+import msgspec
+
+from lattice_exchange.client import OperatorClient
+from lattice_exchange.protocol.api_operator import Quota, SellerStatus, SettingsUpdate
+from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.seller.clinic import Clinic
+from lattice_exchange.seller.config import load_config
+from lattice_exchange.seller.ingestion import SourceFile, check_file
+from lattice_exchange.simulation.cluster.options import ClusterOptions
+from lattice_exchange.simulation.cluster.state import ClusterState
+from lattice_exchange.simulation.market_directory import MarketDirectory
+
+ADMISSION_THREAD_COUNT = 8
+
+
+def admit_parties(
+    operator: OperatorClient, market: MarketDirectory, state: ClusterState, options: ClusterOptions
+) -> None:
+    """Admit each party of `market` that has no API key in `state`, and add its key."""
+
+    def admit_buyer(buyer_id: str) -> str:
+        api_key = operator.admit_party(buyer_id, "buyer").api_key
+        if options.deposit_cents:
+            operator.record_deposit(
+                buyer_id, options.deposit_cents, idempotency_key=f"initial-{buyer_id}"
+            )
+        return api_key
+
+    def admit_seller(seller_id: str) -> str:
+        return operator.admit_party(seller_id, "seller").api_key
+
+    if not (state.buyer_api_keys or state.seller_api_keys):
+        operator.publish_schema(market.reference_path)
+        quota = Quota(tasks_per_day=options.tasks_per_day)
+        operator.update_settings(SettingsUpdate(default_quota=quota))
+    buyer_ids = sorted(market.list_buyer_ids() - state.buyer_api_keys.keys())
+    seller_ids = sorted(market.list_seller_ids() - state.seller_api_keys.keys())
+    with ThreadPoolExecutor(ADMISSION_THREAD_COUNT) as pool:
+        buyer_keys = dict(zip(buyer_ids, pool.map(admit_buyer, buyer_ids), strict=True))
+        seller_keys = dict(zip(seller_ids, pool.map(admit_seller, seller_ids), strict=True))
+    state.buyer_api_keys |= buyer_keys
+    state.seller_api_keys |= seller_keys
+
+
+def add_rejection_cause(state: ClusterState, status: SellerStatus) -> SellerStatus:
+    """Return `status` with the seller's own reason, which its node never sends to the exchange."""
+    if status.state != "rejected":
+        return status
+    config = load_config(Path(state.get_process(status.seller_id).config_file))
+    with closing(Clinic(config)) as clinic:
+        node_status = clinic.get_status()
+        reason = node_status.enrollment_problem or status.reason
+        if node_status.record_count == 0 and config.initial_data_file is not None:
+            try:
+                check_file(clinic.state, SourceFile(Path(config.initial_data_file)))
+            except LatticeError as error:
+                reason = str(error)
+    return msgspec.structs.replace(status, reason=reason)
