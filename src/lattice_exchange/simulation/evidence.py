@@ -4,7 +4,7 @@ The noise has the distribution that a seller's node gives it, so the estimator c
 and tested on thousands of sellers without running them. Nothing here is private.
 """
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 import numpy as np
 
@@ -33,13 +33,19 @@ from lattice_exchange.valuation.types import ReleasedSketch
 
 Table = tuple[IntArray, IntArray]
 """Quantized rows and their class indices."""
+RoundHandler = Callable[[PilotPlan, Participant, RoundRequest, Table, np.random.Generator], bytes]
+"""Returns a seller's update. The default is `answer_round`, an unmodified node."""
 
 PILOT_RHO = 0.8
 _MIN_CLASS_ROW_COUNT = 32
 
 
 def simulate_evidence(
-    seller_id: str, table: Table, class_count: int, rng: np.random.Generator
+    seller_id: str,
+    table: Table,
+    class_count: int,
+    rng: np.random.Generator,
+    handler: RoundHandler | None = None,
 ) -> tuple[ReleasedSketch, list[PilotResult]]:
     """Return the sketch and solo pilots of `table`. `seller_id` is also the commitment ID."""
     sketch = simulate_sketch(table, class_count, rng)
@@ -48,7 +54,7 @@ def simulate_evidence(
     tables = {seller_id: (rows[is_enrolled], labels[is_enrolled])}
     candidate = PilotCandidate(seller_id, seller_id, sketch.credited_row_count, PILOT_RHO)
     plans = plan_solo_pilots(candidate, dimension=rows.shape[1], class_count=class_count)
-    return sketch, [simulate_pilot(plan, tables, rng) for plan in plans]
+    return sketch, [simulate_pilot(plan, tables, rng, handler) for plan in plans]
 
 
 def simulate_sketch(table: Table, class_count: int, rng: np.random.Generator) -> ReleasedSketch:
@@ -76,27 +82,31 @@ def simulate_sketch(table: Table, class_count: int, rng: np.random.Generator) ->
 
 
 def simulate_pilot(
-    plan: PilotPlan, tables: Mapping[str, Table], rng: np.random.Generator
+    plan: PilotPlan,
+    tables: Mapping[str, Table],
+    rng: np.random.Generator,
+    handler: RoundHandler | None = None,
 ) -> PilotResult:
     """Run `plan` on `tables`, keyed by seller ID."""
     state = start_pilot(plan)
     while state.round_index < plan.round_count:
         request = build_round(plan, state)
         updates = {
-            p.seller_id: _answer_round(plan, p, request, tables[p.seller_id], rng)
+            p.seller_id: (handler or answer_round)(plan, p, request, tables[p.seller_id], rng)
             for p in plan.participants
         }
         state = apply_round(plan, state, updates)
     return finish_pilot(plan, state)
 
 
-def _answer_round(
+def answer_round(
     plan: PilotPlan,
     participant: Participant,
     request: RoundRequest,
     table: Table,
     rng: np.random.Generator,
 ) -> bytes:
+    """Run the private steps of one round on `table`."""
     rows, labels = table
 
     def sample_batch() -> Table:
