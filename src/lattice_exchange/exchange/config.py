@@ -25,8 +25,10 @@ class ExchangeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
         certificate_file: Presented on the API and gateway ports, and to other nodes.
         operator_key_hash: `api_keys.hash_secret` of the operator's API key.
         worker_count: Valuation processes; each uses at most one core.
+        result_cache_bytes_per_worker: Shared memory for intermediate results of valuations.
         max_queue_seconds: Estimated queueing delay above which a request gets HTTP 429.
         request_timeout_seconds: Deadline of a synchronous quote or ranking.
+        task_lifetime_seconds: Time from the creation of a task to its expiry, unless it is sold.
         unsold_quote_retention_seconds: Time from the expiry of an unsold quote to its purge.
     """
 
@@ -46,9 +48,11 @@ class ExchangeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     store: StoreConfig
     market: MarketConfig = MarketConfig()
     worker_count: PositiveInt = 2
+    result_cache_bytes_per_worker: Annotated[int, msgspec.Meta(ge=2**20)] = 96 * 2**20
     max_queue_seconds: PositiveFloat = 5.0
     request_timeout_seconds: PositiveFloat = 120.0
     max_upload_bytes: PositiveInt = 256 * 2**20
+    task_lifetime_seconds: PositiveFloat = 30 * 86_400.0
     unsold_quote_retention_seconds: PositiveFloat = 3_600.0
 
     @property

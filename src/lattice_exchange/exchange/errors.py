@@ -35,3 +35,10 @@ class RateLimitError(LatticeError):
 def get_http_status(code: ErrorCode) -> HTTPStatus:
     """Return the status for `code`. Refusals of the input are 400."""
     return _STATUS_BY_CODE.get(code, HTTPStatus.BAD_REQUEST)
+
+
+class WorkerCrashError(LatticeError):
+    """Several workers in a row exited or timed out during one job, which is the likely cause."""
+
+    def __init__(self, message: str) -> None:
+        super().__init__(ErrorCode.UNAVAILABLE, message)

@@ -5,21 +5,18 @@ each cached commitment with a fresh read of the catalogue.
 """
 
 import asyncio
-import os
+import hashlib
 from collections.abc import Mapping
-from dataclasses import dataclass
-from typing import NamedTuple
 
 import msgspec
-import structlog
 
-from lattice_exchange.exchange import worker_jobs
+from lattice_exchange.exchange import market_jobs
 from lattice_exchange.exchange.background import CoalescedCall
-from lattice_exchange.exchange.cache_files import CacheDirectory, CacheFile
+from lattice_exchange.exchange.cache_files import CacheFile
 from lattice_exchange.exchange.evidence import EvidenceStore
+from lattice_exchange.exchange.market_snapshots import MarketSnapshot, SnapshotBuilder
+from lattice_exchange.exchange.profile_cache import CachedProfile, Prior, ProfileCache
 from lattice_exchange.exchange.schemas import SchemaRegistry
-from lattice_exchange.exchange.worker_pool import WorkerPool
-from lattice_exchange.exchange.worker_state import MarketFiles
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.types import Catalogue, Listing
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
@@ -31,43 +28,12 @@ _PRIOR_REFIT_GROWTH = 1.25
 _MAX_PRIOR_SAMPLE_SIZE = 128
 _MAX_PURCHASE_PILOT_COUNT = 32
 
-_logger = structlog.get_logger()
-
 
 class _PriorSample(msgspec.Struct, frozen=True):
     """The commitments that the prior is fitted on. It is stored so that all nodes quote alike."""
 
     commitment_ids: tuple[str, ...] = ()
     format_version: int = 1
-
-
-class _Prior(NamedTuple):
-    sample_size: int
-    file: CacheFile
-
-
-class _ProfileInputs(NamedTuple):
-    commitment_id: str
-    solo_pilot_ids: tuple[str, ...]
-    prior_sample_size: int
-
-
-@dataclass(frozen=True)
-class CachedProfile:
-    """One seller's profile. `file` is None if its evidence cannot be valued."""
-
-    inputs: _ProfileInputs
-    file: CacheFile | None
-    class_indices: tuple[int, ...]
-
-
-@dataclass(frozen=True)
-class MarketSnapshot:
-    """One immutable version of the cache. Its files exist for as long as it is referenced."""
-
-    files: MarketFiles
-    profiles: Mapping[str, CachedProfile]
-    prior: _Prior
 
 
 class MarketCache:
@@ -83,23 +49,24 @@ class MarketCache:
         ledger: Ledger,
         evidence: EvidenceStore,
         schemas: SchemaRegistry,
-        workers: WorkerPool,
-        directory: CacheDirectory,
+        builder: SnapshotBuilder,
+        profile_cache: ProfileCache,
     ) -> None:
         self._store = store
         self._ledger = ledger
         self._evidence = evidence
         self._schemas = schemas
-        self._workers = workers
-        self._directory = directory
+        self._builder = builder
+        self._workers = builder.workers
+        self._directory = builder.directory
+        self._profile_cache = profile_cache
         self._context_file: CacheFile | None = None
         self._context_lock = asyncio.Lock()
-        self._prior: _Prior | None = None
+        self._prior: Prior | None = None
         self._profiles: dict[str, CachedProfile] = {}
         self._joint_pilots: dict[tuple[str, ...], PilotResult] = {}
         self._source_versions: tuple[int, int] | None = None
-        self._build_slots = asyncio.Semaphore(2 * workers.worker_count)
-        self._shared_rebuild = CoalescedCall(self._rebuild)
+        self._shared_rebuild = CoalescedCall(self._rebuild_snapshot)
         self.snapshot: MarketSnapshot | None = None
 
     async def refresh(self) -> MarketSnapshot:
@@ -112,7 +79,7 @@ class MarketCache:
             if self._context_file is None:
                 reference = await self._schemas.get_reference_set()
                 schema, file = self._schemas.get_schema(), self._directory.allocate_file("context")
-                await self._workers.run(worker_jobs.write_context, schema, reference, file)
+                await self._workers.run(market_jobs.write_context, schema, reference, file)
                 self._context_file = file
             return self._context_file
 
@@ -133,62 +100,67 @@ class MarketCache:
                 if listing is None:
                     raise LatticeError(ErrorCode.UNKNOWN_SELLER, f"{seller_id=} was never listed")
                 purchased = msgspec.structs.replace(listing, commitment_id=commitment_id)
-                profiles[seller_id] = await self._build_profile(purchased, snapshot.prior)
+                profiles[seller_id] = await self._profile_cache.load_profile(
+                    purchased, snapshot.prior
+                )
         if profiles == snapshot.profiles:
             return snapshot
-        return await self._build_snapshot(snapshot.prior, profiles)
+        return await self._build_snapshot(snapshot, snapshot.prior, profiles)
 
-    async def _rebuild(self) -> MarketSnapshot:
+    async def _rebuild_snapshot(self) -> MarketSnapshot:
         catalogue = await self._ledger.get_catalogue()
         versions = (catalogue.version, await self._evidence.refresh())
         if self.snapshot is None or versions != self._source_versions:
             prior = await self._update_prior(catalogue)
             await self._update_profiles(catalogue, prior)
             await self._update_joint_pilots()
-            self.snapshot = await self._build_snapshot(prior, dict(self._profiles))
+            self.snapshot = await self._build_snapshot(self.snapshot, prior, dict(self._profiles))
             self._source_versions = versions
+            self._profile_cache.delete_unclaimed_files()
         return self.snapshot
 
     async def _build_snapshot(
-        self, prior: _Prior, profiles: Mapping[str, CachedProfile]
+        self, previous: MarketSnapshot | None, prior: Prior, profiles: Mapping[str, CachedProfile]
     ) -> MarketSnapshot:
-        files = MarketFiles(await self.get_context_file(), self._directory.allocate_file("market"))
-        paths = {key: os.fspath(item.file) for key, item in sorted(profiles.items()) if item.file}
         joint_pilots = list(self._joint_pilots.values())
-        await self._workers.run(worker_jobs.write_market, files, paths, joint_pilots)
-        return MarketSnapshot(files, profiles, prior)
+        return await self._builder.build_snapshot(previous, prior, profiles, joint_pilots)
 
-    async def _update_prior(self, catalogue: Catalogue) -> _Prior:
+    async def _update_prior(self, catalogue: Catalogue) -> Prior:
         commitment_ids = (await self._select_prior_sample(catalogue)).commitment_ids
-        if self._prior is None or self._prior.sample_size != len(commitment_ids):
+        sample_id = hashlib.sha256(repr(commitment_ids).encode()).hexdigest()
+        if self._prior is None or self._prior.sample_id != sample_id:
             sketches = [await self._evidence.get_sketch(item) for item in commitment_ids]
-            prior = _Prior(len(sketches), self._directory.allocate_file("prior"))
             context_file = await self.get_context_file()
-            await self._workers.run(worker_jobs.write_prior, context_file, sketches, prior.file)
+            prior = Prior(sample_id, context_file, self._directory.allocate_file("prior"))
+            await self._workers.run(market_jobs.write_prior, context_file, sketches, prior.file)
             self._prior = prior
         return self._prior
 
-    async def _update_profiles(self, catalogue: Catalogue, prior: _Prior) -> None:
+    async def _update_profiles(self, catalogue: Catalogue, prior: Prior) -> None:
         """Keep each profile as it is built, so that a store outage loses no finished work."""
 
         async def update_profile(listing: Listing) -> None:
-            self._profiles[listing.seller_id] = await self._build_profile(listing, prior)
+            profile = await self._profile_cache.load_profile(listing, prior)
+            self._remove_profile(listing.seller_id)
+            self._profiles[listing.seller_id] = profile
+            if profile.file:
+                profile.file.set_retained(True)
 
         for seller_id in self._profiles.keys() - catalogue.listings.keys():
-            del self._profiles[seller_id]
+            self._remove_profile(seller_id)
         updates = [
             update_profile(listing)
             for seller_id, listing in catalogue.listings.items()
             if (cached := self._profiles.get(seller_id)) is None
-            or cached.inputs != self._get_profile_inputs(listing, prior)
+            or cached.inputs != self._profile_cache.get_inputs(listing, prior)
         ]
         for outcome in await asyncio.gather(*updates, return_exceptions=True):
             if outcome is not None:
                 raise outcome
 
-    def _get_profile_inputs(self, listing: Listing, prior: _Prior) -> _ProfileInputs:
-        pilot_ids = self._evidence.get_solo_pilot_ids(listing.commitment_id)
-        return _ProfileInputs(listing.commitment_id, pilot_ids, prior.sample_size)
+    def _remove_profile(self, seller_id: str) -> None:
+        if (profile := self._profiles.pop(seller_id, None)) and profile.file:
+            profile.file.set_retained(False)
 
     async def _select_prior_sample(self, catalogue: Catalogue) -> _PriorSample:
         """Return the stored sample, replacing it by a larger one if the market has grown."""
@@ -206,29 +178,6 @@ class MarketCache:
         if stored is not None and choose_sample(stored) is stored:
             return stored
         return await self._store.update_object(_PRIOR_SAMPLE_KEY, _PriorSample, choose_sample)
-
-    async def _build_profile(self, listing: Listing, prior: _Prior) -> CachedProfile:
-        async with self._build_slots:
-            inputs = self._get_profile_inputs(listing, prior)
-            sketch = await self._evidence.get_sketch(listing.commitment_id)
-            file = self._directory.allocate_file("profile")
-            try:
-                await self._workers.run(
-                    worker_jobs.write_profile,
-                    await self.get_context_file(),
-                    prior.file,
-                    listing,
-                    sketch,
-                    await self._evidence.get_pilot_results(inputs.solo_pilot_ids),
-                    file,
-                )
-            except LatticeError as error:
-                if error.code is ErrorCode.UNAVAILABLE:
-                    raise
-                # One seller's evidence must not block the market's other quotes.
-                _logger.error("profile_failed", seller_id=listing.seller_id, error=str(error))
-                return CachedProfile(inputs, None, ())
-            return CachedProfile(inputs, file, tuple(sketch.header.class_ids))
 
     async def _update_joint_pilots(self) -> None:
         """Load all joint pilots, and the newest outcome audits and training jobs."""

@@ -12,16 +12,20 @@ from lattice_exchange.exchange.config import ExchangeConfig
 from lattice_exchange.exchange.directory import Directory
 from lattice_exchange.exchange.evidence import EvidenceStore
 from lattice_exchange.exchange.market_cache import MarketCache
+from lattice_exchange.exchange.market_snapshots import SnapshotBuilder
 from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.exchange.prepared_tasks import PreparedTaskStore
+from lattice_exchange.exchange.profile_cache import ProfileCache
 from lattice_exchange.exchange.quote_store import QuoteStore
 from lattice_exchange.exchange.quotes import QuoteService
 from lattice_exchange.exchange.schemas import SchemaRegistry
 from lattice_exchange.exchange.seller_selection import SellerSelector
 from lattice_exchange.exchange.sellers.presence import PresenceView
+from lattice_exchange.exchange.shared_cache import create_cache_memory
 from lattice_exchange.exchange.tasks import TaskService
 from lattice_exchange.exchange.valuation_jobs import ValuationJobService
 from lattice_exchange.exchange.worker_pool import WorkerPool
+from lattice_exchange.exchange.worker_process import WorkerSetup
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.protocol.api_operator import NodeStatus
 from lattice_exchange.protocol.signatures import load_signer
@@ -54,19 +58,25 @@ class NodeContext:
         self.workers = WorkerPool(config.worker_count, config.max_queue_seconds, self.metrics)
         self.schemas = SchemaRegistry(store, self.workers)
         self.market_cache = MarketCache(
-            store, self.ledger, self.evidence, self.schemas, self.workers, cache_directory
+            store,
+            self.ledger,
+            self.evidence,
+            self.schemas,
+            SnapshotBuilder(self.workers, cache_directory),
+            ProfileCache(self.evidence, self.workers, Path(config.data_directory) / "profiles"),
         )
         self.selector = SellerSelector(
             self.ledger, self.directory, self.presence, self.market_cache
         )
         self.tasks = TaskService(
+            config,
             store,
             self.directory,
             self.schemas,
             self.market_cache,
             self.workers,
             cache_directory,
-            PreparedTaskStore(store, self.signer),
+            PreparedTaskStore(store, self.signer, config.task_lifetime_seconds),
         )
         self.quotes = QuoteStore(store, config.unsold_quote_retention_seconds)
         self.quote_service = QuoteService(
@@ -107,7 +117,7 @@ class NodeContext:
             self.metrics.cached_profiles.set(len(snapshot.profiles))
 
     async def purge_expired_documents(self) -> None:
-        """Delete unsold quotes and finished jobs whose retention has ended."""
+        """Delete the unsold tasks and quotes, and finished jobs whose retention has ended."""
         await self.store.purge_expired(time.time())
 
 
@@ -119,7 +129,10 @@ async def open_node(config: ExchangeConfig) -> AsyncIterator[NodeContext]:
         stack.push_async_callback(store.close)
         node = NodeContext(config, store)
         stack.push_async_callback(node.ledger.close)
-        await stack.enter_async_context(node.workers.start_workers([worker_jobs.__name__]))
+        cache_bytes = config.worker_count * config.result_cache_bytes_per_worker
+        cache_memory = stack.enter_context(create_cache_memory(cache_bytes))
+        setup = WorkerSetup(worker_jobs.initialize_worker, (cache_memory.fileno(),))
+        await stack.enter_async_context(node.workers.start_workers(setup))
         stack.push_async_callback(node.tasks.close)
         stack.push_async_callback(node.valuation_jobs.close)
         async with run_in_background(

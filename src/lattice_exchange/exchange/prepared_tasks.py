@@ -1,7 +1,7 @@
 """Prepared tasks shared through the store, so that one node trains a task's baseline for all.
 
 This is a cache: on any miss the node prepares the task itself. A cache file contains a pickle, so a
-node accepts one only with the exchange's signature and from the same valuation code.
+node accepts one only with the exchange's signature and from the same code.
 """
 
 import asyncio
@@ -11,16 +11,13 @@ from contextlib import suppress
 from pathlib import Path
 
 import msgspec
-import numpy as np
 
-import lattice_exchange.models
-import lattice_exchange.valuation
-from lattice_exchange.exchange.cache_files import CacheFile
+from lattice_exchange.exchange.cache_files import CacheFile, compute_code_fingerprint
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.signatures import DocumentSigner, SignedDocument, verify_document
 from lattice_exchange.store.base import MAX_VALUE_BYTES, Store, StoreError
 
-_RETENTION_SECONDS = 86_400.0
+_MAX_RETENTION_SECONDS = 86_400.0
 _MAX_CONTENT_BYTES = MAX_VALUE_BYTES - 4_096
 
 
@@ -38,10 +35,11 @@ class _Entry(msgspec.Struct, frozen=True):
 class PreparedTaskStore:
     """Copies the cache files of prepared tasks to and from the store."""
 
-    def __init__(self, store: Store, signer: DocumentSigner) -> None:
+    def __init__(self, store: Store, signer: DocumentSigner, task_lifetime_seconds: float) -> None:
+        self._retention_seconds = min(task_lifetime_seconds, _MAX_RETENTION_SECONDS)
         self._store = store
         self._signer = signer
-        self._prefix = f"prepared/{_compute_code_fingerprint()}/"
+        self._prefix = f"prepared/{compute_code_fingerprint()}/"
 
     async def publish_file(self, task_key: str, file: CacheFile) -> None:
         """Offer `file` to the other nodes, unless it is too large or the store is unavailable."""
@@ -51,7 +49,7 @@ class PreparedTaskStore:
         digest = self._build_digest(task_key, content)
         entry = _Entry(self._signer.sign_document(digest), content)
         with suppress(StoreError):
-            expires_at = time.time() + _RETENTION_SECONDS
+            expires_at = time.time() + self._retention_seconds
             await self._store.put_object(digest.key, entry, expires_at=expires_at)
 
     async def fetch_file(self, task_key: str, file: CacheFile) -> bool:
@@ -70,11 +68,3 @@ class PreparedTaskStore:
 
     def _build_digest(self, task_key: str, content: bytes) -> _PreparedTaskDigest:
         return _PreparedTaskDigest(self._prefix + task_key, hashlib.sha256(content).hexdigest())
-
-
-def _compute_code_fingerprint() -> str:
-    digest = hashlib.sha256(np.__version__.encode())
-    for directory in (*lattice_exchange.models.__path__, *lattice_exchange.valuation.__path__):
-        for path in sorted(Path(directory).glob("*.*")):
-            digest.update(path.read_bytes())
-    return digest.hexdigest()[:16]

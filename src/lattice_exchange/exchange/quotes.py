@@ -1,5 +1,6 @@
 """The main job: a valuation request becomes a signed quote."""
 
+import math
 import os
 import time
 from dataclasses import dataclass
@@ -104,6 +105,7 @@ class QuoteService:
         self, task: Task, valuation: Valuation, unavailable: list[OmittedSeller]
     ) -> Quote:
         issued_at = time.time()
+        expires_at = issued_at + self.directory.settings.quote_lifetime_seconds
         class_names = self.schemas.get_schema().class_names
         return Quote(
             quote_id=generate_quote_id(issued_at),
@@ -112,7 +114,7 @@ class QuoteService:
             metric=task.metric,
             estimator_version=ESTIMATOR_VERSION,
             issued_at=issued_at,
-            expires_at=issued_at + self.directory.settings.quote_lifetime_seconds,
+            expires_at=min(expires_at, task.expires_at or math.inf),
             status="partial" if unavailable else "complete",
             baseline_score=valuation.baseline_score,
             predicted_gain=valuation.predicted_gain,

@@ -1,38 +1,45 @@
-"""Fair queueing with cache affinity: decides which job an idle worker runs next.
+"""Fair queueing: decides which job an idle worker runs next.
 
-A flow is a buyer, or a kind of background work. The flow that has received the least worker time
-goes first. A job with an affinity key waits briefly for a worker that has the key in its cache,
-and then spills over to any idle worker. The scheduler does no I/O and is given the time.
+A flow is a buyer's valuations, a buyer's uploads, or one function of the node's own work. Urgent
+flows go first, and then the flow that has received the least worker time. The scheduler does no I/O
+and is given the time.
 """
 
+import math
 from collections import Counter, OrderedDict, deque
 from collections.abc import Sequence
 from dataclasses import dataclass, field
-from itertools import islice
-from typing import Generic, TypeVar
+from typing import Generic, Literal, TypeVar
 
 PayloadT = TypeVar("PayloadT")
+JobKind = Literal["urgent", "valuation", "upload", "background"]
 
-AFFINITY_CACHE_SIZE = 12
-SPILL_DELAY_SECONDS = 0.1
-_LOOKAHEAD_JOB_COUNT = 4
+AFFINITY_CACHE_SIZE = 24
+# For this long after a valuation, long jobs are limited to half of the workers.
+RESERVATION_SECONDS = 5.0
+_LONG_JOB_KINDS: tuple[JobKind, ...] = ("upload", "background")
 _SMOOTHING_FACTOR = 0.02
 
 
 @dataclass(eq=False)
 class Job(Generic[PayloadT]):
-    """A unit of work. Background jobs never occupy every worker of a pool of two or more."""
+    """A unit of work. All jobs of a flow have one `kind`; `upload` and `background` can be long.
+
+    Attributes:
+        affinity_key: Among the idle workers, one that recently ran this key is preferred.
+    """
 
     payload: PayloadT
     flow_id: str
     queued_at: float
+    kind: JobKind = "valuation"
     affinity_key: str | None = None
-    is_background: bool = False
     charged_seconds: float = 0.0
 
 
 @dataclass
 class _Flow(Generic[PayloadT]):
+    kind: JobKind
     service_seconds: float
     jobs: deque[Job[PayloadT]] = field(default_factory=deque)
 
@@ -41,13 +48,14 @@ class Scheduler(Generic[PayloadT]):
     """The queues of one worker pool."""
 
     def __init__(self, worker_count: int) -> None:
+        self._worker_count = worker_count
         self._flows: dict[str, _Flow[PayloadT]] = {}
         self._backlogged_flows: dict[str, _Flow[PayloadT]] = {}
         self._cached_keys: list[OrderedDict[str, None]] = [
             OrderedDict() for _ in range(worker_count)
         ]
-        self._cached_copy_counts: Counter[str] = Counter()
-        self._free_background_slot_count = max(1, worker_count - 1)
+        self._running_job_counts: Counter[JobKind] = Counter()
+        self._last_valuation_at = -math.inf
         self._virtual_seconds = 0.0
         self._mean_job_seconds = 0.05
 
@@ -61,14 +69,16 @@ class Scheduler(Generic[PayloadT]):
         """Estimate the wait of a new job: other flows get at most as many turns as its own."""
         turn_count = self.count_queued_jobs(flow_id) + 1
         job_count = sum(min(len(flow.jobs), turn_count) for flow in self._backlogged_flows.values())
-        return job_count * self._mean_job_seconds / len(self._cached_keys)
+        return job_count * self._mean_job_seconds / self._worker_count
 
     def enqueue_job(self, job: Job[PayloadT]) -> None:
         """Append `job` to its flow. A flow earns no credit while it is idle."""
-        flow = self._flows.setdefault(job.flow_id, _Flow(self._virtual_seconds))
+        flow = self._flows.setdefault(job.flow_id, _Flow(job.kind, self._virtual_seconds))
         flow.service_seconds = max(flow.service_seconds, self._virtual_seconds)
         flow.jobs.append(job)
         self._backlogged_flows[job.flow_id] = flow
+        if job.kind == "valuation":
+            self._last_valuation_at = max(self._last_valuation_at, job.queued_at)
 
     def is_queued(self, job: Job[PayloadT]) -> bool:
         """Return whether `job` is waiting for a worker."""
@@ -85,60 +95,49 @@ class Scheduler(Generic[PayloadT]):
     def assign_job(
         self, idle_worker_indices: Sequence[int], now: float
     ) -> tuple[Job[PayloadT], int] | None:
-        """Dequeue the next job and choose its worker, or return None if no job should start."""
-        flows = sorted(self._backlogged_flows.values(), key=lambda flow: flow.service_seconds)
-        for flow in flows:
-            for job in islice(flow.jobs, _LOOKAHEAD_JOB_COUNT):
-                worker_index = self._choose_worker(job, idle_worker_indices, now)
-                if worker_index is not None:
-                    self._virtual_seconds = max(self._virtual_seconds, flows[0].service_seconds)
-                    self._start_job(job, worker_index)
-                    return job, worker_index
-        return None
+        """Dequeue the next job and choose its worker, or return None if no job may start."""
+        flows = [flow for flow in self._backlogged_flows.values() if self._can_start(flow, now)]
+        if not flows:
+            return None
+        min_service_seconds = min(flow.service_seconds for flow in flows)
+        self._virtual_seconds = max(self._virtual_seconds, min_service_seconds)
+        flow = min(flows, key=lambda flow: (flow.kind != "urgent", flow.service_seconds))
+        job = flow.jobs[0]
+        self.remove_job(job)
+        job.charged_seconds = self._mean_job_seconds
+        flow.service_seconds += job.charged_seconds
+        self._running_job_counts[job.kind] += 1
+        return job, self._select_worker(job.affinity_key, idle_worker_indices)
 
     def finish_job(self, job: Job[PayloadT], elapsed_seconds: float) -> None:
         """Replace the estimated charge for `job` with the `elapsed_seconds` that it took."""
         self._flows[job.flow_id].service_seconds += elapsed_seconds - job.charged_seconds
-        if job.is_background:
-            self._free_background_slot_count += 1
-        else:
+        self._running_job_counts[job.kind] -= 1
+        if job.kind == "valuation":
             self._mean_job_seconds += _SMOOTHING_FACTOR * (elapsed_seconds - self._mean_job_seconds)
 
     def clear_worker_cache(self, worker_index: int) -> None:
         """Record that the worker restarted with an empty cache."""
-        while self._cached_keys[worker_index]:
-            self._evict_oldest_key(worker_index)
+        self._cached_keys[worker_index].clear()
 
-    def _choose_worker(
-        self, job: Job[PayloadT], idle_worker_indices: Sequence[int], now: float
-    ) -> int | None:
-        if job.is_background and self._free_background_slot_count == 0:
-            return None
-        if job.affinity_key in self._cached_copy_counts:
-            for index in idle_worker_indices:
-                if job.affinity_key in self._cached_keys[index]:
-                    return index
-            if now - job.queued_at < SPILL_DELAY_SECONDS:
-                return None
-        return min(idle_worker_indices, key=lambda index: len(self._cached_keys[index]))
+    def _can_start(self, flow: _Flow[PayloadT], now: float) -> bool:
+        """Limit the long jobs, which cannot be preempted. One of each kind may always run."""
+        if flow.kind not in _LONG_JOB_KINDS or self._running_job_counts[flow.kind] == 0:
+            return True
+        is_reserved = now - self._last_valuation_at < RESERVATION_SECONDS
+        max_count = self._worker_count // 2 if is_reserved else self._worker_count - 1
+        return sum(self._running_job_counts[kind] for kind in _LONG_JOB_KINDS) < max_count
 
-    def _start_job(self, job: Job[PayloadT], worker_index: int) -> None:
-        self.remove_job(job)
-        job.charged_seconds = self._mean_job_seconds
-        self._flows[job.flow_id].service_seconds += job.charged_seconds
-        self._free_background_slot_count -= job.is_background
-        if job.affinity_key is None:
-            return
-        keys = self._cached_keys[worker_index]
-        if job.affinity_key not in keys:
-            keys[job.affinity_key] = None
-            self._cached_copy_counts[job.affinity_key] += 1
-        keys.move_to_end(job.affinity_key)
-        if len(keys) > AFFINITY_CACHE_SIZE:
-            self._evict_oldest_key(worker_index)
-
-    def _evict_oldest_key(self, worker_index: int) -> None:
-        key, _ = self._cached_keys[worker_index].popitem(last=False)
-        self._cached_copy_counts[key] -= 1
-        if self._cached_copy_counts[key] == 0:
-            del self._cached_copy_counts[key]
+    def _select_worker(self, affinity_key: str | None, idle_worker_indices: Sequence[int]) -> int:
+        """Return the first idle worker that has `affinity_key`, or else the first idle worker."""
+        worker_index = next(
+            (index for index in idle_worker_indices if affinity_key in self._cached_keys[index]),
+            idle_worker_indices[0],
+        )
+        if affinity_key is not None:
+            keys = self._cached_keys[worker_index]
+            keys[affinity_key] = None
+            keys.move_to_end(affinity_key)
+            if len(keys) > AFFINITY_CACHE_SIZE:
+                keys.popitem(last=False)
+        return worker_index

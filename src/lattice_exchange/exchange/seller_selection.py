@@ -4,9 +4,11 @@ import asyncio
 from collections.abc import Sequence, Set
 from contextlib import suppress
 from dataclasses import dataclass
+from itertools import filterfalse
 
 from lattice_exchange.exchange.directory import Directory
-from lattice_exchange.exchange.market_cache import MarketCache, MarketSnapshot
+from lattice_exchange.exchange.market_cache import MarketCache
+from lattice_exchange.exchange.market_snapshots import MarketSnapshot
 from lattice_exchange.exchange.sellers.presence import PresenceView
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.types import Catalogue, Listing
@@ -51,6 +53,9 @@ class SellerSelector:
         self._directory = directory
         self._presence = presence
         self._market_cache = market_cache
+        self._listed_ids: list[str] = []
+        self._conditional_ids: set[str] = set()
+        self._indexed_versions: tuple[int, int, int] | None = None
 
     async def select_sellers(
         self, buyer_id: str, seller_ids: Sequence[str] | None, excluded_ids: Set[str] = frozenset()
@@ -103,17 +108,47 @@ class SellerSelector:
         catalogue: Catalogue,
         snapshot: MarketSnapshot,
     ) -> SellerSelection:
-        available_ids, omitted = [], []
-        candidate_ids = catalogue.listings.keys() if seller_ids is None else set(seller_ids)
-        for seller_id in sorted(candidate_ids - excluded_ids):
-            if listing := catalogue.listings.get(seller_id):
-                reason = self.get_unavailable_reason(listing, snapshot, buyer_id)
-            elif (party := self._directory.get_party(seller_id)) and party.role == "seller":
-                reason = "not_listed"
-            else:
-                raise LatticeError(ErrorCode.UNKNOWN_SELLER, f"there is no seller {seller_id!r}")
-            if reason is None:
-                available_ids.append(seller_id)
-            else:
-                omitted.append(OmittedSeller(seller_id, reason))
-        return SellerSelection(snapshot, tuple(available_ids), omitted)
+        if seller_ids is None:
+            self._update_index(catalogue, snapshot)
+            candidate_ids, checked_ids = self._listed_ids, sorted(self._conditional_ids)
+        else:
+            candidate_ids = checked_ids = sorted(set(seller_ids))
+        omitted = [
+            OmittedSeller(seller_id, reason)
+            for seller_id in checked_ids
+            if seller_id not in excluded_ids
+            and (reason := self._find_reason(seller_id, buyer_id, catalogue, snapshot))
+        ]
+        skipped_ids = {*excluded_ids, *(seller.seller_id for seller in omitted)}
+        available_ids = tuple(filterfalse(skipped_ids.__contains__, candidate_ids))
+        return SellerSelection(snapshot, available_ids, omitted)
+
+    def _find_reason(
+        self, seller_id: str, buyer_id: str, catalogue: Catalogue, snapshot: MarketSnapshot
+    ) -> str | None:
+        if listing := catalogue.listings.get(seller_id):
+            return self.get_unavailable_reason(listing, snapshot, buyer_id)
+        if (party := self._directory.get_party(seller_id)) and party.role == "seller":
+            return "not_listed"
+        raise LatticeError(ErrorCode.UNKNOWN_SELLER, f"there is no seller {seller_id!r}")
+
+    def _update_index(self, catalogue: Catalogue, snapshot: MarketSnapshot) -> None:
+        """Track the listed sellers that are unavailable to some buyer. A search checks only those.
+
+        Presence changes many times a second in a large market, so it is followed seller by seller.
+        """
+        changed_ids = self._presence.pop_changed_ids()
+        versions = (catalogue.version, self._directory.version, snapshot.version)
+        if versions != self._indexed_versions:
+            self._indexed_versions, self._listed_ids = versions, sorted(catalogue.listings)
+            self._conditional_ids, changed_ids = set(), set(self._listed_ids)
+        self._conditional_ids -= changed_ids
+        self._conditional_ids.update(
+            seller_id
+            for seller_id in changed_ids
+            if (listing := catalogue.listings.get(seller_id))
+            and (
+                self.get_unavailable_reason(listing, snapshot, None)
+                or self._presence.has_buyer_restrictions(seller_id)
+            )
+        )

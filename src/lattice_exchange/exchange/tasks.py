@@ -9,21 +9,25 @@ import msgspec
 
 from lattice_exchange.exchange import worker_jobs
 from lattice_exchange.exchange.cache_files import CacheDirectory, CacheFile
+from lattice_exchange.exchange.config import ExchangeConfig
 from lattice_exchange.exchange.directory import Directory
-from lattice_exchange.exchange.errors import RateLimitError
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.market_cache import MarketCache
-from lattice_exchange.exchange.paging import scan_page
 from lattice_exchange.exchange.prepared_tasks import PreparedTaskStore
 from lattice_exchange.exchange.schemas import SchemaRegistry
+from lattice_exchange.exchange.task_quota import TaskQuota
+from lattice_exchange.exchange.task_store import (
+    TaskStore,
+    build_not_found_error,
+    build_task_key,
+    is_expired,
+)
 from lattice_exchange.exchange.worker_pool import WorkerPool
 from lattice_exchange.protocol.api import Page
 from lattice_exchange.protocol.api_quotes import Task, TaskRequest, derive_task_id
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.store.base import Put, Store
-from lattice_exchange.store.blobs import get_blob, put_blob
+from lattice_exchange.store.base import Store
 
-_QUOTA_WINDOW_SECONDS = 86_400.0
 _MAX_CACHED_TASK_COUNT = 1_024
 
 
@@ -35,18 +39,12 @@ class CachedTask:
     file: CacheFile
 
 
-class _QuotaUsage(msgspec.Struct, frozen=True):
-    """When a buyer's recent tasks were created, by task ID."""
-
-    created_at: dict[str, float] = {}
-    format_version: int = 1
-
-
 class TaskService:
-    """Every key contains the buyer's ID, so one buyer cannot name another's task."""
+    """Creates tasks, and restores their prepared form on any node."""
 
     def __init__(
         self,
+        config: ExchangeConfig,
         store: Store,
         directory: Directory,
         schemas: SchemaRegistry,
@@ -55,7 +53,9 @@ class TaskService:
         cache_directory: CacheDirectory,
         prepared_tasks: PreparedTaskStore,
     ) -> None:
-        self._store = store
+        self._lifetime_seconds = config.task_lifetime_seconds
+        self._task_store = TaskStore(store, config.market.hold_seconds)
+        self._quota = TaskQuota(store, directory)
         self._directory = directory
         self._schemas = schemas
         self._market_cache = market_cache
@@ -80,27 +80,26 @@ class TaskService:
 
     async def get_task(self, buyer_id: str, task_id: str) -> Task:
         """Return the buyer's task, or raise `not_found`."""
-        task = await self._store.get_object(_build_task_key(buyer_id, task_id), Task)
-        if task is None:
-            raise LatticeError(ErrorCode.NOT_FOUND, f"buyer {buyer_id} has no task {task_id!r}")
-        return task
+        return await self._task_store.get_task(buyer_id, task_id)
 
     async def list_tasks(self, buyer_id: str, cursor: str | None, limit: int) -> Page[Task]:
         """Return a page of the buyer's tasks, newest first."""
-        return await scan_page(self._store, f"task-history/{buyer_id}/", Task, cursor, limit)
+        return await self._task_store.list_tasks(buyer_id, cursor, limit)
+
+    async def retain_task(self, buyer_id: str, task_id: str) -> None:
+        """Keep the task permanently. Call it before a payment for one of its quotes settles."""
+        await self._task_store.retain_task(buyer_id, task_id)
 
     async def load_task(self, buyer_id: str, task_id: str) -> CachedTask:
-        """Return the task with its prepared form, which is rebuilt if this node lacks it."""
-        key = _build_task_key(buyer_id, task_id)
-        if key in self._cached_tasks:
-            self._cached_tasks.move_to_end(key)
-            return self._cached_tasks[key]
-        preparation = self._preparations.start_task(key, self._restore_task, buyer_id, task_id)
-        return await asyncio.shield(preparation)
+        """Return an unexpired task with its prepared form, or raise `not_found`."""
+        cached = await self._load_prepared_task(buyer_id, task_id)
+        if is_expired(cached.task):
+            raise build_not_found_error(buyer_id, task_id)
+        return cached
 
     async def get_task_file(self, buyer_id: str, task_id: str) -> CacheFile:
-        """Return the file that `worker_state.load_task` reads."""
-        return (await self.load_task(buyer_id, task_id)).file
+        """Return the file that `worker_state.load_task` reads, also after the task's expiry."""
+        return (await self._load_prepared_task(buyer_id, task_id)).file
 
     async def close(self) -> None:
         """Cancel the unfinished creations and preparations."""
@@ -109,16 +108,14 @@ class TaskService:
     async def _store_task(
         self, buyer_id: str, task_id: str, request: TaskRequest, encoded_request: bytes
     ) -> Task:
-        key = _build_task_key(buyer_id, task_id)
-        if existing := await self._store.get_object(key, Task):
+        existing = await self._task_store.find_task(buyer_id, task_id)
+        if existing is not None and not is_expired(existing):
             return existing
         self._check_validation_size(len(request.validation.labels))
-        usage_key = f"task-quota/{buyer_id}"
-        self._charge_quota(buyer_id, task_id, await self._store.get_object(usage_key, _QuotaUsage))
+        await self._quota.check_quota(buyer_id, task_id)
         file, group_names = await self._prepare_task(buyer_id, encoded_request)
-        await self._store.update_object(
-            usage_key, _QuotaUsage, lambda usage: self._charge_quota(buyer_id, task_id, usage)
-        )
+        await self._quota.charge_quota(buyer_id, task_id)
+        created_at = time.time()
         task = Task(
             task_id=task_id,
             buyer_id=buyer_id,
@@ -129,26 +126,32 @@ class TaskService:
             train_row_count=len(request.train.labels),
             validation_row_count=len(request.validation.labels),
             group_names=group_names,
-            created_at=time.time(),
+            created_at=created_at,
+            expires_at=created_at + self._lifetime_seconds,
         )
-        await asyncio.gather(
-            put_blob(self._store, key, encoded_request),
-            self._prepared_tasks.publish_file(key, file),
+        task, _ = await asyncio.gather(
+            self._task_store.save_task(task, encoded_request),
+            self._prepared_tasks.publish_file(build_task_key(buyer_id, task_id), file),
         )
-        history_key = f"task-history/{buyer_id}/{task.created_at:017.6f}-{task_id}"
-        puts = [Put(put_key, msgspec.msgpack.encode(task)) for put_key in (key, history_key)]
-        if await self._store.write(puts, expected_revisions={key: None}) is None:
-            task = await self.get_task(buyer_id, task_id)
         return self._cache_task(CachedTask(task, file)).task
+
+    async def _load_prepared_task(self, buyer_id: str, task_id: str) -> CachedTask:
+        key = build_task_key(buyer_id, task_id)
+        if (cached := self._cached_tasks.get(key)) is None:
+            preparation = self._preparations.start_task(key, self._restore_task, buyer_id, task_id)
+            return await asyncio.shield(preparation)
+        # Any node may have retained or recreated the task. A stale expiry would shorten a quote.
+        lifetime_seconds = self._directory.settings.quote_lifetime_seconds
+        if is_expired(cached.task, lifetime_seconds):
+            cached = CachedTask(await self.get_task(buyer_id, task_id), cached.file)
+        return self._cache_task(cached)
 
     async def _restore_task(self, buyer_id: str, task_id: str) -> CachedTask:
         task = await self.get_task(buyer_id, task_id)
         await self._schemas.require_schema()
-        key, file = _build_task_key(buyer_id, task_id), self._cache_directory.allocate_file("task")
+        key, file = build_task_key(buyer_id, task_id), self._cache_directory.allocate_file("task")
         if not await self._prepared_tasks.fetch_file(key, file):
-            if (encoded_request := await get_blob(self._store, key)) is None:
-                raise LatticeError(ErrorCode.INTERNAL_ERROR, f"the store has lost task {task_id}")
-            file, _ = await self._prepare_task(buyer_id, encoded_request)
+            file, _ = await self._prepare_task(buyer_id, await self._task_store.get_request(task))
             await self._prepared_tasks.publish_file(key, file)
         return self._cache_task(CachedTask(task, file))
 
@@ -166,7 +169,9 @@ class TaskService:
         return file, group_names
 
     def _cache_task(self, cached: CachedTask) -> CachedTask:
-        self._cached_tasks[_build_task_key(cached.task.buyer_id, cached.task.task_id)] = cached
+        key = build_task_key(cached.task.buyer_id, cached.task.task_id)
+        self._cached_tasks[key] = cached
+        self._cached_tasks.move_to_end(key)
         if len(self._cached_tasks) > _MAX_CACHED_TASK_COUNT:
             self._cached_tasks.popitem(last=False)
         return cached
@@ -179,22 +184,3 @@ class TaskService:
                 ErrorCode.INVALID_REQUEST,
                 f"validation has {row_count} rows, at least {min_row_count} are required",
             )
-
-    def _charge_quota(self, buyer_id: str, task_id: str, usage: _QuotaUsage | None) -> _QuotaUsage:
-        """Return `usage` with the new task. Each task reveals a little of every sketch."""
-        now, max_task_count = time.time(), self._directory.get_quota(buyer_id).tasks_per_day
-        recent = {
-            recent_id: created_at
-            for recent_id, created_at in (usage or _QuotaUsage()).created_at.items()
-            if created_at > now - _QUOTA_WINDOW_SECONDS and recent_id != task_id
-        }
-        if len(recent) >= max_task_count:
-            raise RateLimitError(
-                f"buyer {buyer_id} has reached its quota of tasks_per_day={max_task_count}",
-                sorted(recent.values())[-max_task_count] + _QUOTA_WINDOW_SECONDS - now,
-            )
-        return _QuotaUsage({**recent, task_id: now})
-
-
-def _build_task_key(buyer_id: str, task_id: str) -> str:
-    return f"task/{buyer_id}/{task_id}"

@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections import Counter
-from collections.abc import AsyncIterator, Callable, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import asynccontextmanager, contextmanager
 from dataclasses import dataclass
 from typing import Any, TypeVar, TypeVarTuple
@@ -11,10 +11,10 @@ from typing import Any, TypeVar, TypeVarTuple
 import structlog
 
 from lattice_exchange.exchange.background import run_in_background
-from lattice_exchange.exchange.errors import RateLimitError
+from lattice_exchange.exchange.errors import RateLimitError, WorkerCrashError
 from lattice_exchange.exchange.metrics import NodeMetrics
-from lattice_exchange.exchange.scheduler import SPILL_DELAY_SECONDS, Job, Scheduler
-from lattice_exchange.exchange.worker_process import WorkerExitedError, WorkerProcess
+from lattice_exchange.exchange.scheduler import Job, JobKind, Scheduler
+from lattice_exchange.exchange.worker_process import WorkerExitedError, WorkerProcess, WorkerSetup
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 ArgumentsT = TypeVarTuple("ArgumentsT")
@@ -44,14 +44,13 @@ class WorkerPool:
         self._scheduler: Scheduler[_Call] = Scheduler(worker_count)
         self._idle_workers: dict[int, asyncio.Future[Job[_Call]]] = {}
         self._pending_request_counts: Counter[str] = Counter()
-        self._spill_timer: asyncio.TimerHandle | None = None
         metrics.queued_jobs.set_function(self.count_queued_jobs)
 
     @asynccontextmanager
-    async def start_workers(self, preloaded_modules: Sequence[str] = ()) -> AsyncIterator[None]:
+    async def start_workers(self, setup: WorkerSetup | None = None) -> AsyncIterator[None]:
         """Keep the worker processes running while the context is open."""
         async with run_in_background(
-            *(self._supervise(index, preloaded_modules) for index in range(self.worker_count))
+            *(self._supervise_worker(index, setup) for index in range(self.worker_count))
         ):
             yield
 
@@ -87,7 +86,15 @@ class WorkerPool:
     ) -> ResultT:
         """Run `function(*arguments)` as background work. Each function has its own flow."""
         flow_id = f"background/{function.__name__}"
-        result: ResultT = await self._submit(function, arguments, flow_id, None, is_background=True)
+        result: ResultT = await self._submit_job(function, arguments, flow_id, "background")
+        return result
+
+    async def run_urgent(
+        self, function: Callable[[*ArgumentsT], ResultT], *arguments: *ArgumentsT
+    ) -> ResultT:
+        """Run `function(*arguments)` on the next free worker. It must be short and infrequent."""
+        flow_id = f"urgent/{function.__name__}"
+        result: ResultT = await self._submit_job(function, arguments, flow_id, "urgent")
         return result
 
     async def run_for_buyer(
@@ -97,21 +104,22 @@ class WorkerPool:
         function: Callable[[*ArgumentsT], ResultT],
         *arguments: *ArgumentsT,
     ) -> ResultT:
-        """Run `function(*arguments)`, preferably on a worker that has run `affinity_key`."""
-        result: ResultT = await self._submit(function, arguments, buyer_id, affinity_key)
+        """Run a valuation of the task `affinity_key`, or the work on an upload if it is None."""
+        kind: JobKind = "upload" if affinity_key is None else "valuation"
+        flow_id = f"upload/{buyer_id}" if kind == "upload" else buyer_id
+        result: ResultT = await self._submit_job(function, arguments, flow_id, kind, affinity_key)
         return result
 
-    async def _submit(
+    async def _submit_job(
         self,
         function: Callable[..., Any],
         arguments: tuple[Any, ...],
         flow_id: str,
-        affinity_key: str | None,
-        *,
-        is_background: bool = False,
+        kind: JobKind,
+        affinity_key: str | None = None,
     ) -> Any:
         call = _Call(function, arguments, asyncio.get_running_loop().create_future())
-        job = Job(call, flow_id, time.monotonic(), affinity_key, is_background)
+        job = Job(call, flow_id, time.monotonic(), kind, affinity_key)
         self._scheduler.enqueue_job(job)
         self._dispatch_jobs()
         timer = asyncio.get_running_loop().call_later(self._max_queue_seconds, self._shed_job, job)
@@ -125,13 +133,13 @@ class WorkerPool:
         return outcome
 
     def _shed_job(self, job: Job[_Call]) -> None:
-        """Refuse a buyer's job that has waited too long, unless it is the buyer's only one.
+        """Refuse a valuation that has waited too long, unless it is the buyer's only one.
 
         The estimate at admission cannot foresee the other buyers' arrivals, which go first.
         """
-        if job.is_background or job.payload.outcome.done() or not self._scheduler.is_queued(job):
+        if job.kind != "valuation" or job.payload.outcome.done():
             return
-        if self._scheduler.count_queued_jobs(job.flow_id) > 1:
+        if self._scheduler.is_queued(job) and self._scheduler.count_queued_jobs(job.flow_id) > 1:
             self._scheduler.remove_job(job)
             message = f"no worker was free within max_queue_seconds={self._max_queue_seconds:g}"
             job.payload.outcome.set_result(RateLimitError(message, self._max_queue_seconds))
@@ -143,25 +151,20 @@ class WorkerPool:
         ):
             job, worker_index = assignment
             self._idle_workers.pop(worker_index).set_result(job)
-        if self._idle_workers and self._spill_timer is None and self.count_queued_jobs():
-            self._spill_timer = asyncio.get_running_loop().call_later(
-                SPILL_DELAY_SECONDS / 4, self._handle_spill_timer
-            )
 
-    def _handle_spill_timer(self) -> None:
-        self._spill_timer = None
-        self._dispatch_jobs()
-
-    async def _supervise(self, worker_index: int, preloaded_modules: Sequence[str]) -> None:
+    async def _supervise_worker(self, worker_index: int, setup: WorkerSetup | None) -> None:
         while True:
-            worker = await WorkerProcess.start(*preloaded_modules)
+            worker = await WorkerProcess.start(() if setup is None else setup.descriptors)
             try:
+                if setup is not None:
+                    await worker.run_setup(setup)
                 while True:
                     await self._execute_job(worker, await self._wait_for_job(worker_index))
             except WorkerExitedError:
                 _logger.warning("worker_restarting", worker_index=worker_index)
                 self._metrics.worker_restarts.inc()
                 self._scheduler.clear_worker_cache(worker_index)
+                self._dispatch_jobs()
             finally:
                 await worker.stop()
 
@@ -204,4 +207,4 @@ class WorkerPool:
             self._scheduler.enqueue_job(job)
         else:
             message = f"{call.attempt_count} workers exited while running {call.function.__name__}"
-            call.outcome.set_result(LatticeError(ErrorCode.UNAVAILABLE, message))
+            call.outcome.set_result(WorkerCrashError(message))

@@ -5,7 +5,7 @@ unpickled.
 """
 
 import asyncio
-import importlib
+import gc
 import os
 import pickle
 import signal
@@ -14,8 +14,9 @@ import struct
 import sys
 import threading
 import traceback
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
+from dataclasses import dataclass
 from typing import Any, Self
 
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
@@ -25,9 +26,22 @@ _SINGLE_THREAD_ENVIRONMENT = dict.fromkeys(
     ["OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS"], "1"
 )
 
+# By default glibc returns a valuation's temporary arrays to the kernel, and faults them in again.
+_ALLOCATOR_ENVIRONMENT = dict.fromkeys(
+    ["MALLOC_MMAP_THRESHOLD_", "MALLOC_TRIM_THRESHOLD_"], str(32 * 2**20)
+)
+
 
 class WorkerExitedError(Exception):
     """The worker process exited before it answered."""
+
+
+@dataclass(frozen=True)
+class WorkerSetup:
+    """A worker inherits the file `descriptors`, and first calls `function(*descriptors)`."""
+
+    function: Callable[..., None]
+    descriptors: tuple[int, ...] = ()
 
 
 class WorkerProcess:
@@ -44,17 +58,23 @@ class WorkerProcess:
         self._writer = writer
 
     @classmethod
-    async def start(cls, *preloaded_modules: str) -> Self:
-        """Start a worker with one BLAS thread, which imports `preloaded_modules` first."""
+    async def start(cls, descriptors: Sequence[int] = ()) -> Self:
+        """Start a worker with one BLAS thread, which inherits the file `descriptors`."""
         node_socket, worker_socket = socket.socketpair()
         with worker_socket:
             process = await asyncio.create_subprocess_exec(
-                *(sys.executable, "-m", __name__, str(worker_socket.fileno()), *preloaded_modules),
+                *(sys.executable, "-m", __name__, str(worker_socket.fileno())),
                 stdin=asyncio.subprocess.PIPE,
-                pass_fds=[worker_socket.fileno()],
-                env=os.environ | _SINGLE_THREAD_ENVIRONMENT,
+                pass_fds=[worker_socket.fileno(), *descriptors],
+                env=_ALLOCATOR_ENVIRONMENT | os.environ | _SINGLE_THREAD_ENVIRONMENT,
             )
         return cls(process, *await asyncio.open_unix_connection(sock=node_socket, limit=2**22))
+
+    async def run_setup(self, setup: WorkerSetup) -> None:
+        """Run `setup`, then exempt the imported modules from garbage collection."""
+        if isinstance(await self.call_function(setup.function, setup.descriptors), LatticeError):
+            raise WorkerExitedError
+        await self.call_function(gc.freeze, ())
 
     async def call_function(self, function: Callable[..., Any], arguments: tuple[Any, ...]) -> Any:
         """Return `function(*arguments)`, or the `LatticeError` that it raised."""
@@ -95,11 +115,9 @@ def _execute_request(request: bytes) -> bytes:
         return pickle.dumps(LatticeError(code, message))
 
 
-def _serve_calls(socket_descriptor: int, preloaded_modules: list[str]) -> None:
+def _serve_calls(socket_descriptor: int) -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     threading.Thread(target=_exit_with_node, daemon=True).start()
-    for module_name in preloaded_modules:
-        importlib.import_module(module_name)
     with socket.socket(fileno=socket_descriptor) as connection, connection.makefile("rb") as stream:
         while prefix := stream.read(_LENGTH_PREFIX.size):
             response = _execute_request(stream.read(*_LENGTH_PREFIX.unpack(prefix)))
@@ -107,4 +125,4 @@ def _serve_calls(socket_descriptor: int, preloaded_modules: list[str]) -> None:
 
 
 if __name__ == "__main__":
-    _serve_calls(int(sys.argv[1]), sys.argv[2:])
+    _serve_calls(int(sys.argv[1]))

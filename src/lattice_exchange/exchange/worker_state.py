@@ -1,18 +1,20 @@
 """What a worker process keeps between jobs: mapped cache files and recent valuators."""
 
+import os
 from dataclasses import dataclass
 from functools import lru_cache
 from typing import Any, cast
 
 from lattice_exchange.exchange.cache_files import FilePath, load_object
+from lattice_exchange.exchange.mapped_market import map_market_files
 from lattice_exchange.exchange.scheduler import AFFINITY_CACHE_SIZE
+from lattice_exchange.exchange.shared_cache import SharedCache, TaskResultCache
 from lattice_exchange.valuation.context import MarketContext
 from lattice_exchange.valuation.market import Market
-from lattice_exchange.valuation.profile import SellerProfile
 from lattice_exchange.valuation.task import PreparedTask
 from lattice_exchange.valuation.valuator import Valuator
 
-_mapped_profiles: dict[str, SellerProfile] = {}
+_shared_cache: SharedCache | None = None
 
 
 @dataclass(frozen=True)
@@ -21,11 +23,17 @@ class MarketFiles:
 
     Attributes:
         context: Holds the `MarketContext`.
-        market: Holds the `MarketSummary` and the path of each seller's profile.
+        market: Holds the `MarketSummary` and the `MarketPaths`.
     """
 
     context: FilePath
     market: FilePath
+
+
+def attach_shared_cache(descriptor: int) -> None:
+    """Make the valuators of this process share their results through the file `descriptor`."""
+    global _shared_cache
+    _shared_cache = SharedCache(descriptor)
 
 
 @lru_cache(maxsize=4)
@@ -39,22 +47,12 @@ def load_context(files: MarketFiles) -> MarketContext:
     return cast(MarketContext, load_shared_object(files.context))
 
 
-def load_profiles(paths_by_seller_id: dict[str, str]) -> dict[str, SellerProfile]:
-    """Return the profiles in the given files, mapping only those that the last call did not."""
-    profiles_by_path = {
-        path: _mapped_profiles.get(path) or load_object(path)
-        for path in paths_by_seller_id.values()
-    }
-    _mapped_profiles.clear()
-    _mapped_profiles.update(profiles_by_path)
-    return {seller_id: profiles_by_path[path] for seller_id, path in paths_by_seller_id.items()}
-
-
 @lru_cache(maxsize=2)
 def load_market(files: MarketFiles) -> Market:
     """Return the market, whose arrays all workers share."""
-    summary, profile_paths = load_object(files.market)
-    return Market(profiles=load_profiles(profile_paths), summary=summary)
+    summary, paths = load_object(files.market)
+    profiles, blocks = map_market_files(paths)
+    return Market(profiles, summary, blocks)
 
 
 def load_task(task_file: FilePath) -> PreparedTask:
@@ -65,4 +63,5 @@ def load_task(task_file: FilePath) -> PreparedTask:
 @lru_cache(maxsize=AFFINITY_CACHE_SIZE)
 def load_valuator(context_file: FilePath, task_file: FilePath) -> Valuator:
     """Return the task's valuator. The scheduler mirrors this cache to route jobs to it."""
-    return Valuator(load_shared_object(context_file), load_task(task_file))
+    cache = _shared_cache and TaskResultCache(_shared_cache, os.fspath(task_file))
+    return Valuator(load_shared_object(context_file), load_task(task_file), cache)

@@ -40,7 +40,7 @@ def derive_task_id(encoded_request: bytes) -> str:
 
 
 class Task(msgspec.Struct, frozen=True):
-    """A stored task."""
+    """A stored task. It can be quoted until `expires_at`, which a purchase sets to null."""
 
     task_id: str
     buyer_id: str
@@ -52,6 +52,7 @@ class Task(msgspec.Struct, frozen=True):
     validation_row_count: int
     group_names: list[str]
     created_at: float
+    expires_at: float | None = None
     format_version: int = 1
 
 

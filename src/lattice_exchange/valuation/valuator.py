@@ -17,6 +17,7 @@ from lattice_exchange.valuation.offers import (
     round_figure,
 )
 from lattice_exchange.valuation.profile import SellerProfile
+from lattice_exchange.valuation.result_cache import LocalResultCache, ResultCache
 from lattice_exchange.valuation.search import search_mixes
 from lattice_exchange.valuation.session import TaskSession
 from lattice_exchange.valuation.task import PreparedTask
@@ -28,7 +29,10 @@ ESTIMATOR_VERSION = "2"
 class Valuator:
     """Values requests for one task, and caches the work that they share."""
 
-    def __init__(self, context: MarketContext, task: PreparedTask) -> None:
+    def __init__(
+        self, context: MarketContext, task: PreparedTask, cache: ResultCache | None = None
+    ) -> None:
+        self._cache = cache or LocalResultCache()
         self._task = task
         self._session = TaskSession(task)
 

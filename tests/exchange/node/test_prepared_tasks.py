@@ -21,13 +21,13 @@ def test_only_an_unaltered_file_is_fetched(tmp_path, change):
 
     async def publish_and_fetch():
         store = await open_store(SqliteConfig(str(tmp_path / "store.db")))
-        publisher = PreparedTaskStore(store, other_signer if change == "signer" else signer)
+        publisher = PreparedTaskStore(store, other_signer if change == "signer" else signer, 60)
         await publisher.publish_file("second" if change == "task" else "first", source)
         (document,) = await store.scan("")
         content = b"modified" if change == "content" else b"original"
         key = document.key.replace("second", "first")
         await store.put(key, document.value.replace(b"original", content))
-        is_fetched = await PreparedTaskStore(store, signer).fetch_file("first", destination)
+        is_fetched = await PreparedTaskStore(store, signer, 60).fetch_file("first", destination)
         await store.close()
         return is_fetched
 

@@ -2,7 +2,7 @@
 
 from lattice_exchange.exchange.scheduler import (
     AFFINITY_CACHE_SIZE,
-    SPILL_DELAY_SECONDS,
+    RESERVATION_SECONDS,
     Job,
     Scheduler,
 )
@@ -63,35 +63,62 @@ def test_delay_estimate_of_a_light_flow_ignores_the_length_of_a_flood():
     assert scheduler.estimate_delay_seconds("flood") == 100 * light_delay_seconds
 
 
-def test_job_waits_for_the_worker_that_cached_its_task_and_then_spills_over():
+def start_jobs(scheduler, now):
+    """Start jobs until the scheduler refuses, and return their flows."""
+    flow_ids = []
+    while assignment := scheduler.assign_job([0], now):
+        flow_ids.append(assignment[0].flow_id)
+    return flow_ids
+
+
+def test_job_prefers_the_worker_that_cached_its_task_but_does_not_wait_for_it():
     scheduler = Scheduler(worker_count=3)
     enqueue_jobs(scheduler, "buyer", 3, affinity_key="task")
     run_jobs(scheduler, 1, worker_index=2)
 
     assert scheduler.assign_job([0, 1, 2], now=0.0)[1] == 2
-    assert scheduler.assign_job([0, 1], now=0.0) is None
-    assert scheduler.assign_job([0, 1], now=10 * SPILL_DELAY_SECONDS)[1] == 0
+    assert scheduler.assign_job([0, 1], now=0.0)[1] == 0
 
 
-def test_job_does_not_wait_for_a_worker_that_evicted_its_task_or_restarted():
+def test_worker_that_evicted_a_task_or_restarted_is_not_preferred():
     scheduler = Scheduler(worker_count=2)
     for index in range(AFFINITY_CACHE_SIZE + 1):
         enqueue_jobs(scheduler, "buyer", affinity_key=f"task-{index}")
     run_jobs(scheduler, AFFINITY_CACHE_SIZE + 1)
-    enqueue_jobs(scheduler, "buyer", affinity_key="task-0")
-    enqueue_jobs(scheduler, "buyer", affinity_key="task-1")
+    for index in range(3):
+        enqueue_jobs(scheduler, "buyer", affinity_key=f"task-{index}")
 
-    assert scheduler.assign_job([1], now=0.0)[0].affinity_key == "task-0"
-    assert scheduler.assign_job([1], now=0.0) is None
+    assert [scheduler.assign_job([1, 0], now=0.0)[1] for _ in range(2)] == [1, 0]
     scheduler.clear_worker_cache(0)
-    assert scheduler.assign_job([1], now=0.0)[0].affinity_key == "task-1"
+    assert scheduler.assign_job([1, 0], now=0.0)[1] == 1
 
 
-def test_background_jobs_leave_one_worker_for_buyers():
-    scheduler = Scheduler(worker_count=2)
-    enqueue_jobs(scheduler, "enrollment", 2, is_background=True)
-
-    assert scheduler.assign_job([0, 1], now=0.0) is not None
-    assert scheduler.assign_job([1], now=0.0) is None
+def test_long_jobs_get_half_of_the_workers_while_valuations_arrive_and_then_all_but_one():
+    scheduler = Scheduler(worker_count=8)
     enqueue_jobs(scheduler, "buyer")
-    assert scheduler.assign_job([1], now=0.0)[0].flow_id == "buyer"
+    run_jobs(scheduler, 1)
+    enqueue_jobs(scheduler, "enrollment", 10, kind="background")
+    enqueue_jobs(scheduler, "upload/buyer", 10, kind="upload")
+
+    assert len(start_jobs(scheduler, now=0.0)) == 4
+    assert len(start_jobs(scheduler, now=RESERVATION_SECONDS)) == 3
+    enqueue_jobs(scheduler, "buyer")
+    assert start_jobs(scheduler, now=RESERVATION_SECONDS) == ["buyer"]
+
+
+def test_uploads_at_their_limit_do_not_block_background_work():
+    scheduler = Scheduler(worker_count=2)
+    enqueue_jobs(scheduler, "upload/buyer", 3, kind="upload")
+    assert start_jobs(scheduler, now=0.0) == ["upload/buyer"]
+
+    enqueue_jobs(scheduler, "profiles", 3, kind="background")
+
+    assert start_jobs(scheduler, now=0.0) == ["profiles"]
+
+
+def test_urgent_jobs_go_first():
+    scheduler = Scheduler(worker_count=1)
+    enqueue_jobs(scheduler, "buyer", 2)
+    enqueue_jobs(scheduler, "audit", 2, kind="urgent", cost_seconds=1.0)
+
+    assert run_jobs(scheduler, 4) == ["audit", "audit", "buyer", "buyer"]

@@ -1,6 +1,7 @@
 """Task creation on a real node without sellers."""
 
 import asyncio
+from contextlib import asynccontextmanager
 
 import numpy as np
 import pytest
@@ -11,25 +12,33 @@ from lattice_exchange.exchange.provisioning import MarketKeys, NodeEndpoint, pro
 from lattice_exchange.protocol.api import encode_dataset
 from lattice_exchange.protocol.api_operator import AdmissionRequest, SchemaRequest
 from lattice_exchange.protocol.api_quotes import TaskRequest
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.config import SqliteConfig
+
+LABELS = np.arange(400) % 2
+ROWS = encode_dataset(np.random.default_rng(0).normal(LABELS[:, None], size=(400, 8)), LABELS)
+REQUEST = TaskRequest(ROWS, ROWS)
+
+
+@asynccontextmanager
+async def open_node_with_buyer(directory, **settings):
+    config_file = provision_node(
+        directory / "node",
+        "node",
+        NodeEndpoint("127.0.0.1", 8443, 8444, "127.0.0.1"),
+        MarketKeys.load_or_create(directory / "keys"),
+        SqliteConfig(str(directory / "store.db")),
+        {"worker_count": 1, **settings},
+    )
+    async with open_node(load_config(config_file)) as node:
+        await node.directory.admit_party(AdmissionRequest("buyer", "buyer"))
+        await node.schemas.publish_schema(SchemaRequest(ROWS, ["0", "1"]))
+        yield node
 
 
 def test_creation_outlives_its_caller_and_a_retry_does_not_prepare_again(tmp_path):
-    config_file = provision_node(
-        tmp_path / "node",
-        "node",
-        NodeEndpoint("127.0.0.1", 8443, 8444, "127.0.0.1"),
-        MarketKeys.load_or_create(tmp_path / "keys"),
-        SqliteConfig(str(tmp_path / "store.db")),
-        {"worker_count": 1},
-    )
-    labels = np.arange(400) % 2
-    rows = encode_dataset(np.random.default_rng(0).normal(labels[:, None], size=(400, 8)), labels)
-
     async def cancel_and_retry():
-        async with open_node(load_config(config_file)) as node:
-            await node.directory.admit_party(AdmissionRequest("buyer", "buyer"))
-            await node.schemas.publish_schema(SchemaRequest(rows, ["0", "1"]))
+        async with open_node_with_buyer(tmp_path) as node:
             run_job, is_submitted, job_count = node.workers.run_for_buyer, asyncio.Event(), 0
 
             async def count_job(*arguments):
@@ -39,12 +48,28 @@ def test_creation_outlives_its_caller_and_a_retry_does_not_prepare_again(tmp_pat
                 return await run_job(*arguments)
 
             node.workers.run_for_buyer = count_job
-            first = asyncio.create_task(node.tasks.create_task("buyer", TaskRequest(rows, rows)))
+            first = asyncio.create_task(node.tasks.create_task("buyer", REQUEST))
             await is_submitted.wait()
             first.cancel()
             with pytest.raises(asyncio.CancelledError):
                 await first
-            task = await node.tasks.create_task("buyer", TaskRequest(rows, rows))
+            task = await node.tasks.create_task("buyer", REQUEST)
             return task.validation_row_count, job_count
 
     assert asyncio.run(cancel_and_retry()) == (400, 1)
+
+
+def test_expired_task_is_not_quoted_until_it_is_retained_but_can_be_audited(tmp_path):
+    async def expire_and_retain():
+        async with open_node_with_buyer(tmp_path, task_lifetime_seconds=1e-6) as node:
+            task_id = (await node.tasks.create_task("buyer", REQUEST)).task_id
+            with pytest.raises(LatticeError) as error:
+                await node.tasks.load_task("buyer", task_id)
+            file = await node.tasks.get_task_file("buyer", task_id)
+
+            await node.tasks.retain_task("buyer", task_id)
+
+            assert error.value.code is ErrorCode.NOT_FOUND
+            assert (await node.tasks.load_task("buyer", task_id)).file is file
+
+    asyncio.run(expire_and_retain())

@@ -11,7 +11,7 @@ from contextlib import ExitStack
 import psutil
 import pytest
 
-from lattice_exchange.exchange.errors import RateLimitError
+from lattice_exchange.exchange.errors import RateLimitError, WorkerCrashError
 from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.exchange.worker_pool import WorkerPool
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
@@ -78,7 +78,7 @@ def test_job_is_rerun_after_its_worker_is_killed():
 
 def test_job_that_kills_every_worker_is_refused_and_the_pool_recovers():
     async def crash_workers(pool):
-        with pytest.raises(LatticeError) as error:
+        with pytest.raises(WorkerCrashError) as error:
             await pool.run(os._exit, 1)
 
         assert error.value.code is ErrorCode.UNAVAILABLE
@@ -105,7 +105,7 @@ def test_cancelled_job_leaves_the_queue():
 def test_jobs_that_wait_too_long_are_shed_except_a_buyers_last():
     async def queue_without_workers():
         pool = WorkerPool(worker_count=1, max_queue_seconds=0.01, metrics=NodeMetrics())
-        jobs = [asyncio.create_task(pool.run_for_buyer("buyer", None, abs, -1)) for _ in range(3)]
+        jobs = [asyncio.create_task(pool.run_for_buyer("buyer", "task", abs, -1)) for _ in range(3)]
         shed = await asyncio.gather(*jobs[:2], return_exceptions=True)
         async with pool.start_workers():
             return [error.code for error in shed], await jobs[2]

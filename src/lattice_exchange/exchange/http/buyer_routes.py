@@ -29,7 +29,7 @@ from lattice_exchange.protocol.signatures import SignedDocument
 @implement_route(api_routes.CREATE_TASK)
 async def create_task(call: ApiCall, data: Upload[TaskRequest]) -> Task:
     """Store a task and train its baseline. The same request returns the same task."""
-    async with _admit_request(call) as buyer_id:
+    async with admit_buyer_request(call) as buyer_id:
         task = await call.node.tasks.create_task(buyer_id, data)
     await call.market.joint_pilots.request_coverage(buyer_id, task.model)
     return task
@@ -50,7 +50,7 @@ async def get_task(call: ApiCall, task_id: str) -> Task:
 @implement_route(api_routes.CREATE_QUOTE)
 async def create_quote(call: ApiCall, data: QuoteRequest) -> SignedDocument:
     """Value one seller, a named mix or the best mix, and return a signed `Quote`."""
-    async with _admit_request(call) as buyer_id:
+    async with admit_buyer_request(call) as buyer_id:
         return await call.node.quote_service.create_quote(buyer_id, data)
 
 
@@ -71,7 +71,7 @@ async def get_quote(call: ApiCall, quote_id: str) -> SignedDocument:
 @implement_route(api_routes.RANK_SELLERS)
 async def rank_sellers(call: ApiCall, data: RankingRequest) -> Ranking:
     """Value each seller alone, in descending order of predicted gain."""
-    async with _admit_request(call) as buyer_id:
+    async with admit_buyer_request(call) as buyer_id:
         return await call.node.quote_service.rank_sellers(buyer_id, data)
 
 
@@ -88,7 +88,7 @@ async def get_valuation(call: ApiCall, job_id: str) -> ValuationJob:
 
 
 @asynccontextmanager
-async def _admit_request(call: ApiCall) -> AsyncIterator[str]:
+async def admit_buyer_request(call: ApiCall) -> AsyncIterator[str]:
     """Yield the buyer's ID, after admission control and under the request timeout."""
     node, buyer_id = call.node, call.identity.party_id
     max_pending_count = node.directory.get_quota(buyer_id).pending_valuation_count

@@ -87,6 +87,7 @@ class PresenceView:
         self.published_at = -math.inf
         self._remote_nodes: dict[str, _RemoteNode] = {}
         self.sellers: dict[str, Presence] = {}
+        self._changed_ids: set[str] = set()
 
     def get_unavailable_reason(
         self, seller_id: str, commitment_id: str, buyer_id: str | None = None
@@ -104,6 +105,16 @@ class PresenceView:
         if buyer_id is not None and self.has_declined_buyer(seller_id, buyer_id):
             return "buyer_not_approved"
         return None if presence.heartbeat.commitment_id == commitment_id else "commitment_changing"
+
+    def pop_changed_ids(self) -> set[str]:
+        """Return the sellers whose presence has changed since the previous call."""
+        changed_ids, self._changed_ids = self._changed_ids, set()
+        return changed_ids
+
+    def has_buyer_restrictions(self, seller_id: str) -> bool:
+        """Return whether the seller is connected and its policy approves only some buyers."""
+        presence = self.sellers.get(seller_id)
+        return presence is not None and presence.heartbeat.policy.approved_buyer_ids is not None
 
     def has_declined_buyer(self, seller_id: str, buyer_id: str) -> bool:
         """Return whether the seller is connected and its policy excludes `buyer_id`."""
@@ -185,6 +196,7 @@ class PresenceView:
 
     def _merge_seller(self, seller_id: str) -> None:
         """Choose among connections: after a failover, the old node briefly reports one too."""
+        self._changed_ids.add(seller_id)
         tables = [self._local, *(node.sellers for node in self._remote_nodes.values())]
         candidates = [table[seller_id] for table in tables if seller_id in table]
         if candidates:

@@ -1,0 +1,83 @@
+"""The worker jobs that build the market's cache files."""
+
+from collections.abc import Sequence, Set
+
+from lattice_exchange.audit.release import build_released_sketch
+from lattice_exchange.audit.sketch import Sketch
+from lattice_exchange.datasets.schema import Schema
+from lattice_exchange.exchange.cache_files import FilePath, is_file_intact, load_object, save_object
+from lattice_exchange.exchange.mapped_market import MarketPaths, map_market_files
+from lattice_exchange.exchange.task_validation import decode_dataset
+from lattice_exchange.exchange.worker_state import load_shared_object
+from lattice_exchange.ledger.types import Listing
+from lattice_exchange.protocol.api import Dataset
+from lattice_exchange.valuation.context import build_context
+from lattice_exchange.valuation.market import CopyPairs, summarize_market, update_copy_pairs
+from lattice_exchange.valuation.pilots import PilotResult
+from lattice_exchange.valuation.prior import fit_market_prior
+from lattice_exchange.valuation.profile import SellerProfile, build_seller_profile
+from lattice_exchange.valuation.profile_blocks import ProfileBlock
+
+
+def write_context(schema: Schema, reference: Dataset, output_file: FilePath) -> None:
+    """Build the market's context from its reference set."""
+    rows = decode_dataset(reference, "reference", schema.input_width, schema.class_names)
+    save_object(build_context(schema.transform, *rows, schema.class_count), output_file)
+
+
+def write_prior(context_file: FilePath, sketches: Sequence[Sketch], output_file: FilePath) -> None:
+    """Fit the prior that noisy sketches are shrunk towards."""
+    context = load_shared_object(context_file)
+    released = [build_released_sketch(sketch, context.class_count) for sketch in sketches]
+    save_object(fit_market_prior(context, released), output_file)
+
+
+def write_profile(
+    context_file: FilePath,
+    prior_file: FilePath,
+    listing: Listing,
+    sketch: Sketch,
+    solo_pilots: Sequence[PilotResult],
+    output_file: FilePath,
+) -> tuple[int, ...]:
+    """Build one seller's profile from its stored evidence, and return its class indices."""
+    context = load_shared_object(context_file)
+    profile = build_seller_profile(
+        context,
+        load_shared_object(prior_file),
+        seller_id=listing.seller_id,
+        commitment_id=listing.commitment_id,
+        listing_sequence=listing.first_listing_sequence,
+        sketch=build_released_sketch(sketch, context.class_count),
+        pilots=solo_pilots,
+    )
+    save_object(profile, output_file)
+    return _get_class_indices(profile)
+
+
+def verify_profile(file: FilePath) -> tuple[int, ...] | None:
+    """Return the class indices of a profile from an earlier run, or None if `file` is damaged."""
+    return _get_class_indices(load_object(file)) if is_file_intact(file) else None
+
+
+def write_block(profile_files: Sequence[FilePath], output_file: FilePath) -> None:
+    """Stack the profiles into one block."""
+    save_object(ProfileBlock.from_profiles(list(map(load_object, profile_files))), output_file)
+
+
+def write_market(
+    paths: MarketPaths,
+    previous_pairs: CopyPairs,
+    changed_ids: Set[str],
+    joint_pilots: Sequence[PilotResult],
+    output_file: FilePath,
+) -> CopyPairs:
+    """Summarize the market, and return its pairs of copies. See `update_copy_pairs`."""
+    profiles, blocks = map_market_files(paths)
+    copy_pairs = update_copy_pairs(previous_pairs, changed_ids, profiles, blocks)
+    save_object((summarize_market(blocks, copy_pairs, joint_pilots), paths), output_file)
+    return copy_pairs
+
+
+def _get_class_indices(profile: SellerProfile) -> tuple[int, ...]:
+    return tuple(profile.moments.counts.nonzero()[0].tolist())

@@ -1,0 +1,96 @@
+"""Immutable versions of the market's cache files, each derived from the one before."""
+
+import asyncio
+import os
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+
+from lattice_exchange.exchange import market_jobs
+from lattice_exchange.exchange.cache_files import CacheDirectory, CacheFile
+from lattice_exchange.exchange.mapped_market import MarketPaths
+from lattice_exchange.exchange.profile_cache import CachedProfile, Prior
+from lattice_exchange.exchange.worker_pool import WorkerPool
+from lattice_exchange.exchange.worker_state import MarketFiles
+from lattice_exchange.valuation.market import CopyPairs
+from lattice_exchange.valuation.pilots import PilotResult
+from lattice_exchange.valuation.profile_blocks import BLOCK_SIZE, split_into_blocks
+
+
+@dataclass(frozen=True)
+class _CachedBlock:
+    seller_ids: Sequence[str]
+    file: CacheFile
+
+
+@dataclass(frozen=True, eq=False)
+class MarketSnapshot:
+    """One version of the market. Its files exist for as long as it is referenced.
+
+    Attributes:
+        version: Exceeds that of the previous snapshot if any of `profiles` has changed.
+    """
+
+    version: int
+    files: MarketFiles
+    profiles: Mapping[str, CachedProfile]
+    prior: Prior
+    blocks: Sequence[_CachedBlock]
+    copy_pairs: CopyPairs
+
+
+@dataclass(frozen=True)
+class SnapshotBuilder:
+    """Rebuilds only the blocks of changed profiles, and tests only those profiles for copies."""
+
+    workers: WorkerPool
+    directory: CacheDirectory
+
+    async def build_snapshot(
+        self,
+        previous: MarketSnapshot | None,
+        prior: Prior,
+        profiles: Mapping[str, CachedProfile],
+        joint_pilots: Sequence[PilotResult],
+    ) -> MarketSnapshot:
+        """Return the snapshot of `profiles`. `previous` saves work and does not affect results."""
+        old_profiles = previous.profiles if previous else {}
+        changed_ids = {seller_id for seller_id, _ in profiles.items() ^ old_profiles.items()}
+        files = {seller_id: item.file for seller_id, item in profiles.items() if item.file}
+        blocks = await self._update_blocks(previous.blocks if previous else (), files, changed_ids)
+        market_file = self.directory.allocate_file("market")
+        copy_pairs = await self.workers.run(
+            market_jobs.write_market,
+            MarketPaths(
+                {seller_id: os.fspath(file) for seller_id, file in files.items()},
+                tuple(os.fspath(block.file) for block in blocks),
+            ),
+            previous.copy_pairs if previous else frozenset(),
+            changed_ids,
+            joint_pilots,
+            market_file,
+        )
+        market_files = MarketFiles(prior.context_file, market_file)
+        version = previous.version + bool(changed_ids) if previous else 0
+        return MarketSnapshot(version, market_files, profiles, prior, blocks, copy_pairs)
+
+    async def _update_blocks(
+        self, blocks: Sequence[_CachedBlock], files: Mapping[str, CacheFile], changed_ids: set[str]
+    ) -> Sequence[_CachedBlock]:
+        """Keep the full blocks without a changed seller, and put the other sellers in new ones."""
+        if not changed_ids:
+            return blocks
+        kept_blocks = [
+            block
+            for block in blocks
+            if len(block.seller_ids) == BLOCK_SIZE and changed_ids.isdisjoint(block.seller_ids)
+        ]
+        other_ids = sorted(set(files).difference(*(block.seller_ids for block in kept_blocks)))
+        builds = (self._build_block(ids, files) for ids in split_into_blocks(other_ids))
+        return kept_blocks + await asyncio.gather(*builds)
+
+    async def _build_block(
+        self, seller_ids: Sequence[str], files: Mapping[str, CacheFile]
+    ) -> _CachedBlock:
+        file = self.directory.allocate_file("block")
+        await self.workers.run(market_jobs.write_block, [files[key] for key in seller_ids], file)
+        return _CachedBlock(seller_ids, file)

@@ -1,0 +1,132 @@
+"""A cache of valuation results in memory that all workers of a node map.
+
+It has no lock, so a worker that is killed or descheduled never blocks another. Concurrent writers
+can overwrite each other, and a reader can copy an entry while it is replaced. Every read therefore
+verifies a checksum on its own copy, and any damage is a cache miss.
+"""
+
+import hashlib
+import mmap
+import os
+import pickle
+import struct
+import tempfile
+import zlib
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import BinaryIO, cast
+
+from lattice_exchange.valuation.result_cache import CacheKey, ValueT
+
+# Arrays over the validation rows are large and cheap to recompute. They have their own ring buffer,
+# so that they do not evict the small and expensive estimates.
+MAX_SMALL_ENTRY_BYTES = 64 << 10
+_SMALL_ENTRY_CAPACITY_DIVISOR = 4
+
+_DIGEST_BYTES = 16
+_HEADER = struct.Struct(f"<{_DIGEST_BYTES}sII")
+_SLOT_BYTES = 8
+_SLOTS_PER_BUCKET = 8
+_CAPACITY_BYTES_PER_BUCKET = 4_096
+_MAX_ENTRY_CAPACITY_DIVISOR = 8
+
+
+class RingBuffer:
+    """A hash table of byte strings that overwrites its oldest entries.
+
+    The memory holds the write position, buckets of entry positions, and the entries. Positions only
+    grow, and are reduced modulo the capacity. An entry is its key's digest, size, CRC and payload.
+    """
+
+    def __init__(self, memory: memoryview) -> None:
+        self._bucket_count = len(memory) // _CAPACITY_BYTES_PER_BUCKET
+        index_bytes = _SLOT_BYTES * (1 + self._bucket_count * _SLOTS_PER_BUCKET)
+        self._slots = memory[:index_bytes].cast("Q")
+        self._entries = memory[index_bytes:]
+        self._capacity_bytes = len(self._entries)
+
+    def read_entry(self, digest: bytes) -> bytes | None:
+        """Return the payload of `digest` or None. An entry close to eviction is written again."""
+        for slot in self._get_bucket_slots(digest):
+            position = self._slots[slot]
+            offset = position % self._capacity_bytes
+            if offset + _HEADER.size > self._capacity_bytes:
+                continue
+            stored_digest, size, checksum = _HEADER.unpack_from(self._entries, offset)
+            if stored_digest != digest:
+                continue
+            payload = bytes(self._entries[offset + _HEADER.size :][:size])
+            if _compute_checksum(digest, payload) == checksum:
+                if self._slots[0] - position > self._capacity_bytes * 2 // 3:
+                    self._append_entry(slot, digest, payload)
+                return payload
+        return None
+
+    def write_entry(self, digest: bytes, payload: bytes) -> None:
+        """Store `payload` in the oldest slot of its bucket, unless it would evict too much."""
+        if len(payload) <= self._capacity_bytes // _MAX_ENTRY_CAPACITY_DIVISOR:
+            slot = min(self._get_bucket_slots(digest), key=self._slots.__getitem__)
+            self._append_entry(slot, digest, payload)
+
+    def _get_bucket_slots(self, digest: bytes) -> range:
+        first_slot = 1 + int.from_bytes(digest[:8]) % self._bucket_count * _SLOTS_PER_BUCKET
+        return range(first_slot, first_slot + _SLOTS_PER_BUCKET)
+
+    def _append_entry(self, slot: int, digest: bytes, payload: bytes) -> None:
+        size, position = _HEADER.size + len(payload), self._slots[0]
+        if position % self._capacity_bytes + size > self._capacity_bytes:
+            position += -position % self._capacity_bytes
+        self._slots[0] = position + size
+        offset = position % self._capacity_bytes
+        checksum = _compute_checksum(digest, payload)
+        _HEADER.pack_into(self._entries, offset, digest, len(payload), checksum)
+        self._entries[offset + _HEADER.size : offset + size] = payload
+        self._slots[slot] = position
+
+
+class SharedCache:
+    """Pickled values by key, in the zero-initialized memory of the file `descriptor`."""
+
+    def __init__(self, descriptor: int) -> None:
+        memory = memoryview(mmap.mmap(descriptor, 0))
+        boundary = len(memory) // _SMALL_ENTRY_CAPACITY_DIVISOR
+        self._small_entries = RingBuffer(memory[:boundary])
+        self._large_entries = RingBuffer(memory[boundary:])
+
+    def get_or_compute(self, key: CacheKey, compute: Callable[[], ValueT]) -> ValueT:
+        """Return the value of `key`, calling `compute` if no worker has stored it."""
+        digest = hashlib.blake2b(repr(key).encode(), digest_size=_DIGEST_BYTES).digest()
+        payload = self._small_entries.read_entry(digest) or self._large_entries.read_entry(digest)
+        if payload is not None:
+            return cast(ValueT, pickle.loads(payload))
+        value = compute()
+        payload = pickle.dumps(value, protocol=pickle.HIGHEST_PROTOCOL)
+        is_small = len(payload) <= MAX_SMALL_ENTRY_BYTES
+        (self._small_entries if is_small else self._large_entries).write_entry(digest, payload)
+        return value
+
+
+@dataclass(frozen=True)
+class TaskResultCache:
+    """The `ResultCache` of the task that `namespace` identifies."""
+
+    shared_cache: SharedCache
+    namespace: str
+
+    def get_or_compute(self, key: CacheKey, compute: Callable[[], ValueT]) -> ValueT:
+        """Implement `ResultCache`."""
+        return self.shared_cache.get_or_compute((self.namespace, key), compute)
+
+
+def create_cache_memory(size_bytes: int) -> BinaryIO:
+    """Return an anonymous file for `SharedCache`. Its pages are allocated when first written."""
+    if hasattr(os, "memfd_create"):
+        file = os.fdopen(os.memfd_create("lattice-results"), "r+b")
+    else:
+        file = tempfile.TemporaryFile()  # noqa: SIM115
+    file.truncate(size_bytes)
+    return file
+
+
+def _compute_checksum(digest: bytes, payload: bytes) -> int:
+    return zlib.crc32(payload, zlib.crc32(digest))

@@ -1,0 +1,98 @@
+"""Durable storage of tasks. A task expires and is purged, unless one of its quotes is sold."""
+
+import time
+
+import msgspec
+
+from lattice_exchange.exchange.paging import scan_page
+from lattice_exchange.protocol.api import Page
+from lattice_exchange.protocol.api_quotes import Task
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.store.base import Put, Store
+from lattice_exchange.store.blobs import get_blob, put_blob
+
+
+class TaskStore:
+    """Every key contains the buyer's ID, so one buyer cannot name another's task.
+
+    An expired task stays readable for `purge_delay_seconds`. No quote outlives its task, so a delay
+    as long as a hold lets every held payment retain its task.
+    """
+
+    def __init__(self, store: Store, purge_delay_seconds: float) -> None:
+        self._store = store
+        self._purge_delay_seconds = purge_delay_seconds
+
+    async def find_task(self, buyer_id: str, task_id: str) -> Task | None:
+        """Return the task, which may have expired, or None."""
+        return await self._store.get_object(build_task_key(buyer_id, task_id), Task)
+
+    async def get_task(self, buyer_id: str, task_id: str) -> Task:
+        """Return the task, which may have expired, or raise `not_found`."""
+        if (task := await self.find_task(buyer_id, task_id)) is None:
+            raise build_not_found_error(buyer_id, task_id)
+        return task
+
+    async def list_tasks(self, buyer_id: str, cursor: str | None, limit: int) -> Page[Task]:
+        """Return a page of the buyer's tasks, newest first."""
+        return await scan_page(self._store, _build_history_prefix(buyer_id), Task, cursor, limit)
+
+    async def get_request(self, task: Task) -> bytes:
+        """Return the encoded `TaskRequest` of `task`, or raise `not_found` if it was purged."""
+        if (encoded_request := await get_blob(self._store, _build_request_key(task))) is None:
+            raise build_not_found_error(task.buyer_id, task.task_id)
+        return encoded_request
+
+    async def save_task(self, task: Task, encoded_request: bytes) -> Task:
+        """Store `task` if it is new, is retained, or replaces an expired one. Return the winner."""
+        purge_at = task.expires_at and task.expires_at + self._purge_delay_seconds
+        await put_blob(self._store, _build_request_key(task), encoded_request, expires_at=purge_at)
+        key = build_task_key(task.buyer_id, task.task_id)
+        value, history_key = msgspec.msgpack.encode(task), _build_history_key(task)
+        while True:
+            document = await self._store.get(key)
+            stored = None if document is None else document.decode(Task)
+            if stored and (stored.expires_at is None or (purge_at and not is_expired(stored))):
+                return stored
+            if await self._store.write(
+                [Put(key, value, purge_at), Put(history_key, value, purge_at)],
+                list({_build_history_key(stored or task)} - {history_key}),
+                expected_revisions={key: None if document is None else document.revision},
+            ):
+                return task
+
+    async def retain_task(self, buyer_id: str, task_id: str) -> None:
+        """Keep the task permanently, because the delivery of a purchase needs it."""
+        task = await self.get_task(buyer_id, task_id)
+        if task.expires_at is not None:
+            retained = msgspec.structs.replace(task, expires_at=None)
+            await self.save_task(retained, await self.get_request(task))
+
+
+def is_expired(task: Task, after_seconds: float = 0.0) -> bool:
+    """Return whether `task` can no longer be quoted, now or in `after_seconds`."""
+    return task.expires_at is not None and task.expires_at <= time.time() + after_seconds
+
+
+def build_task_key(buyer_id: str, task_id: str) -> str:
+    """Return the store key of a task."""
+    return f"task/{buyer_id}/{task_id}"
+
+
+def build_not_found_error(buyer_id: str, task_id: str) -> LatticeError:
+    """Return the error for a task that never existed or has expired."""
+    message = f"buyer {buyer_id} has no task {task_id!r}; if it has expired, create it again"
+    return LatticeError(ErrorCode.NOT_FOUND, message)
+
+
+def _build_request_key(task: Task) -> str:
+    # Each version has its own copy, so a concurrent writer cannot shorten another's retention.
+    return f"{build_task_key(task.buyer_id, task.task_id)}/{task.expires_at or 'retained'}"
+
+
+def _build_history_prefix(buyer_id: str) -> str:
+    return f"task-history/{buyer_id}/"
+
+
+def _build_history_key(task: Task) -> str:
+    return f"{_build_history_prefix(task.buyer_id)}{task.created_at:017.6f}-{task.task_id}"
