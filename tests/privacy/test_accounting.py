@@ -65,20 +65,20 @@ def test_no_sequence_of_charges_passes_the_ceiling(ceiling_epsilon, requests):
     for purpose, sampling_rate, noise_multiplier in requests:
         cost = accounting.compute_training_curve(sampling_rate, noise_multiplier, 20)
         if budget.can_afford(1, purpose, cost):
-            budget = budget.charge(1, purpose, cost)
+            budget = budget.charge_batch(1, purpose, cost)
         else:
             with pytest.raises(LatticeError, match="privacy_budget_exceeded"):
-                budget.charge(1, purpose, cost)
+                budget.charge_batch(1, purpose, cost)
     for purpose in PURPOSES:
         remaining_rho = budget.compute_remaining_rho(1, purpose) * (1 - 1e-12)
-        budget = budget.charge(1, purpose, accounting.compute_gaussian_curve(remaining_rho))
+        budget = budget.charge_batch(1, purpose, accounting.compute_gaussian_curve(remaining_rho))
 
     assert 0.75 * ceiling_epsilon < budget.compute_spent_epsilon(1) <= ceiling_epsilon
     assert budget.compute_spent_epsilon(2) == 0
 
 
 def test_lowered_ceiling_counts_what_other_purposes_spent():
-    spent = PrivacyBudget(10).charge(1, "pilot", accounting.compute_gaussian_curve(0.7))
+    spent = PrivacyBudget(10).charge_batch(1, "pilot", accounting.compute_gaussian_curve(0.7))
 
     assert PrivacyBudget(5, spent.spending).compute_remaining_rho(1, "training") == 0
 

@@ -109,6 +109,7 @@ class ScriptedGateway:
         self.frames, self.manifests, self.errors = [], [], []
         self.channel = self.heartbeat = self.checkpoint = self.commitment_id = None
         self.stores_checkpoints = True
+        self.schema, self.redirect_url = SCHEMA, None
         self.certificate_lifetime = SELLER_LIFETIME
         self._loop = asyncio.new_event_loop()
         self._thread = threading.Thread(target=self._loop.run_forever)
@@ -182,8 +183,20 @@ class ScriptedGateway:
     async def _listen(self):
         context = create_server_context(self._files, ssl.CERT_REQUIRED)
         return await serve(
-            self._serve_connection, "127.0.0.1", 0, ssl=context, max_size=messages.MAX_FRAME_BYTES
+            self._serve_connection,
+            "127.0.0.1",
+            0,
+            ssl=context,
+            max_size=messages.MAX_FRAME_BYTES,
+            process_request=self._redirect_request,
         )
+
+    def _redirect_request(self, connection, _):
+        if self.redirect_url in (None, f"wss://127.0.0.1:{connection.local_address[1]}"):
+            return None
+        response = connection.respond(302, "")
+        response.headers["Location"] = self.redirect_url
+        return response
 
     async def _close_server(self, server):
         server.close()
@@ -198,9 +211,9 @@ class ScriptedGateway:
     async def _handle_message(self, message):
         match message:
             case messages.Hello():
-                schema = msgspec.msgpack.encode(SCHEMA)
+                schema = msgspec.msgpack.encode(self.schema)
                 return messages.Welcome(
-                    SCHEMA.hash, schema, self.commitment_id, self.checkpoint, 0.1
+                    self.schema.hash, schema, self.commitment_id, self.checkpoint, 0.1
                 )
             case messages.Checkpoint():
                 if not self.stores_checkpoints:
@@ -270,8 +283,10 @@ class NodeProcess:
         shutil.copytree(self.data_directory, self.directory / "backup")
         self.process.send_signal(signal.SIGCONT)
 
-    def restore_disk(self):
+    def restore_disk(self, *, keeps_checkpoint_file=True):
         self.kill()
+        if not keeps_checkpoint_file:
+            (self.directory / "data.checkpoint.json").unlink()
         shutil.rmtree(self.data_directory)
         shutil.copytree(self.directory / "backup", self.data_directory)
         self.start()

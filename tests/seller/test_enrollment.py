@@ -74,7 +74,7 @@ def test_reissue_is_free_and_retirement_survives_being_offline(node, gateway, co
         assert gateway.checkpoint == checkpoint
 
         node.kill()
-        clinic.retire()
+        clinic.retire_listing()
         node.start()
 
     wait_until(lambda: gateway.commitment_id is None, "the node retires the commitment")
@@ -87,13 +87,15 @@ def test_commitment_retired_before_its_verdict_is_delisted_after_it(node, gatewa
     manifest_hash = messages.hash_manifest(gateway.wait_for_manifest(1))
     gateway.request(messages.EnrollmentChallenge(manifest_hash, bytes(32)))
     with node.open_clinic() as clinic:
-        clinic.retire()
+        clinic.retire_listing()
         clinic.wait_for_listing(300)
         gateway.commitment_id = clinic.state.get_commitment(1).commitment_id
 
     gateway.request(messages.EnrollmentVerdict(manifest_hash, gateway.commitment_id))
 
     wait_until(lambda: gateway.commitment_id is None, "the node retires the commitment")
+    with node.open_clinic() as clinic:
+        assert clinic.state.get_commitment(1).state == "retired"
 
 
 def test_rejected_enrollment_is_not_repeated(node, gateway):
@@ -125,6 +127,16 @@ def test_node_leaves_a_gateway_that_has_stopped(node, gateway):
         wait_until(lambda: "connection closed" in node.log_file.read_text(), "the node gives up")
 
     wait_until(lambda: gateway.channel not in (None, channel), "the node reconnects")
+    assert gateway.request(messages.CloseTraining("pilot-1")) == messages.Acknowledgement()
+
+
+def test_node_follows_no_redirect(node, gateway):
+    gateway.redirect_url = gateway.urls[1]
+
+    node.start(gateway_urls=gateway.urls[:1], initial_data_file=None)
+
+    wait_until(lambda: "InvalidStatus" in node.log_file.read_text(), "the node gives up")
+    assert gateway.frames == []
 
 
 def test_certificate_is_renewed_at_half_of_its_lifetime(node, gateway):

@@ -11,10 +11,10 @@ import numpy as np
 import pytest
 from numpy.lib.stride_tricks import sliding_window_view
 
-from lattice_exchange.datasets.transform import quantize_rows
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.seller_channel import decode_frame
 from lattice_exchange.protocol.seller_messages import RefusalCode
+from lattice_exchange.seller.projection import ExactProjection
 from lattice_exchange.seller.record_store import METADATA_DTYPE
 from tests.seller.harness import (
     CLASS_COUNT,
@@ -27,7 +27,7 @@ from tests.seller.harness import (
 )
 
 FEATURES, LABELS = sample_records(3_000, seed=1)
-ROWS = quantize_rows(SCHEMA.transform.project_rows(FEATURES))
+ROWS = ExactProjection(SCHEMA.transform).quantize_features(FEATURES)
 SINGLE_RECORD_ROUND_COUNT = 30
 
 

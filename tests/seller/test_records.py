@@ -2,12 +2,12 @@
 
 import os
 
+import msgspec
 import numpy as np
 import pandas as pd
 import pytest
 
 from lattice_exchange.datasets.table import ColumnNames
-from lattice_exchange.datasets.transform import quantize_rows
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.seller_messages import RefusalCode
@@ -15,6 +15,7 @@ from lattice_exchange.seller.documents import Batch
 from lattice_exchange.seller.erasure import ErasureReport, erase_records
 from lattice_exchange.seller.fingerprints import fingerprint_records
 from lattice_exchange.seller.ingestion import SourceFile, check_file, ingest_file
+from lattice_exchange.seller.projection import ExactProjection
 from lattice_exchange.seller.record_store import METADATA_DTYPE, RecordStore
 from lattice_exchange.seller.unit_sampler import UnitSampler
 from tests.seller.harness import (
@@ -24,9 +25,10 @@ from tests.seller.harness import (
     build_round_request,
     sample_records,
 )
+from tests.support.waiting import wait_until
 
 FEATURES, LABELS = sample_records(3_000, seed=1)
-ROWS = quantize_rows(SCHEMA.transform.project_rows(FEATURES))
+ROWS = ExactProjection(SCHEMA.transform).quantize_features(FEATURES)
 
 
 def write_selection(path, indices):
@@ -162,6 +164,35 @@ def test_erasure_ends_training_and_leaves_no_copy(node, gateway, commitment_id, 
     assert gateway.sketch.header.estimated_row_count == pytest.approx(2_500, abs=120)
     stored_bytes = read_stored_bytes(node.data_directory)
     assert not any(row.tobytes() in stored_bytes for row in ROWS[:500])
+
+
+@pytest.mark.parametrize("is_withdrawn", [False, True])
+def test_checkpoint_does_not_show_that_a_batch_is_empty(node, gateway, tmp_path, is_withdrawn):
+    node.start(initial_data_file=None)
+    gateway.wait_for_heartbeat(lambda heartbeat: True)
+    single_record = write_selection(tmp_path / "b.npz", [2_999])
+    with node.open_clinic() as clinic:
+        ingest_file(clinic.state, write_selection(tmp_path / "a.npz", np.arange(1_000)))
+        ingest_file(clinic.state, single_record)
+        erase_records(clinic.state, source=single_record, batch_ids=[2] if is_withdrawn else [])
+        clinic.request_enrollment()
+
+    gateway.enroll()
+
+    charged_ids = [entry.batch_id for entry in gateway.checkpoint.spending]
+    assert charged_ids == ([1] if is_withdrawn else [1, 2])
+
+
+def test_node_without_records_refuses_a_second_schema(node, gateway):
+    node.start(initial_data_file=None)
+    gateway.wait_for_heartbeat(lambda heartbeat: True)
+    gateway.schema = msgspec.structs.replace(SCHEMA, class_names=("0", "probe"))
+
+    node.restart()
+
+    wait_until(lambda: "uses schema" in node.log_file.read_text(), "the node refuses the schema")
+    with node.open_clinic() as clinic:
+        assert clinic.state.get_settings().schema_hash == SCHEMA.hash
 
 
 def test_fingerprints_separate_rows_that_differ_only_in_sign():

@@ -4,11 +4,13 @@ import shutil
 
 import pytest
 
-from lattice_exchange.privacy.accounting import compute_gaussian_curve
+from lattice_exchange.privacy.accounting import compute_gaussian_curve, get_rho
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.seller_messages import RefusalCode
 from lattice_exchange.seller.accountant import Accountant
+from lattice_exchange.seller.checkpoint_file import RESTORE_PAUSE_REASON
+from lattice_exchange.seller.erasure import erase_records
 from lattice_exchange.seller.ingestion import SourceFile, ingest_file
 from tests.seller.harness import build_open_request, build_round_request, write_records
 
@@ -24,7 +26,7 @@ def test_second_seed_is_refused_even_if_the_exchange_withholds_its_checkpoint(no
     gateway.request(messages.EnrollmentChallenge(manifest_hash, bytes(32)))
     gateway.checkpoint = None
 
-    node.restore_disk()
+    node.restore_disk(keeps_checkpoint_file=False)
 
     second_seed = messages.EnrollmentChallenge(manifest_hash, b"x" * 32)
     assert gateway.request(second_seed) == RefusalCode.UNKNOWN_COMMITMENT
@@ -32,29 +34,126 @@ def test_second_seed_is_refused_even_if_the_exchange_withholds_its_checkpoint(no
 
 
 @pytest.mark.parametrize("witness", ["exchange", "checkpoint_file"])
-def test_spent_budget_is_recovered(node, gateway, tmp_path, witness):
-    node.start(checkpoint_file=str(tmp_path / "copy.json") if witness != "exchange" else None)
-    commitment_id = gateway.enroll()
+def test_spent_budget_is_recovered(node, gateway, commitment_id, witness):
     gateway.request(build_open_request(commitment_id, "before"))
     checkpoint_at_backup = gateway.checkpoint
     node.back_up_disk()
     gateway.request(build_round_request(0, "before"))
     gateway.request(build_open_request(commitment_id, "after", noise_multiplier=1.0))
+    gateway.request(build_round_request(0, "after"))
     with node.open_clinic() as clinic:
         (expected,) = clinic.list_budgets()
     if witness != "exchange":
         gateway.checkpoint = checkpoint_at_backup
 
-    node.restore_disk()
+    node.restore_disk(keeps_checkpoint_file=witness != "exchange")
 
     assert wait_for_budget(gateway).pilot_rho == expected.pilot_rho
     assert gateway.heartbeat.commitment_id == commitment_id
-    # The restored disk shows this round as paid for and unanswered.
+    # The restored disk shows this round as unanswered.
     assert gateway.request(build_round_request(0, "before")) == RefusalCode.UNKNOWN_PILOT
+
+
+def test_answered_round_is_not_computed_again_for_a_dishonest_exchange(
+    node, gateway, commitment_id
+):
+    gateway.request(build_open_request(commitment_id))
+    gateway.request(build_round_request(0))
+    node.back_up_disk()
+    checkpoint_at_backup = gateway.checkpoint
+    assert isinstance(gateway.request(build_round_request(1)), messages.TrainingUpdate)
+    assert gateway.checkpoint == checkpoint_at_backup
+
+    node.restore_disk()
+
+    assert gateway.request(build_round_request(1)) == RefusalCode.UNKNOWN_PILOT
+    gateway.request(build_open_request(commitment_id, "next"))
+    assert isinstance(gateway.request(build_round_request(0, "next")), messages.TrainingUpdate)
+
+
+def test_disk_from_before_an_erasure_pauses_the_node(node, gateway, commitment_id, tmp_path):
+    node.back_up_disk()
+    erased_source = SourceFile(write_records(tmp_path / "erased.npz", 3_000, seed=1))
+    with node.open_clinic() as clinic:
+        ingest_file(clinic.state, SourceFile(write_records(tmp_path / "new.npz", 1_500, seed=2)))
+        assert erase_records(clinic.state, source=erased_source).erased_count == 3_000
+        clinic.request_enrollment()
+    gateway.enroll(2)
+
+    node.restore_disk()
+
+    heartbeat = gateway.wait_for_heartbeat(lambda heartbeat: heartbeat.is_enrolling)
+    assert heartbeat.policy.paused
+    with node.open_clinic() as clinic:
+        assert clinic.get_status().pause_reason == RESTORE_PAUSE_REASON
+        clinic.update_policy(paused=False)
+        assert clinic.get_status().pause_reason is None
+
+
+@pytest.mark.parametrize(
+    "decide",
+    [
+        lambda clinic: clinic.set_ceiling(3.0),
+        lambda clinic: clinic.update_policy(approved_purposes=[]),
+        lambda clinic: clinic.retire_listing(),
+    ],
+)
+def test_lost_decision_is_detected_without_a_running_node(node, decide):
+    with node.open_clinic() as clinic:
+        assert not clinic.get_status().paused
+    shutil.copytree(node.data_directory, node.directory / "backup")
+    with node.open_clinic() as clinic:
+        decide(clinic)
+
+    shutil.rmtree(node.data_directory)
+    shutil.copytree(node.directory / "backup", node.data_directory)
+
+    with node.open_clinic() as clinic:
+        assert clinic.get_status().paused
+
+
+def test_unknown_listing_does_not_enroll_a_clinic_that_has_retired(node, gateway, commitment_id):
+    with node.open_clinic() as clinic:
+        clinic.retire_listing()
+        clinic.wait_for_listing(300)
+    node.kill()
+    gateway.commitment_id = "0" * 64
+
+    node.start()
+
+    assert not gateway.wait_for_heartbeat(lambda heartbeat: True).is_enrolling
+    assert (gateway.commitment_id, len(gateway.manifests)) == (None, 1)
+
+
+def test_lost_batch_that_returns_in_several_files_gets_no_new_budget(state, tmp_path):
+    accountant = Accountant(state)
+    lost_spending = messages.Spending(1, "pilot", compute_gaussian_curve(0.5), 1)
+    accountant.merge_checkpoint(messages.Checkpoint(7, 1, (lost_spending,)))
+
+    for seed in (1, 2, 3):
+        source = SourceFile(write_records(tmp_path / "part.npz", 100, seed))
+        report = ingest_file(state, source, is_never_released=seed == 3)
+        assert report.inherits_spending == (seed != 3)
+
+    budget = accountant.get_budget()
+    spent_rhos = [get_rho(budget.get_spending(key, "pilot").divergences, 4) for key in (1, 2, 3)]
+    assert spent_rhos == [0.5, 0.5, 0.0]
+
+
+@pytest.mark.parametrize(
+    ("content", "expected_code"),
+    [('{"format_version": 2}', "unsupported_version"), ("{", "invalid_file")],
+)
+def test_invalid_checkpoint_file_is_refused(node, content, expected_code):
+    (node.directory / "data.checkpoint.json").write_text(content)
+
+    with pytest.raises(LatticeError, match=expected_code):
+        node.open_clinic()
 
 
 def test_records_ingested_again_on_an_empty_disk_keep_their_spending(node, gateway, commitment_id):
     gateway.request(build_open_request(commitment_id))
+    gateway.request(build_round_request(0))
     with node.open_clinic() as clinic:
         (before,) = clinic.list_budgets()
     node.kill()
@@ -87,7 +186,8 @@ def test_commitment_that_the_disk_lost_is_replaced(node, gateway, commitment_id,
 def test_nothing_is_released_until_the_exchange_holds_the_charge(node, gateway, commitment_id):
     gateway.stores_checkpoints = False
 
-    assert gateway.request(build_open_request(commitment_id)) == RefusalCode.UNAVAILABLE
+    gateway.request(build_open_request(commitment_id))
+    assert gateway.request(build_round_request(0)) == RefusalCode.UNAVAILABLE
     assert gateway.request(build_round_request(0)) == RefusalCode.UNAVAILABLE
 
     gateway.stores_checkpoints = True
@@ -97,16 +197,16 @@ def test_nothing_is_released_until_the_exchange_holds_the_charge(node, gateway, 
 
 def test_false_checkpoint_neither_lowers_spending_nor_damages_the_state(state):
     accountant = Accountant(state)
-    accountant.charge({1: compute_gaussian_curve(0.5)}, "pilot")
+    accountant.charge_batches({1: compute_gaussian_curve(0.5)}, "pilot")
     spending = accountant.get_checkpoint().spending
     lower_spending = (messages.Spending(1, "pilot", compute_gaussian_curve(0.1)),)
 
-    accountant.recover_spending(messages.Checkpoint(100, 0, lower_spending))
+    accountant.merge_checkpoint(messages.Checkpoint(100, 0, lower_spending))
     for invalid in (
         messages.Checkpoint(2**53, 0, ()),
         messages.Checkpoint(200, 0, (messages.Spending(1, "pilot", (1.0,)),)),
     ):
         with pytest.raises(LatticeError, match="invalid_request"):
-            accountant.recover_spending(invalid)
+            accountant.merge_checkpoint(invalid)
 
     assert accountant.get_checkpoint() == messages.Checkpoint(101, 0, spending)

@@ -10,6 +10,7 @@ import pytest
 from lattice_exchange.privacy.accounting import calibrate_noise_multiplier, compute_training_rho
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.seller_messages import RefusalCode
+from lattice_exchange.seller.documents import Reservation
 from lattice_exchange.seller.ingestion import SourceFile, ingest_file
 from tests.seller.harness import (
     PARAMETER_COUNT,
@@ -17,6 +18,7 @@ from tests.seller.harness import (
     build_round_request,
     write_records,
 )
+from tests.support.waiting import wait_until
 
 
 def get_pilot_rho(node):
@@ -48,6 +50,42 @@ def test_session_is_charged_once_and_resumes_after_a_crash(node, gateway, commit
     gateway.request(messages.CloseTraining(request.pilot_id))
 
     assert gateway.request(request) == RefusalCode.UNKNOWN_PILOT
+
+
+def test_reservation_excludes_other_sessions_and_is_free_until_the_first_round(
+    node, gateway, commitment_id
+):
+    initial_rho, checkpoint = get_pilot_rho(node), gateway.checkpoint
+    opened = gateway.request(build_costly_request(commitment_id, "cancelled", 0.6))
+    second = build_costly_request(commitment_id, "second", 0.6)
+
+    assert gateway.request(second) == RefusalCode.BUDGET_EXCEEDED
+    heartbeat = gateway.wait_for_heartbeat(lambda heartbeat: heartbeat.budget.pilot_rho < 0.6)
+    assert heartbeat.budget.pilot_rho == pytest.approx(initial_rho - opened.rho)
+
+    gateway.request(messages.CloseTraining("cancelled"))
+
+    assert (get_pilot_rho(node), gateway.checkpoint) == (initial_rho, checkpoint)
+    assert gateway.request(build_round_request(0, "cancelled")) == RefusalCode.UNKNOWN_PILOT
+
+    gateway.request(second)
+    gateway.request(build_round_request(0, "second"))
+    gateway.request(messages.CloseTraining("second"))
+
+    assert get_pilot_rho(node) == pytest.approx(initial_rho - opened.rho)
+
+
+def test_expired_reservation_is_freed(node, gateway, commitment_id):
+    initial_rho = get_pilot_rho(node)
+    gateway.request(build_open_request(commitment_id))
+
+    with node.open_clinic() as clinic:
+        (reservation,) = clinic.state.get_all(Reservation)
+        reservation.expires_at -= 86_400
+        clinic.state.put(reservation, reservation.pilot_id)
+
+    wait_until(lambda: get_pilot_rho(node) == initial_rho, "the node frees the reservation")
+    assert gateway.request(build_round_request(0)) == RefusalCode.UNKNOWN_PILOT
 
 
 def test_invalid_requests_are_refused_and_change_nothing(node, gateway, commitment_id):
@@ -120,7 +158,7 @@ def test_retirement_closes_the_session_of_a_rejected_commitment(node, gateway):
         assert isinstance(gateway.request(build_round_request(0)), messages.TrainingUpdate)
         gateway.request(messages.EnrollmentVerdict(manifest_hash, None))
 
-        clinic.retire()
+        clinic.retire_listing()
 
     assert gateway.request(build_round_request(1)) == RefusalCode.UNKNOWN_PILOT
 

@@ -93,6 +93,10 @@ def add_batch(
     label_column: LabelOption = None,
     patient_column: PatientOption = None,
     max_records_per_patient: PatientLimitOption = DEFAULT_MAX_RECORDS_PER_PATIENT,
+    is_never_released: Annotated[
+        bool,
+        typer.Option("--never-released", help="After a restore: no lost batch had these records."),
+    ] = False,
     config: ConfigOption = DEFAULT_CONFIG,
     as_json: JsonOption = False,
 ) -> None:
@@ -100,7 +104,7 @@ def add_batch(
     columns = ColumnNames(label=label_column, patient=patient_column)
     with _open_clinic(config) as clinic, show_progress("Ingesting") as update_progress:
         source = SourceFile(file, columns, max_records_per_patient, update_progress)
-        report = ingestion.ingest_file(clinic.state, source)
+        report = ingestion.ingest_file(clinic.state, source, is_never_released=is_never_released)
     print_result(report, as_json=as_json)
 
 
@@ -140,7 +144,7 @@ def retire_commitment(
 ) -> None:
     """Delist the commitment and end all training on it. The records stay."""
     with _open_clinic(config) as clinic:
-        clinic.retire()
+        clinic.retire_listing()
         print_result(clinic.wait_for_listing(timeout_seconds), as_json=as_json)
 
 

@@ -38,7 +38,7 @@ class PrivacyBudget:
         return Spending(batch_id, purpose, ZERO_CURVE)
 
     def compute_remaining_rho(self, batch_id: int, purpose: Purpose) -> float:
-        """Return the largest rho that `charge` would accept for one batch."""
+        """Return the largest rho that `charge_batch` would accept for one batch."""
         order = self.order
         total_rho = accounting.compute_total_rho(self.ceiling_epsilon, DEFAULT_DELTA, order)
         purpose_rho = accounting.get_rho(self.get_spending(batch_id, purpose).divergences, order)
@@ -54,7 +54,7 @@ class PrivacyBudget:
         """Return whether one batch has enough budget left for `cost`."""
         return accounting.get_rho(cost, self.order) <= self.compute_remaining_rho(batch_id, purpose)
 
-    def charge(
+    def charge_batch(
         self, batch_id: int, purpose: Purpose, cost: Curve, *, release_count: int = 1
     ) -> "PrivacyBudget":
         """Return the budget after charging `cost` to one batch.
@@ -68,20 +68,28 @@ class PrivacyBudget:
                 f"batch {batch_id} has rho {self.compute_remaining_rho(batch_id, purpose):.4g} "
                 f"left for {purpose}, and needs {accounting.get_rho(cost, self.order):.4g}",
             )
+        return self.add_cost(batch_id, purpose, cost, release_count=release_count)
+
+    def add_cost(
+        self, batch_id: int, purpose: Purpose, cost: Curve, *, release_count: int = 1
+    ) -> "PrivacyBudget":
+        """Return the budget with `cost` added to one batch, whether or not it can afford it."""
         spent = self.get_spending(batch_id, purpose)
         curve = accounting.add_curves(spent.divergences, cost)
-        return self.merge([Spending(batch_id, purpose, curve, spent.release_count + release_count)])
-
-    def merge(self, spending: Iterable[Spending]) -> "PrivacyBudget":
-        """Return the budget with each amount raised to at least its value in `spending`."""
-        entries = {(entry.batch_id, entry.purpose): entry for entry in self.spending}
-        for entry in spending:
-            key = (entry.batch_id, entry.purpose)
-            known = entries.get(key, Spending(*key, ZERO_CURVE))
-            curve = tuple(map(max, zip(known.divergences, entry.divergences, strict=True)))
-            entries[key] = Spending(*key, curve, max(known.release_count, entry.release_count))
-        return replace(self, spending=tuple(entries[key] for key in sorted(entries)))
+        entry = Spending(batch_id, purpose, curve, spent.release_count + release_count)
+        return replace(self, spending=merge_spending(self.spending, [entry]))
 
     def _sum_curves(self, batch_id: int) -> Curve:
         curves = (self.get_spending(batch_id, purpose).divergences for purpose in PURPOSES)
         return accounting.add_curves(*curves)
+
+
+def merge_spending(first: Iterable[Spending], second: Iterable[Spending]) -> tuple[Spending, ...]:
+    """Return the largest amounts for each batch and purpose, in order."""
+    entries: dict[tuple[int, Purpose], Spending] = {}
+    for entry in (*first, *second):
+        key = (entry.batch_id, entry.purpose)
+        known = entries.get(key, entry)
+        curve = tuple(map(max, zip(known.divergences, entry.divergences, strict=True)))
+        entries[key] = Spending(*key, curve, max(known.release_count, entry.release_count))
+    return tuple(entries[key] for key in sorted(entries))

@@ -69,7 +69,7 @@ class CertificateAuthority:
         files = get_tls_files(directory)
         key = load_or_create_key(Path(files.key_file))
         lifetime = SELLER_LIFETIME if role == "seller" else SERVER_LIFETIME
-        certificate = self._sign(key.public_key(), role, name, hosts, lifetime)
+        certificate = self._sign_certificate(key.public_key(), role, name, hosts, lifetime)
         if role != "seller":
             write_private_file(Path(files.key_file), _encode_key(key) + certificate)
         write_private_file(Path(files.certificate_file), certificate)
@@ -92,14 +92,14 @@ class CertificateAuthority:
                 and isinstance(key.curve, ec.SECP256R1)
                 and request.is_signature_valid
             ):
-                return self._sign(key, "seller", seller_id, (), lifetime).decode()
+                return self._sign_certificate(key, "seller", seller_id, (), lifetime).decode()
         except (ValueError, UnsupportedAlgorithm, x509.InvalidVersion) as error:
             raise LatticeError(ErrorCode.INVALID_REQUEST, "signing_request is malformed") from error
         raise LatticeError(
             ErrorCode.INVALID_REQUEST, "signing_request must be signed by its own P-256 key"
         )
 
-    def _sign(
+    def _sign_certificate(
         self,
         key: ec.EllipticCurvePublicKey,
         role: Role,

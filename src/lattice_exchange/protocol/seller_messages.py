@@ -26,10 +26,12 @@ MAX_ROUND_COUNT = 2_000
 MAX_STEP_COUNT = 20_000
 MAX_EXPECTED_BATCH_SIZE = 65_536
 MAX_BATCH_COUNT = 1_000
+MAX_STATEMENT_ENTRY_COUNT = 1_000
 MAX_MAGNITUDE = 1e6  # Of a model parameter, a learning rate or a weight decay.
 PARAMETER_DTYPE = "<f4"
 
 Identifier = Annotated[str, Meta(pattern=r"\A[A-Za-z0-9_.:/@+=-]{1,200}\Z")]
+PartyId = Annotated[str, Meta(pattern=r"\A[A-Za-z0-9_.-]{1,64}\Z")]
 Seed = Annotated[bytes, Meta(min_length=32, max_length=32)]
 Pem = Annotated[str, Meta(max_length=16_384)]
 Count = Annotated[int, Meta(ge=0, le=2**53)]
@@ -89,7 +91,7 @@ class Policy(Part, frozen=True):
     """What the clinic permits. `approved_buyer_ids=None` approves every buyer."""
 
     paused: bool = False
-    approved_buyer_ids: Annotated[tuple[Identifier, ...], Meta(max_length=10_000)] | None = None
+    approved_buyer_ids: Annotated[tuple[PartyId, ...], Meta(max_length=2_000)] | None = None
     approved_purposes: Annotated[tuple[TrainingPurpose, ...], Meta(max_length=2)] = (
         "pilot",
         "training",
@@ -97,7 +99,7 @@ class Policy(Part, frozen=True):
 
 
 class Budget(Part, frozen=True):
-    """The remaining rho, at Renyi order `order`, for work on every committed record.
+    """The remaining rho, at Renyi order `order`, for new work on every committed record.
 
     A session that costs more than `pilot_rho` or `training_rho` runs on the ingestion batches that
     can pay for it. The batches that joined the listing last hold `fresh_row_share` of its rows (by
@@ -228,7 +230,7 @@ class Retire(Message, frozen=True):
 class StatementRequest(Message, frozen=True):
     """Ask for the seller's balance and latest entries. Reply: `Statement`."""
 
-    limit: Annotated[int, Meta(ge=1, le=1_000)] = 100
+    limit: Annotated[int, Meta(ge=1, le=MAX_STATEMENT_ENTRY_COUNT)] = 100
 
 
 class Earning(Part, frozen=True):
@@ -253,8 +255,8 @@ class Statement(Message, frozen=True):
 
     available_cents: int
     held_cents: int
-    earnings: tuple[Earning, ...] = ()
-    audits: tuple[AuditResult, ...] = ()
+    earnings: Annotated[tuple[Earning, ...], Meta(max_length=MAX_STATEMENT_ENTRY_COUNT)] = ()
+    audits: Annotated[tuple[AuditResult, ...], Meta(max_length=MAX_STATEMENT_ENTRY_COUNT)] = ()
 
 
 # Requests from the gateway
@@ -298,8 +300,9 @@ class PossessionAnswer(Message, frozen=True):
 
 
 class OpenTraining(Message, frozen=True):
-    """Charge the whole cost of a training session, once per `pilot_id`. Reply: `TrainingOpened`.
+    """Reserve the whole cost of a training session, once per `pilot_id`. Reply: `TrainingOpened`.
 
+    The first round charges that cost. `CloseTraining`, or a day without a first round, frees it.
     `hidden_units=0` selects logistic regression. `buyer_id` is required for purpose "training".
     """
 
@@ -316,10 +319,10 @@ class OpenTraining(Message, frozen=True):
 
 
 class TrainingOpened(Message, frozen=True):
-    """The session is paid for.
+    """The session's cost is reserved or charged.
 
     Attributes:
-        rho: What it cost.
+        rho: That cost.
         row_count: The noisy number of rows that it trains on. It is not audited.
         next_round_index: The lowest round index that has not been answered or skipped.
     """
@@ -350,7 +353,7 @@ class TrainingUpdate(Message, frozen=True):
 
 
 class CloseTraining(Message, frozen=True):
-    """Let the seller delete what it keeps for a session. Reply: `Acknowledgement`."""
+    """End a session, and free its cost if it has had no round. Reply: `Acknowledgement`."""
 
     pilot_id: Identifier
 

@@ -10,6 +10,7 @@ from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.formats import decode_record
 
 DocumentT = TypeVar("DocumentT", bound=msgspec.Struct)
 
@@ -84,7 +85,7 @@ def verify_document(
 
 def decode_document(signed: SignedDocument, document_type: type[DocumentT]) -> DocumentT:
     """Decode `signed` without verification. Use only for documents from a trusted source."""
-    return msgspec.json.decode(signed.payload, type=document_type)
+    return decode_record(signed.payload, document_type, msgspec.json.decode)
 
 
 def _build_message(document_type: type[msgspec.Struct], payload: str) -> bytes:

@@ -1,47 +1,35 @@
-"""The durable privacy accountant, and its defense against a restored disk.
+"""The durable privacy accountant.
 
-A release takes three steps: `charge` in the transaction that records the release, then
-`confirm_spending` so that a copy of the total exists off this disk, and only then sending.
+A release takes three steps: `charge_batches` in the transaction that records the release, then
+`SpendingReplicator.confirm_spending` so that the total also exists off this disk, and only then
+sending.
 """
 
-import asyncio
 import logging
 from collections.abc import Iterable, Mapping
-from pathlib import Path
 
 import msgspec
 
 from lattice_exchange.privacy.accounting import DEFAULT_DELTA, ORDERS, Curve
-from lattice_exchange.privacy.budget import PrivacyBudget
+from lattice_exchange.privacy.budget import PrivacyBudget, merge_spending
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.protocol.files import write_private_file
-from lattice_exchange.protocol.seller_channel import Channel, RefusedError
-from lattice_exchange.protocol.seller_messages import (
-    Budget,
-    Checkpoint,
-    Purpose,
-    RefusalCode,
-    Spending,
-)
+from lattice_exchange.protocol.seller_messages import Budget, Checkpoint, Purpose, Spending
 from lattice_exchange.seller.commitments import abandon_enrollment, close_sessions
-from lattice_exchange.seller.documents import Batch
-from lattice_exchange.seller.outbox import REQUEST_TIMEOUT_SECONDS
+from lattice_exchange.seller.documents import Batch, LostSpending, Reservation
 from lattice_exchange.seller.state import SellerState
 
-_logger = logging.getLogger(__name__)
 # Far enough below the protocol's limit that a stored checkpoint always decodes.
 _MAX_ADOPTED_VALUE = 2**48
 _EMPTY_CHECKPOINT = Checkpoint(counter=0, manifest_sequence=0, spending=())
 
+_logger = logging.getLogger(__name__)
+
 
 class Accountant:
-    """Keeps the node's spending as one `Checkpoint` in its database."""
+    """Keeps the node's spending as one `Checkpoint` in its database. Amounts only ever increase."""
 
-    def __init__(self, state: SellerState, checkpoint_file: str | None = None) -> None:
+    def __init__(self, state: SellerState) -> None:
         self._state = state
-        self._checkpoint_file = Path(checkpoint_file) if checkpoint_file else None
-        self._confirmed_counter = 0
-        self._confirmation_lock = asyncio.Lock()
 
     def get_checkpoint(self) -> Checkpoint:
         """Return the total spending."""
@@ -52,9 +40,17 @@ class Accountant:
         ceiling_epsilon = self._state.get_settings().ceiling_epsilon
         return PrivacyBudget(ceiling_epsilon, self.get_checkpoint().spending)
 
+    def get_unreserved_budget(self) -> PrivacyBudget:
+        """Return the budget as it will be once every reservation has been charged."""
+        budget = self.get_budget()
+        for reservation in self._state.get_all(Reservation):
+            for batch_id in reservation.batch_ids:
+                budget = budget.add_cost(batch_id, reservation.purpose, reservation.cost)
+        return budget
+
     def summarize_budget(self, unit_counts: Mapping[int, int]) -> Budget:
         """Return what is left for work on the batches that have these noisy sizes."""
-        budget = self.get_budget()
+        budget = self.get_unreserved_budget()
         enrollment_counts = {
             batch_id: budget.get_spending(batch_id, "sketch").release_count
             for batch_id in unit_counts
@@ -72,13 +68,15 @@ class Accountant:
             training_rho=compute_remaining(unit_counts, "training"),
             fresh_pilot_rho=compute_remaining(fresh_ids, "pilot"),
             fresh_training_rho=compute_remaining(fresh_ids, "training"),
-            spent_epsilon=max(map(budget.compute_spent_epsilon, unit_counts)),
+            spent_epsilon=max(map(self.get_budget().compute_spent_epsilon, unit_counts)),
             ceiling_epsilon=budget.ceiling_epsilon,
             delta=DEFAULT_DELTA,
             fresh_row_share=sum(unit_counts[key] for key in fresh_ids) / sum(unit_counts.values()),
         )
 
-    def charge(self, costs: dict[int, Curve], purpose: Purpose, *, release_count: int = 1) -> None:
+    def charge_batches(
+        self, costs: dict[int, Curve], purpose: Purpose, *, release_count: int = 1
+    ) -> None:
         """Charge each batch its entry in `costs`, or none of them.
 
         Raises:
@@ -87,80 +85,58 @@ class Accountant:
         with self._state.transaction():
             budget = self.get_budget()
             for batch_id, cost in costs.items():
-                budget = budget.charge(batch_id, purpose, cost, release_count=release_count)
-            previous = self.get_checkpoint()
-            self._state.put(
-                Checkpoint(previous.counter + 1, previous.manifest_sequence, budget.spending)
-            )
+                budget = budget.charge_batch(batch_id, purpose, cost, release_count=release_count)
+            self._advance_checkpoint(budget.spending)
 
     def record_manifest_sequence(self, sequence_number: int) -> None:
         """Mark `sequence_number` as used. Call this in the transaction that charges for it."""
         checkpoint = self.get_checkpoint()
         self._state.put(msgspec.structs.replace(checkpoint, manifest_sequence=sequence_number))
 
-    async def confirm_spending(self, channel: Channel) -> None:
-        """Return once the exchange, and `checkpoint_file` if set, hold all spending so far.
-
-        Raises:
-            RefusedError: The exchange did not store it, so nothing may be released yet.
-        """
-        async with self._confirmation_lock:
-            checkpoint = self.get_checkpoint()
-            if checkpoint.counter <= self._confirmed_counter:
-                return
-            if self._checkpoint_file is not None:
-                write_private_file(self._checkpoint_file, msgspec.json.encode(checkpoint))
-            try:
-                stored = await channel.request(
-                    checkpoint, Checkpoint, timeout_seconds=REQUEST_TIMEOUT_SECONDS
-                )
-            except (RefusedError, TimeoutError, ConnectionError):
-                raise RefusedError(RefusalCode.UNAVAILABLE, retry_after_seconds=1.0) from None
-            if stored != checkpoint:
-                self._merge_checkpoint(stored)
-                raise RefusedError(RefusalCode.UNAVAILABLE, retry_after_seconds=1.0)
-            self._confirmed_counter = checkpoint.counter
-
-    def recover_spending(self, stored: Checkpoint | None) -> None:
-        """Catch up with the exchange's copy and `checkpoint_file`, before serving any request."""
-        if self._checkpoint_file is not None and self._checkpoint_file.exists():
-            content = self._checkpoint_file.read_bytes()
-            self._merge_checkpoint(msgspec.json.decode(content, type=Checkpoint))
-        if stored is not None:
-            self._merge_checkpoint(stored)
-        checkpoint = self.get_checkpoint()
-        self._confirmed_counter = checkpoint.counter if stored == checkpoint else 0
-
-    def _merge_checkpoint(self, other: Checkpoint) -> None:
-        """Adopt any spending that this disk does not know about. Amounts only ever increase."""
+    def merge_checkpoint(self, other: Checkpoint) -> None:
+        """Adopt any spending in the untrusted `other` that this disk does not know about."""
         _validate_checkpoint(other)
         with self._state.transaction():
-            local, budget = self.get_checkpoint(), self.get_budget()
-            is_known = budget.merge(other.spending) == budget
-            if other == local or (is_known and other.counter < local.counter):
+            local = self.get_checkpoint()
+            spending = merge_spending(local.spending, other.spending)
+            if other == local or (spending == local.spending and other.counter < local.counter):
                 return
             _logger.warning("the disk is behind checkpoint counter=%d", other.counter)
-            budget = budget.merge(other.spending).merge(self._spread_lost_spending(other))
             sequence_number = max(local.manifest_sequence, other.manifest_sequence)
             counter = max(local.counter, other.counter) + 1
-            self._state.put(Checkpoint(counter, sequence_number, budget.spending))
+            self._state.put(Checkpoint(counter, sequence_number, spending))
+            self._record_lost_spending(local, other)
             # The lost history may have used what this disk still shows as paid for and unused.
             close_sessions(self._state)
             abandon_enrollment(self._state)
 
-    def _spread_lost_spending(self, other: Checkpoint) -> list[Spending]:
-        """Give each lost batch the spending of all of them: they may return in any order."""
-        batch_count = len(self._state.get_all(Batch))
-        lost_entries = [entry for entry in other.spending if entry.batch_id > batch_count]
-        lost_ids = {entry.batch_id for entry in lost_entries}
-        combined = PrivacyBudget(0.0).merge(
-            msgspec.structs.replace(entry, batch_id=1) for entry in lost_entries
-        )
-        return [
-            msgspec.structs.replace(entry, batch_id=batch_id)
-            for entry in combined.spending
-            for batch_id in lost_ids
-        ]
+    def inherit_lost_spending(self, batch_id: int) -> None:
+        """Raise the spending of `batch_id` to that of the batches that a restore has lost."""
+        with self._state.transaction():
+            if (lost := self._state.get(LostSpending)) is not None:
+                inherited = _assign_batch(lost.spending, batch_id)
+                self._advance_checkpoint(merge_spending(self.get_checkpoint().spending, inherited))
+
+    def _record_lost_spending(self, local: Checkpoint, other: Checkpoint) -> None:
+        """Keep the largest spending of the lost batches, whose records may return in any batch."""
+        charged_ids = {entry.batch_id for entry in local.spending}
+        lost_entries = [entry for entry in other.spending if entry.batch_id not in charged_ids]
+        if not lost_entries:
+            return
+        earlier = self._state.get(LostSpending) or LostSpending(())
+        largest = merge_spending(earlier.spending, _assign_batch(lost_entries, batch_id=1))
+        self._state.put(LostSpending(largest))
+        for batch in self._state.get_all(Batch):
+            if batch.batch_id not in charged_ids:
+                self.inherit_lost_spending(batch.batch_id)
+
+    def _advance_checkpoint(self, spending: tuple[Spending, ...]) -> None:
+        previous = self.get_checkpoint()
+        self._state.put(Checkpoint(previous.counter + 1, previous.manifest_sequence, spending))
+
+
+def _assign_batch(spending: Iterable[Spending], batch_id: int) -> list[Spending]:
+    return [msgspec.structs.replace(entry, batch_id=batch_id) for entry in spending]
 
 
 def _validate_checkpoint(checkpoint: Checkpoint) -> None:

@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Callable
+from contextlib import closing
 from pathlib import Path
 
 import msgspec
@@ -11,6 +12,7 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.seller_messages import Policy
 from lattice_exchange.seller import commitments
 from lattice_exchange.seller.accountant import Accountant
+from lattice_exchange.seller.checkpoint_file import CheckpointFile
 from lattice_exchange.seller.config import SellerConfig
 from lattice_exchange.seller.documents import PENDING_STATES, Batch, Commitment, StoredStatement
 from lattice_exchange.seller.locks import is_node_running
@@ -24,6 +26,7 @@ class NodeStatus(msgspec.Struct, frozen=True):
 
     Attributes:
         has_pending_request: The exchange has not yet acknowledged a reissue or a retirement.
+        pause_reason: Why the node paused itself, if it did.
     """
 
     seller_id: str
@@ -34,6 +37,7 @@ class NodeStatus(msgspec.Struct, frozen=True):
     has_pending_request: bool
     record_count: int
     paused: bool
+    pause_reason: str | None
     approved_buyer_ids: tuple[str, ...] | None
     approved_purposes: tuple[str, ...]
     ceiling_epsilon: float
@@ -59,10 +63,13 @@ class Clinic:
     def __init__(self, config: SellerConfig) -> None:
         self.config = config
         self.state = SellerState(Path(config.data_directory))
+        self._checkpoint_file = CheckpointFile(config, self.state)
+        self._checkpoint_file.synchronize_state()
 
     def close(self) -> None:
-        """Close the database."""
-        self.state.close()
+        """Record the clinic's decisions in `checkpoint_file`, and close the database."""
+        with closing(self.state):
+            self._checkpoint_file.synchronize_state()
 
     def get_status(self) -> NodeStatus:
         """Return the node's listing and policy."""
@@ -80,6 +87,7 @@ class Clinic:
                 ),
                 record_count=sum(batch.record_count for batch in self.state.get_all(Batch)),
                 paused=settings.policy.paused,
+                pause_reason=settings.pause_reason,
                 approved_buyer_ids=settings.policy.approved_buyer_ids,
                 approved_purposes=settings.policy.approved_purposes,
                 ceiling_epsilon=settings.ceiling_epsilon,
@@ -87,7 +95,8 @@ class Clinic:
 
     def list_budgets(self) -> list[BatchBudget]:
         """Return the privacy budget of each batch."""
-        budget, listed = Accountant(self.state).get_budget(), self.state.find_commitment("listed")
+        accountant, listed = Accountant(self.state), self.state.find_commitment("listed")
+        spent_budget, budget = accountant.get_budget(), accountant.get_unreserved_budget()
         return [
             BatchBudget(
                 batch_id=batch.batch_id,
@@ -95,7 +104,7 @@ class Clinic:
                 record_count=batch.record_count,
                 privacy_unit="patient" if batch.max_records_per_patient else "record",
                 is_listed=listed is not None and batch.batch_id in listed.unit_counts,
-                spent_epsilon=budget.compute_spent_epsilon(batch.batch_id),
+                spent_epsilon=spent_budget.compute_spent_epsilon(batch.batch_id),
                 sketch_rho=budget.compute_remaining_rho(batch.batch_id, "sketch"),
                 pilot_rho=budget.compute_remaining_rho(batch.batch_id, "pilot"),
                 training_rho=budget.compute_remaining_rho(batch.batch_id, "training"),
@@ -111,6 +120,9 @@ class Clinic:
                 settings.policy = msgspec.convert(fields, Policy)
             except msgspec.ValidationError as error:
                 raise LatticeError(ErrorCode.INVALID_REQUEST, str(error)) from None
+            settings.decision_count += 1
+            if not settings.policy.paused:
+                settings.pause_reason = None
 
     def set_ceiling(self, epsilon: float) -> None:
         """Set the lifetime ceiling of every batch. What is already spent stays spent."""
@@ -127,6 +139,7 @@ class Clinic:
                 commitments.abandon_enrollment(self.state)
             with self.state.edit_settings() as settings:
                 settings.ceiling_epsilon = epsilon
+                settings.decision_count += 1
 
     def request_enrollment(self) -> None:
         """Have the node commit to its records and release a new sketch, which costs privacy."""
@@ -144,10 +157,11 @@ class Clinic:
             commitment.pending_request = "reissue"
             self.state.put(commitment, commitment.sequence_number)
 
-    def retire(self) -> None:
+    def retire_listing(self) -> None:
         """Withdraw from the market, keeping the records and the spent budget."""
         with self.state.edit_settings() as settings:
             settings.is_enrollment_requested, settings.enrollment_problem = False, None
+            settings.decision_count += 1
             commitments.retire_all_commitments(self.state)
 
     def wait_for_listing(self, timeout_seconds: float) -> NodeStatus:

@@ -5,6 +5,7 @@ from lattice_exchange.seller.documents import (
     PENDING_STATES,
     Commitment,
     CommitmentState,
+    Reservation,
     TrainingSession,
 )
 from lattice_exchange.seller.state import SellerState
@@ -68,16 +69,19 @@ def abandon_enrollment(state: SellerState) -> None:
 
 
 def close_session(state: SellerState, session: TrainingSession) -> None:
-    """Refuse all further rounds of `session`, and delete its stored update."""
-    session.is_closed, session.latest_update = True, b""
-    state.put(session, session.request.pilot_id)
+    """Refuse all further rounds of `session`, and delete its stored update and its reservation."""
+    with state.transaction():
+        session.is_closed, session.latest_update = True, b""
+        state.put(session, session.request.pilot_id)
+        state.delete(Reservation, session.request.pilot_id)
 
 
 def close_sessions(state: SellerState, commitment_ids: tuple[str, ...] | None = None) -> None:
     """Close the sessions on `commitment_ids`, or all sessions."""
     with state.transaction():
         for session in state.get_all(TrainingSession):
-            if commitment_ids is None or session.request.commitment_id in commitment_ids:
+            is_selected = commitment_ids is None or session.request.commitment_id in commitment_ids
+            if is_selected and not session.is_closed:
                 close_session(state, session)
 
 

@@ -35,8 +35,8 @@ class SellerConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit
         worker_idle_seconds: How long the subprocess that reads records outlives its last job.
         duplicate_allowance: 1.25, 2.5, 5 or 10. A higher value lets clustered records pass the
             duplicate test, and lowers the size that the exchange credits in proportion.
-        checkpoint_file: A second copy of the spent budget, on storage that is not restored with
-            `data_directory`. With it, recovery from an old disk does not rely on the exchange.
+        checkpoint_file: A second copy of the spent budget, which must not be restored with
+            `data_directory`. By default it is `data_directory` followed by `.checkpoint.json`.
         keep_sent_messages: Keep the bytes of each sent message, not only its fields and digest.
             Off by default, because a pilot sends up to 15 MB; turn it on for an outside audit
             (journal/seller-node.md).

@@ -4,8 +4,14 @@ from typing import Literal
 
 import msgspec
 
-from lattice_exchange.privacy.accounting import DEFAULT_EPSILON
-from lattice_exchange.protocol.seller_messages import OpenTraining, Policy, Statement
+from lattice_exchange.privacy.accounting import DEFAULT_EPSILON, Curve
+from lattice_exchange.protocol.seller_messages import (
+    OpenTraining,
+    Policy,
+    Spending,
+    Statement,
+    TrainingPurpose,
+)
 
 # offered: the manifest is paid for. challenged: its seed is stored and its sketch is paid for.
 CommitmentState = Literal["offered", "challenged", "listed", "replaced", "retired", "rejected"]
@@ -18,6 +24,9 @@ class Settings(msgspec.Struct):
     Attributes:
         fingerprint_key: The secret key of record and patient fingerprints.
         erasure_count: Increases with each erasure, which invalidates a commitment in progress.
+        decision_count: Increases with each erasure, retirement and change of policy or ceiling.
+        answered_round_count: Increases with each training update that is stored for release.
+        pause_reason: Why the node paused itself.
         enrollment_problem: Why the last enrollment did not lead to a listing.
     """
 
@@ -26,6 +35,9 @@ class Settings(msgspec.Struct):
     ceiling_epsilon: float = DEFAULT_EPSILON
     schema_hash: str | None = None
     erasure_count: int = 0
+    decision_count: int = 0
+    answered_round_count: int = 0
+    pause_reason: str | None = None
     is_enrollment_requested: bool = False
     is_statement_requested: bool = False
     enrollment_problem: str | None = None
@@ -37,6 +49,8 @@ class Batch(msgspec.Struct):
     Attributes:
         record_count: The number of rows that were neither dropped nor erased.
         max_records_per_patient: None if the file had no patient column.
+        is_withdrawn: Whether the clinic erased the batch as a whole. Commitments cover every other
+            batch, even an empty one, because leaving it out would disclose that it is empty.
     """
 
     batch_id: int
@@ -45,6 +59,7 @@ class Batch(msgspec.Struct):
     stop_index: int
     record_count: int
     max_records_per_patient: int | None
+    is_withdrawn: bool = False
 
     @property
     def records_per_unit(self) -> int:
@@ -80,10 +95,10 @@ class Commitment(msgspec.Struct):
 
 
 class TrainingSession(msgspec.Struct):
-    """A paid pilot or training job. It is kept after closing, so that it cannot be reopened.
+    """A pilot or training job. It is kept after closing, so that it cannot be reopened.
 
     Attributes:
-        batch_ids: The batches that were charged and are trained on.
+        batch_ids: The batches that pay for it and are trained on.
         unit_count: Their noisy number of privacy units.
         latest_update: The answer to round `next_round_index - 1`.
     """
@@ -96,6 +111,26 @@ class TrainingSession(msgspec.Struct):
     next_round_index: int = 0
     latest_update: bytes = b""
     is_closed: bool = False
+
+
+class Reservation(msgspec.Struct):
+    """The cost of a session that has not started, which other sessions cannot use.
+
+    Attributes:
+        expires_at: The Unix time at which the session is closed, unless it has started.
+    """
+
+    pilot_id: str
+    batch_ids: tuple[int, ...]
+    purpose: TrainingPurpose
+    cost: Curve
+    expires_at: float
+
+
+class LostSpending(msgspec.Struct):
+    """For each purpose, the most that was spent on a batch that a restore has lost."""
+
+    spending: tuple[Spending, ...]
 
 
 class StoredStatement(msgspec.Struct):

@@ -29,6 +29,7 @@ from lattice_exchange.seller.documents import PENDING_STATES, Batch, Commitment,
 from lattice_exchange.seller.failures import WorkerError
 from lattice_exchange.seller.jobs import CommitJob, CommitResult
 from lattice_exchange.seller.locks import EnrollmentSlot
+from lattice_exchange.seller.replicator import SpendingReplicator
 from lattice_exchange.seller.state import SellerState
 from lattice_exchange.seller.worker import Worker
 
@@ -44,11 +45,16 @@ class Enroller:
     """Commits when the clinic asks, offers the manifest, and answers its one challenge."""
 
     def __init__(
-        self, config: SellerConfig, state: SellerState, accountant: Accountant, worker: Worker
+        self,
+        config: SellerConfig,
+        state: SellerState,
+        replicator: SpendingReplicator,
+        worker: Worker,
     ) -> None:
         self._config = config
         self._state = state
-        self._accountant = accountant
+        self._accountant = Accountant(state)
+        self._replicator = replicator
         self._worker = worker
         lock_directory = Path(config.enrollment_lock_directory or config.data_directory)
         self._slot = EnrollmentSlot(lock_directory, config.max_concurrent_enrollments, worker.stop)
@@ -56,7 +62,7 @@ class Enroller:
         self._proof_lock = asyncio.Lock()
         self._last_offer: tuple[Channel, int, float] | None = None
 
-    def recover(self) -> None:
+    def recover_enrollment(self) -> None:
         """Prepare the stored state for a new process."""
         with self._state.edit_settings() as settings:
             if self._get_initial_file() is not None:
@@ -71,7 +77,7 @@ class Enroller:
         is_requested = self._state.get_settings().is_enrollment_requested
         return is_requested or self._state.find_commitment(*PENDING_STATES) is not None
 
-    async def advance(self, channel: Channel) -> None:
+    async def advance_enrollment(self, channel: Channel) -> None:
         """Take the next step of the enrollment, if there is one."""
         settings = self._state.get_settings()
         if settings.policy.paused:
@@ -79,7 +85,7 @@ class Enroller:
         elif commitment := self._state.find_commitment(*PENDING_STATES):
             await self._offer_manifest(commitment, channel)
         elif settings.is_enrollment_requested:
-            async with self._slot.hold():
+            async with self._slot.hold_slot():
                 self._challenge_received.clear()
                 commitment = await self._create_commitment()
                 if commitment is not None and await self._offer_manifest(commitment, channel):
@@ -94,7 +100,7 @@ class Enroller:
         sequence_number = self._accept_seed(request)
         # A lost connection must not discard minutes of proving.
         await asyncio.shield(self._store_answer(sequence_number, request.seed))
-        await self._accountant.confirm_spending(channel)
+        await self._replicator.confirm_spending(channel)
         self._accept_seed(request)  # The clinic may have paused or erased records meanwhile.
         directory = self._state.get_commitment_directory(sequence_number)
         return EnrollmentAnswer((directory / commitments.ANSWER_FILE).read_bytes())
@@ -107,7 +113,7 @@ class Enroller:
                 if commitment.state == "retired":  # The exchange may have listed it since.
                     commitments.retire_commitment(self._state, commitment.sequence_number)
             elif verdict.commitment_id is None:
-                self._reject(commitment, "the exchange rejected the enrollment")
+                self._reject_commitment(commitment, "the exchange rejected the enrollment")
             elif verdict.commitment_id == commitment.commitment_id:
                 commitments.mark_listed(self._state, commitment.sequence_number)
                 _logger.info("listed commitment_id=%s", verdict.commitment_id)
@@ -127,7 +133,7 @@ class Enroller:
                 await self._worker.run_job("ingest_records", initial_file)
             settings, job = self._state.get_settings(), self._plan_commitment()
             if job is None:
-                self._cancel_request("no batch has both records and sketch budget")
+                self._cancel_request("no batch has sketch budget left")
                 return None
             result = await self._worker.run_job("commit_records", job)
         except WorkerError as error:
@@ -145,7 +151,7 @@ class Enroller:
             affordable_rho = remaining_rho / batch.records_per_unit**2
             enrollment_count = budget.get_spending(batch.batch_id, "sketch").release_count
             if (
-                batch.record_count > 0
+                not batch.is_withdrawn
                 and affordable_rho > MIN_SKETCH_RHO
                 and enrollment_count < MAX_ENROLLMENTS_PER_BATCH
             ):
@@ -173,7 +179,7 @@ class Enroller:
             ):
                 return None  # Nothing was released, so a commitment that is out of date is free.
             costs = self._compute_costs(job.batch_ids, result.count_rho, ROW_COUNT_RHO)
-            self._accountant.charge(costs, "sketch")
+            self._accountant.charge_batches(costs, "sketch")
             if result.manifest_hash is None:
                 self._cancel_request("no class has enough records")
                 return None
@@ -198,7 +204,9 @@ class Enroller:
             is_same = (last_channel, sequence_number) == (channel, commitment.sequence_number)
             if is_same and (is_recent or self._proof_lock.locked()):
                 return True
-        await self._accountant.confirm_spending(channel)
+        await self._replicator.confirm_spending(channel)
+        if self._state.get_commitment(commitment.sequence_number).state not in PENDING_STATES:
+            return False  # The clinic has retired it meanwhile.
         directory = self._state.get_commitment_directory(commitment.sequence_number)
         offer = ManifestOffer((directory / commitments.MANIFEST_FILE).read_bytes())
         try:
@@ -206,7 +214,7 @@ class Enroller:
         except RefusedError as error:
             if error.code not in (RefusalCode.INVALID_REQUEST, RefusalCode.CONFLICT):
                 raise
-            self._reject(commitment, f"the exchange refused the manifest: {error.code}")
+            self._reject_commitment(commitment, f"the exchange refused the manifest: {error.code}")
             return False
         self._last_offer = (channel, commitment.sequence_number, time.monotonic())
         return True
@@ -231,9 +239,9 @@ class Enroller:
                 return commitment.sequence_number
             costs = self._compute_costs(tuple(commitment.unit_counts), commitment.moment_rho)
             try:
-                self._accountant.charge(costs, "sketch", release_count=0)
+                self._accountant.charge_batches(costs, "sketch", release_count=0)
             except LatticeError as error:
-                self._reject(commitment, error.message)
+                self._reject_commitment(commitment, error.message)
             else:
                 commitment.state, commitment.seed = "challenged", request.seed
                 self._state.put(commitment, commitment.sequence_number)
@@ -245,13 +253,15 @@ class Enroller:
             commitment = self._state.get_commitment(sequence_number)
             if commitment.state != "challenged" or commitment.commitment_id is not None:
                 return
-            async with self._slot.hold():
+            async with self._slot.hold_slot():
                 self._challenge_received.set()
                 commitment_id = await self._worker.run_job(
                     "prove_enrollment", sequence_number, seed
                 )
             if commitment_id is None:
-                self._reject(commitment, "the table has changed, or has too many near copies")
+                self._reject_commitment(
+                    commitment, "the table has changed, or has too many near copies"
+                )
                 raise RefusedError(RefusalCode.SELF_CHECK_FAILED)
             with self._state.edit_commitment(sequence_number) as commitment:
                 commitment.commitment_ids = (commitment_id,)
@@ -267,7 +277,7 @@ class Enroller:
             for batch in map(self._state.get_batch, batch_ids)
         }
 
-    def _reject(self, commitment: Commitment, problem: str) -> None:
+    def _reject_commitment(self, commitment: Commitment, problem: str) -> None:
         _logger.warning(
             "sequence_number=%d was not listed: %s", commitment.sequence_number, problem
         )

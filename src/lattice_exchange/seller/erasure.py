@@ -41,7 +41,7 @@ def erase_records(
     """
     schema, key = load_schema(state), state.get_settings().fingerprint_key
     store = RecordStore(state, schema.dimension)
-    with store.lock():
+    with store.get_lock():
         metadata = store.map_metadata()
         queries = [("patient", fingerprint_patients(np.array(patient_ids, str), key))]
         if source is not None:
@@ -59,7 +59,7 @@ def erase_records(
             _invalidate_commitments(state)
             store.erase_rows(np.flatnonzero(is_erased), len(metadata))
             _invalidate_commitments(state)  # The node may have begun another in the meantime.
-        _update_record_counts(state, is_remaining)
+        _update_batches(state, is_remaining, batch_ids)
         _forget_unreleased_batches(state)
         store.truncate_files()
     commitments.delete_unused_secrets(state)
@@ -69,22 +69,26 @@ def erase_records(
 def _invalidate_commitments(state: SellerState) -> None:
     with state.edit_settings() as settings:
         settings.erasure_count += 1
+        settings.decision_count += 1
         commitments.retire_all_commitments(state)
 
 
-def _update_record_counts(state: SellerState, is_remaining: BoolArray) -> None:
+def _update_batches(
+    state: SellerState, is_remaining: BoolArray, withdrawn_ids: Sequence[int]
+) -> None:
     with state.transaction():
         for batch in state.get_all(Batch):
             batch.record_count = int(is_remaining[batch.start_index : batch.stop_index].sum())
+            batch.is_withdrawn |= batch.batch_id in withdrawn_ids
             state.put(batch, batch.batch_id)
 
 
 def _forget_unreleased_batches(state: SellerState) -> None:
-    """Remove the latest batches if they are empty and were never charged, which undoes an `add`."""
+    """Remove the latest batches if they are withdrawn and were never charged, to undo an `add`."""
     with state.transaction():
         checkpoint = state.get(Checkpoint)
         charged_ids = {entry.batch_id for entry in checkpoint.spending} if checkpoint else set()
         for batch in reversed(state.get_all(Batch)):
-            if batch.record_count > 0 or batch.batch_id in charged_ids:
+            if not batch.is_withdrawn or batch.batch_id in charged_ids:
                 return
             state.delete(Batch, batch.batch_id)

@@ -15,7 +15,7 @@ Fingerprints = NDArray[np.uint64]
 def fingerprint_records(features: FloatArray, key: bytes) -> Fingerprints:
     """Hash each row's float32 values with a secret linear function modulo 2^64.
 
-    The original features are hashed, because the transform's rounding depends on the BLAS kernel.
+    The original features are hashed, because distinct records can have the same table row.
     """
     coefficient_bytes = hashlib.shake_256(b"records" + key).digest(8 * features.shape[1])
     coefficients = np.frombuffer(coefficient_bytes, "<u8") | np.uint64(1)

@@ -12,12 +12,13 @@ from lattice_exchange.datasets.labels import encode_labels
 from lattice_exchange.datasets.reader import stream_table
 from lattice_exchange.datasets.schema import Schema
 from lattice_exchange.datasets.table import ColumnNames
-from lattice_exchange.datasets.transform import quantize_rows
 from lattice_exchange.protocol.arrays import BoolArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.seller_messages import MAX_BATCH_COUNT
-from lattice_exchange.seller.documents import Batch
+from lattice_exchange.seller.accountant import Accountant
+from lattice_exchange.seller.documents import Batch, LostSpending
 from lattice_exchange.seller.fingerprints import fingerprint_patients, fingerprint_records
+from lattice_exchange.seller.projection import ExactProjection
 from lattice_exchange.seller.record_store import (
     METADATA_DTYPE,
     NO_LABEL,
@@ -69,6 +70,7 @@ class FileReport(msgspec.Struct, frozen=True):
         surplus_count: Rows beyond `max_records_per_patient`.
         class_counts: Kept rows by class name.
         batch_id: None if the file was only checked.
+        inherits_spending: Whether the batch starts with the spending of batches that were lost.
     """
 
     row_count: int
@@ -79,11 +81,12 @@ class FileReport(msgspec.Struct, frozen=True):
     privacy_unit: str
     class_counts: dict[str, int]
     batch_id: int | None = None
+    inherits_spending: bool = False
 
 
 def read_blocks(source: SourceFile, schema: Schema, key: bytes) -> Iterator[tuple[Rows, Metadata]]:
     """Yield the quantized rows and the metadata of each block of `source`."""
-    transform = schema.transform
+    projection = ExactProjection(schema.transform)
     for block in stream_table(
         source.path,
         columns=source.columns,
@@ -101,7 +104,7 @@ def read_blocks(source: SourceFile, schema: Schema, key: bytes) -> Iterator[tupl
         metadata["fingerprint"] = fingerprint_records(block.features, key)
         if block.patients is not None:
             metadata["patient"] = fingerprint_patients(block.patients, key)
-        yield quantize_rows(transform.project_rows(block.features)), metadata
+        yield projection.quantize_features(block.features), metadata
 
 
 def check_file(state: SellerState, source: SourceFile) -> FileReport:
@@ -113,8 +116,13 @@ def check_file(state: SellerState, source: SourceFile) -> FileReport:
     return _select_records(metadata, stored, schema, source.max_records_per_patient)[1]
 
 
-def ingest_file(state: SellerState, source: SourceFile) -> FileReport:
+def ingest_file(
+    state: SellerState, source: SourceFile, *, is_never_released: bool = False
+) -> FileReport:
     """Store the new records of `source` as a batch. Nothing is released.
+
+    After a restore has lost batches, the node cannot recognize their records. So the new batch
+    inherits their spending, unless the clinic states with `is_never_released` that it has none.
 
     Raises:
         LatticeError: The file is invalid, has no new record, or exceeds a limit. Nothing changes.
@@ -139,8 +147,12 @@ def ingest_file(state: SellerState, source: SourceFile) -> FileReport:
         batch = Batch(
             batch_id, source.path.name, start_index, stop_index, report.record_count, limit
         )
-        state.put(batch, batch_id)
-    return msgspec.structs.replace(report, batch_id=batch_id)
+        with state.transaction():
+            state.put(batch, batch_id)
+            inherits_spending = not is_never_released and state.get(LostSpending) is not None
+            if inherits_spending:
+                Accountant(state).inherit_lost_spending(batch_id)
+    return msgspec.structs.replace(report, batch_id=batch_id, inherits_spending=inherits_spending)
 
 
 def _select_records(

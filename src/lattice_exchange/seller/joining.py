@@ -1,6 +1,7 @@
 """Creates a node from a one-time token. Its key is generated here and never sent."""
 
 import asyncio
+import hashlib
 import ssl
 from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager, closing
@@ -34,8 +35,8 @@ async def join_market(
 ) -> SellerConfig:
     """Obtain a certificate and the schema, and write the node's configuration in `directory`.
 
-    Repeating this after a failure is safe. With a new token, it replaces an expired certificate
-    and keeps the node's records, budget and other settings.
+    Repeating this after a failure is safe. With a new token, it replaces the key and the
+    certificate, and keeps the node's records, budget and other settings.
 
     Raises:
         LatticeError: The token was refused, or no gateway could be reached.
@@ -78,14 +79,21 @@ def _prepare_directory(directory: Path, ca_file: Path, gateway_urls: Sequence[st
 async def _join_through(
     url: str, config: SellerConfig, state: SellerState, token: str, config_file: Path
 ) -> SellerConfig:
-    request = Join(token, certificates.create_signing_request(Path(config.tls.key_file)))
+    # Each token gets a new key, since the old one may have been stolen. A retry reuses it.
+    key_file = Path(config.tls.key_file)
+    token_hash = hashlib.sha256(token.encode()).hexdigest()[:16]
+    new_key_file = key_file.with_name(f"join-{token_hash}.pem")
+    request = Join(token, certificates.create_signing_request(new_key_file))
     async with _connect(
         config, state, url, create_anonymous_context(config.tls.ca_file)
     ) as channel:
         issued = await channel.request(
             request, IssuedCertificate, timeout_seconds=REQUEST_TIMEOUT_SECONDS
         )
+    write_private_file(key_file, new_key_file.read_bytes())
     certificates.install_certificate(config.tls, issued.certificate)
+    for old_key_file in set(key_file.parent.glob("join-*.pem")) - {new_key_file}:
+        old_key_file.unlink()
     config = msgspec.structs.replace(config, seller_id=issued.seller_id)
     write_private_file(config_file, msgspec.toml.encode(config))
     if state.get_settings().schema_hash is None:

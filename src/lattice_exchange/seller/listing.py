@@ -13,7 +13,7 @@ from lattice_exchange.protocol.seller_messages import (
     derive_reissued_id,
 )
 from lattice_exchange.seller import commitments
-from lattice_exchange.seller.documents import Batch, Commitment
+from lattice_exchange.seller.documents import PENDING_STATES, Commitment
 from lattice_exchange.seller.outbox import REQUEST_TIMEOUT_SECONDS
 from lattice_exchange.seller.state import SellerState
 from lattice_exchange.seller.worker import Worker
@@ -31,11 +31,13 @@ class ListingService:
         self._state = state
         self._worker = worker
 
-    async def reconcile(self, listed_id: str | None, channel: Channel) -> None:
+    async def reconcile_listing(self, listed_id: str | None, channel: Channel) -> None:
         """Adopt what the exchange lists at the start of a session, or have it delisted."""
         if listed_id is not None and self._adopt_listing(listed_id):
             return
         with self._state.transaction():
+            # An unknown ID must not let the exchange enroll a clinic that has withdrawn.
+            is_active = self._state.find_commitment(*PENDING_STATES, "listed") is not None
             if commitment := self._state.find_commitment("listed"):
                 _logger.warning("the exchange no longer lists %s", commitment.commitment_id)
                 commitments.retire_commitment(self._state, commitment.sequence_number)
@@ -44,7 +46,7 @@ class ListingService:
             is_lost = listed_id is not None and not commitments.find_by_id(
                 self._state, listed_id, "retired", "replaced", "rejected"
             )
-            if is_lost and self._state.get_all(Batch):
+            if is_lost and is_active:
                 with self._state.edit_settings() as settings:
                     settings.is_enrollment_requested = True
         if listed_id is not None:
@@ -59,7 +61,7 @@ class ListingService:
                 with self._state.edit_commitment(commitment.sequence_number) as stored:
                     stored.pending_request = None
             elif commitment.pending_request == "reissue":
-                await self._reissue(commitment, channel)
+                await self._reissue_commitment(commitment, channel)
         commitments.delete_unused_secrets(self._state)
 
     async def answer_challenge(self, request: PossessionChallenge) -> PossessionAnswer:
@@ -100,7 +102,7 @@ class ListingService:
                 return True
         return False
 
-    async def _reissue(self, commitment: Commitment, channel: Channel) -> None:
+    async def _reissue_commitment(self, commitment: Commitment, channel: Channel) -> None:
         commitment_id = commitment.commitment_ids[-1]
         try:
             await _send_request(Reissue(commitment_id), channel)

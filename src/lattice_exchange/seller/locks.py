@@ -55,7 +55,7 @@ class EnrollmentSlot:
         self._file_lock: BaseFileLock | None = None
 
     @asynccontextmanager
-    async def hold(self) -> AsyncIterator[None]:
+    async def hold_slot(self) -> AsyncIterator[None]:
         """Wait until the node has a slot, and keep it for the block."""
         async with self._lock:
             file_lock = self._file_lock = self._file_lock or await self._acquire_slot()

@@ -9,6 +9,7 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.files import write_private_file
 from lattice_exchange.protocol.seller_channel import Channel
 from lattice_exchange.protocol.seller_messages import (
+    MAX_STATEMENT_ENTRY_COUNT,
     Hello,
     IssuedCertificate,
     RenewCertificate,
@@ -17,11 +18,9 @@ from lattice_exchange.protocol.seller_messages import (
     Welcome,
 )
 from lattice_exchange.protocol.tls import TlsFiles
-from lattice_exchange.seller.documents import Batch, StoredStatement
+from lattice_exchange.seller.documents import StoredStatement
 from lattice_exchange.seller.outbox import REQUEST_TIMEOUT_SECONDS
 from lattice_exchange.seller.state import SellerState
-
-_STATEMENT_ENTRY_LIMIT = 1_000
 
 _logger = logging.getLogger(__name__)
 
@@ -30,7 +29,8 @@ async def start_session(state: SellerState, channel: Channel) -> Welcome:
     """Greet the gateway and store the schema that it publishes.
 
     Raises:
-        LatticeError: The node's records were transformed with another schema.
+        LatticeError: The node has another schema. It accepts only one, because a series of
+            schemas would probe a file: each one shows whether the file has a label that it lacks.
     """
     schema_hash = state.get_settings().schema_hash
     welcome = await channel.request(
@@ -38,7 +38,7 @@ async def start_session(state: SellerState, channel: Channel) -> Welcome:
     )
     if welcome.schema_hash != schema_hash:
         with state.edit_settings() as settings:
-            if welcome.schema is None or state.get_all(Batch):
+            if welcome.schema is None or schema_hash is not None:
                 raise LatticeError(
                     ErrorCode.UNSUPPORTED_VERSION,
                     f"the node uses schema {schema_hash}, the exchange {welcome.schema_hash}",
@@ -65,9 +65,8 @@ async def refresh_statement(state: SellerState, channel: Channel) -> None:
     """Fetch and store the account statement, if the clinic has asked for it."""
     if not state.get_settings().is_statement_requested:
         return
-    statement = await channel.request(
-        StatementRequest(_STATEMENT_ENTRY_LIMIT), Statement, timeout_seconds=REQUEST_TIMEOUT_SECONDS
-    )
+    request = StatementRequest(MAX_STATEMENT_ENTRY_COUNT)
+    statement = await channel.request(request, Statement, timeout_seconds=REQUEST_TIMEOUT_SECONDS)
     with state.edit_settings() as settings:
         settings.is_statement_requested = False
         state.put(StoredStatement(statement, time.time()))

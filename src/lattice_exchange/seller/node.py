@@ -19,12 +19,14 @@ from lattice_exchange.protocol.seller_channel import Channel, RefusedError
 from lattice_exchange.protocol.tls import create_client_context
 from lattice_exchange.seller import membership
 from lattice_exchange.seller.accountant import Accountant
+from lattice_exchange.seller.checkpoint_file import CheckpointFile
 from lattice_exchange.seller.config import SellerConfig
 from lattice_exchange.seller.enrollment import OFFER_INTERVAL_SECONDS, Enroller
 from lattice_exchange.seller.failures import WorkerError, describe_exception
 from lattice_exchange.seller.listing import ListingService
 from lattice_exchange.seller.locks import lock_data_directory
 from lattice_exchange.seller.outbox import open_outbox
+from lattice_exchange.seller.replicator import SpendingReplicator
 from lattice_exchange.seller.signals import ChangeSignal
 from lattice_exchange.seller.state import SellerState
 from lattice_exchange.seller.training import TrainingService
@@ -34,7 +36,7 @@ _MAX_POLL_SECONDS = 2.0
 _MIN_RETRY_SECONDS = 0.1
 _MAX_RECONNECT_SECONDS = 3.0
 _MAX_RETRY_SECONDS = 30.0
-_MAX_RENEWAL_CHECK_SECONDS = 3600.0
+_MAX_MAINTENANCE_INTERVAL_SECONDS = 3600.0
 # These come from the network or from a peer, or are already free of records.
 _DESCRIPTIVE_ERRORS = (OSError, WebSocketException, LatticeError, RefusedError, WorkerError)
 
@@ -59,17 +61,20 @@ class SellerNode:
         # An enrollment takes up to minutes, during which the listed commitment is still audited.
         self._enrollment_worker = Worker(engine_name, state.directory, OFFER_INTERVAL_SECONDS)
         self._request_worker = Worker(engine_name, state.directory, config.worker_idle_seconds)
-        self.accountant = Accountant(state, config.checkpoint_file)
-        self.enroller = Enroller(config, state, self.accountant, self._enrollment_worker)
+        self._checkpoint_file = CheckpointFile(config, state)
+        self.accountant = Accountant(state)
+        self.replicator = SpendingReplicator(self.accountant, self._checkpoint_file)
+        self.enroller = Enroller(config, state, self.replicator, self._enrollment_worker)
         self.listing = ListingService(state, self._request_worker)
-        self.training = TrainingService(state, self.accountant, self._request_worker)
+        self.training = TrainingService(state, self.replicator, self._request_worker)
         self._changes = ChangeSignal()
         self._channel: Channel | None = None
 
     async def run(self) -> None:
         """Serve until cancelled."""
-        self.enroller.recover()
-        steps = (self._advance_enrollment, self._update_listing, self._maintain_membership)
+        self._checkpoint_file.synchronize_state()
+        self.enroller.recover_enrollment()
+        steps = (self._advance_enrollment, self._update_listing, self._run_maintenance)
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._keep_connected())
@@ -85,7 +90,7 @@ class SellerNode:
             case messages.TrainingRound():
                 return await self.training.answer_round(request, channel)
             case messages.OpenTraining():
-                return await self.training.open_session(request, channel)
+                return self.training.open_session(request)
             case messages.CloseTraining():
                 return self.training.close_session(request)
             case messages.PossessionChallenge():
@@ -149,8 +154,8 @@ class SellerNode:
 
     async def _run_session(self, channel: Channel, is_recovered: asyncio.Event) -> None:
         welcome = await membership.start_session(self.state, channel)
-        self.accountant.recover_spending(welcome.checkpoint)
-        await self.listing.reconcile(welcome.commitment_id, channel)
+        self.replicator.recover_spending(welcome.checkpoint)
+        await self.listing.reconcile_listing(welcome.commitment_id, channel)
         is_recovered.set()
         self._channel = channel
         try:
@@ -163,6 +168,7 @@ class SellerNode:
         state_version = None
         while True:
             if state_version != self.state.get_version():
+                self._checkpoint_file.synchronize_state()  # A heartbeat discloses the spending.
                 state_version, heartbeat = self.state.get_version(), self.build_heartbeat()
                 self._changes.notify()
             version = self._changes.version
@@ -189,16 +195,17 @@ class SellerNode:
             await self._changes.wait_for_change(version, due_seconds)
 
     async def _advance_enrollment(self, channel: Channel) -> float | None:
-        await self.enroller.advance(channel)
+        await self.enroller.advance_enrollment(channel)
         return OFFER_INTERVAL_SECONDS if self.enroller.is_enrolling() else None
 
     async def _update_listing(self, channel: Channel) -> None:
         await self.listing.send_pending_requests(channel)
 
-    async def _maintain_membership(self, channel: Channel) -> float:
+    async def _run_maintenance(self, channel: Channel) -> float:
+        self.training.close_expired_sessions()
         due_seconds = await membership.renew_certificate(self.config.tls, channel)
         await membership.refresh_statement(self.state, channel)
-        return min(max(due_seconds, 1.0), _MAX_RENEWAL_CHECK_SECONDS)
+        return min(max(due_seconds, 1.0), _MAX_MAINTENANCE_INTERVAL_SECONDS)
 
 
 def run_node(
@@ -210,7 +217,8 @@ def run_node(
     """Run a node in this process until SIGTERM or SIGINT, logging to standard error.
 
     Raises:
-        LatticeError: Another node is using `config.data_directory`.
+        LatticeError: Another node is using `config.data_directory`, or `checkpoint_file` is
+            invalid.
     """
     os.umask(0o077)
     logging.basicConfig(format="%(asctime)s %(levelname)s %(message)s")

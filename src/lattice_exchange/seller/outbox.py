@@ -57,12 +57,19 @@ class Outbox(Channel):
         )
 
 
+class _DirectConnect(connect):
+    """Follows no redirect: by default the library would dial any host that a gateway names."""
+
+    def process_redirect(self, exc: Exception) -> Exception:
+        return exc
+
+
 @asynccontextmanager
 async def open_outbox(
     config: SellerConfig, state: SellerState, gateway_url: str, context: ssl.SSLContext
 ) -> AsyncIterator[Outbox]:
-    """Dial `gateway_url`. This is the only place where a node opens a network connection."""
-    async with connect(
+    """Dial `gateway_url`. This is the only function in which a node opens a network connection."""
+    async with _DirectConnect(
         gateway_url,
         ssl=context,
         proxy=config.proxy_url,

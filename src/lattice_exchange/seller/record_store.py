@@ -9,7 +9,6 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, Literal
 
-import msgspec
 import numpy as np
 from filelock import FileLock
 from numpy.typing import NDArray
@@ -18,6 +17,7 @@ from lattice_exchange.datasets.schema import Schema
 from lattice_exchange.protocol.arrays import IntArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.files import sync_path
+from lattice_exchange.protocol.formats import decode_record
 from lattice_exchange.seller.documents import Batch
 from lattice_exchange.seller.state import SellerState
 
@@ -42,7 +42,7 @@ def load_schema(state: SellerState) -> Schema:
         raise LatticeError(
             ErrorCode.UNAVAILABLE, "the node has no schema yet; start it with `lattice seller run`"
         )
-    schema = msgspec.msgpack.decode(state.schema_file.read_bytes(), type=Schema)
+    schema = decode_record(state.schema_file.read_bytes(), Schema)
     if schema.hash != schema_hash:
         raise LatticeError(ErrorCode.INVALID_FILE, f"{state.schema_file} is not {schema_hash}")
     return schema
@@ -56,7 +56,7 @@ class RecordStore:
         self._dimension = dimension
         self._directory = state.directory / "records"
 
-    def lock(self) -> FileLock:
+    def get_lock(self) -> FileLock:
         """Return the lock that a writer holds."""
         self._directory.mkdir(exist_ok=True, mode=0o700)
         return FileLock(self._directory / "writer.lock")
@@ -85,7 +85,7 @@ class RecordStore:
     @contextmanager
     def open_tail(self) -> Iterator["TailWriter"]:
         """Yield a writer of rows after the stored batches. Unless a batch claims them, they go."""
-        with self.lock():
+        with self.get_lock():
             self.truncate_files()
             try:
                 yield TailWriter(self._directory)
@@ -103,7 +103,7 @@ class RecordStore:
         sync_path(self._directory)
 
     def truncate_files(self) -> None:
-        """Discard rows after the last batch. The caller holds `lock`."""
+        """Discard rows after the last batch. The caller holds the lock."""
         row_count = self.count_rows()
         for name, size in ((ROWS_FILE, self._dimension), (METADATA_FILE, METADATA_DTYPE.itemsize)):
             path = self._directory / name

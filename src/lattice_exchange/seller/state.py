@@ -8,8 +8,10 @@ from pathlib import Path
 from typing import TypeVar
 
 import msgspec
+from filelock import FileLock
 
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.formats import require_format_version
 from lattice_exchange.seller.documents import (
     Batch,
     Commitment,
@@ -19,6 +21,7 @@ from lattice_exchange.seller.documents import (
 )
 
 FORMAT_VERSION = 1
+_LOCK_TIMEOUT_SECONDS = 60.0
 
 DocumentT = TypeVar("DocumentT", bound=msgspec.Struct)
 
@@ -38,13 +41,19 @@ class SellerState:
         database_file = directory / "state.sqlite"
         if not database_file.exists():  # Closing an open database's file would drop its locks.
             database_file.touch(mode=0o600)
-        self._database = sqlite3.connect(database_file, timeout=60, isolation_level=None)
+        self._database = sqlite3.connect(
+            database_file, timeout=_LOCK_TIMEOUT_SECONDS, isolation_level=None
+        )
+        # Before SQLite 3.51.3, a checkpoint that races with another process's commit can lose
+        # committed writes (sqlite.org/wal.html#walresetbug). Checkpoints run inside a commit.
+        self._write_lock = FileLock(directory / "state.lock", _LOCK_TIMEOUT_SECONDS)
         self._database.execute("PRAGMA journal_mode = WAL")
         self._database.execute("PRAGMA synchronous = FULL")
+        self._database.execute("PRAGMA fullfsync = ON")
         self._database.execute("PRAGMA wal_autocheckpoint = 128")
         self._database.execute("PRAGMA cache_size = -256")
         self._write_count = 0
-        self._initialize()
+        self._initialize_database()
 
     def close(self) -> None:
         """Close the database."""
@@ -56,8 +65,8 @@ class SellerState:
         if self._database.in_transaction:
             yield
             return
-        self._database.execute("BEGIN IMMEDIATE")
-        with self._database:
+        with self._write_lock, self._database:
+            self._database.execute("BEGIN IMMEDIATE")
             yield
 
     def get(self, kind: type[DocumentT], key: str | int = "") -> DocumentT | None:
@@ -75,13 +84,15 @@ class SellerState:
     def put(self, document: msgspec.Struct, key: str | int = "") -> None:
         """Store `document`, replacing the one of its type under `key`."""
         row = (type(document).__name__, key, msgspec.msgpack.encode(document))
-        self._database.execute("INSERT OR REPLACE INTO documents VALUES (?, ?, ?)", row)
+        with self.transaction():
+            self._database.execute("INSERT OR REPLACE INTO documents VALUES (?, ?, ?)", row)
         self._write_count += 1
 
     def delete(self, kind: type[msgspec.Struct], key: str | int) -> None:
         """Remove the document of type `kind` under `key`."""
         query = "DELETE FROM documents WHERE kind = ? AND key = ?"
-        self._database.execute(query, (kind.__name__, key))
+        with self.transaction():
+            self._database.execute(query, (kind.__name__, key))
         self._write_count += 1
 
     def get_version(self) -> tuple[int, int]:
@@ -90,7 +101,7 @@ class SellerState:
 
     def get_settings(self) -> Settings:
         """Return the current settings."""
-        return self._require(Settings, "")
+        return self._require_document(Settings, "")
 
     @contextmanager
     def edit_settings(self) -> Iterator[Settings]:
@@ -102,11 +113,11 @@ class SellerState:
 
     def get_batch(self, batch_id: int) -> Batch:
         """Return an existing batch."""
-        return self._require(Batch, batch_id)
+        return self._require_document(Batch, batch_id)
 
     def get_commitment(self, sequence_number: int) -> Commitment:
         """Return an existing commitment."""
-        return self._require(Commitment, sequence_number)
+        return self._require_document(Commitment, sequence_number)
 
     @contextmanager
     def edit_commitment(self, sequence_number: int) -> Iterator[Commitment]:
@@ -128,7 +139,8 @@ class SellerState:
     def append_sent_message(self, entry: SentMessage) -> None:
         """Add `entry` to the log of sent messages."""
         query = "INSERT INTO sent_messages (value) VALUES (?)"
-        self._database.execute(query, (msgspec.msgpack.encode(entry),))
+        with self.transaction():
+            self._database.execute(query, (msgspec.msgpack.encode(entry),))
 
     def list_sent_messages(self, limit: int | None = None) -> list[SentMessage]:
         """Return the latest `limit` entries of the log, or all of them, oldest first."""
@@ -136,13 +148,13 @@ class SellerState:
         rows = self._database.execute(query, (-1 if limit is None else limit,)).fetchall()
         return [msgspec.msgpack.decode(value, type=SentMessage) for (value,) in reversed(rows)]
 
-    def _require(self, kind: type[DocumentT], key: str | int) -> DocumentT:
+    def _require_document(self, kind: type[DocumentT], key: str | int) -> DocumentT:
         document = self.get(kind, key)
         if document is None:
             raise LatticeError(ErrorCode.NOT_FOUND, f"{kind.__name__.lower()} {key} does not exist")
         return document
 
-    def _initialize(self) -> None:
+    def _initialize_database(self) -> None:
         with self.transaction():
             (version,) = self._database.execute("PRAGMA user_version").fetchone()
             if version == 0:
@@ -150,8 +162,5 @@ class SellerState:
                     self._database.execute(statement)
                 self.put(Settings(fingerprint_key=secrets.token_bytes(32)))
                 self._database.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
-            elif version != FORMAT_VERSION:
-                raise LatticeError(
-                    ErrorCode.UNSUPPORTED_VERSION,
-                    f"{self.directory} has format version {version}, expected {FORMAT_VERSION}",
-                )
+            else:
+                require_format_version(str(self.directory), version, FORMAT_VERSION)

@@ -1,9 +1,10 @@
 """Admits, charges and answers pilots and training jobs."""
 
 import asyncio
+import time
 
 from lattice_exchange.privacy.accounting import compute_training_curve, get_rho
-from lattice_exchange.protocol.errors import ErrorCode
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.seller_channel import Channel, RefusedError
 from lattice_exchange.protocol.seller_messages import (
     MAX_EXPECTED_BATCH_SIZE,
@@ -18,60 +19,90 @@ from lattice_exchange.protocol.seller_messages import (
 )
 from lattice_exchange.seller.accountant import Accountant
 from lattice_exchange.seller.commitments import close_session, find_by_id
-from lattice_exchange.seller.documents import TrainingSession
+from lattice_exchange.seller.documents import Reservation, TrainingSession
 from lattice_exchange.seller.failures import WorkerError
+from lattice_exchange.seller.replicator import SpendingReplicator
 from lattice_exchange.seller.state import SellerState
 from lattice_exchange.seller.worker import Worker
 
+# An exchange that cannot reach the node when it cancels a job leaves its reservation behind.
+_RESERVATION_SECONDS = 86_400.0
+
 
 class TrainingService:
-    """Releases at most one update per paid round."""
+    """Releases at most one update per paid round.
 
-    def __init__(self, state: SellerState, accountant: Accountant, worker: Worker) -> None:
+    Opening a session reserves its whole cost, and its first round charges that cost. A session that
+    is closed before its first round costs nothing.
+    """
+
+    def __init__(self, state: SellerState, replicator: SpendingReplicator, worker: Worker) -> None:
         self._state = state
-        self._accountant = accountant
+        self._accountant = Accountant(state)
+        self._replicator = replicator
         self._worker = worker
         self._round_lock = asyncio.Lock()
 
-    async def open_session(self, request: OpenTraining, channel: Channel) -> TrainingOpened:
-        """Charge the session's whole cost, unless an earlier request did."""
+    def open_session(self, request: OpenTraining) -> TrainingOpened:
+        """Reserve the session's cost, unless an earlier request did."""
         with self._state.transaction():
             if self._state.get(TrainingSession, request.pilot_id) is None:
                 self._check_policy(request)
-                self._state.put(self._charge_session(request), request.pilot_id)
+                self._state.put(self._reserve_session(request), request.pilot_id)
             session = self._get_open_session(request.pilot_id)
         if session.request != request:
             raise RefusedError(RefusalCode.CONFLICT)
-        await self._accountant.confirm_spending(channel)
         return TrainingOpened(session.rho, session.unit_count, session.next_round_index)
 
     async def answer_round(self, request: TrainingRound, channel: Channel) -> TrainingUpdate:
         """Return the round's update, which is stored before it is first sent."""
-        await self._accountant.confirm_spending(channel)
         async with self._round_lock:
             session = self._get_open_session(request.pilot_id)
-            if request.round_index + 1 == session.next_round_index:
-                return TrainingUpdate(session.latest_update)
-            _validate_round(request, session)
-            try:
-                update = await self._worker.run_job("train_round", session, request)
-            except WorkerError as error:
-                if error.code is ErrorCode.INVALID_REQUEST:
-                    raise RefusedError(RefusalCode.INVALID_REQUEST) from None
-                raise
-            with self._state.transaction():
-                # The clinic may have paused the node or erased records during the round.
-                session = self._get_open_session(request.pilot_id)
-                session.next_round_index, session.latest_update = request.round_index + 1, update
-                self._state.put(session, request.pilot_id)
-        return TrainingUpdate(update)
+            if request.round_index + 1 != session.next_round_index:
+                _validate_round(request, session)
+                self._charge_reservation(request.pilot_id)
+                await self._store_update(session, request)
+            await self._replicator.confirm_spending(channel)
+            # The clinic may have paused the node or erased records meanwhile.
+            return TrainingUpdate(self._get_open_session(request.pilot_id).latest_update)
 
     def close_session(self, request: CloseTraining) -> Acknowledgement:
-        """End a session. Its cost is not refunded."""
+        """End a session. Once it has started, its cost is not refunded."""
         with self._state.transaction():
             if session := self._state.get(TrainingSession, request.pilot_id):
                 close_session(self._state, session)
         return Acknowledgement()
+
+    def close_expired_sessions(self) -> None:
+        """End the sessions that have not started within `_RESERVATION_SECONDS`."""
+        for reservation in self._state.get_all(Reservation):
+            if reservation.expires_at <= time.time():
+                self.close_session(CloseTraining(reservation.pilot_id))
+
+    def _charge_reservation(self, pilot_id: str) -> None:
+        with self._state.transaction():
+            if (reservation := self._state.get(Reservation, pilot_id)) is None:
+                return
+            costs = dict.fromkeys(reservation.batch_ids, reservation.cost)
+            try:
+                self._accountant.charge_batches(costs, reservation.purpose)
+            except LatticeError:  # A new ceiling can change the order, and with it the cost.
+                raise RefusedError(RefusalCode.BUDGET_EXCEEDED) from None
+            self._state.delete(Reservation, pilot_id)
+
+    async def _store_update(self, session: TrainingSession, request: TrainingRound) -> None:
+        try:
+            update = await self._worker.run_job("train_round", session, request)
+        except WorkerError as error:
+            if error.code is ErrorCode.INVALID_REQUEST:
+                raise RefusedError(RefusalCode.INVALID_REQUEST) from None
+            raise
+        with self._state.edit_settings() as settings:
+            # A session that was closed during the round may have lost its reservation unpaid.
+            session = self._get_open_session(request.pilot_id)
+            session.next_round_index, session.latest_update = request.round_index + 1, update
+            self._state.put(session, request.pilot_id)
+            settings.answered_round_count += 1
 
     def _get_open_session(self, pilot_id: str) -> TrainingSession:
         session = self._state.get(TrainingSession, pilot_id)
@@ -92,7 +123,7 @@ class TrainingService:
         if request.purpose not in policy.approved_purposes or not is_buyer_approved:
             raise RefusedError(RefusalCode.NOT_APPROVED)
 
-    def _charge_session(self, request: OpenTraining) -> TrainingSession:
+    def _reserve_session(self, request: OpenTraining) -> TrainingSession:
         # A purchase that was settled before a replacement is still delivered.
         commitment = find_by_id(
             self._state, request.commitment_id, "challenged", "listed", "replaced"
@@ -104,7 +135,7 @@ class TrainingService:
         if step_count > MAX_STEP_COUNT or expected_batch_size > MAX_EXPECTED_BATCH_SIZE:
             raise RefusedError(RefusalCode.INVALID_REQUEST)
         cost = compute_training_curve(request.sampling_rate, request.noise_multiplier, step_count)
-        budget = self._accountant.get_budget()
+        budget = self._accountant.get_unreserved_budget()
         unit_counts = {
             batch_id: unit_count
             for batch_id, unit_count in commitment.unit_counts.items()
@@ -112,7 +143,11 @@ class TrainingService:
         }
         if not unit_counts:
             raise RefusedError(RefusalCode.BUDGET_EXCEEDED)
-        self._accountant.charge(dict.fromkeys(unit_counts, cost), request.purpose)
+        expires_at = time.time() + _RESERVATION_SECONDS
+        self._state.put(
+            Reservation(request.pilot_id, tuple(unit_counts), request.purpose, cost, expires_at),
+            request.pilot_id,
+        )
         return TrainingSession(
             request,
             batch_ids=tuple(unit_counts),

@@ -10,7 +10,7 @@ import os
 import pickle
 import sys
 from pathlib import Path
-from typing import Any
+from typing import Any, cast
 
 from lattice_exchange.seller.failures import WorkerError
 
@@ -38,7 +38,7 @@ class Worker:
             if self._idle_timer is not None:
                 self._idle_timer.cancel()
             try:
-                result, failure = await self._exchange(pickle.dumps((method_name, arguments)))
+                result, failure = await self._send_job(pickle.dumps((method_name, arguments)))
             except BaseException as error:
                 self._release_process()
                 if isinstance(error, asyncio.IncompleteReadError | OSError):
@@ -57,7 +57,7 @@ class Worker:
         if process is not None:
             await process.wait()
 
-    async def _exchange(self, job: bytes) -> Any:
+    async def _send_job(self, job: bytes) -> Any:
         if self._process is None or self._process.returncode is not None:
             self._process = await asyncio.create_subprocess_exec(
                 sys.executable,
@@ -67,9 +67,8 @@ class Worker:
                 stderr=asyncio.subprocess.DEVNULL,
                 env={**os.environ, "OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"},
             )
-        stdin, stdout = self._process.stdin, self._process.stdout
-        assert stdin is not None
-        assert stdout is not None
+        stdin = cast(asyncio.StreamWriter, self._process.stdin)
+        stdout = cast(asyncio.StreamReader, self._process.stdout)
         stdin.write(job)
         await stdin.drain()
         byte_count = int.from_bytes(await stdout.readexactly(_LENGTH_BYTE_COUNT))
