@@ -35,10 +35,16 @@ OPERATOR_IDENTITY = Identity(role="operator", party_id="operator")
 
 _LOG_PREFIX = "directory/log/"
 _HISTORY_PREFIX = "directory/action/"
+_REVOKED_KEY_HASH = "revoked"  # It is the hash of no key.
 
 
 class _PartyRecord(msgspec.Struct, frozen=True):
-    """A party and the hashes of its secrets. `seller_key_hash` is the key that last joined."""
+    """A party and the hashes of its secrets.
+
+    Attributes:
+        seller_key_hash: The only key that may connect as this seller. None, after a first
+            admission, also allows a certificate that the operator has issued without a token.
+    """
 
     party: Party
     api_key_hash: str
@@ -51,6 +57,12 @@ class _LogEntry(msgspec.Struct, frozen=True):
     action: OperatorAction
     record: _PartyRecord | None = None
     settings: MarketSettings | None = None
+    format_version: int = 1
+
+
+class _HistoryEntry(msgspec.Struct, frozen=True):
+    action: OperatorAction
+    format_version: int = 1
 
 
 class Directory:
@@ -94,7 +106,7 @@ class Directory:
         return self.require_party(buyer_id).quota or self.settings.default_quota
 
     def get_seller_key_hash(self, seller_id: str) -> str | None:
-        """Return the hash of the public key that last redeemed a join token of the seller."""
+        """Return `_PartyRecord.seller_key_hash`."""
         record = self._records.get(seller_id)
         return None if record is None else record.seller_key_hash
 
@@ -112,7 +124,7 @@ class Directory:
         return Identity(party.role, party.party_id)
 
     async def admit_party(self, request: AdmissionRequest) -> Admission:
-        """Create a party, or replace the API key and join token of an existing one."""
+        """Create a party, or replace an existing one's secrets and revoke its seller key."""
         api_key = generate_secret("lxk")
         join_token = generate_secret("lxj") if request.role == "seller" else None
 
@@ -125,11 +137,13 @@ class Directory:
                     ErrorCode.INVALID_REQUEST,
                     f"party_id={party.party_id!r} belongs to a {party.role} that is {party.status}",
                 )
+            key_hash = self.get_seller_key_hash(party.party_id)
+            is_key_revoked = party.party_id in self._records and not request.keeps_seller_key
             record = _PartyRecord(
                 party=replace(party, display_name=request.display_name or party.display_name),
                 api_key_hash=hash_secret(api_key),
                 join_token_hash=join_token and hash_secret(join_token),
-                seller_key_hash=self.get_seller_key_hash(party.party_id),
+                seller_key_hash=_REVOKED_KEY_HASH if is_key_revoked else key_hash,
             )
             return _LogEntry(_build_action("admit_party", party.party_id, role=party.role), record)
 
@@ -200,7 +214,8 @@ class Directory:
 
     async def list_actions(self, cursor: str | None, limit: int) -> Page[OperatorAction]:
         """Return a page of the operator's actions, newest first."""
-        return await scan_page(self._store, _HISTORY_PREFIX, OperatorAction, cursor, limit)
+        page = await scan_page(self._store, _HISTORY_PREFIX, _HistoryEntry, cursor, limit)
+        return Page([entry.action for entry in page.items], page.next_cursor)
 
     async def _append_entry(self, build_entry: Callable[[], _LogEntry]) -> None:
         """Claim the next entry number, and rebuild the entry if another node claimed it first."""
@@ -239,7 +254,7 @@ def _build_action(action: str, target: str, **parameters: object) -> OperatorAct
 
 def _build_history_put(action: OperatorAction) -> Put:
     key = f"{_HISTORY_PREFIX}{action.created_at:017.6f}-{secrets.token_hex(4)}"
-    return Put(key, msgspec.msgpack.encode(action))
+    return Put(key, msgspec.msgpack.encode(_HistoryEntry(action)))
 
 
 def _build_log_key(number: int) -> str:

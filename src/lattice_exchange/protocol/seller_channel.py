@@ -83,7 +83,12 @@ def decode_frame(data: str | bytes) -> Frame:
 
 
 class Channel:
-    """One end of a connection. `serve` must be running for `request` to receive its reply."""
+    """One end of a connection. `serve` must be running for `request` to receive its reply.
+
+    Args:
+        throttle_frame: Awaited with the body's size of every frame but an expected reply, before
+            it is decoded. While it waits, nothing is read, which slows the peer down.
+    """
 
     def __init__(
         self,
@@ -91,7 +96,9 @@ class Channel:
         *,
         decode: Callable[[msgspec.Raw], Message] = decode_message,
         max_concurrent_requests: int = MAX_CONCURRENT_REQUESTS,
+        throttle_frame: Callable[[int], Awaitable[None]] | None = None,
     ) -> None:
+        self._throttle_frame = throttle_frame
         self._socket = socket
         self._decode = decode
         self._max_concurrent_requests = max_concurrent_requests
@@ -157,7 +164,8 @@ class Channel:
         """
         try:
             while True:
-                await self._dispatch(decode_frame(await self._socket.recv()), handler, on_error)
+                frame = decode_frame(await self._socket.recv())
+                await self._dispatch_frame(frame, handler, on_error)
         except ConnectionClosed:
             return
         finally:
@@ -168,27 +176,33 @@ class Channel:
             for task in self._handler_tasks:
                 task.cancel()
 
-    async def _dispatch(
+    async def _dispatch_frame(
         self, frame: Frame, handler: Handler, on_error: Callable[[Exception], None]
     ) -> None:
+        future = self._replies.get(frame.request_id) if frame.kind == "reply" else None
+        if future is not None and not future.done():
+            future.set_result(frame)
+            return
+        if self._throttle_frame is not None:
+            await self._throttle_frame(len(frame.body))
         if frame.kind == "reply":
-            future = self._replies.get(frame.request_id)
-            if future is not None and not future.done():
-                future.set_result(frame)
-        elif len(self._handler_tasks) >= self._max_concurrent_requests:
-            await self._reply(frame, Refusal(RefusalCode.RATE_LIMITED, retry_after_seconds=1.0))
+            return
+        if len(self._handler_tasks) >= self._max_concurrent_requests:
+            await self._send_reply(
+                frame, Refusal(RefusalCode.RATE_LIMITED, retry_after_seconds=1.0)
+            )
         else:
-            task = asyncio.create_task(self._handle(frame, handler, on_error))
+            task = asyncio.create_task(self._handle_frame(frame, handler, on_error))
             self._handler_tasks.add(task)
             task.add_done_callback(self._handler_tasks.discard)
 
-    async def _handle(
+    async def _handle_frame(
         self, frame: Frame, handler: Handler, on_error: Callable[[Exception], None]
     ) -> None:
         try:
             message = self._decode(frame.body)
         except LatticeError:
-            await self._reply(frame, Refusal(RefusalCode.INVALID_REQUEST))
+            await self._send_reply(frame, Refusal(RefusalCode.INVALID_REQUEST))
             return
         try:
             reply = await handler(message) or Refusal(RefusalCode.INVALID_REQUEST)
@@ -197,9 +211,9 @@ class Channel:
         except Exception as error:
             on_error(error)
             reply = Refusal(RefusalCode.INTERNAL_ERROR)
-        await self._reply(frame, reply)
+        await self._send_reply(frame, reply)
 
-    async def _reply(self, frame: Frame, reply: Message) -> None:
+    async def _send_reply(self, frame: Frame, reply: Message) -> None:
         if frame.kind != "request":
             return
         try:

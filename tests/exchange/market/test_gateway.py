@@ -3,21 +3,26 @@
 import asyncio
 from contextlib import asynccontextmanager
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from websockets.asyncio.client import connect
+from websockets.exceptions import ConnectionClosed
+from websockets.frames import CloseCode
 
 from lattice_exchange.exchange.background import run_in_background
-from lattice_exchange.exchange.sellers import gateway
+from lattice_exchange.exchange.sellers import gateway, token_bucket
 from lattice_exchange.exchange.sellers.relay_messages import AuditRequest, AuditVerdict
+from lattice_exchange.exchange.sellers.token_bucket import TokenBucket
 from lattice_exchange.protocol import certificates
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.api_operator import AdmissionRequest, PartyUpdate
 from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.protocol.seller_channel import Channel, RefusedError
 from lattice_exchange.protocol.tls import create_anonymous_context
+from lattice_exchange.seller.joining import join_market
 from lattice_exchange.store.base import StoreError
-from tests.exchange.market.harness import BUYER_ID, ScriptedSeller, run_with_market
+from tests.exchange.market.harness import BUDGET, BUYER_ID, ScriptedSeller, run_with_market
 
 
 @asynccontextmanager
@@ -77,11 +82,11 @@ async def test_malformed_frame_ends_only_that_connection(market):
 
     await seller.connection.wait_closed()
     await market.wait_for_reason(seller, "offline")
-    await market.wait_for_reason(other_seller, None)
+    assert (await other_seller.request(messages.Hello(), messages.Welcome)).commitment_id is None
 
 
 @run_with_market()
-async def test_join_token_certifies_one_key_and_revokes_the_previous_one(market):
+async def test_second_admission_revokes_the_key_at_once_and_its_token_certifies_one_key(market):
     seller = await market.add_seller()
     admission = await market.nodes[0].directory.admit_party(
         AdmissionRequest(seller.seller_id, "seller")
@@ -89,10 +94,13 @@ async def test_join_token_certifies_one_key_and_revokes_the_previous_one(market)
     new_files = certificates.get_tls_files(market.directory / "rejoined")
     key_file = Path(new_files.key_file)
 
+    await seller.connection.wait_closed()
+    with pytest.raises(ConnectionError):
+        await seller.connect()
+
     issued = await join_with_key(market, admission.join_token, key_file)
 
     assert issued.seller_id == seller.seller_id
-    await seller.connection.wait_closed()
     with pytest.raises(ConnectionError):
         await seller.connect()
     with pytest.raises(RefusedError, match="unauthenticated"):
@@ -102,6 +110,32 @@ async def test_join_token_certifies_one_key_and_revokes_the_previous_one(market)
     seller.tls = type(new_files)(seller.tls.ca_file, new_files.certificate_file, new_files.key_file)
     await seller.connect()
     await market.wait_for_reason(seller, None)
+
+
+@run_with_market()
+async def test_second_admission_can_keep_the_key(market):
+    seller = await market.add_seller()
+
+    request = AdmissionRequest(seller.seller_id, "seller", keeps_seller_key=True)
+    await market.nodes[0].directory.admit_party(request)
+
+    await seller.connect()
+    assert seller.welcome.schema_hash == market.schema.hash
+
+
+@run_with_market()
+async def test_each_token_gives_a_node_a_new_key_and_a_retry_does_not(market):
+    config, directory = market.nodes[0].config, market.directory / "clinic"
+    options = {"ca_file": Path(config.ca_file), "gateway_urls": [config.gateway_url]}
+    keys = []
+    for _ in range(2):
+        admission = await market.nodes[0].directory.admit_party(AdmissionRequest("s", "seller"))
+        for _ in range(2):
+            joined = await join_market(directory, token=admission.join_token, **options)
+            keys.append(await asyncio.to_thread(Path(joined.tls.key_file).read_bytes))
+
+    assert keys[0] == keys[1] != keys[2] == keys[3]
+    assert not any(keys[0] == path.read_bytes() for path in (directory / "tls").iterdir())
 
 
 @run_with_market()
@@ -158,6 +192,75 @@ async def test_request_flood_is_rate_limited(market):
     assert codes == {messages.RefusalCode.INVALID_REQUEST, messages.RefusalCode.RATE_LIMITED}
 
 
+@pytest.mark.parametrize(
+    ("kind", "message", "expected_token_count"),
+    [
+        ("notification", messages.Heartbeat(None, messages.Policy(), BUDGET), 1),
+        ("request", messages.Heartbeat(None, messages.Policy(), BUDGET), 1),
+        ("notification", messages.TrainingUpdate(bytes(2**20)), 5),
+        ("reply", messages.TrainingUpdate(bytes(2**20)), 5),
+    ],
+)
+@run_with_market()
+async def test_every_unsolicited_frame_is_charged_by_its_size(
+    market, monkeypatch, kind, message, expected_token_count
+):
+    seller = await market.add_seller()
+    seller.is_sending_heartbeats = False
+    await seller.request(messages.Hello(), messages.Welcome)
+    token_counts = []
+
+    async def record_tokens(_, token_count):
+        token_counts.append(token_count)
+
+    monkeypatch.setattr(TokenBucket, "wait_for_tokens", record_tokens)
+
+    await seller.channel.send(kind, 2**40, message)
+    await seller.request(messages.Hello(), messages.Welcome)
+
+    assert token_counts == pytest.approx([expected_token_count, 1], abs=0.01)
+
+
+def test_token_bucket_waits_for_what_exceeds_its_capacity(monkeypatch):
+    clock, delays = [0.0], []
+
+    async def record_delay(delay_seconds):
+        delays.append(delay_seconds)
+
+    monkeypatch.setattr(token_bucket, "time", SimpleNamespace(monotonic=lambda: clock[0]))
+    monkeypatch.setattr(token_bucket, "asyncio", SimpleNamespace(sleep=record_delay))
+    bucket = TokenBucket(tokens_per_second=10, capacity=100)
+
+    for clock[0], token_count in [(0, 100), (1, 30), (1_000, 150)]:
+        asyncio.run(bucket.wait_for_tokens(token_count))
+
+    assert delays == [2.0, 5.0]
+    assert not bucket.try_take_token()
+
+
+@run_with_market()
+async def test_oversized_policy_is_not_published(market):
+    seller = await market.add_seller()
+    await market.wait_for_reason(seller, None)
+    seller.is_sending_heartbeats = False
+
+    for buyer_ids in (("b",) * 2_001, ("b" * 65,)):
+        policy = messages.Policy(approved_buyer_ids=buyer_ids)
+        await seller.channel.notify(messages.Heartbeat(None, policy, BUDGET))
+    await seller.request(messages.Hello(), messages.Welcome)
+
+    assert market.nodes[0].presence.sellers[seller.seller_id].heartbeat.policy == seller.policy
+
+
+@run_with_market()
+async def test_too_many_pings_end_the_connection(market):
+    seller = await market.add_seller()
+
+    with pytest.raises(ConnectionClosed):  # noqa: PT012 (the closure may interrupt any ping)
+        for _ in range(100_000):
+            await (await seller.connection.ping())
+
+
 @run_with_market(node_count=2)
 async def test_every_node_follows_the_policy_silence_and_departure_of_a_seller(market):
     seller = await market.add_seller(node_index=0)
@@ -177,6 +280,7 @@ async def test_every_node_follows_the_policy_silence_and_departure_of_a_seller(m
     await market.wait_for_reason(seller, None)
     await seller.disconnect()
     await market.wait_for_reason(seller, "offline")
+    assert not (await market.get_status(seller)).online
 
 
 @run_with_market(node_count=2, presence_timeout_seconds=2.0)
@@ -203,4 +307,5 @@ async def test_node_without_the_store_disconnects_its_sellers(market, monkeypatc
     market.nodes[0].store.put_object = refuse_write
 
     await seller.connection.wait_closed()
+    assert seller.connection.close_code == CloseCode.ABNORMAL_CLOSURE
     await market.wait_for_reason(seller, "offline")

@@ -1,7 +1,7 @@
 """Seller certificates: the first one, renewals, and the check that one is still in force.
 
-Joining binds a seller ID to a public key. The gateway then accepts only that key, so a new join
-token revokes every certificate of the previous key without a revocation list.
+Joining binds a seller ID to a public key. The gateway then accepts only that key, so admitting
+the seller again revokes every certificate of that key without a revocation list.
 """
 
 import hashlib

@@ -20,6 +20,7 @@ from websockets.exceptions import ConnectionClosed
 from lattice_exchange.exchange.audits.possession import PossessionAuditor
 from lattice_exchange.exchange.node_context import NodeContext
 from lattice_exchange.exchange.sellers import relay_messages
+from lattice_exchange.exchange.sellers.connection import ANONYMOUS_FRAME_BYTES, GatewayConnection
 from lattice_exchange.exchange.sellers.credentials import SellerCredentials, hash_certificate_key
 from lattice_exchange.exchange.sellers.requests import SellerRequestHandler
 from lattice_exchange.exchange.sellers.router import (
@@ -31,17 +32,15 @@ from lattice_exchange.exchange.sellers.session import SellerSession, send_reques
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.seller_channel import Channel, RefusedError
 from lattice_exchange.protocol.seller_messages import (
-    MAX_FRAME_BYTES,
     Heartbeat,
     Join,
     Message,
     RefusalCode,
 )
-from lattice_exchange.protocol.tls import create_server_context, get_peer_identity
+from lattice_exchange.protocol.tls import create_server_context
 
 MONITOR_INTERVAL_SECONDS = 0.5
 
-_ANONYMOUS_FRAME_BYTES = 32 * 1024
 _JOIN_TIMEOUT_SECONDS = 30.0
 _DISCONNECT_SILENCE_SECONDS = 60.0
 # Longer than an election of the store, and well below the default audit timeout.
@@ -59,16 +58,6 @@ _websockets_logger = logging.getLogger(f"{__name__}.websockets")
 _websockets_logger.setLevel(logging.CRITICAL)
 
 
-class _MeteredConnection(ServerConnection):
-    """Notes the arrival of bytes, since heartbeats queue behind a large upload on a slow link."""
-
-    has_received_data = False
-
-    def data_received(self, data: bytes) -> None:
-        self.has_received_data = True
-        super().data_received(data)
-
-
 class Gateway:
     """Accepts connections and keeps `router.sessions` and this node's presence current."""
 
@@ -78,7 +67,7 @@ class Gateway:
         self._auditor = auditor
         self._credentials = SellerCredentials(node)
         self._requests = SellerRequestHandler(node, self._credentials, auditor)
-        self._connections: dict[SellerSession, _MeteredConnection] = {}
+        self._connections: dict[SellerSession, GatewayConnection] = {}
         self._roster_published_at = 0.0
         self._isolated_seconds = 0.0
 
@@ -91,13 +80,12 @@ class Gateway:
             ssl=create_server_context(get_node_tls_files(self._node), ssl.CERT_OPTIONAL),
             backlog=_LISTEN_BACKLOG,
             compression=None,
-            max_size=_ANONYMOUS_FRAME_BYTES,
+            max_size=ANONYMOUS_FRAME_BYTES,
             max_queue=2,
             ping_interval=None,  # Sellers send heartbeats, and nodes ping the nodes they dial.
             close_timeout=1.0,
             logger=_websockets_logger,
-            process_request=_raise_frame_limit,
-            create_connection=_MeteredConnection,
+            create_connection=GatewayConnection,
         )
 
     async def monitor_sessions(self) -> None:
@@ -108,7 +96,6 @@ class Gateway:
         upload_seconds = config.heartbeat_interval_seconds + 2 * MONITOR_INTERVAL_SECONDS
         for session, connection in self._connections.items():
             session.silent_seconds += MONITOR_INTERVAL_SECONDS
-            session.replenish_requests(MONITOR_INTERVAL_SECONDS)
             is_uploading = connection.has_received_data and session.silent_seconds > upload_seconds
             connection.has_received_data = False
             is_authorized = self._credentials.is_authorized(session.seller_id, session.key_hash)
@@ -132,35 +119,37 @@ class Gateway:
             self._isolated_seconds = 0.0
         return is_isolated
 
-    async def _serve_connection(self, connection: ServerConnection) -> None:
-        ssl_object = connection.transport.get_extra_info("ssl_object")
-        identity = None if ssl_object is None else get_peer_identity(ssl_object)
+    async def _serve_connection(self, server_connection: ServerConnection) -> None:
+        connection = cast(GatewayConnection, server_connection)
+        identity = connection.get_identity()
         try:
             if identity is None:
-                with suppress(TimeoutError):
-                    async with asyncio.timeout(_JOIN_TIMEOUT_SECONDS):
-                        channel = Channel(connection, max_concurrent_requests=1)
-                        await _serve_channel(channel, self._handle_join)
+                await self._serve_anonymous(connection)
             elif identity.role == "exchange":
                 await self._serve_peer(connection)
             elif identity.role == "seller":
-                certificate = x509.load_der_x509_certificate(ssl_object.getpeercert(True))
-                await self._serve_seller(
-                    cast(_MeteredConnection, connection), identity.name, certificate
-                )
+                await self._serve_seller(connection, identity.name)
         except LatticeError as error:
             _logger.warning("gateway_connection_refused", identity=identity, error=str(error))
         except Exception:
             _logger.exception("gateway_connection_failed", identity=identity)
 
-    async def _serve_seller(
-        self, connection: _MeteredConnection, seller_id: str, certificate: x509.Certificate
-    ) -> None:
-        key_hash = hash_certificate_key(certificate)
+    async def _serve_anonymous(self, connection: GatewayConnection) -> None:
+        channel = Channel(
+            connection, max_concurrent_requests=1, throttle_frame=connection.throttle_frame
+        )
+        with suppress(TimeoutError):
+            async with asyncio.timeout(_JOIN_TIMEOUT_SECONDS):
+                await _serve_channel(channel, self._handle_join)
+
+    async def _serve_seller(self, connection: GatewayConnection, seller_id: str) -> None:
+        encoded_certificate = connection.transport.get_extra_info("ssl_object").getpeercert(True)
+        key_hash = hash_certificate_key(x509.load_der_x509_certificate(encoded_certificate))
         await self._node.directory.refresh()
         if not self._credentials.is_authorized(seller_id, key_hash):
             raise LatticeError(ErrorCode.FORBIDDEN, "the seller or its key is not active")
-        session = SellerSession(self._node, seller_id, key_hash, Channel(connection))
+        channel = Channel(connection, throttle_frame=connection.throttle_frame)
+        session = SellerSession(self._node, seller_id, key_hash, channel)
         if (superseded := self._router.sessions.get(seller_id)) is not None:
             superseded.withdraw_presence()
             self._connections[superseded].transport.abort()
@@ -211,13 +200,6 @@ class Gateway:
 async def _send_pong(connection: ServerConnection) -> None:
     with suppress(ConnectionClosed):
         await connection.pong()
-
-
-def _raise_frame_limit(connection: ServerConnection, _: object) -> None:
-    """Allow large frames only from clients with a certificate, before any frame is read."""
-    ssl_object = connection.transport.get_extra_info("ssl_object")
-    if ssl_object is not None and get_peer_identity(ssl_object) is not None:
-        connection.protocol.max_message_size = MAX_FRAME_BYTES
 
 
 async def _serve_channel(

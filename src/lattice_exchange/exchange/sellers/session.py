@@ -8,6 +8,7 @@ import msgspec
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.node_context import NodeContext
 from lattice_exchange.exchange.sellers.presence import Presence
+from lattice_exchange.exchange.sellers.token_bucket import TokenBucket
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.seller_channel import Channel, RefusedError, ReplyT
 from lattice_exchange.protocol.seller_messages import (
@@ -70,19 +71,13 @@ class SellerSession:
         self.silent_seconds = 0.0
         self.is_audit_overdue = False
         self.is_closed = False
-        self._request_allowance = _MAX_REQUEST_BURST
+        self._request_tokens = TokenBucket(_REQUESTS_PER_SECOND, _MAX_REQUEST_BURST)
         self.tasks: KeyedTasks[None] = KeyedTasks(f"seller {seller_id}")
 
     def admit_request(self) -> None:
         """Take one request from the token bucket, since each may cost a write to the store."""
-        if self._request_allowance < 1:
+        if not self._request_tokens.try_take_token():
             raise RefusedError(RefusalCode.RATE_LIMITED, retry_after_seconds=1.0)
-        self._request_allowance -= 1
-
-    def replenish_requests(self, elapsed_seconds: float) -> None:
-        """Refill the token bucket for `elapsed_seconds`."""
-        allowance = self._request_allowance + _REQUESTS_PER_SECOND * elapsed_seconds
-        self._request_allowance = min(allowance, _MAX_REQUEST_BURST)
 
     def record_heartbeat(self, heartbeat: Heartbeat) -> None:
         """Publish the status in `heartbeat`, and mark the seller responsive."""
