@@ -1,20 +1,26 @@
 """Detection of tables that were made from the same records.
 
-Two independent samples of one population have class means that differ by sampling error. Copies,
-jittered copies, interpolations and draws from a fitted generator all keep the means of the records
-they were made from, so they differ by privacy noise and little else. A second test first removes
-the shift that is common to all classes, with which a copy could imitate another site.
+Two independent samples of one population have moments that differ by sampling error. Copies,
+jittered copies, interpolations and draws from a fitted generator all keep the class means of the
+records they were made from, so they differ by privacy noise and little else. A second test first
+removes the shift and scale common to all classes, with which a copy could imitate another site.
+Where the means agree but have too few entries to be significant, the covariances decide.
 """
 
-from collections.abc import Sequence
-from dataclasses import dataclass
-from typing import Self
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from dataclasses import replace
 
 import numpy as np
 
-from lattice_exchange.protocol.arrays import BoolArray, FloatArray
+from lattice_exchange.protocol.arrays import BoolArray, FloatArray, IntArray
+from lattice_exchange.valuation.fingerprints import (
+    Fingerprint,
+    MomentDifferences,
+    MomentEstimates,
+    build_fingerprint,
+)
 from lattice_exchange.valuation.moments import ClassMoments
-from lattice_exchange.valuation.profile import SellerProfile
+from lattice_exchange.valuation.sketch import NoisyMoments
 
 # The disagreement must be this many standard deviations below that of independent samples.
 _MIN_SIGNIFICANCE = 5.0
@@ -22,132 +28,143 @@ _MIN_SIGNIFICANCE = 5.0
 _MAX_SAMPLING_RATIO = 0.5
 # Pairs whose two largest classes disagree by this many times the expected variance are not tested.
 _MAX_CANDIDATE_RATIO = 2.0
-_MIN_VARIANCE = 1e-12
+# Below this precision of the means, their agreement is no reason to load the covariances.
+_MIN_MEAN_PRECISION = 1.0
+_MAX_ROW_COUNT = 256
+_MAX_PAIR_COUNT = 2_048
 
 
-@dataclass(frozen=True)
-class _MeanDifferences:
-    """The differences between the class means of pairs of tables.
+def find_copy_pairs(
+    means: MomentEstimates, new_indices: IntArray, get_fingerprint: Callable[[int], Fingerprint]
+) -> Iterator[tuple[int, int]]:
+    """Yield each pair of copies that includes a table at `new_indices`, lower index first.
 
-    Attributes:
-        values: Shape (class_count, pair_count, dimension).
-        is_shared: Shape (class_count, pair_count): whether both tables have the class.
-        noise_variances: What privacy noise adds to the variance of one entry of `values`.
-        sampling_variances: What sampling adds to it, if the tables are independent.
+    A pair's result depends on its two tables alone, so pairs of older tables need no new test.
+
+    Args:
+        means: The class means of all tables.
+        get_fingerprint: Returns the table at an index. It is called only if the means agree.
     """
-
-    values: FloatArray
-    is_shared: BoolArray
-    noise_variances: FloatArray
-    sampling_variances: FloatArray
-
-    def compute_ratios(self) -> tuple[FloatArray, FloatArray]:
-        """Return a statistic for each pair, and its standard error.
-
-        The statistic is the excess of the squared difference over the privacy noise, as a share of
-        the sampling variance: 0 for copies, and 1 or more for independent tables.
-        """
-        sampling = np.maximum(self.sampling_variances, _MIN_VARIANCE)
-        ratios = (np.mean(self.values**2, axis=2) - self.noise_variances) / sampling
-        signal_shares = sampling / (sampling + self.noise_variances)
-        precisions = self.is_shared * self.values.shape[2] / 2 * signal_shares**2
-        total_precisions = np.maximum(precisions.sum(axis=0), _MIN_VARIANCE)
-        return (precisions * ratios).sum(axis=0) / total_precisions, total_precisions**-0.5
-
-    def remove_common_shift(self) -> Self:
-        """Subtract from each pair's differences their precision-weighted mean over the classes."""
-        variances = np.maximum(self.noise_variances + self.sampling_variances, _MIN_VARIANCE)
-        weights = self.is_shared / variances
-        weights /= np.maximum(weights.sum(axis=0), _MIN_VARIANCE)
-
-        def propagate_variances(variances: FloatArray) -> FloatArray:
-            return np.asarray(variances * (1 - 2 * weights) + (weights**2 * variances).sum(axis=0))
-
-        return type(self)(
-            self.values - np.einsum("cp,cpd->pd", weights, self.values),
-            self.is_shared & (self.is_shared.sum(axis=0) > 1),
-            propagate_variances(self.noise_variances),
-            propagate_variances(self.sampling_variances),
+    for first, second in _iterate_candidates(means, new_indices):
+        differences = MomentDifferences.from_estimates(
+            means.select_tables(first), means.select_tables(second)
         )
-
-    def find_copies(self) -> BoolArray:
-        """Return the pairs that agree better than independent samples, up to a common shift."""
-        shifted_ratios, shifted_errors = self.remove_common_shift().compute_ratios()
-        # Removing the shift takes one class's degrees of freedom.
-        class_counts = np.maximum(self.is_shared.sum(axis=0), 2)
-        shifted_errors *= np.sqrt(class_counts / (class_counts - 1))
-        return _is_significant(*self.compute_ratios()) | _is_significant(
-            shifted_ratios, shifted_errors
-        )
+        for index in np.flatnonzero(_have_similar_means(differences)):
+            pair = int(first[index]), int(second[index])
+            if are_copies(*map(get_fingerprint, pair)):
+                yield min(pair), max(pair)
 
 
-def group_clones(profiles: Sequence[SellerProfile]) -> dict[str, str]:
+def group_clones(
+    copy_pairs: Iterable[tuple[str, str]], listing_sequences: Mapping[str, int]
+) -> dict[str, str]:
     """Map each later copy's seller ID to the ID of the first table listed with those records."""
-    ordered = sorted(profiles, key=lambda profile: (profile.listing_sequence, profile.seller_id))
-    if not ordered:
-        return {}
-    means = np.stack([profile.released_means for profile in ordered], axis=1)
-    counts = np.stack([profile.moments.counts for profile in ordered], axis=1)
-    noise = np.stack([profile.mean_variances for profile in ordered], axis=1)
-    sampling = np.stack([_compute_sampling_variances(p.moments) for p in ordered], axis=1)
-    is_candidate = _find_candidates(means, counts, noise + sampling)
-    originals: dict[str, str] = {}
-    for index, profile in enumerate(ordered):
-        candidates = np.flatnonzero(is_candidate[index, :index])
-        if not len(candidates):
-            continue
-        own = np.s_[:, index, None]
-        is_copy = _MeanDifferences(
-            means[:, candidates] - means[own],
-            (counts[:, candidates] > 0) & (counts[own] > 0),
-            noise[:, candidates] + noise[own],
-            sampling[:, candidates] + sampling[own],
-        ).find_copies()
-        if is_copy.any():
-            original_id = ordered[candidates[is_copy.argmax()]].seller_id
-            originals[profile.seller_id] = originals.get(original_id, original_id)
-    return originals
+    ordered_pairs = [
+        sorted(((listing_sequences[key], key) for key in pair), reverse=True) for pair in copy_pairs
+    ]
+    original_ids: dict[str, str] = {}
+    for (_, later_id), (_, earlier_id) in sorted(ordered_pairs):
+        original_ids.setdefault(later_id, original_ids.get(earlier_id, earlier_id))
+    return original_ids
 
 
-def is_reference_copy(profile: SellerProfile, reference: ClassMoments) -> bool:
-    """Return whether `profile` agrees with the reference set better than an independent sample.
+def are_copies(first: Fingerprint, second: Fingerprint) -> bool:
+    """Return whether two tables agree better than independent samples of one population."""
+    means = MomentDifferences.from_estimates(first.means, second.means)
+    covariances = MomentDifferences.from_estimates(first.covariances, second.covariances)
+    (covariance_ratio,), (covariance_precision,) = (
+        covariances.remove_shift_and_scale().compute_ratios()
+    )
+    covariance_precision /= max(first.anisotropy, second.anisotropy) ** 2
+    for (ratio,), (precision,) in _compute_mean_ratios(means):
+        shortfall = precision * (1 - ratio)
+        joint_shortfall = shortfall + covariance_precision * (1 - covariance_ratio)
+        significance = max(
+            shortfall / precision**0.5, joint_shortfall / (precision + covariance_precision) ** 0.5
+        )
+        if _is_similar(ratio, precision) and significance > _MIN_SIGNIFICANCE:
+            return True
+    return False
+
+
+def is_reference_copy(fingerprint: Fingerprint, reference: ClassMoments) -> bool:
+    """Return whether a table agrees with the reference set better than an independent sample.
 
     The reference set is small, so an unshifted copy has a noisy sketch, and less evidence is
     required for it.
     """
-    differences = _MeanDifferences(
-        (profile.released_means - reference.means)[:, None],
-        ((profile.moments.counts > 0) & (reference.counts > 0))[:, None],
-        profile.mean_variances[:, None],
-        _compute_sampling_variances(reference)[:, None],
+    zeros = np.zeros(len(reference.counts))
+    exact = NoisyMoments(reference.counts, reference.means, reference.covariances, zeros, zeros)
+    source = build_fingerprint(exact, reference)
+    # A copy may be inflated to any size, so its own sampling error is not counted.
+    table = replace(
+        fingerprint,
+        means=replace(fingerprint.means, sampling_variances=zeros[:, None]),
+        covariances=replace(fingerprint.covariances, sampling_variances=zeros[:, None]),
     )
-    (ratio,), (error,) = differences.compute_ratios()
-    return bool((ratio < _MAX_SAMPLING_RATIO and error < 1) or differences.find_copies()[0])
+    means = MomentDifferences.from_estimates(table.means, source.means)
+    return bool(_is_similar(*means.compute_ratios())[0]) or are_copies(table, source)
 
 
-def _find_candidates(means: FloatArray, counts: FloatArray, variances: FloatArray) -> BoolArray:
-    """Return whether each table (column) agrees with each table (row) on the row's largest classes.
+def _compute_mean_ratios(means: MomentDifferences) -> list[tuple[FloatArray, FloatArray]]:
+    return [means.compute_ratios(), means.remove_shift_and_scale().compute_ratios()]
 
-    The difference between two class means does not depend on a common shift.
+
+def _have_similar_means(means: MomentDifferences) -> BoolArray:
+    unshifted, shifted = _compute_mean_ratios(means)
+    return _is_similar(*unshifted) | _is_similar(*shifted)
+
+
+def _is_similar(ratios: FloatArray, precisions: FloatArray) -> BoolArray:
+    return np.asarray((ratios < _MAX_SAMPLING_RATIO) & (precisions > _MIN_MEAN_PRECISION))
+
+
+def _iterate_candidates(
+    means: MomentEstimates, new_indices: IntArray
+) -> Iterator[tuple[IntArray, IntArray]]:
+    """Yield batches of the pairs that pass `_screen_pairs` both ways, each pair once."""
+    is_untested = np.ones(means.counts.shape[1], bool)
+    for start in range(0, len(new_indices), _MAX_ROW_COUNT):
+        indices = new_indices[start : start + _MAX_ROW_COUNT]
+        new_means = means.select_tables(indices)
+        is_candidate = _screen_pairs(new_means, means) & _screen_pairs(means, new_means).T
+        for row, index in zip(is_candidate, indices, strict=True):
+            is_untested[index] = False
+            row &= is_untested
+        rows, columns = np.nonzero(is_candidate)
+        for offset in range(0, len(rows), _MAX_PAIR_COUNT):
+            batch = slice(offset, offset + _MAX_PAIR_COUNT)
+            yield indices[rows[batch]], columns[batch]
+
+
+def _screen_pairs(rows: MomentEstimates, columns: MomentEstimates) -> BoolArray:
+    """Return whether each table of `columns` agrees with each of `rows` on its largest classes.
+
+    The direction from one class mean to another depends on neither a shift nor a scale.
     """
-    table_count, dimension = means.shape[1:]
-    largest_classes = np.sort(np.argsort(counts, axis=0)[-2:], axis=0).T
-    is_candidate = np.empty((table_count, table_count), bool)
-    for first, second in np.unique(largest_classes, axis=0):
-        rows = np.flatnonzero((largest_classes == (first, second)).all(axis=1))
-        contrasts = (means[first] - means[second]).astype(np.float64)
-        margins = _MAX_CANDIDATE_RATIO * dimension * (variances[first] + variances[second])
-        limits = (np.vecdot(contrasts, contrasts) - margins) / 2
-        is_candidate[rows] = contrasts[rows] @ contrasts.T > limits[rows, None] + limits
-    is_candidate[np.count_nonzero(counts, axis=0) < 2] = True
+    class_count = len(rows.counts)
+    lower_classes, upper_classes = np.sort(np.argsort(rows.counts, axis=0)[-2:], axis=0)
+    pair_codes = lower_classes * class_count + upper_classes
+    is_candidate = np.empty((len(pair_codes), columns.counts.shape[1]), bool)
+    for pair_code in np.unique(pair_codes):
+        indices = np.flatnonzero(pair_codes == pair_code)
+        classes = divmod(pair_code, class_count)
+        row_directions, row_margins = _compute_directions(rows, classes, indices)
+        directions, margins = _compute_directions(columns, classes, slice(None))
+        squared_sines = 1 - (row_directions @ directions.T) ** 2
+        is_candidate[indices] = squared_sines < row_margins[:, None] + margins
     return is_candidate
 
 
-def _is_significant(ratios: FloatArray, errors: FloatArray) -> BoolArray:
-    return np.asarray((ratios < _MAX_SAMPLING_RATIO) & (1 - ratios > _MIN_SIGNIFICANCE * errors))
-
-
-def _compute_sampling_variances(moments: ClassMoments) -> FloatArray:
-    """Return the sampling variance of one entry of each class mean."""
-    variances: FloatArray = np.einsum("cii->c", moments.covariances) / moments.means.shape[1]
-    return variances / np.maximum(moments.counts, 1)
+def _compute_directions(
+    means: MomentEstimates, classes: tuple[int, int], tables: IntArray | slice
+) -> tuple[FloatArray, FloatArray]:
+    """Return unit vectors between two class means, and the squared angles that errors explain."""
+    first, second = ((label, tables) for label in classes)
+    contrasts = (means.values[first] - means.values[second]).astype(np.float64)
+    squared_norms = np.vecdot(contrasts, contrasts) + 1e-30
+    variances = means.variances
+    errors = contrasts.shape[1] * (variances[first] + variances[second]) / squared_norms
+    has_both = (means.counts[first] > 0) & (means.counts[second] > 0)
+    margins = np.where(has_both, _MAX_CANDIDATE_RATIO * errors, np.inf)
+    return contrasts / np.sqrt(squared_norms)[:, None], margins

@@ -46,10 +46,15 @@ def compute_distance(first: Embedding, second: Embedding, class_shares: FloatArr
     Raises:
         LatticeError: `numerical_failure` if the result is not finite.
     """
-    products = np.vecdot(first.points, second.points)
-    squared_distance = float(
-        class_shares @ (first.squared_norms + second.squared_norms - 2 * products)
+    return float(compute_distances(first, second, class_shares))
+
+
+def compute_distances(stacked: Embedding, other: Embedding, class_shares: FloatArray) -> FloatArray:
+    """Apply `compute_distance` to embeddings that are `stacked` along leading axes."""
+    products = np.vecdot(stacked.points, other.points)
+    squared_distances = np.vecdot(
+        stacked.squared_norms + other.squared_norms - 2 * products, class_shares
     )
-    if not np.isfinite(squared_distance):
+    if not np.isfinite(squared_distances).all():
         raise LatticeError(ErrorCode.NUMERICAL_FAILURE, "the Wasserstein distance is not finite")
-    return float(np.sqrt(max(squared_distance, 0.0)))
+    return np.asarray(np.sqrt(np.maximum(squared_distances, 0.0)))

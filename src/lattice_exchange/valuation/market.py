@@ -1,15 +1,24 @@
 """The listed sellers, and the evidence that concerns more than one of them."""
 
 import statistics
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence, Set
 from dataclasses import dataclass
+from functools import cached_property
 from typing import get_args
 
+import numpy as np
+
+from lattice_exchange.protocol.arrays import IntArray
 from lattice_exchange.protocol.specs import ModelKind
-from lattice_exchange.valuation.clones import group_clones, is_reference_copy
+from lattice_exchange.valuation.clones import find_copy_pairs, group_clones
 from lattice_exchange.valuation.context import MarketContext
+from lattice_exchange.valuation.fingerprints import MomentEstimates
 from lattice_exchange.valuation.pilots import PilotResult
 from lattice_exchange.valuation.profile import PilotCurve, SellerProfile
+from lattice_exchange.valuation.profile_blocks import ProfileBlock, split_into_blocks
+
+CopyPairs = frozenset[tuple[str, str]]
+"""Pairs of sellers whose tables were made from the same records, each in the order of the IDs."""
 
 
 @dataclass(frozen=True)
@@ -17,7 +26,8 @@ class MarketSummary:
     """Relations between sellers.
 
     Attributes:
-        original_ids: For each detected copy, the seller that listed those records first.
+        original_ids: For each detected copy, in listing order, the seller that listed those
+            records first.
         reference_copy_ids: Sellers whose table was made from the public reference set.
         max_reserve_gains: The median gain on the operator's task, by model kind. That task is cut
             from public data, so no seller can raise its reserve above the median by imitating it.
@@ -32,10 +42,26 @@ class MarketSummary:
 
 @dataclass(frozen=True)
 class Market:
-    """A snapshot of the evidence. `profiles` is keyed by seller ID."""
+    """A snapshot of the evidence.
+
+    Attributes:
+        profiles: Keyed by seller ID. A lookup may load a file, so work on all sellers uses
+            `blocks`, which hold each of them once.
+    """
 
     profiles: Mapping[str, SellerProfile]
     summary: MarketSummary
+    blocks: Sequence[ProfileBlock]
+
+    @cached_property
+    def seller_ids(self) -> list[str]:
+        """All sellers, in the order of `blocks`."""
+        return _list_seller_ids(self.blocks)
+
+    @cached_property
+    def seller_ranks(self) -> IntArray:
+        """The rank of each of `seller_ids` by ID, which breaks ties alike on every node."""
+        return np.argsort(np.argsort(self.seller_ids))
 
     def get_reserve_gain(self, seller_id: str, kind: ModelKind) -> float:
         """Return the gain that sets the reserve price of `seller_id` for a model of `kind`."""
@@ -48,21 +74,60 @@ def build_market(
     profiles: Mapping[str, SellerProfile] | Iterable[SellerProfile],
     joint_pilots: Sequence[PilotResult],
 ) -> Market:
-    """Detect copies among `profiles` and decode the pilots that are evidence."""
+    """Build a whole market in memory. A node applies the same steps to what has changed."""
     listed = list(profiles.values() if isinstance(profiles, Mapping) else profiles)
-    summary = MarketSummary(
-        original_ids=group_clones(listed),
-        reference_copy_ids=frozenset(
-            profile.seller_id
-            for profile in listed
-            if is_reference_copy(profile, context.reference_table_moments)
+    profiles_by_id = {profile.seller_id: profile for profile in listed}
+    blocks = list(map(ProfileBlock.from_profiles, split_into_blocks(listed)))
+    copy_pairs = update_copy_pairs(frozenset(), profiles_by_id.keys(), profiles_by_id, blocks)
+    return Market(profiles_by_id, summarize_market(blocks, copy_pairs, joint_pilots), blocks)
+
+
+def update_copy_pairs(
+    previous_pairs: CopyPairs,
+    changed_ids: Set[str],
+    profiles: Mapping[str, SellerProfile],
+    blocks: Sequence[ProfileBlock],
+) -> CopyPairs:
+    """Test the sellers that were added or changed against all, and forget those that were removed.
+
+    Args:
+        changed_ids: All sellers that were added, changed or removed since `previous_pairs`.
+    """
+    kept_pairs = frozenset(filter(changed_ids.isdisjoint, previous_pairs))
+    seller_ids = _list_seller_ids(blocks)
+    new_indices = np.flatnonzero([seller_id in changed_ids for seller_id in seller_ids])
+    if not len(new_indices):
+        return kept_pairs
+    index_pairs = find_copy_pairs(
+        MomentEstimates.concatenate_tables([block.means for block in blocks]),
+        new_indices,
+        lambda index: profiles[seller_ids[index]].fingerprint,
+    )
+    id_pairs = ((seller_ids[first], seller_ids[second]) for first, second in index_pairs)
+    return kept_pairs | {(min(pair), max(pair)) for pair in id_pairs}
+
+
+def summarize_market(
+    blocks: Sequence[ProfileBlock], copy_pairs: CopyPairs, joint_pilots: Sequence[PilotResult]
+) -> MarketSummary:
+    """Group the copies, and decode the pilots that are evidence."""
+    sequences = (sequence for block in blocks for sequence in block.listing_sequences)
+    return MarketSummary(
+        original_ids=group_clones(
+            copy_pairs, dict(zip(_list_seller_ids(blocks), sequences, strict=True))
         ),
+        reference_copy_ids=frozenset().union(*(block.reference_copy_ids for block in blocks)),
         max_reserve_gains={
-            kind: statistics.median([p.operator_gains[kind] for p in listed] or [0.0])
+            kind: statistics.median(
+                [gain for block in blocks for gain in block.operator_gains[kind]] or [0.0]
+            )
             for kind in get_args(ModelKind)
         },
         joint_pilots=tuple(
             PilotCurve.from_result(result) for result in joint_pilots if result.checkpoints
         ),
     )
-    return Market({profile.seller_id: profile for profile in listed}, summary)
+
+
+def _list_seller_ids(blocks: Sequence[ProfileBlock]) -> list[str]:
+    return [seller_id for block in blocks for seller_id in block.seller_ids]

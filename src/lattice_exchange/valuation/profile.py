@@ -10,8 +10,10 @@ import numpy as np
 from lattice_exchange.models.network import Architecture, compute_logits
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.specs import ModelKind
+from lattice_exchange.valuation.clones import is_reference_copy
 from lattice_exchange.valuation.context import MarketContext
 from lattice_exchange.valuation.distance import Embedding, embed_moments
+from lattice_exchange.valuation.fingerprints import Fingerprint, build_fingerprint
 from lattice_exchange.valuation.gaussian import SiteDensity
 from lattice_exchange.valuation.moments import ClassMoments
 from lattice_exchange.valuation.operator_task import OperatorTask
@@ -55,8 +57,8 @@ class SellerProfile:
     Attributes:
         evidence_id: Changes whenever any other field does.
         row_count: The audited size.
-        released_means: Class means before shrinkage, for clone detection.
-        mean_variances: The privacy noise variance of one entry of each class's released mean.
+        fingerprint: The moments before shrinkage, for clone detection.
+        is_reference_copy: Whether the table was made from the public reference set.
         linear_weights: The logistic surrogate of this seller.
         operator_gains: The gain on the operator's task, in points, by the kind of model sold: that
             surrogate's, or for the MLP the better of it and the pilot.
@@ -68,8 +70,8 @@ class SellerProfile:
     evidence_id: str
     row_count: int
     moments: ClassMoments
-    released_means: FloatArray
-    mean_variances: FloatArray
+    fingerprint: Fingerprint
+    is_reference_copy: bool
     embedding: Embedding
     density: SiteDensity
     linear_weights: FloatArray
@@ -95,6 +97,7 @@ def build_seller_profile(
     """
     noisy = decode_sketch(sketch)
     moments = denoise_moments(noisy, prior.moments)
+    fingerprint = build_fingerprint(noisy, moments)
     operator_task = context.operator_task
     weights = train_surrogate(moments, operator_task.train, operator_task.baseline_weights)
     solo_results = sorted(
@@ -111,8 +114,8 @@ def build_seller_profile(
         evidence_id=f"{commitment_id}-{digest.hexdigest()[:16]}",
         row_count=sketch.credited_row_count,
         moments=moments,
-        released_means=noisy.means,
-        mean_variances=noisy.mean_variances,
+        fingerprint=fingerprint,
+        is_reference_copy=is_reference_copy(fingerprint, context.reference_table_moments),
         embedding=embed_moments(moments),
         density=SiteDensity.from_moments(moments),
         linear_weights=weights,
