@@ -77,10 +77,6 @@ async def hold_payment(ledger, quote_id="quote", **overrides):
     return await ledger.hold_payment(quote_id=quote_id, **fields | overrides)
 
 
-async def list_accounts(store):
-    return [document.decode(Account) for document in await store.scan(keys.ACCOUNT_PREFIX)]
-
-
 async def assert_refused(call, expected_code):
     with pytest.raises(LatticeError) as raised:
         await call
@@ -101,7 +97,7 @@ async def test_credits_are_locked_until_delivery_and_refund_is_new_entry(ledger,
     for _ in range(2):
         await ledger.release_credits(PAYMENT_ID, {"y": 20})
         await ledger.withdraw("seller:y", 45, idempotency_key="payout")
-    assert await list_accounts(store) == [
+    assert await ledger.list_accounts() == [
         Account(BUYER, 920),
         Account("seller:x", 30),
         Account("seller:y", 5),
@@ -137,14 +133,14 @@ async def test_two_nodes_cannot_overdraw_one_buyer(ledger, other_ledger):
     assert await ledger.get_account(BUYER) == Account(BUYER, 0, held_cents=1000)
 
 
-async def test_replacement_refuses_hold_and_voids_held_payment(ledger, other_ledger, store):
+async def test_replacement_refuses_hold_and_voids_held_payment(ledger, other_ledger):
     await hold_payment(ledger)
     await other_ledger.list_commitment("y", "y2")
 
     await assert_refused(hold_payment(ledger, "later"), ErrorCode.COMMITMENT_REPLACED)
     payment = await ledger.settle_payment(PAYMENT_ID, AUDITED_IDS)
     assert (payment.status, payment.void_reason) == (PaymentStatus.VOIDED, "commitment_replaced")
-    assert await list_accounts(store) == [Account(BUYER, 1000)]
+    assert await ledger.list_accounts() == [Account(BUYER, 1000)]
 
 
 async def test_commitment_version_must_rise(ledger):
@@ -228,6 +224,16 @@ async def test_node_stops_when_store_loses_confirmed_entry(ledger, store):
 
     with pytest.raises(StoreError, match="lacks journal entry 3"):
         await hold_payment(ledger)
+
+
+async def test_catalogue_is_refused_after_store_goes_back(ledger, store):
+    old_head = await store.get(keys.HEAD_KEY)
+    await ledger.list_commitment("x", "x2")
+    await ledger.get_catalogue()
+    await store.run_transaction(RawChanges(RowChanges(updates={keys.HEAD_KEY: old_head.value})))
+
+    with pytest.raises(StoreError, match="lacks journal entry 4"):
+        await ledger.get_catalogue()
 
 
 @pytest.mark.parametrize(

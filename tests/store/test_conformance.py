@@ -78,6 +78,7 @@ async def test_scan_is_ordered_and_stays_within_prefix(store):
     assert await list_keys(store, "p/", after="p/a", limit=2, reverse=True) == ["p/B", "p/%"]
     assert await list_keys(store, "p/", after="a") == keys
     assert await list_keys(store, "p/", after="z") == []
+    assert await list_keys(store, "p/", limit=0) == []
     assert [document.key async for document in store.iterate("p/", page_size=2)] == keys
 
 

@@ -1,11 +1,26 @@
 import asyncio
+import os
+import subprocess
+import sys
+from pathlib import Path
 
 import pytest
 from pymongo import AsyncMongoClient
 from pymongo.errors import ServerSelectionTimeoutError
 
+from lattice_exchange.protocol.certificates import CertificateAuthority
+from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.simulation.cluster.ports import LOOPBACK_HOST, reserve_port
-from lattice_exchange.store.mongodb_client import limit_driver_calls
+from lattice_exchange.store.base import StoreError
+from lattice_exchange.store.config import MongoConfig, open_store
+from lattice_exchange.store.mongodb_client import (
+    DATABASE_NAME,
+    FORMAT_COLLECTION_NAME,
+    REPLICA_SET_NAME,
+    create_client,
+    run_driver_call,
+)
+from lattice_exchange.store.replication import server
 
 HANG_TIMEOUT_SECONDS = 60
 
@@ -15,8 +30,7 @@ async def test_repeated_cancellation_during_server_selection_leaves_client_usabl
     client = AsyncMongoClient(LOOPBACK_HOST, reserve_port())
 
     async def ping_absent_server(timeout_seconds):
-        with limit_driver_calls(timeout_seconds):
-            await client.admin.command("ping")
+        await run_driver_call(client.admin.command("ping"), timeout_seconds)
 
     tasks = [asyncio.create_task(ping_absent_server(HANG_TIMEOUT_SECONDS)) for _ in range(20)]
     await asyncio.sleep(0.2)
@@ -29,3 +43,56 @@ async def test_repeated_cancellation_during_server_selection_leaves_client_usabl
         async with asyncio.timeout(HANG_TIMEOUT_SECONDS):
             await ping_absent_server(0.1)
     await client.close()
+
+
+@pytest.mark.anyio
+async def test_unknown_store_version_is_refused_by_reads_and_writes(replica_set):
+    config = replica_set.store_config
+    async with create_client(config.addresses, config.tls, replicaSet=REPLICA_SET_NAME) as client:
+        formats = client[DATABASE_NAME][FORMAT_COLLECTION_NAME]
+        await formats.update_one({}, {"$inc": {"format_version": 1}})
+        store = await open_store(config)
+        errors = await asyncio.gather(store.get("a"), store.put("a", b""), return_exceptions=True)
+        await formats.update_one({}, {"$inc": {"format_version": -1}})
+
+    assert [error.code for error in errors] == [ErrorCode.UNSUPPORTED_VERSION] * 2
+    assert await store.get("a") is None
+    await store.close()
+
+
+@pytest.mark.anyio
+@pytest.mark.parametrize(
+    ("is_foreign", "expected_cause"), [(True, "TLS failed"), (False, "client certificate")]
+)
+async def test_certificate_failure_is_not_reported_as_an_outage(
+    replica_set, tmp_path, is_foreign, expected_cause
+):
+    authority_directory = tmp_path if is_foreign else replica_set.directory / "authority"
+    authority = CertificateAuthority.load_or_create(authority_directory)
+    tls = authority.issue_files(tmp_path / "client", "exchange", "unknown-client")
+    store = await open_store(MongoConfig(replica_set.store_config.addresses, tls, 3.0))
+
+    with pytest.raises(StoreError, match=expected_cause):
+        await store.get("a")
+    await store.close()
+
+
+@pytest.mark.anyio
+async def test_scan_waits_for_the_time_of_every_acknowledged_write(replica_set):
+    reader, writer = [await open_store(replica_set.store_config) for _ in range(2)]
+    async with writer._client.start_session() as session:
+        await writer._collection.insert_one({"_id": "key", "value": b""}, session=session)
+        write_time = session.operation_time
+    async with reader._client.start_session() as session:
+        await reader._advance_to_present(session)
+        assert session.operation_time > write_time
+    await asyncio.gather(reader.close(), writer.close())
+
+
+def test_server_is_not_bound_by_the_soft_descriptor_limit():
+    script = Path(server.__file__).with_name("exec_child.py")
+    command = f'ulimit -Sn 64; exec "$0" {script} {os.getpid()} sh -c "ulimit -Sn; ulimit -Hn"'
+    output = subprocess.check_output(["sh", "-c", command, sys.executable], text=True)
+
+    soft_limit, hard_limit = output.split()
+    assert soft_limit == hard_limit

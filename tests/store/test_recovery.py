@@ -79,7 +79,8 @@ def test_minority_refuses_reads_and_writes(replica_set):
         for follower in followers:
             replica_set.pause(follower)
         # The leader has not yet noticed, and could answer all of these from its own disk.
-        calls = [store.get(key), store.put_if_absent(key, b""), store.delete("absent")]
+        calls = [store.get(key), store.scan(""), store.get_many([key, "absent"])]
+        calls += [store.put_if_absent(key, b""), store.delete("absent")]
         *errors, status = await asyncio.gather(*calls, store.get_status(), return_exceptions=True)
         await store.close()
         return errors, status
@@ -90,7 +91,7 @@ def test_minority_refuses_reads_and_writes(replica_set):
 
     assert all(isinstance(error, StoreError) for error in errors)
     assert [error.code for error in errors] == [
-        ErrorCode.UNAVAILABLE,
+        *[ErrorCode.UNAVAILABLE] * 3,
         *[ErrorCode.OUTCOME_UNKNOWN] * 2,
     ]
     assert not status.is_available

@@ -10,7 +10,13 @@ from pymongo.errors import OperationFailure
 from lattice_exchange.protocol.certificates import CertificateAuthority, get_tls_files
 from lattice_exchange.store.mongodb_client import REPLICA_SET_NAME, create_client
 from lattice_exchange.store.replication.config import load_replica_config
-from lattice_exchange.store.replication.messages import GetStatus, Phase, ReplicationError
+from lattice_exchange.store.replication.messages import (
+    GetStatus,
+    JoinRound,
+    Phase,
+    ReplicationError,
+    RoundId,
+)
 from lattice_exchange.store.replication.provisioning import provision_replica_set
 from lattice_exchange.store.replication.transport import SupervisorClient
 from tests.support.replica_set import create_loopback_endpoints, run_replica_set
@@ -102,6 +108,16 @@ def test_supervisor_refuses_certificates_of_other_roles_and_authorities(replica_
         client = SupervisorClient(msgspec.structs.replace(config, tls=tls))
         with pytest.raises(ReplicationError, match="did not answer"):
             asyncio.run(client.send_request(0, GetStatus()))
+
+
+def test_supervisor_ignores_a_request_of_an_unknown_version(replica_set):
+    index = replica_set.find_follower()
+    client = SupervisorClient(load_replica_config(replica_set.files.replica_config_files[0]))
+
+    with pytest.raises(ReplicationError):
+        asyncio.run(client.send_request(index, JoinRound(RoundId(0, "nonce"), format_version=2)))
+
+    assert replica_set.get_statuses()[index].round_id is None
 
 
 @pytest.mark.anyio

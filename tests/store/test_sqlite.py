@@ -5,8 +5,9 @@ import subprocess
 import sys
 
 import pytest
+from filelock import FileLock
 
-from lattice_exchange.protocol.errors import ErrorCode
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.base import StoreError
 from lattice_exchange.store.sqlite import SqliteStore
 
@@ -54,8 +55,25 @@ async def test_held_lock_times_out_writes_but_not_reads(tmp_path):
     assert raised.value.code is ErrorCode.OUTCOME_UNKNOWN
 
 
+async def test_checkpoints_and_commits_of_all_processes_share_one_lock(tmp_path):
+    """SQLite's own lock does not cover a checkpoint, which the WAL-reset bug requires."""
+    (tmp_path / "link.sqlite3").symlink_to(tmp_path / "store.sqlite3")
+    store = await SqliteStore.open(tmp_path / "link.sqlite3", timeout_seconds=0.05)
+    with FileLock(tmp_path / "store.sqlite3.lock"), pytest.raises(StoreError):
+        await store.put("a", b"")
+    await store.put("b", b"")
+    assert [document.key for document in await store.scan("")] == ["b"]
+    await store.close()
+
+
+async def test_file_that_is_not_a_database_is_refused(tmp_path):
+    (tmp_path / "store.sqlite3").write_text("features,label\n" * 100)
+    with pytest.raises(StoreError, match="not a database"):
+        await SqliteStore.open(tmp_path / "store.sqlite3")
+
+
 async def test_newer_format_is_refused(tmp_path):
     with contextlib.closing(sqlite3.connect(tmp_path / "store.sqlite3")) as connection:
         connection.execute("PRAGMA user_version = 2")
-    with pytest.raises(StoreError, match="format version 2"):
+    with pytest.raises(LatticeError, match="format version 2"):
         await SqliteStore.open(tmp_path / "store.sqlite3")

@@ -1,8 +1,11 @@
 """Linearizable reads of all current commitments that transfer only the changes."""
 
 from lattice_exchange.ledger import keys
+from lattice_exchange.ledger.reader import LedgerReader
+from lattice_exchange.ledger.state import describe_lost_entry
 from lattice_exchange.ledger.types import Catalogue, Listing
-from lattice_exchange.store.base import Store
+from lattice_exchange.protocol.errors import ErrorCode
+from lattice_exchange.store.base import Store, StoreError
 from lattice_exchange.store.batching import Batcher
 
 _PAGE_SIZE = 2000
@@ -13,13 +16,17 @@ class CatalogueReader:
 
     A change atomically deletes the seller's catalogue row and inserts one with a higher key than
     all others. A scan that reaches the end has therefore seen every seller's latest row as of that
-    instant, even if rows moved while it ran. It takes no lock.
+    instant, even if rows moved while it ran. It takes no lock, and is skipped while the head row
+    shows no change.
     """
 
     def __init__(self, store: Store) -> None:
         self._store = store
+        self._reader = LedgerReader(store)
         self._catalogue = Catalogue(version=0, listings={})
-        self._batcher: Batcher[None, Catalogue] = Batcher(self._refresh, max_batch_size=10_000)
+        self._batcher: Batcher[None, Catalogue] = Batcher(
+            self._refresh_catalogue, max_batch_size=10_000
+        )
 
     async def get_catalogue(self) -> Catalogue:
         """Return the commitments that were listed at some instant during this call."""
@@ -29,8 +36,11 @@ class CatalogueReader:
         """Cancel the pending reads."""
         await self._batcher.close()
 
-    async def _refresh(self, requests: list[None]) -> list[Catalogue]:
-        if changes := await self._read_changes():
+    async def _refresh_catalogue(self, requests: list[None]) -> list[Catalogue]:
+        version = (await self._reader.get_head()).catalogue_version
+        if version < self._catalogue.version:
+            raise StoreError(ErrorCode.UNAVAILABLE, describe_lost_entry(self._catalogue.version))
+        if version > self._catalogue.version and (changes := await self._read_changes()):
             latest = {**self._catalogue.listings, **{item.seller_id: item for item in changes}}
             listings = {seller_id: item for seller_id, item in latest.items() if item.is_listed}
             self._catalogue = Catalogue(changes[-1].change_sequence, listings)

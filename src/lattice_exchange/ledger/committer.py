@@ -4,7 +4,12 @@ from collections.abc import Callable, Mapping, Sequence
 from typing import TypeVar, cast
 
 from lattice_exchange.ledger import keys
-from lattice_exchange.ledger.state import Command, LedgerState, hash_journal_entry
+from lattice_exchange.ledger.state import (
+    Command,
+    LedgerState,
+    describe_lost_entry,
+    hash_journal_entry,
+)
 from lattice_exchange.ledger.types import LedgerHead
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.base import RowChanges, Store, StoreError
@@ -63,11 +68,7 @@ class CommandBatch:
         if confirmed.journal_sequence and (
             encoded_entry is None or hash_journal_entry(encoded_entry) != confirmed.journal_hash
         ):
-            raise StoreError(
-                ErrorCode.UNAVAILABLE,
-                f"the store lacks journal entry {confirmed.journal_sequence}, which it confirmed "
-                "earlier; if it was restored from a backup, restart this node",
-            )
+            raise StoreError(ErrorCode.UNAVAILABLE, describe_lost_entry(confirmed.journal_sequence))
 
 
 class Committer:

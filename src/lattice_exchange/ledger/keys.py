@@ -23,25 +23,25 @@ def build_sequence_key(prefix: str, sequence: int) -> str:
 
 def build_idempotency_key(account_id: str, idempotency_key: str) -> str:
     """Return the key of the stored outcome of an account's request."""
-    return f"{TRANSACTION_PREFIX}idempotency/{_escape(account_id)}/{idempotency_key}"
+    return f"{TRANSACTION_PREFIX}idempotency/{_escape_identifier(account_id)}/{idempotency_key}"
 
 
 def build_retired_key(seller_id: str, commitment_id: str) -> str:
     """Return the key of the marker that keeps a replaced commitment from being listed again."""
-    return f"{TRANSACTION_PREFIX}retired/{_escape(seller_id)}/{commitment_id}"
+    return f"{TRANSACTION_PREFIX}retired/{_escape_identifier(seller_id)}/{commitment_id}"
 
 
 def build_statement_prefix(account_id: str) -> str:
     """Return the prefix of an account's statement log."""
-    return f"{TRANSACTION_PREFIX}statement/{_escape(account_id)}/"
+    return f"{TRANSACTION_PREFIX}statement/{_escape_identifier(account_id)}/"
 
 
 def build_history_prefix(buyer_id: str | None) -> str:
     """Return the prefix of the payment log of one buyer, or of all buyers for None."""
     if buyer_id is None:
         return f"{TRANSACTION_PREFIX}history/"
-    return f"{TRANSACTION_PREFIX}buyer-history/{_escape(buyer_id)}/"
+    return f"{TRANSACTION_PREFIX}buyer-history/{_escape_identifier(buyer_id)}/"
 
 
-def _escape(identifier: str) -> str:
+def _escape_identifier(identifier: str) -> str:
     return quote(identifier, safe=":")

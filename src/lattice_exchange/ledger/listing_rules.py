@@ -98,6 +98,7 @@ def _store_listing(state: LedgerState, previous: Listing | None, listing: Listin
     if listing.delisting_reason is not None:
         details["reason"] = listing.delisting_reason
     kind = EntryKind.LISTING if listing.is_listed else EntryKind.DELISTING
+    state.head.catalogue_version = listing.change_sequence
     state.append_entry(kind, listing.seller_id, details=details)
     state.put(keys.LISTING_PREFIX + listing.seller_id, listing)
     if previous is not None:

@@ -43,6 +43,10 @@ class LedgerReader:
         account = await self._store.get_object(keys.ACCOUNT_PREFIX + account_id, Account)
         return account or Account(account_id)
 
+    async def list_accounts(self) -> list[Account]:
+        """Return every account that was ever used. The balances are not one snapshot."""
+        return [item.decode(Account) async for item in self._store.iterate(keys.ACCOUNT_PREFIX)]
+
     async def get_listing(self, seller_id: str) -> Listing | None:
         """Return the latest commitment of `seller_id`, listed or delisted."""
         return await self._store.get_object(keys.LISTING_PREFIX + seller_id, Listing)

@@ -48,6 +48,14 @@ def decode_head(encoded_head: bytes | None) -> LedgerHead:
     return head
 
 
+def describe_lost_entry(sequence: int) -> str:
+    """Return the refusal of a node whose store has gone back to before entry `sequence`."""
+    return (
+        f"the store lacks journal entry {sequence}, which it confirmed earlier; "
+        "after a restore or a forced recovery, restart this node"
+    )
+
+
 def apply_posting(account: Account, posting: Posting) -> Account:
     """Return `account` after `posting`."""
     updated = Account(

@@ -203,12 +203,14 @@ class LedgerHead(msgspec.Struct):
     Attributes:
         format_version: The version of every ledger row.
         is_restoring: Whether the restore of a backup that ends at `journal_hash` is incomplete.
+        catalogue_version: Journal sequence of the latest listing or delisting.
     """
 
     format_version: int = LEDGER_FORMAT_VERSION
     is_restoring: bool = False
     journal_sequence: int = 0
     journal_hash: str = GENESIS_HASH
+    catalogue_version: int = 0
     is_paused: bool = False
     deposited_cents: int = 0
     withdrawn_cents: int = 0

@@ -174,6 +174,8 @@ class _Verifier:
                 head.voided_count += 1
             case EntryKind.REFUND:
                 head.refunded_cents += entry.postings[0].available_cents
+            case EntryKind.LISTING | EntryKind.DELISTING:
+                head.catalogue_version = entry.sequence
             case EntryKind.PAUSE:
                 head.is_paused = entry.details["state"] == "paused"
 

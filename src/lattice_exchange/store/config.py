@@ -5,18 +5,32 @@ from pathlib import Path
 import msgspec
 
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.formats import require_format_version
 from lattice_exchange.protocol.tls import TlsFiles
 from lattice_exchange.store.base import Store
 
+STORE_CONFIG_FORMAT_VERSION = 1
 
-class SqliteConfig(msgspec.Struct, frozen=True, tag="sqlite", tag_field="kind"):
+
+class _StoreSettings(
+    msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, tag_field="kind"
+):
+    format_version: int = STORE_CONFIG_FORMAT_VERSION
+
+    def __post_init__(self) -> None:
+        require_format_version(
+            "the store's configuration", self.format_version, STORE_CONFIG_FORMAT_VERSION
+        )
+
+
+class SqliteConfig(_StoreSettings, frozen=True, tag="sqlite"):
     """One SQLite file, which several processes on one machine may share."""
 
     path: str
     timeout_seconds: float = 10.0
 
 
-class MongoConfig(msgspec.Struct, frozen=True, tag="mongodb", tag_field="kind"):
+class MongoConfig(_StoreSettings, frozen=True, tag="mongodb"):
     """A replica set of three supervised MongoDB servers.
 
     Attributes:

@@ -4,20 +4,22 @@ import asyncio
 import contextlib
 import random
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable, Sequence
+from typing import Any, TypeVar, cast
 
-from pymongo import DeleteMany, InsertOne, ReplaceOne, UpdateOne
+from bson import Timestamp
 from pymongo.asynchronous.client_session import AsyncClientSession
-from pymongo.errors import DuplicateKeyError, PyMongoError
+from pymongo.errors import AutoReconnect, DuplicateKeyError, OperationFailure, PyMongoError
 from pymongo.read_concern import ReadConcern
 from pymongo.write_concern import WriteConcern
 
 from lattice_exchange.protocol.errors import ErrorCode
+from lattice_exchange.protocol.formats import require_format_version
 from lattice_exchange.store.base import (
+    STORE_FORMAT_VERSION,
     Document,
     Put,
     ReplicaStatus,
-    RowChanges,
     Store,
     StoreError,
     StoreStatus,
@@ -30,26 +32,44 @@ from lattice_exchange.store.mongodb_client import (
     COLLECTION_NAME,
     DATABASE_NAME,
     EXPIRY_FIELD,
+    FORMAT_COLLECTION_NAME,
     QUORUM_SIZE,
     REPLICA_COUNT,
     REPLICA_SET_NAME,
     BsonDocument,
     create_client,
-    limit_driver_calls,
+    run_driver_call,
+)
+from lattice_exchange.store.mongodb_rows import (
+    TOUCH,
+    build_batch_operations,
+    build_put_operation,
+    build_row_operations,
+    decode_document,
+    encode_put,
+    has_expected_revisions,
+    is_single_put,
 )
 
-_Operation = InsertOne[BsonDocument] | ReplaceOne[BsonDocument] | UpdateOne | DeleteMany
+T = TypeVar("T")
 
 _MAJORITY = WriteConcern(w="majority", j=True)
 _SNAPSHOT = ReadConcern("snapshot")
 # Not a string, so no key or scan reaches it.
 _LOCK_ID = 0
-_TOUCH = {"$inc": {"lock_count": 1}}
-_RETRY_DELAY_RANGE_SECONDS = (0.002, 0.012)
+_SNAPSHOT_PAGE_SIZE = 1000
 _READ_RETRY_DELAY_SECONDS = 0.05
+_RETRY_DELAY_RANGE_SECONDS = (0.002, 0.012)
 _STATUS_TIMEOUT_SECONDS = 2.0
 _PURGE_BATCH_SIZE = 1000
 _ROLES = {"RSPrimary": "primary", "RSSecondary": "secondary"}
+# By MongoDB's error code.
+_PERMANENT_FAILURES = {
+    11: "the replicas do not know the client certificate in `tls`",
+    13: "the replicas do not authorize the client certificate in `tls`",
+    18: "the replicas rejected the client certificate in `tls`",
+    239: "the read outlasted the replicas' snapshot_window_seconds",
+}
 
 
 class _RevisionMismatchError(Exception):
@@ -61,6 +81,9 @@ class MongoStore(Store):
 
     Every answer rests on a write that a majority has journaled. A deposed primary acknowledges
     an operation that modifies nothing, so no path relies on such an operation alone.
+
+    MongoDB guarantees its "linearizable" read concern only for a query of one document. Any other
+    query follows such a read, in a causally consistent session, and so costs a second round trip.
     """
 
     replica_count = REPLICA_COUNT
@@ -69,18 +92,25 @@ class MongoStore(Store):
     def __init__(self, config: MongoConfig) -> None:
         self._timeout_seconds = config.timeout_seconds
         self._client = create_client(config.addresses, config.tls, replicaSet=REPLICA_SET_NAME)
-        self._collection = self._client[DATABASE_NAME].get_collection(
-            COLLECTION_NAME, write_concern=_MAJORITY, read_concern=ReadConcern("majority")
+        self._database = self._client.get_database(
+            DATABASE_NAME, write_concern=_MAJORITY, read_concern=ReadConcern("majority")
         )
+        self._collection = self._database[COLLECTION_NAME]
         self._linearizable = self._collection.with_options(read_concern=ReadConcern("linearizable"))
+        self._is_format_checked = False
 
     async def get_many(
         self, keys: Iterable[str], *, allow_stale: bool = False
     ) -> dict[str, Document]:
         if not (key_list := list(keys)):
             return {}
-        documents = await self._find({"$in": key_list}, len(key_list), False, allow_stale)
-        return {document.key: document for document in documents}
+        if len(key_list) == 1 and not allow_stale:
+            rows = await self._run_read(lambda: self._find_row(key_list[0]))
+        else:
+            rows = await self._run_read(
+                lambda: self._find_rows({"$in": key_list}, len(key_list), allow_stale=allow_stale)
+            )
+        return {row["_id"]: decode_document(row) for row in rows}
 
     async def scan(
         self,
@@ -91,56 +121,59 @@ class MongoStore(Store):
         reverse: bool = False,
         allow_stale: bool = False,
     ) -> list[Document]:
+        if limit <= 0:  # To MongoDB, 0 means no limit.
+            return []
         start, end = compute_key_range(prefix, after, reverse)
-        return await self._find({"$gte": start, "$lt": end}, limit, reverse, allow_stale)
+        key_filter = {"$gte": start, "$lt": end}
+        rows = await self._run_read(
+            lambda: self._find_rows(key_filter, limit, reverse=reverse, allow_stale=allow_stale)
+        )
+        return [decode_document(row) for row in rows]
 
     async def iterate_snapshot(self, prefix: str) -> AsyncIterator[Document]:
-        # Confirms the primary, whose snapshot then contains every acknowledged write.
-        await self.get(prefix)
         start, end = compute_key_range(prefix, None, reverse=False)
         collection = self._collection.with_options(read_concern=_SNAPSHOT)
+        session = self._client.start_session(causal_consistency=True)
+        cursor = collection.find({"_id": {"$gte": start, "$lt": end}}, session=session).sort("_id")
         try:
-            async with collection.find({"_id": {"$gte": start, "$lt": end}}).sort("_id") as cursor:
-                async for row in cursor:
-                    yield _decode_document(row)
-        except PyMongoError as error:
-            raise _convert_error(error, ErrorCode.UNAVAILABLE) from error
+            await self._run_read(lambda: self._advance_to_present(session))
+            while rows := await self._run_operation(
+                cursor.to_list(_SNAPSHOT_PAGE_SIZE), ErrorCode.UNAVAILABLE
+            ):
+                for row in rows:
+                    yield decode_document(row)
+        finally:
+            await run_driver_call(cursor.close(), _STATUS_TIMEOUT_SECONDS)
+            await session.end_session()
 
     async def purge_expired(self, now: float) -> int:
-        is_expired = {EXPIRY_FIELD: {"$lte": now}}
         total_count = 0
-        while True:
-            with self._apply_deadline(ErrorCode.OUTCOME_UNKNOWN):
-                cursor = self._collection.find(is_expired, {"_id": 1}, limit=_PURGE_BATCH_SIZE)
-                keys = [row["_id"] async for row in cursor]
-                if keys:
-                    result = await self._collection.delete_many(
-                        {"_id": {"$in": keys}, **is_expired}
-                    )
-                    total_count += result.deleted_count
-            if len(keys) < _PURGE_BATCH_SIZE:
-                return total_count
+        while deleted_count := await self._run_operation(
+            self._delete_expired_rows(now), ErrorCode.OUTCOME_UNKNOWN
+        ):
+            total_count += deleted_count
+        return total_count
 
     async def run_transaction(self, program: TransactionProgram) -> None:
         async def run_program(session: AsyncClientSession) -> None:
             # This write is the lock. It turns snapshot isolation into serial execution, and it
             # makes a batch of refusals and replays wait for a majority too.
-            await self._collection.update_one({"_id": _LOCK_ID}, _TOUCH, True, session=session)
+            await self._collection.update_one({"_id": _LOCK_ID}, TOUCH, True, session=session)
             rows: dict[str, bytes | None] = {}
             while keys := [key for key in program.list_required_keys(rows) if key not in rows]:
                 rows.update(dict.fromkeys(keys))
                 found = await self._read_in_transaction(session, keys, "value")
                 rows.update({row["_id"]: row["value"] for row in found})
-            if operations := _build_row_operations(program.compute_changes(rows)):
+            if operations := build_row_operations(program.compute_changes(rows)):
                 await self._collection.bulk_write(operations, session=session)
 
-        with self._apply_deadline(ErrorCode.OUTCOME_UNKNOWN) as deadline:
-            await self._commit_transaction(run_program, deadline)
+        await self._run_operation(self._commit_transaction(run_program), ErrorCode.OUTCOME_UNKNOWN)
 
     async def get_status(self) -> StoreStatus:
         is_available = False
-        with contextlib.suppress(PyMongoError), limit_driver_calls(_STATUS_TIMEOUT_SECONDS):
-            await self._linearizable.find_one({"_id": _LOCK_ID})
+        with contextlib.suppress(StoreError, TimeoutError):
+            async with asyncio.timeout(_STATUS_TIMEOUT_SECONDS):
+                await self.get("")
             is_available = True
         servers = self._client.topology_description.server_descriptions()
         replicas = tuple(
@@ -151,60 +184,106 @@ class MongoStore(Store):
 
     async def close(self) -> None:
         # Closing ends the server sessions, which must not wait for an absent primary.
-        with limit_driver_calls(_STATUS_TIMEOUT_SECONDS):
-            await self._client.close()
+        await run_driver_call(self._client.close(), _STATUS_TIMEOUT_SECONDS)
 
     async def _apply_batch(self, batch: WriteBatch) -> bool:
-        with self._apply_deadline(ErrorCode.OUTCOME_UNKNOWN) as deadline:
+        async def write_until_decided() -> bool:
             while True:
                 with contextlib.suppress(_RevisionMismatchError):
-                    if _is_single_put(batch):
+                    if is_single_put(batch):
                         await self._write_single_put(batch)
                     else:
-                        await self._commit_transaction(
-                            lambda session: self._write_batch(session, batch), deadline
-                        )
+                        await self._commit_transaction(lambda s: self._write_batch(s, batch))
                     return True
-                query = {"_id": {"$in": list(batch.expected_revisions)}}
-                rows = await self._linearizable.find(query, {"revision": 1}).to_list()
-                if not _has_expected_revisions(batch, rows):
+                keys = list(batch.expected_revisions)
+                rows = await self._find_rows({"$in": keys}, len(keys), field_names=["revision"])
+                if not has_expected_revisions(batch, rows):
                     return False
 
-    async def _put_unordered(self, puts: Sequence[Put], revision: str) -> None:
-        operations = [_build_put_operation(put, revision) for put in puts]
-        with self._apply_deadline(ErrorCode.OUTCOME_UNKNOWN):
-            await self._collection.bulk_write(operations, ordered=False)
+        return await self._run_operation(write_until_decided(), ErrorCode.OUTCOME_UNKNOWN)
 
-    @contextlib.contextmanager
-    def _apply_deadline(self, failure_code: ErrorCode) -> Iterator[float]:
-        """Bound the enclosed operations. The driver retries meanwhile, and deduplicates writes."""
+    async def _put_unordered(self, puts: Sequence[Put], revision: str) -> None:
+        operations = [build_put_operation(put, revision) for put in puts]
+        write = self._collection.bulk_write(operations, ordered=False)
+        await self._run_operation(write, ErrorCode.OUTCOME_UNKNOWN)
+
+    async def _run_operation(self, operation: Coroutine[Any, Any, T], failure_code: ErrorCode) -> T:
+        """Apply the deadline. Until then the driver retries, and deduplicates writes."""
+
+        async def run_after_format_check() -> T:
+            with contextlib.closing(operation):
+                if not self._is_format_checked:
+                    await self._check_format()
+                return await operation
+
         try:
-            with limit_driver_calls(self._timeout_seconds):
-                yield time.monotonic() + self._timeout_seconds
+            return await run_driver_call(run_after_format_check(), self._timeout_seconds)
         except PyMongoError as error:
             raise _convert_error(error, failure_code) from error
 
-    async def _find(
-        self, key_filter: BsonDocument, limit: int, reverse: bool, allow_stale: bool
-    ) -> list[Document]:
-        collection = self._collection if allow_stale else self._linearizable
-        with self._apply_deadline(ErrorCode.UNAVAILABLE) as deadline:
+    async def _check_format(self) -> None:
+        # The supervisor stores the version before it creates this client's user.
+        row = await self._database[FORMAT_COLLECTION_NAME].find_one() or {}
+        require_format_version("the store", row.get("format_version", 0), STORE_FORMAT_VERSION)
+        self._is_format_checked = True
+
+    async def _find_row(self, key: str) -> list[BsonDocument]:
+        row = await self._linearizable.find_one({"_id": key})
+        return [] if row is None else [row]
+
+    async def _find_rows(
+        self,
+        key_filter: BsonDocument,
+        limit: int,
+        *,
+        reverse: bool = False,
+        allow_stale: bool = False,
+        field_names: list[str] | None = None,
+    ) -> list[BsonDocument]:
+        async with self._client.start_session(causal_consistency=True) as session:
+            if not allow_stale:
+                await self._advance_to_present(session)
+            # With the default batch size, more than 101 rows would take another round trip.
+            cursor = self._collection.find(
+                {"_id": key_filter}, field_names, limit=limit, batch_size=limit + 1, session=session
+            )
+            return await cursor.sort("_id", -1 if reverse else 1).to_list()
+
+    async def _advance_to_present(self, session: AsyncClientSession) -> None:
+        """Make the reads of `session` include every write that was acknowledged before now."""
+        # A linearizable read is not allowed in a causally consistent session.
+        async with self._client.start_session(causal_consistency=False) as barrier_session:
+            await self._linearizable.find_one({"_id": _LOCK_ID}, session=barrier_session)
+            session.advance_operation_time(cast(Timestamp, barrier_session.operation_time))
+
+    async def _run_read(self, read: Callable[[], Awaitable[T]]) -> T:
+        """Also repeat what the driver does not: an unconfirmed read, and a lost cursor."""
+
+        async def read_until_answered() -> T:
+            deadline = time.monotonic() + self._timeout_seconds
             while True:
-                # With the default batch size, each further batch costs a quorum round trip.
-                cursor = collection.find({"_id": key_filter}, limit=limit, batch_size=limit + 1)
                 try:
-                    rows = await cursor.sort("_id", -1 if reverse else 1).to_list()
-                except PyMongoError:
-                    if time.monotonic() + _READ_RETRY_DELAY_SECONDS >= deadline:
+                    return await read()
+                except (AutoReconnect, OperationFailure) as error:
+                    if time.monotonic() >= deadline or _is_permanent(error):
                         raise
-                    await asyncio.sleep(_READ_RETRY_DELAY_SECONDS)
-                else:
-                    return [_decode_document(row) for row in rows]
+                await asyncio.sleep(_READ_RETRY_DELAY_SECONDS)
+
+        return await self._run_operation(read_until_answered(), ErrorCode.UNAVAILABLE)
+
+    async def _delete_expired_rows(self, now: float) -> int:
+        is_expired = {EXPIRY_FIELD: {"$lte": now}}
+        cursor = self._collection.find(is_expired, {"_id": 1}, limit=_PURGE_BATCH_SIZE)
+        if not (keys := [row["_id"] async for row in cursor]):
+            return 0
+        result = await self._collection.delete_many({"_id": {"$in": keys}, **is_expired})
+        return result.deleted_count
 
     async def _commit_transaction(
-        self, body: Callable[[AsyncClientSession], Awaitable[None]], deadline: float
+        self, body: Callable[[AsyncClientSession], Awaitable[None]]
     ) -> None:
         # `with_transaction` backs off exponentially, which starves a writer behind a busy one.
+        deadline = time.monotonic() + self._timeout_seconds
         async with self._client.start_session() as session:
             while True:
                 await session.start_transaction(_SNAPSHOT, _MAJORITY)
@@ -230,7 +309,7 @@ class MongoStore(Store):
 
     async def _write_single_put(self, batch: WriteBatch) -> None:
         put = batch.puts[0]
-        row = _encode_put(put, batch.revision)
+        row = encode_put(put, batch.revision)
         if not batch.expected_revisions:
             await self._collection.replace_one({"_id": put.key}, row, upsert=True)
         elif (revision := batch.expected_revisions[put.key]) is None:
@@ -246,9 +325,9 @@ class MongoStore(Store):
     async def _write_batch(self, session: AsyncClientSession, batch: WriteBatch) -> None:
         if conditions := batch.expected_revisions:
             rows = await self._read_in_transaction(session, list(conditions), "revision")
-            if not _has_expected_revisions(batch, rows):
+            if not has_expected_revisions(batch, rows):
                 raise _RevisionMismatchError
-        if operations := _build_batch_operations(batch):
+        if operations := build_batch_operations(batch):
             await self._collection.bulk_write(operations, session=session)
 
 
@@ -265,56 +344,15 @@ async def _commit_until_decided(session: AsyncClientSession, deadline: float) ->
         await asyncio.sleep(random.uniform(*_RETRY_DELAY_RANGE_SECONDS))
 
 
-def _is_single_put(batch: WriteBatch) -> bool:
-    if len(batch.puts) != 1 or batch.deletes:
-        return False
-    return batch.expected_revisions.keys() <= {batch.puts[0].key}
-
-
-def _has_expected_revisions(batch: WriteBatch, rows: Sequence[BsonDocument]) -> bool:
-    revisions = {row["_id"]: row.get("revision", "") for row in rows}
-    return all(revisions.get(key) == item for key, item in batch.expected_revisions.items())
-
-
-def _build_batch_operations(batch: WriteBatch) -> list[_Operation]:
-    # Snapshot isolation detects only write conflicts, so every checked or deleted key is written.
-    put_keys = {put.key for put in batch.puts}
-    touched_keys = {*batch.expected_revisions, *batch.deletes} - put_keys
-    absent_keys = {key for key in touched_keys if batch.expected_revisions.get(key) is None}
-    operations: list[_Operation] = [UpdateOne({"_id": key}, _TOUCH, True) for key in touched_keys]
-    operations += [_build_put_operation(put, batch.revision) for put in batch.puts]
-    if deleted_keys := absent_keys.union(batch.deletes):
-        operations.append(DeleteMany({"_id": {"$in": list(deleted_keys)}}))
-    return operations
-
-
-def _build_row_operations(changes: RowChanges) -> list[_Operation]:
-    operations: list[_Operation] = [
-        InsertOne({"_id": key, "value": value}) for key, value in changes.inserts.items()
-    ]
-    operations += [
-        ReplaceOne({"_id": key}, {"value": value}) for key, value in changes.updates.items()
-    ]
-    if changes.deletes:
-        operations.append(DeleteMany({"_id": {"$in": changes.deletes}}))
-    return operations
-
-
-def _build_put_operation(put: Put, revision: str) -> ReplaceOne[BsonDocument]:
-    return ReplaceOne({"_id": put.key}, _encode_put(put, revision), upsert=True)
-
-
-def _encode_put(put: Put, revision: str) -> BsonDocument:
-    row: BsonDocument = {"_id": put.key, "value": bytes(put.value), "revision": revision}
-    if put.expires_at is not None:
-        row[EXPIRY_FIELD] = put.expires_at
-    return row
-
-
-def _decode_document(row: BsonDocument) -> Document:
-    return Document(row["_id"], row["value"], row.get("revision", ""), row.get(EXPIRY_FIELD))
+def _is_permanent(error: PyMongoError) -> bool:
+    return isinstance(error, OperationFailure) and error.code in _PERMANENT_FAILURES
 
 
 def _convert_error(error: PyMongoError, code: ErrorCode) -> StoreError:
     # The driver's message lists internal addresses, so it stays in the exception's cause.
-    return StoreError(code, f"no majority of store replicas answered ({type(error).__name__})")
+    cause = f"no majority of store replicas answered ({type(error).__name__})"
+    if isinstance(error, OperationFailure):
+        cause = _PERMANENT_FAILURES.get(error.code or 0, cause)
+    elif "CERTIFICATE" in str(error):  # The driver keeps only the text of a handshake's failure.
+        cause = "TLS failed: a certificate has expired, or is not of the authority in `tls`"
+    return StoreError(code, cause)

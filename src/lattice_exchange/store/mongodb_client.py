@@ -1,39 +1,29 @@
 """Names and connection settings that the store and the replica supervisors share."""
 
 import asyncio
-import contextlib
-import sys
-from collections.abc import Awaitable, Iterator, Sequence
+from collections.abc import Awaitable, Sequence
 from typing import Any, TypeVar
 
-import pymongo.lock
+import pymongo
 from pymongo import AsyncMongoClient
 
 from lattice_exchange.protocol.tls import TlsFiles
-from lattice_exchange.store.base import STORE_FORMAT_VERSION
 
 REPLICA_SET_NAME = "lattice"
 REPLICA_COUNT = 3
 QUORUM_SIZE = 2
-DATABASE_NAME = f"lattice_v{STORE_FORMAT_VERSION}"
+DATABASE_NAME = "lattice"
 COLLECTION_NAME = "documents"
+# Has one document, with the `format_version` of the store.
+FORMAT_COLLECTION_NAME = "format"
 EXPIRY_FIELD = "expires_at"
 
 BsonDocument = dict[str, Any]
 MongoClient = AsyncMongoClient[BsonDocument]
 T = TypeVar("T")
 
-
-async def _wait_in_current_task(awaitable: Awaitable[T], timeout_seconds: float | None) -> T:
-    async with asyncio.timeout(timeout_seconds):
-        return await awaitable
-
-
-# Before Python 3.12, `asyncio.wait_for` runs the driver's `Condition.wait` in a second task. After
-# a badly timed cancellation that task reacquires the topology lock, nothing releases it, and every
-# later call hangs past its deadline. This is the implementation of Python 3.12.
-if sys.version_info < (3, 12):
-    vars(pymongo.lock)["wait_for"] = _wait_in_current_task
+# The event loop keeps only weak references to tasks.
+_driver_tasks: set[asyncio.Task[Any]] = set()
 
 
 def build_client_options(tls: TlsFiles) -> dict[str, Any]:
@@ -54,18 +44,25 @@ def create_client(addresses: Sequence[str], tls: TlsFiles, **options: Any) -> Mo
     return AsyncMongoClient(list(addresses), **build_client_options(tls), **options)
 
 
-@contextlib.contextmanager
-def limit_driver_calls(timeout_seconds: float) -> Iterator[None]:
-    """Give the enclosed driver calls one deadline, and deliver a cancellation that they lose.
+async def run_driver_call(call: Awaitable[T], timeout_seconds: float) -> T:
+    """Await `call` under the driver's own deadline, in a task that is never cancelled.
 
-    The driver uses `asyncio.wait_for`, which before Python 3.12 discards a cancellation that
-    arrives together with the reply. A cancelled loop of store calls would then never end.
+    The driver uses `asyncio.wait_for`, which before Python 3.12 can discard a cancellation, or
+    leave the topology lock held by no task. A cancelled caller returns at once, and `call`
+    continues until its deadline, so a write in it has an unknown outcome.
     """
-    task = asyncio.current_task()
-    cancellation_count = task.cancelling() if task else 0
-    try:
+
+    async def await_call() -> T:
         with pymongo.timeout(timeout_seconds):
-            yield
-    finally:
-        if task and task.cancelling() > cancellation_count:
-            raise asyncio.CancelledError
+            return await call
+
+    task = asyncio.create_task(await_call())
+    _driver_tasks.add(task)
+    task.add_done_callback(_discard_task)
+    return await asyncio.shield(task)
+
+
+def _discard_task(task: asyncio.Task[Any]) -> None:
+    _driver_tasks.discard(task)
+    if not task.cancelled():
+        task.exception()  # Keeps asyncio from logging the error of a call whose caller has left.

@@ -10,8 +10,10 @@ from pathlib import Path
 from typing import Self, TypeVar
 
 import msgspec
+from filelock import FileLock, Timeout
 
 from lattice_exchange.protocol.errors import ErrorCode
+from lattice_exchange.protocol.formats import require_format_version
 from lattice_exchange.store.base import (
     STORE_FORMAT_VERSION,
     Document,
@@ -47,6 +49,10 @@ class _ConnectionThread:
         self._connection = sqlite3.connect(
             path, timeout=0, isolation_level=None, check_same_thread=False
         )
+        # Up to SQLite 3.51.2, a checkpoint that overlaps a commit of another connection can lose
+        # transactions (the WAL-reset bug). A commit runs its checkpoint after it has released
+        # SQLite's write lock, but within this one.
+        self._write_lock = FileLock(f"{os.path.realpath(path)}.lock", mode=0o600, blocking=False)
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="sqlite")
         self._timeout_seconds = timeout_seconds
         self._failure_code = failure_code
@@ -58,9 +64,10 @@ class _ConnectionThread:
 
     async def run_exclusively(self, operation: Callable[[sqlite3.Connection], T]) -> T:
         def run_in_transaction(connection: sqlite3.Connection) -> T:
-            connection.execute("BEGIN IMMEDIATE")
-            with connection:
-                return operation(connection)
+            with self._write_lock:
+                connection.execute("BEGIN IMMEDIATE")
+                with connection:
+                    return operation(connection)
 
         return await self.run(run_in_transaction)
 
@@ -72,9 +79,8 @@ class _ConnectionThread:
         while True:
             try:
                 return operation(self._connection)
-            except sqlite3.OperationalError as error:
-                is_busy = error.sqlite_errorcode & 0xFF == sqlite3.SQLITE_BUSY
-                if not is_busy or time.monotonic() > deadline:
+            except (sqlite3.DatabaseError, OSError) as error:
+                if not _is_busy(error) or time.monotonic() > deadline:
                     raise StoreError(self._failure_code, f"SQLite failed: {error}") from error
             time.sleep(_LOCK_POLL_SECONDS)
 
@@ -126,7 +132,7 @@ class SqliteStore(Store):
             f"ORDER BY key {'DESC' if reverse else 'ASC'} LIMIT ?"
         )
         rows = await self._reader.run(
-            lambda connection: connection.execute(query, (start, end, limit)).fetchall()
+            lambda connection: connection.execute(query, (start, end, max(limit, 0))).fetchall()
         )
         return [Document(*row) for row in rows]
 
@@ -183,6 +189,11 @@ class SqliteStore(Store):
         )
 
 
+def _is_busy(error: Exception) -> bool:
+    primary_code = getattr(error, "sqlite_errorcode", 0) & 0xFF
+    return isinstance(error, Timeout) or primary_code == sqlite3.SQLITE_BUSY
+
+
 def _create_private_file(path: Path) -> None:
     path.parent.mkdir(parents=True, exist_ok=True)
     # Closing a descriptor of an existing database would drop this process's POSIX locks on it.
@@ -209,11 +220,8 @@ def _create_schema(connection: sqlite3.Connection) -> None:
             "CREATE INDEX expiry ON documents (expires_at) WHERE expires_at IS NOT NULL"
         )
         connection.execute(f"PRAGMA user_version = {STORE_FORMAT_VERSION}")
-    elif version != STORE_FORMAT_VERSION:
-        raise StoreError(
-            ErrorCode.UNSUPPORTED_VERSION,
-            f"the store has format version {version}, expected {STORE_FORMAT_VERSION}",
-        )
+    else:
+        require_format_version("the store", version, STORE_FORMAT_VERSION)
 
 
 def _select_keys(connection: sqlite3.Connection, keys: Sequence[str]) -> dict[str, Document]:

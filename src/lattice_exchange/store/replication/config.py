@@ -1,13 +1,16 @@
 """The configuration file of one replica."""
 
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated
 
 import msgspec
 
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.formats import decode_record
 from lattice_exchange.protocol.tls import TlsFiles
 from lattice_exchange.store.mongodb_client import REPLICA_COUNT
+
+REPLICA_CONFIG_FORMAT_VERSION = 1
 
 Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
 
@@ -48,7 +51,7 @@ class ReplicaConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     min_free_megabytes: int = 256
     exclusion_delay_seconds: float = 30.0
     snapshot_window_seconds: int = 300
-    version: Literal[1] = 1
+    format_version: int = REPLICA_CONFIG_FORMAT_VERSION
 
     @property
     def endpoint(self) -> ReplicaEndpoint:
@@ -59,7 +62,7 @@ class ReplicaConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 def load_replica_config(path: Path) -> ReplicaConfig:
     """Read a TOML file and make its paths absolute."""
     try:
-        config = msgspec.toml.decode(path.read_bytes(), type=ReplicaConfig)
+        config = decode_record(path.read_bytes(), ReplicaConfig, msgspec.toml.decode)
     except (OSError, msgspec.DecodeError) as error:
         raise LatticeError(ErrorCode.INVALID_FILE, f"cannot read {path}: {error}") from error
     directory = path.absolute().parent

@@ -10,7 +10,8 @@ from filelock import FileLock
 
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
-# Version 8.0 refuses to start on Linux 6.19 and later (SERVER-121912).
+# Supported until 2027-08-31. The 8.x builds on conda-forge refuse to start on Linux 6.19 and later
+# (SERVER-121912). See journal/store-assumptions.md.
 MONGODB_VERSION = "7.0.34"
 MONGOD_PATH_VARIABLE = "LATTICE_MONGOD"
 

@@ -12,15 +12,17 @@ from typing import Any
 
 from pymongo.errors import OperationFailure
 
+from lattice_exchange.store.base import STORE_FORMAT_VERSION
 from lattice_exchange.store.mongodb_client import (
     COLLECTION_NAME,
     DATABASE_NAME,
     EXPIRY_FIELD,
+    FORMAT_COLLECTION_NAME,
     QUORUM_SIZE,
     REPLICA_SET_NAME,
     BsonDocument,
     create_client,
-    limit_driver_calls,
+    run_driver_call,
 )
 from lattice_exchange.store.replication.config import ReplicaConfig
 from lattice_exchange.store.replication.messages import Position, ReplicationError
@@ -31,6 +33,7 @@ _STORE_CLIENT_SUBJECT = f"CN={STORE_CLIENT_NAME},OU=exchange,O=Lattice Exchange"
 _EXCLUSION_TAGS = {"excluded": "true"}
 _MAJORITY = {"w": "majority", "j": True}
 _COMMAND_TIMEOUT_SECONDS = 4.0
+_CLOSE_TIMEOUT_SECONDS = 0.5
 _COMMITMENT_POLL_SECONDS = 0.05
 _USER_ALREADY_EXISTS = 51003
 
@@ -80,8 +83,7 @@ class Membership:
 
     async def close(self) -> None:
         """Close the connections."""
-        with limit_driver_calls(0.5):
-            await self._client.close()
+        await run_driver_call(self._client.close(), _CLOSE_TIMEOUT_SECONDS)
 
     async def commit_barrier(self) -> Position:
         """Commit a write on two voters, which then hold every write acknowledged before it."""
@@ -103,7 +105,10 @@ class Membership:
         await self._update_member(index, _build_vote(True), required={"tags": {}})
 
     async def create_schema(self) -> None:
-        """Create the store's collection, index and user, unless they exist."""
+        """Create the store's collections, index and user, unless they exist."""
+        fields = {"$setOnInsert": {"format_version": STORE_FORMAT_VERSION}}
+        update = {"q": {"_id": 0}, "u": fields, "upsert": True}
+        await self._run_command(DATABASE_NAME, "update", FORMAT_COLLECTION_NAME, updates=[update])
         expiry_index = {"key": {EXPIRY_FIELD: 1}, "name": "expiry", "sparse": True}
         await self._run_command(
             DATABASE_NAME, "createIndexes", COLLECTION_NAME, indexes=[expiry_index]
@@ -118,9 +123,9 @@ class Membership:
     async def _run_command(
         self, database_name: str, command_name: str, value: object = 1, **arguments: Any
     ) -> BsonDocument:
-        with limit_driver_calls(_COMMAND_TIMEOUT_SECONDS):
-            database = self._client[database_name]
-            reply = await database.command(command_name, value, writeConcern=_MAJORITY, **arguments)
+        database = self._client[database_name]
+        call = database.command(command_name, value, writeConcern=_MAJORITY, **arguments)
+        reply = await run_driver_call(call, _COMMAND_TIMEOUT_SECONDS)
         # `command` raises for neither of these.
         if failure := reply.get("writeConcernError") or reply.get("writeErrors"):
             raise ReplicationError(f"{command_name} failed: {failure}")
@@ -129,7 +134,7 @@ class Membership:
     async def _update_member(
         self, index: int, fields: BsonDocument, required: BsonDocument | None = None
     ) -> None:
-        with limit_driver_calls(_COMMAND_TIMEOUT_SECONDS):
+        async with asyncio.timeout(_COMMAND_TIMEOUT_SECONDS):
             set_config = await self._wait_for_committed_config()
             member = set_config["members"][index]
             if not member.items() >= (required or {}).items():
@@ -142,12 +147,14 @@ class Membership:
             # The version is a compare-and-swap, which also cancels delayed earlier changes.
             set_config["version"] += 1
             set_config.pop("term", None)
-            await self._client.admin.command("replSetReconfig", set_config)
+            call = self._client.admin.command("replSetReconfig", set_config)
+            await run_driver_call(call, _COMMAND_TIMEOUT_SECONDS)
             await self._wait_for_committed_config()
 
     async def _wait_for_committed_config(self) -> BsonDocument:
         while True:
-            reply = await self._client.admin.command("replSetGetConfig", commitmentStatus=True)
+            call = self._client.admin.command("replSetGetConfig", commitmentStatus=True)
+            reply = await run_driver_call(call, _COMMAND_TIMEOUT_SECONDS)
             if reply["commitmentStatus"]:
                 return dict(reply["config"])
             await asyncio.sleep(_COMMITMENT_POLL_SECONDS)

@@ -1,7 +1,6 @@
 """What supervisors tell each other. A replica is identified by its index."""
 
 from enum import StrEnum
-from typing import Literal
 
 import msgspec
 
@@ -89,8 +88,14 @@ class SupervisorStatus(msgspec.Struct, frozen=True):
     last_error: str | None = None
 
 
-class _Request(msgspec.Struct, frozen=True, tag=True, kw_only=True):
-    version: Literal[1] = 1
+class Message(msgspec.Struct, frozen=True, kw_only=True):
+    """The part of a request or response that every version has."""
+
+    format_version: int = 1
+
+
+class _Request(Message, frozen=True, tag=True):
+    pass
 
 
 class GetStatus(_Request, frozen=True):
@@ -120,7 +125,7 @@ class CommitPlan(_Request, frozen=True):
 Request = GetStatus | JoinRound | PreparePlan | CommitPlan
 
 
-class Response(msgspec.Struct, frozen=True):
+class Response(Message, frozen=True):
     """The supervisor's status after a request, and the reason if it refused."""
 
     status: SupervisorStatus

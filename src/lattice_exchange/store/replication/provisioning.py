@@ -18,6 +18,7 @@ from lattice_exchange.protocol.files import write_private_file
 from lattice_exchange.store.config import MongoConfig
 from lattice_exchange.store.mongodb_client import REPLICA_COUNT
 from lattice_exchange.store.replication.config import (
+    REPLICA_CONFIG_FORMAT_VERSION,
     ReplicaConfig,
     ReplicaEndpoint,
     load_replica_config,
@@ -113,7 +114,11 @@ def _get_config_path(directory: Path, index: int) -> Path:
 
 
 def _write_replica_config(path: Path, fields: Mapping[str, object]) -> None:
-    defaults = {"version": 1, "data_directory": "data", "tls": get_tls_files(Path("tls"))}
+    defaults = {
+        "format_version": REPLICA_CONFIG_FORMAT_VERSION,
+        "data_directory": "data",
+        "tls": get_tls_files(Path("tls")),
+    }
     existing = msgspec.toml.decode(path.read_bytes()) if path.exists() else {}
     write_private_file(path, msgspec.toml.encode({**defaults, **existing, **fields}))
 

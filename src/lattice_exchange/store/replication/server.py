@@ -17,7 +17,7 @@ from lattice_exchange.store.mongodb_client import (
     BsonDocument,
     MongoClient,
     create_client,
-    limit_driver_calls,
+    run_driver_call,
 )
 from lattice_exchange.store.replication.config import ReplicaConfig
 from lattice_exchange.store.replication.data_directory import DataDirectory
@@ -35,10 +35,13 @@ _SHUTDOWN_TIMEOUT_SECONDS = 5.0
 _POLL_SECONDS = 0.05
 _INVALID_REPLICA_SET_CONFIG = 93
 _NOT_YET_INITIALIZED = 94
-# mongod's EXIT_ABRUPT, EXIT_NEED_DOWNGRADE and EXIT_UNCAUGHT, and the signals of a crash. A kill,
-# a bad option or an occupied port says nothing about the files.
-_DAMAGE_EXIT_CODES = {14, 62, 100, -signal.SIGABRT, -signal.SIGSEGV, -signal.SIGBUS}
+# mongod's EXIT_ABRUPT and EXIT_UNCAUGHT, and the signals of a crash. The files are intact after a
+# kill, a bad option, an occupied port, or EXIT_NEED_DOWNGRADE (62: another version wrote them).
+_DAMAGE_EXIT_CODES = {14, 100, -signal.SIGABRT, -signal.SIGSEGV, -signal.SIGBUS}
 _SERVER_PARAMETERS = {
+    # A secondary collects entries for this long, and then writes and acknowledges them at once.
+    # It trades latency for processor time. See journal/store-reads.md.
+    "oplogBatchDelayMillis": 10,
     # Bounds how long a paused or dead exchange node keeps the ledger's lock.
     "transactionLifetimeLimitSeconds": 3,
     # By default, a secondary waits 6 s on a silent primary and reconnects to it once, and until
@@ -96,13 +99,12 @@ class MongodServer:
                 self.crash_count += 1
         if (client := self._client) is not None:
             self._client = None
-            with limit_driver_calls(_POLL_SECONDS):
-                await client.close()
+            await run_driver_call(client.close(), _POLL_SECONDS)
 
     async def run_command(self, name: str, value: object = 1, **arguments: Any) -> BsonDocument:
         """Run an administrative command on this server."""
-        with limit_driver_calls(_COMMAND_TIMEOUT_SECONDS):
-            return dict(await self._get_client().admin.command(name, value, **arguments))
+        call = self._get_client().admin.command(name, value, **arguments)
+        return dict(await run_driver_call(call, _COMMAND_TIMEOUT_SECONDS))
 
     async def inspect_disk(self) -> DiskReport:
         """Run crash recovery where no peer can connect, and report the result.
@@ -114,13 +116,11 @@ class MongodServer:
         port = _find_free_port()
         try:
             await self._launch(_LOOPBACK_HOST, port, f"{_LOOPBACK_HOST}:{port}")
-            with limit_driver_calls(_COMMAND_TIMEOUT_SECONDS):
-                set_config = await self._read_local_document("system.replset")
+            set_config = await self._read_local_document("system.replset")
             if set_config is None:
                 return DiskReport()
             await self._wait_for_log_recovery()
-            with limit_driver_calls(_COMMAND_TIMEOUT_SECONDS):
-                return await self._read_report(set_config)
+            return await self._read_report(set_config)
         finally:
             await self.stop()
 
@@ -142,7 +142,8 @@ class MongodServer:
         collection = self._get_client().local.get_collection(
             collection_name, read_preference=ReadPreference.NEAREST
         )
-        return await collection.find_one(sort=[("$natural", -1)])
+        call = collection.find_one(sort=[("$natural", -1)])
+        return await run_driver_call(call, _COMMAND_TIMEOUT_SECONDS)
 
     async def _wait_for_log_recovery(self) -> None:
         """Wait for the error that follows the truncation of the log's incomplete tail."""

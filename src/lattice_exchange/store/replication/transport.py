@@ -7,6 +7,8 @@ from collections.abc import Callable
 
 import msgspec
 
+from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.protocol.formats import decode_record
 from lattice_exchange.protocol.tls import (
     create_client_context,
     create_server_context,
@@ -15,6 +17,7 @@ from lattice_exchange.protocol.tls import (
 from lattice_exchange.store.replication.config import ReplicaConfig
 from lattice_exchange.store.replication.messages import (
     GetStatus,
+    Message,
     ReplicationError,
     Request,
     Response,
@@ -34,13 +37,19 @@ async def start_listener(
 ) -> asyncio.Server:
     """Serve the requests of peers whose certificate has the role `replica`."""
 
+    def answer_line(line: bytes) -> Message:
+        try:
+            decode_record(line, Message, msgspec.json.decode)
+        except LatticeError:
+            return Message()  # The peer reports the two versions.
+        return handle_request(_REQUEST_DECODER.decode(line))
+
     async def serve_connection(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         with contextlib.closing(writer), contextlib.suppress(OSError, ValueError):
             identity = get_peer_identity(writer.get_extra_info("ssl_object"))
             if identity is not None and identity.role == "replica":
                 line = await asyncio.wait_for(reader.readline(), _TIMEOUT_SECONDS)
-                response = handle_request(_REQUEST_DECODER.decode(line))
-                writer.write(msgspec.json.encode(response) + b"\n")
+                writer.write(msgspec.json.encode(answer_line(line)) + b"\n")
 
     return await asyncio.start_server(
         serve_connection,
@@ -68,7 +77,7 @@ class SupervisorClient:
                 response = await self._exchange_lines(index, request)
         except ConnectionRefusedError as error:
             raise PeerNotRunningError(f"replica {index} is not running") from error
-        except (OSError, ValueError) as error:
+        except (OSError, ValueError, LatticeError) as error:
             raise ReplicationError(f"replica {index} did not answer: {error!r}") from error
         if response.status.index != index:
             raise ReplicationError(f"replica {response.status.index} answered for replica {index}")
@@ -94,6 +103,6 @@ class SupervisorClient:
         )
         try:
             writer.write(msgspec.json.encode(request) + b"\n")
-            return msgspec.json.decode(await reader.readline(), type=Response)
+            return decode_record(await reader.readline(), Response, msgspec.json.decode)
         finally:
             writer.transport.abort()
