@@ -29,7 +29,7 @@ from lattice_exchange.valuation.covariates import (
 from lattice_exchange.valuation.experts import ExpertPanel
 from lattice_exchange.valuation.mix import Mix
 from lattice_exchange.valuation.predictors import Predictions, Surrogate, compute_predictions
-from lattice_exchange.valuation.scaling_law import JointCurve, ScalingLaw, fit_scaling_law
+from lattice_exchange.valuation.scaling_law import JointCurve, fit_scaling_law
 from lattice_exchange.valuation.task import PreparedTask
 from lattice_exchange.valuation.twin import predict_with_twins
 
@@ -63,8 +63,27 @@ class Anchor:
 
     score: float
     row_values: FloatArray
-    law: ScalingLaw
+    checkpoint_scores: list[float]
     covariates: dict[str, float]
+
+
+@dataclass(frozen=True)
+class Assessment:
+    """The costly part of an estimate, which is small and does not depend on the joint pilots.
+
+    Attributes:
+        auroc_row_accuracies: `Estimate.row_accuracies`, if they differ from the row values.
+    """
+
+    stage: Stage
+    anchor: Anchor
+    effective_size: float
+    distance: float
+    row_count: float
+    evidence_gain: float
+    surrogate_gain: float
+    auroc_row_accuracies: FloatArray | None
+    pilot_ids: tuple[str, ...]
 
 
 @dataclass(frozen=True)
@@ -94,41 +113,61 @@ class Estimate:
         return min(self.evidence_gain, self.predicted_gain)
 
 
-def estimate_gain(
-    task: PreparedTask, evidence: Evidence, joint_curves: Sequence[JointCurve]
-) -> Estimate:
-    """Predict the gain of training on the full data that `evidence` describes."""
-    calibration, scorer, baseline_score = Calibration.load(), task.scorer, task.baseline_score
-    consensus = compute_consensus(evidence, calibration)
-    anchor = build_anchor(scorer, evidence, consensus, baseline_score, joint_curves)
-    regression = calibration.get_regression(evidence.stage, scorer.metric)
-    correction, half_width = regression.predict(np.fromiter(anchor.covariates.values(), float))
-    projection_model = calibration.get_projection_model(evidence.stage, scorer.metric)
-    hidden_gain, hidden_width = projection_model.predict(task.projection_covariates)
-    correction, half_width = correction + float(hidden_gain), math.hypot(half_width, hidden_width)
-    predicted_gain = min(max(anchor.score + correction, 0.0), 100.0) - baseline_score
-    predictions = evidence.predictions
+def assess_evidence(task: PreparedTask, evidence: Evidence) -> Assessment:
+    """Score the classifiers of `evidence` and their consensus."""
+    scorer, baseline_score, predictions = task.scorer, task.baseline_score, evidence.predictions
+    consensus = compute_consensus(evidence, Calibration.load())
+    anchor = build_anchor(scorer, evidence, consensus, baseline_score)
     surrogate_gain = scorer.score(np.exp(predictions.linear)) - baseline_score
     evidence_gain = surrogate_gain
     if evidence.stage != "logistic":
         teacher_score = max(anchor.score, scorer.score(np.exp(predictions.mixture)))
         evidence_gain = teacher_score - baseline_score - _DISTILLATION_LOSS
-    row_values = _spread_correction(anchor.row_values, scorer, correction)
-    row_accuracies = row_values
+    row_accuracies = None
     if scorer.metric == "auroc":
         row_accuracies = scorer.find_correct_rows(consensus).astype(np.float16)
-    curve_offset = predicted_gain - anchor.law.project_gain(evidence.row_count)
-    sizes = [evidence.row_count * share for share in _CURVE_SHARES if predictions.pilots]
+    return Assessment(
+        stage=evidence.stage,
+        anchor=anchor,
+        effective_size=predictions.effective_size,
+        distance=evidence.distance,
+        row_count=evidence.row_count,
+        evidence_gain=evidence_gain,
+        surrogate_gain=surrogate_gain,
+        auroc_row_accuracies=row_accuracies,
+        pilot_ids=tuple(pilot.pilot_id for pilot in predictions.pilots),
+    )
+
+
+def estimate_gain(
+    task: PreparedTask, assessment: Assessment, joint_curves: Sequence[JointCurve]
+) -> Estimate:
+    """Predict the gain of training on the full data that `assessment` describes."""
+    calibration, scorer, anchor = Calibration.load(), task.scorer, assessment.anchor
+    law = fit_scaling_law(
+        anchor.checkpoint_scores, assessment.effective_size, assessment.distance, joint_curves
+    )
+    projected_gain = law.project_gain(assessment.row_count)
+    covariates = anchor.covariates | {"law_projection": compress_points(projected_gain)}
+    regression = calibration.get_regression(assessment.stage, scorer.metric)
+    correction, half_width = regression.predict(np.fromiter(covariates.values(), float))
+    projection_model = calibration.get_projection_model(assessment.stage, scorer.metric)
+    hidden_gain, hidden_width = projection_model.predict(task.projection_covariates)
+    correction, half_width = correction + float(hidden_gain), math.hypot(half_width, hidden_width)
+    predicted_gain = min(max(anchor.score + correction, 0.0), 100.0) - task.baseline_score
+    row_values = _spread_correction(anchor.row_values, scorer, correction)
+    row_accuracies = assessment.auroc_row_accuracies
+    sizes = [assessment.row_count * share for share in _CURVE_SHARES if assessment.pilot_ids]
     return Estimate(
         predicted_gain=predicted_gain,
         half_width=half_width,
-        evidence_gain=evidence_gain,
-        surrogate_gain=surrogate_gain,
+        evidence_gain=assessment.evidence_gain,
+        surrogate_gain=assessment.surrogate_gain,
         row_values=row_values,
-        row_accuracies=row_accuracies,
-        pilot_ids=(*(pilot.pilot_id for pilot in predictions.pilots), *anchor.law.joint_pilot_ids),
+        row_accuracies=row_values if row_accuracies is None else row_accuracies,
+        pilot_ids=(*assessment.pilot_ids, *law.joint_pilot_ids),
         learning_curve=tuple(
-            (int(size), curve_offset + anchor.law.project_gain(size)) for size in sizes
+            (int(size), predicted_gain - projected_gain + law.project_gain(size)) for size in sizes
         ),
     )
 
@@ -179,11 +218,7 @@ def compute_consensus(evidence: Evidence, calibration: Calibration) -> FloatArra
 
 
 def build_anchor(
-    scorer: Scorer,
-    evidence: Evidence,
-    consensus: FloatArray,
-    baseline_score: float,
-    joint_curves: Sequence[JointCurve] = (),
+    scorer: Scorer, evidence: Evidence, consensus: FloatArray, baseline_score: float
 ) -> Anchor:
     """Score every classifier, fit the scaling law, and collect the covariates."""
     predictions = evidence.predictions
@@ -191,9 +226,7 @@ def build_anchor(
     score = 100 * float(row_values @ scorer.row_weights)
     checkpoints = [np.exp(model) for model in predictions.checkpoints]
     checkpoint_scores = [*map(scorer.score, checkpoints)]
-    law = fit_scaling_law(
-        checkpoint_scores, predictions.effective_size, evidence.distance, joint_curves
-    )
+    law = fit_scaling_law(checkpoint_scores, predictions.effective_size, evidence.distance, ())
     log_models = {"mixture": predictions.mixture}
     if evidence.stage != "logistic":
         log_models["linear"], log_models["quadratic"] = predictions.linear, predictions.quadratic
@@ -216,4 +249,4 @@ def build_anchor(
         **describe_class_balance(scorer, consensus, predictions.class_shares, evidence.row_count),
         **evidence.regime,
     }
-    return Anchor(score, row_values, law, covariates)
+    return Anchor(score, row_values, checkpoint_scores, covariates)

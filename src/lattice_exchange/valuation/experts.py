@@ -5,7 +5,6 @@ have rows near it. A mixture of experts imitates that: a source's vote is its si
 Gaussian density. The buyer's few rows thus prevail exactly where the sellers are far away.
 """
 
-from collections import OrderedDict
 from dataclasses import dataclass
 from typing import Self
 
@@ -17,12 +16,12 @@ from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.valuation.gaussian import SiteDensity
 from lattice_exchange.valuation.pilots import CHECKPOINT_COUNT
 from lattice_exchange.valuation.profile import PilotCurve, SellerProfile
+from lattice_exchange.valuation.result_cache import LocalResultCache, ResultCache
 from lattice_exchange.valuation.task import PreparedTask
 
 # A trained network tells sites apart less sharply than the Gaussians would.
 DENSITY_EXPONENT = 0.25
 _MAX_LOG_GATE = 20.0
-_CACHE_BYTES = 12 << 20
 
 
 @dataclass(frozen=True)
@@ -43,7 +42,11 @@ class ExpertPanel:
     """Evaluates sellers' models on fixed rows, and caches the results by evidence ID."""
 
     def __init__(
-        self, task: PreparedTask, inputs: FloatArray, buyer_probabilities: FloatArray
+        self,
+        task: PreparedTask,
+        inputs: FloatArray,
+        buyer_probabilities: FloatArray,
+        cache: ResultCache | None = None,
     ) -> None:
         """Take rows without a bias column, and the buyer's own model's probabilities on them."""
         self.inputs = inputs
@@ -51,32 +54,23 @@ class ExpertPanel:
         self._model = task.model
         buyer_density = SiteDensity.from_moments(task.validation_moments)
         self._buyer_log_density = buyer_density.compute_log_density(inputs)
-        self._experts: OrderedDict[str, Expert] = OrderedDict()
-        self._votes: OrderedDict[str, FloatArray] = OrderedDict()
+        self._cache = cache or LocalResultCache()
 
     @classmethod
-    def from_validation_set(cls, task: PreparedTask) -> Self:
+    def from_validation_set(cls, task: PreparedTask, cache: ResultCache) -> Self:
         """Build the panel of the task's validation rows."""
         inputs = np.ascontiguousarray(task.validation_inputs[:, :-1])
-        return cls(task, inputs, task.baseline_probabilities.mean(axis=0))
+        return cls(task, inputs, task.baseline_probabilities.mean(axis=0), cache)
 
     def get_expert(self, profile: SellerProfile) -> Expert:
         """Return the gate and the pilot predictions of `profile`."""
-        expert = self._experts.pop(profile.evidence_id, None) or self._build_expert(profile)
-        self._experts[profile.evidence_id] = expert
-        if (len(self._experts) - 1) * expert.checkpoints.nbytes > _CACHE_BYTES:
-            self._experts.popitem(last=False)
-        return expert
+        key = ("expert", profile.evidence_id)
+        return self._cache.get_or_compute(key, lambda: self._build_expert(profile))
 
     def get_votes(self, profile: SellerProfile) -> FloatArray:
         """Return the class likelihoods that `profile` adds to a mixture."""
-        votes = self._votes.pop(profile.evidence_id, None)
-        self._votes[profile.evidence_id] = votes = (
-            self._compute_votes(profile) if votes is None else votes
-        )
-        if (len(self._votes) - 1) * votes.nbytes > _CACHE_BYTES:
-            self._votes.popitem(last=False)
-        return votes
+        key = ("votes", profile.evidence_id)
+        return self._cache.get_or_compute(key, lambda: self._compute_votes(profile))
 
     def predict_linear(self, weights: FloatArray) -> FloatArray:
         """Return the logits of the logistic model `weights`."""

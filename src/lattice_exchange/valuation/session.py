@@ -8,16 +8,23 @@ import numpy as np
 
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.distance import compute_distance
-from lattice_exchange.valuation.estimator import Estimate, Evidence, estimate_gain, gather_evidence
+from lattice_exchange.valuation.estimator import (
+    Estimate,
+    Evidence,
+    assess_evidence,
+    estimate_gain,
+    gather_evidence,
+)
 from lattice_exchange.valuation.experts import ExpertPanel
 from lattice_exchange.valuation.market import Market
 from lattice_exchange.valuation.mix import BUYER_SHARES, Mix
 from lattice_exchange.valuation.predictors import fit_surrogate
 from lattice_exchange.valuation.profile import PilotCurve, SellerProfile
+from lattice_exchange.valuation.result_cache import LocalResultCache, ResultCache
 from lattice_exchange.valuation.scaling_law import JointCurve, fit_deficit
 from lattice_exchange.valuation.task import PreparedTask
 
-_CACHED_MIX_COUNT = 512
+_CACHED_MIX_COUNT = 48
 # Above this size the buyer's rows matter little, and the twins lower the error by under 0.1 points.
 _MAX_TWIN_ROW_COUNT = 400_000
 # Only the most recent joint pilots and jobs are scored, which bounds the first quote's cost.
@@ -37,9 +44,10 @@ class EstimatedMix:
 class TaskSession:
     """Distances, screening gains and estimates for one task."""
 
-    def __init__(self, task: PreparedTask) -> None:
+    def __init__(self, task: PreparedTask, cache: ResultCache | None = None) -> None:
         self.task = task
-        self.panel = ExpertPanel.from_validation_set(task)
+        self.cache = cache or LocalResultCache()
+        self.panel = ExpertPanel.from_validation_set(task, self.cache)
         self.buyer_votes = len(task.train.labels) * self.panel.buyer_probabilities
         self._distances: dict[str, float] = {}
         self._proxy_gains: dict[str, float] = {}
@@ -63,8 +71,10 @@ class TaskSession:
     def get_proxy_gain(self, profile: SellerProfile) -> float:
         """Return the proxy gain of `profile` alone."""
         if profile.evidence_id not in self._proxy_gains:
-            votes = self.buyer_votes + self.panel.get_votes(profile)
-            self._proxy_gains[profile.evidence_id] = self.score_votes(votes)
+            self._proxy_gains[profile.evidence_id] = self.cache.get_or_compute(
+                ("proxy_gain", profile.evidence_id),
+                lambda: self.score_votes(self.buyer_votes + self.panel.get_votes(profile)),
+            )
         return self._proxy_gains[profile.evidence_id]
 
     def estimate_mix(
@@ -98,8 +108,12 @@ class TaskSession:
         )
 
     def _estimate(self, mix: Mix, curves: tuple[JointCurve, ...], is_final: bool) -> EstimatedMix:
-        evidence = self.gather_evidence(mix, is_final=is_final)
-        return EstimatedMix(mix, estimate_gain(self.task, evidence, curves))
+        evidence_ids = tuple(profile.evidence_id for profile in mix.profiles)
+        assessment = self.cache.get_or_compute(
+            ("assessment", is_final, evidence_ids, mix.row_weights, mix.buyer_row_weight),
+            lambda: assess_evidence(self.task, self.gather_evidence(mix, is_final=is_final)),
+        )
+        return EstimatedMix(mix, estimate_gain(self.task, assessment, curves))
 
     def _list_weightings(self, pooled: Mix) -> list[Mix]:
         if self.task.weighting == "pooled":
@@ -135,6 +149,10 @@ class TaskSession:
 
     def _get_joint_deficit(self, pilot: PilotCurve) -> float:
         if pilot.pilot_id not in self._joint_deficits:
-            scores = [*map(self.task.scorer.score, self.panel.predict_pilot(pilot))]
-            self._joint_deficits[pilot.pilot_id] = fit_deficit(scores)
+            self._joint_deficits[pilot.pilot_id] = self.cache.get_or_compute(
+                ("joint_deficit", pilot.pilot_id),
+                lambda: fit_deficit(
+                    [*map(self.task.scorer.score, self.panel.predict_pilot(pilot))]
+                ),
+            )
         return self._joint_deficits[pilot.pilot_id]

@@ -34,7 +34,7 @@ class Valuator:
     ) -> None:
         self._cache = cache or LocalResultCache()
         self._task = task
-        self._session = TaskSession(task)
+        self._session = TaskSession(task, self._cache)
 
     def value(self, market: Market, request: ValuationRequest, tariff: Tariff) -> Valuation:
         """Value the named mix, or the best mix within the request's limits.
