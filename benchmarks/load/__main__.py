@@ -49,6 +49,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--faulty-share", type=float, default=0.05, help="share of sellers offline or slow")
     add("--truth-samples", type=int, default=0, help="quotes to compare with real training")
     add("--seed", type=int, default=0)
+    add("--task-name", default=f"load-{time.time_ns()}", help="a repeated name reuses the tasks")
     add("--buyers", type=int, help="buyers of all hosts; this driver sends its share of each rate")
     add("--align", type=float, default=0, help="start each period at a multiple of these seconds")
     add("--output", type=Path, help="directory for each period's raw latencies")
@@ -68,7 +69,9 @@ async def run_periods(arguments: argparse.Namespace, state: ClusterState) -> Loa
         market = MarketDirectory(arguments.market)
         driver = LoadDriver(state, market, client, faults, seller_ids.tolist(), arguments.seed)
         async with faults.apply_faults():
-            await driver.create_tasks(concurrency=min(16, 4 * len(state.api_urls)))
+            await driver.create_tasks(
+                arguments.task_name, concurrency=min(16, 4 * len(state.api_urls))
+            )
             for index in range(len(arguments.rate)):
                 summary = await run_period(arguments, state, client, driver, index)
                 print(json.dumps(summary, separators=(",", ":")), flush=True)
@@ -92,14 +95,15 @@ async def run_period(
             await asyncio.sleep(seconds / 3)
             await kill_server(state, client, event)
 
-    before, client.transferred_bytes = await asyncio.to_thread(measure_resources, state), 0
+    before, client.transferred_bytes = await measure_resources(state, arguments.state, client), 0
     await asyncio.sleep(arguments.align and -time.time() % arguments.align)
     rates = compute_rates(arguments, state, index, has_flood=event == "flood")
     observations, _ = await asyncio.gather(driver.run_period(rates, seconds), kill_after_a_third())
-    after = await asyncio.to_thread(measure_resources, state)
+    transferred_bytes = client.transferred_bytes
+    after = await measure_resources(state, arguments.state, client)
     if arguments.output:
         np.savez(arguments.output / f"latencies-{index}.npz", **observations.latencies)
-    return summarize_period(observations, seconds, before, after, client.transferred_bytes)
+    return summarize_period(observations, seconds, before, after, transferred_bytes)
 
 
 def compute_rates(

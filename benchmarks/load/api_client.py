@@ -9,6 +9,7 @@ import aiohttp
 import msgspec
 
 from lattice_exchange.client.routing import NodeRouter
+from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import ErrorResponse
 from lattice_exchange.protocol.api_quotes import derive_task_id
 from lattice_exchange.protocol.api_routes import Route
@@ -64,6 +65,12 @@ class ApiClient:
             items += page.items
             query["cursor"] = page.next_cursor
         return items
+
+    async def get_metrics(self, api_url: str) -> str:
+        """Return one node's Prometheus metrics, or an empty string if it is down."""
+        route = api_routes.GET_METRICS
+        status, response = await self._send_once("operator", route, api_url + route.path, b"", None)
+        return response.decode() if status == 200 else ""
 
     async def _send_once(self, party_id, route, url, content, query) -> tuple[int, bytes]:
         headers = {"Authorization": f"Bearer {self._api_keys[party_id]}"}

@@ -22,6 +22,7 @@ from lattice_exchange.simulation.cluster import ClusterState
 from lattice_exchange.simulation.market_directory import MarketDirectory
 
 _MAX_SAMPLE_COUNT = 5_000
+_CREATION_RETRY_SECONDS = 2.0
 
 
 @dataclass(frozen=True)
@@ -63,13 +64,12 @@ class LoadDriver:
         self._market = market
         self._client = client
         self._faults = faults
-        self._name = f"load-{time.time_ns()}"
+        self._name = ""
         self._random = np.random.default_rng(seed)
         self._generator = workload.RequestGenerator(seller_ids, self._random)
         buyer_ids = sorted(state.buyer_api_keys)
         self._slots = [TaskSlot(key, model) for key in buyer_ids for model in workload.MODELS]
-        weights = np.array([workload.get_buyer_weight(slot.buyer_id) for slot in self._slots])
-        self._slot_weights = weights / weights.sum()
+        self._slot_weights = np.empty(0)
         self._healthy_sellers = [
             item for item in state.list_processes("seller") if item.id not in faults.faulty_ids
         ]
@@ -80,8 +80,9 @@ class LoadDriver:
         self.checker = AnswerChecker(faults.offline_ids)
         self.samples: list[tuple[TaskSlot, QuoteRequest, Quote]] = []
 
-    async def create_tasks(self, concurrency: int) -> None:
+    async def create_tasks(self, name: str, concurrency: int) -> None:
         """Create every buyer's tasks and quote each once, so that they count as known tasks."""
+        self._name = name
         self._public_key = (
             await self._client.call("operator", api_routes.GET_SIGNING_KEY)
         ).public_key
@@ -90,8 +91,8 @@ class LoadDriver:
 
         async def create_task(slot: TaskSlot) -> None:
             async with semaphore:
-                slot.task_id = await self._upload_task(slot, random=None)
-                await self._request_quote(slot, QuoteRequest(slot.task_id, max_seller_count=9))
+                while not await self._try_creating_task(slot):
+                    await asyncio.sleep(_CREATION_RETRY_SECONDS)
 
         for model in workload.MODELS:
             await asyncio.gather(*(create_task(s) for s in self._slots if s.model == model))
@@ -105,6 +106,11 @@ class LoadDriver:
     async def run_period(self, rates: Rates, duration_seconds: float) -> Observations:
         """Send all streams for `duration_seconds`, and wait for the last answer."""
         self._observations = Observations()
+        weights = np.array([workload.get_buyer_weight(slot.buyer_id) for slot in self._slots])
+        if rates.flood:
+            # The regular stream then measures the other buyers only.
+            weights[-len(workload.MODELS) :] = 0
+        self._slot_weights = weights / weights.sum()
         await asyncio.gather(
             self._send_stream("quote", rates.quotes, duration_seconds, self._send_quote),
             self._send_stream("flood", rates.flood, duration_seconds, self._send_flood_quote),
@@ -115,6 +121,17 @@ class LoadDriver:
             self._send_stream("purchase", rates.purchases, duration_seconds, self._purchase),
         )
         return self._observations
+
+    async def _try_creating_task(self, slot: TaskSlot) -> bool:
+        """Create and quote the task of `slot`. Return False if that was refused with HTTP 429."""
+        try:
+            slot.task_id = await self._upload_task(slot, random=None)
+            await self._request_quote(slot, QuoteRequest(slot.task_id, max_seller_count=9))
+        except LatticeError as error:
+            if error.code is not ErrorCode.RATE_LIMITED:
+                raise
+            return False
+        return True
 
     async def _send_stream(
         self,
@@ -194,7 +211,8 @@ class LoadDriver:
         amounts = {payment.amount_cents, sum(line.amount_cents for line in payment.lines)}
         if amounts != {quote.price_cents}:
             self.checker.violations["wrong_payment_amount"] += 1
-        return [f"purchase_{payment.void_reason or payment.status}"]
+        is_healthy = self._faults.faulty_ids.isdisjoint(line.seller_id for line in quote.lines)
+        return [f"purchase_{payment.void_reason or payment.status}{'' if is_healthy else '_slow'}"]
 
     async def _upload_task(self, slot: TaskSlot, random: np.random.Generator | None) -> str:
         request = slot.build_task_request(self._market, self._name, random)

@@ -1,5 +1,7 @@
 """Summarizes one period of load."""
 
+from collections import Counter
+
 import numpy as np
 
 from benchmarks.load.driver import Observations
@@ -24,18 +26,24 @@ def summarize_period(
     """Return JSON-compatible figures. Throughput counts the quotes received within the period."""
     latencies, counts = observations.latencies, observations.counts
     quote_count = max(1, len(latencies.get("quote", ())) + len(latencies.get("flood", ())))
+    job_seconds = Counter()
+    for (_, function_name), seconds in (after.job_seconds - before.job_seconds).items():
+        job_seconds[function_name] += seconds
     return {
         "offered_per_hour": round(3_600 * counts["quote_sent"] / duration_seconds),
         "quotes_per_hour": round(3_600 * counts["quote_in_period"] / duration_seconds),
         "misses": dict(observations.misses),
         "count_p50_p99_max_ms": summarize_latencies(latencies),
-        "core_ms_per_quote": {
-            role: round(1e3 * seconds / quote_count, 1)
-            for role, seconds in (after.cpu_seconds - before.cpu_seconds).items()
-        },
+        "core_ms_per_quote": _divide_seconds(after.cpu_seconds - before.cpu_seconds, quote_count),
+        "job_ms_per_quote": _divide_seconds(job_seconds, quote_count),
         "body_bytes_per_quote": transferred_bytes // quote_count,
         "memory_mib": {role: round(size) for role, size in after.memory_mib.items()},
         "seller_p50_max_mib": [
             round(size) for size in np.percentile(after.seller_memory_mib or [0], [50, 100])
         ],
+        "store_mib": round(after.store_mib),
     }
+
+
+def _divide_seconds(seconds_by_name: Counter[str], quote_count: int) -> dict[str, float]:
+    return {name: round(1e3 * total / quote_count, 1) for name, total in seconds_by_name.items()}

@@ -1,11 +1,15 @@
-"""CPU time and memory of a cluster's local processes, by role."""
+"""CPU time, memory and disk of a cluster's local processes, by role."""
 
+import asyncio
 from collections import Counter
 from contextlib import suppress
 from dataclasses import dataclass, field
+from pathlib import Path
 
 import psutil
+from prometheus_client.parser import text_string_to_metric_families
 
+from benchmarks.load.api_client import ApiClient
 from lattice_exchange.simulation.cluster import ClusterState, processes
 
 _MIB = 2**20
@@ -13,15 +17,37 @@ _MIB = 2**20
 
 @dataclass
 class ResourceUsage:
-    """Totals by role. CPU time includes exited children, and memory is proportional set size."""
+    """Totals by role. CPU time includes exited children, and memory is proportional set size.
+
+    Attributes:
+        job_seconds: By node and worker function, the elapsed time of its jobs.
+        store_mib: The files of the embedded store; 0 with replicas.
+    """
 
     cpu_seconds: Counter[str] = field(default_factory=Counter)
     memory_mib: Counter[str] = field(default_factory=Counter)
     seller_memory_mib: list[float] = field(default_factory=list)
+    job_seconds: Counter[tuple[str, str]] = field(default_factory=Counter)
+    store_mib: float = 0.0
 
 
-def measure_resources(state: ClusterState) -> ResourceUsage:
-    """Read the counters of every live process, and of the driver."""
+async def measure_resources(
+    state: ClusterState, state_directory: Path, client: ApiClient
+) -> ResourceUsage:
+    """Read the counters of every live process and of the driver."""
+    usage = await asyncio.to_thread(_measure_processes, state)
+    usage.store_mib = sum(path.stat().st_size for path in state_directory.glob("store/*")) / _MIB
+    # With several hosts, each driver measures only its own.
+    if len(state.list_processes("exchange")) == len(state.api_urls):
+        for api_url in state.api_urls:
+            for family in text_string_to_metric_families(await client.get_metrics(api_url)):
+                for sample in family.samples:
+                    if sample.name == "lattice_worker_job_seconds_sum":
+                        usage.job_seconds[api_url, sample.labels["function"]] = sample.value
+    return usage
+
+
+def _measure_processes(state: ClusterState) -> ResourceUsage:
     usage = ResourceUsage()
     leader_pids = {record.pid for record in state.processes}
     for role in ("exchange", "replica", "seller"):

@@ -1,5 +1,6 @@
 """Runs one exchange node until it receives SIGINT or SIGTERM."""
 
+import gc
 import logging
 import resource
 import signal
@@ -59,6 +60,8 @@ async def _serve(config: ExchangeConfig) -> None:
         # Uvicorn raises a caught signal again when it returns, which would skip the cleanup.
         for signal_number in (signal.SIGINT, signal.SIGTERM):
             signal.signal(signal_number, server.handle_exit)
+        # A full collection would otherwise traverse every imported module, and stall all requests.
+        gc.freeze()
         structlog.get_logger().info("node_started", api_url=config.api_url)
         await server.serve()
 
