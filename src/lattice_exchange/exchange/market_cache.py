@@ -6,6 +6,8 @@ each cached commitment with a fresh read of the catalogue.
 
 import asyncio
 import hashlib
+import math
+import time
 from collections.abc import Mapping
 
 import msgspec
@@ -14,7 +16,11 @@ from lattice_exchange.exchange import market_jobs
 from lattice_exchange.exchange.background import CoalescedCall
 from lattice_exchange.exchange.cache_files import CacheFile
 from lattice_exchange.exchange.evidence import EvidenceStore
-from lattice_exchange.exchange.market_snapshots import MarketSnapshot, SnapshotBuilder
+from lattice_exchange.exchange.market_snapshots import (
+    MAX_URGENT_CHANGE_COUNT,
+    MarketSnapshot,
+    SnapshotBuilder,
+)
 from lattice_exchange.exchange.profile_cache import CachedProfile, Prior, ProfileCache
 from lattice_exchange.exchange.schemas import SchemaRegistry
 from lattice_exchange.ledger.service import Ledger
@@ -66,6 +72,7 @@ class MarketCache:
         self._profiles: dict[str, CachedProfile] = {}
         self._joint_pilots: dict[tuple[str, ...], PilotResult] = {}
         self._source_versions: tuple[int, int] | None = None
+        self._retry_at = math.inf
         self._shared_rebuild = CoalescedCall(self._rebuild_snapshot)
         self.snapshot: MarketSnapshot | None = None
 
@@ -101,7 +108,7 @@ class MarketCache:
                     raise LatticeError(ErrorCode.UNKNOWN_SELLER, f"{seller_id=} was never listed")
                 purchased = msgspec.structs.replace(listing, commitment_id=commitment_id)
                 profiles[seller_id] = await self._profile_cache.load_profile(
-                    purchased, snapshot.prior
+                    purchased, snapshot.prior, is_urgent=False
                 )
         if profiles == snapshot.profiles:
             return snapshot
@@ -110,12 +117,14 @@ class MarketCache:
     async def _rebuild_snapshot(self) -> MarketSnapshot:
         catalogue = await self._ledger.get_catalogue()
         versions = (catalogue.version, await self._evidence.refresh())
-        if self.snapshot is None or versions != self._source_versions:
+        is_outdated = versions != self._source_versions or self._retry_at <= time.monotonic()
+        if self.snapshot is None or is_outdated:
             prior = await self._update_prior(catalogue)
             await self._update_profiles(catalogue, prior)
             await self._update_joint_pilots()
             self.snapshot = await self._build_snapshot(self.snapshot, prior, dict(self._profiles))
             self._source_versions = versions
+            self._retry_at = min((p.retry_at for p in self._profiles.values()), default=math.inf)
             self._profile_cache.delete_unclaimed_files()
         return self.snapshot
 
@@ -139,8 +148,8 @@ class MarketCache:
     async def _update_profiles(self, catalogue: Catalogue, prior: Prior) -> None:
         """Keep each profile as it is built, so that a store outage loses no finished work."""
 
-        async def update_profile(listing: Listing) -> None:
-            profile = await self._profile_cache.load_profile(listing, prior)
+        async def update_profile(listing: Listing, is_urgent: bool) -> None:
+            profile = await self._profile_cache.load_profile(listing, prior, is_urgent=is_urgent)
             self._remove_profile(listing.seller_id)
             self._profiles[listing.seller_id] = profile
             if profile.file:
@@ -148,12 +157,16 @@ class MarketCache:
 
         for seller_id in self._profiles.keys() - catalogue.listings.keys():
             self._remove_profile(seller_id)
-        updates = [
-            update_profile(listing)
+        now = time.monotonic()
+        outdated = [
+            listing
             for seller_id, listing in catalogue.listings.items()
             if (cached := self._profiles.get(seller_id)) is None
             or cached.inputs != self._profile_cache.get_inputs(listing, prior)
+            or cached.retry_at <= now
         ]
+        is_urgent = len(outdated) <= MAX_URGENT_CHANGE_COUNT
+        updates = [update_profile(listing, is_urgent) for listing in outdated]
         for outcome in await asyncio.gather(*updates, return_exceptions=True):
             if outcome is not None:
                 raise outcome

@@ -15,6 +15,9 @@ from lattice_exchange.valuation.market import CopyPairs
 from lattice_exchange.valuation.pilots import PilotResult
 from lattice_exchange.valuation.profile_blocks import BLOCK_SIZE, split_into_blocks
 
+# A change of so few profiles takes tens of milliseconds, and a quote may be waiting for it.
+MAX_URGENT_CHANGE_COUNT = 4
+
 
 @dataclass(frozen=True)
 class _CachedBlock:
@@ -56,9 +59,21 @@ class SnapshotBuilder:
         old_profiles = previous.profiles if previous else {}
         changed_ids = {seller_id for seller_id, _ in profiles.items() ^ old_profiles.items()}
         files = {seller_id: item.file for seller_id, item in profiles.items() if item.file}
-        blocks = await self._update_blocks(previous.blocks if previous else (), files, changed_ids)
+        is_urgent = len(changed_ids) <= MAX_URGENT_CHANGE_COUNT
+        run_job = self.workers.run_urgent if is_urgent else self.workers.run
+        old_blocks = previous.blocks if previous else ()
+        kept_blocks, new_blocks = self._plan_blocks(old_blocks, files, changed_ids)
+        await asyncio.gather(
+            *(
+                run_job(
+                    market_jobs.write_block, [files[key] for key in block.seller_ids], block.file
+                )
+                for block in new_blocks
+            )
+        )
+        blocks = [*kept_blocks, *new_blocks]
         market_file = self.directory.allocate_file("market")
-        copy_pairs = await self.workers.run(
+        copy_pairs = await run_job(
             market_jobs.write_market,
             MarketPaths(
                 {seller_id: os.fspath(file) for seller_id, file in files.items()},
@@ -73,24 +88,19 @@ class SnapshotBuilder:
         version = previous.version + bool(changed_ids) if previous else 0
         return MarketSnapshot(version, market_files, profiles, prior, blocks, copy_pairs)
 
-    async def _update_blocks(
+    def _plan_blocks(
         self, blocks: Sequence[_CachedBlock], files: Mapping[str, CacheFile], changed_ids: set[str]
-    ) -> Sequence[_CachedBlock]:
+    ) -> tuple[Sequence[_CachedBlock], Sequence[_CachedBlock]]:
         """Keep the full blocks without a changed seller, and put the other sellers in new ones."""
         if not changed_ids:
-            return blocks
+            return blocks, []
         kept_blocks = [
             block
             for block in blocks
             if len(block.seller_ids) == BLOCK_SIZE and changed_ids.isdisjoint(block.seller_ids)
         ]
         other_ids = sorted(set(files).difference(*(block.seller_ids for block in kept_blocks)))
-        builds = (self._build_block(ids, files) for ids in split_into_blocks(other_ids))
-        return kept_blocks + await asyncio.gather(*builds)
-
-    async def _build_block(
-        self, seller_ids: Sequence[str], files: Mapping[str, CacheFile]
-    ) -> _CachedBlock:
-        file = self.directory.allocate_file("block")
-        await self.workers.run(market_jobs.write_block, [files[key] for key in seller_ids], file)
-        return _CachedBlock(seller_ids, file)
+        return kept_blocks, [
+            _CachedBlock(seller_ids, self.directory.allocate_file("block"))
+            for seller_ids in split_into_blocks(other_ids)
+        ]

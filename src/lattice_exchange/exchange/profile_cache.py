@@ -2,6 +2,8 @@
 
 import asyncio
 import hashlib
+import math
+import time
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
@@ -10,10 +12,13 @@ import structlog
 
 from lattice_exchange.exchange import market_jobs
 from lattice_exchange.exchange.cache_files import CacheFile, PersistentCacheDirectory
+from lattice_exchange.exchange.errors import WorkerCrashError
 from lattice_exchange.exchange.evidence import EvidenceStore
 from lattice_exchange.exchange.worker_pool import WorkerPool
 from lattice_exchange.ledger.types import Listing
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+
+_CRASH_RETRY_DELAY_SECONDS = 60.0
 
 _logger = structlog.get_logger()
 
@@ -37,11 +42,17 @@ class ProfileInputs(NamedTuple):
 
 @dataclass(frozen=True, eq=False)
 class CachedProfile:
-    """One seller's profile. `file` is None if its evidence cannot be valued."""
+    """One seller's profile.
+
+    Attributes:
+        file: None if the seller's evidence cannot be valued.
+        retry_at: Monotonic time after which a failed build is tried again.
+    """
 
     inputs: ProfileInputs
     file: CacheFile | None
     class_indices: tuple[int, ...]
+    retry_at: float = math.inf
 
 
 class ProfileCache:
@@ -60,7 +71,9 @@ class ProfileCache:
             listing.commitment_id, pilot_ids, listing.first_listing_sequence, prior.sample_id
         )
 
-    async def load_profile(self, listing: Listing, prior: Prior) -> CachedProfile:
+    async def load_profile(
+        self, listing: Listing, prior: Prior, *, is_urgent: bool
+    ) -> CachedProfile:
         """Return the profile that an earlier run of this node left, or else build it."""
         async with self._build_slots:
             inputs = self.get_inputs(listing, prior)
@@ -70,7 +83,7 @@ class ProfileCache:
                 if class_indices is not None:
                     return CachedProfile(inputs, file, class_indices)
             return await self._build_profile(
-                listing, prior, inputs, self._directory.allocate_file(key)
+                listing, prior, inputs, self._directory.allocate_file(key), is_urgent
             )
 
     def delete_unclaimed_files(self) -> None:
@@ -78,12 +91,18 @@ class ProfileCache:
         self._directory.delete_unclaimed_files()
 
     async def _build_profile(
-        self, listing: Listing, prior: Prior, inputs: ProfileInputs, file: CacheFile
+        self,
+        listing: Listing,
+        prior: Prior,
+        inputs: ProfileInputs,
+        file: CacheFile,
+        is_urgent: bool,
     ) -> CachedProfile:
         sketch = await self._evidence.get_sketch(listing.commitment_id)
         pilots = await self._evidence.get_pilot_results(inputs.solo_pilot_ids)
+        run_job = self._workers.run_urgent if is_urgent else self._workers.run
         try:
-            class_indices = await self._workers.run(
+            class_indices = await run_job(
                 market_jobs.write_profile,
                 prior.context_file,
                 prior.file,
@@ -93,9 +112,11 @@ class ProfileCache:
                 file,
             )
         except LatticeError as error:
-            if error.code is ErrorCode.UNAVAILABLE:
+            has_crashed = isinstance(error, WorkerCrashError)
+            if error.code is ErrorCode.UNAVAILABLE and not has_crashed:
                 raise
             # One seller's evidence must not block the market's other quotes.
             _logger.error("profile_failed", seller_id=listing.seller_id, error=str(error))
-            return CachedProfile(inputs, None, ())
+            retry_delay_seconds = _CRASH_RETRY_DELAY_SECONDS if has_crashed else math.inf
+            return CachedProfile(inputs, None, (), time.monotonic() + retry_delay_seconds)
         return CachedProfile(inputs, file, class_indices)

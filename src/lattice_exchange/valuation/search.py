@@ -17,7 +17,7 @@ from lattice_exchange.valuation.profile import SellerProfile
 from lattice_exchange.valuation.session import EstimatedMix, TaskSession
 from lattice_exchange.valuation.types import Tariff, ValuationRequest
 
-_NEAREST_COUNT = 96
+NEAREST_COUNT = 96
 _SHORTLIST_COUNT = 8
 _BEAM_WIDTH = 3
 # The proxy imitates an MLP, so it ranks logistic mixes worse; those are also cheaper to estimate.
@@ -47,9 +47,9 @@ def search_mixes(
     budget_cents = math.inf if request.budget_cents is None else request.budget_cents
     affordable_gain = budget_cents / max(tariff.cents_per_point, 1)
     target_gain = min(affordable_gain + max(session.task.reference_gain, 0), 100)
-    nearest = sorted(candidates, key=session.get_distance)[:_NEAREST_COUNT]
+    nearest = sorted(candidates, key=session.get_distance)[:NEAREST_COUNT]
     nearest.sort(key=lambda profile: abs(target_gain - session.get_proxy_gain(profile)))
-    shortlist = nearest[: max(_SHORTLIST_COUNT, min(request.max_seller_count or 0, _NEAREST_COUNT))]
+    shortlist = nearest[: max(_SHORTLIST_COUNT, min(request.max_seller_count or 0, NEAREST_COUNT))]
     proposals = _propose_mixes(session, market, shortlist, request.max_seller_count, target_gain)
 
     finalists: dict[tuple[str, ...], tuple[dict[str, float], EstimatedMix]] = {}

@@ -9,6 +9,7 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.valuation.breakdown import compute_class_gains, compute_group_gains
 from lattice_exchange.valuation.context import MarketContext
 from lattice_exchange.valuation.market import Market
+from lattice_exchange.valuation.nearest import select_nearest_ids
 from lattice_exchange.valuation.offers import (
     Offer,
     build_offer,
@@ -18,7 +19,7 @@ from lattice_exchange.valuation.offers import (
 )
 from lattice_exchange.valuation.profile import SellerProfile
 from lattice_exchange.valuation.result_cache import LocalResultCache, ResultCache
-from lattice_exchange.valuation.search import search_mixes
+from lattice_exchange.valuation.search import NEAREST_COUNT, search_mixes
 from lattice_exchange.valuation.session import TaskSession
 from lattice_exchange.valuation.task import PreparedTask
 from lattice_exchange.valuation.types import Tariff, Valuation, ValuationRequest
@@ -42,10 +43,14 @@ class Valuator:
         Raises:
             LatticeError: `unknown_seller`, or `numerical_failure`.
         """
-        profiles = _get_profiles(market, request.seller_ids)
         if request.max_seller_count is None and request.budget_cents is None:
+            profiles = _get_profiles(market, request.seller_ids)
             return self._value_named_mix(market, profiles, tariff, is_final=True)
-        candidates, _ = remove_copies(market, profiles)
+        _require_listed(market, request.seller_ids)
+        candidates = _get_profiles(
+            market,
+            select_nearest_ids(self._task, self._cache, market, request.seller_ids, NEAREST_COUNT),
+        )
         result = search_mixes(self._session, market, candidates, request, tariff)
         chosen = _get_profiles(market, list(result.shares))
         return self._build_valuation(
@@ -118,9 +123,13 @@ class Valuator:
         )
 
 
-def _get_profiles(market: Market, seller_ids: Sequence[str]) -> list[SellerProfile]:
+def _require_listed(market: Market, seller_ids: Sequence[str]) -> None:
     if unknown_ids := [key for key in seller_ids if key not in market.profiles]:
         raise LatticeError(ErrorCode.UNKNOWN_SELLER, f"seller_ids has unlisted {unknown_ids}")
+
+
+def _get_profiles(market: Market, seller_ids: Sequence[str]) -> list[SellerProfile]:
+    _require_listed(market, seller_ids)
     return [market.profiles[seller_id] for seller_id in seller_ids]
 
 
