@@ -16,14 +16,14 @@ from lattice_exchange.exchange.settlement.payments import PaymentService
 from lattice_exchange.exchange.settlement.purchases import PurchaseStore
 from lattice_exchange.ledger.service import Ledger
 
-# The steps of docs/payments.md. `confirm` stores the outcome audit's result and the job's plan, and
-# `deliver` stores the model, which leaves the release of the credits.
+# The steps of docs/payments.md. `confirm` records that the audits have passed, and `deliver`
+# stores the model, which leaves the release of the credits.
 STEP_METHODS = {
     "verify": (PurchaseStore, "create_purchase"),
     "hold": (Ledger, "hold_payment"),
+    "reserve": (DeliveryService, "reserve_job"),
     "possession_audit": (PaymentService, "_audit_possession"),
     "confirm": (PurchaseStore, "confirm_purchase"),
-    "reserve": (DeliveryService, "reserve_budgets"),
     "settle": (Ledger, "settle_payment"),
     "deliver": (PurchaseStore, "record_delivery"),
 }

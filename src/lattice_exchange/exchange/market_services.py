@@ -14,10 +14,12 @@ from lattice_exchange.exchange.sellers import presence, status
 from lattice_exchange.exchange.sellers.endpoints import SELLER_ENDPOINTS
 from lattice_exchange.exchange.sellers.gateway import MONITOR_INTERVAL_SECONDS, Gateway
 from lattice_exchange.exchange.sellers.router import SellerRouter
-from lattice_exchange.exchange.settlement import recovery
+from lattice_exchange.exchange.settlement import suspensions
 from lattice_exchange.exchange.settlement.delivery import DeliveryService
+from lattice_exchange.exchange.settlement.delivery_reader import DeliveryReader
 from lattice_exchange.exchange.settlement.endpoints import PAYMENT_ENDPOINTS
 from lattice_exchange.exchange.settlement.payments import PaymentService
+from lattice_exchange.exchange.settlement.stall_detector import SWEEP_INTERVAL_SECONDS
 from lattice_exchange.exchange.training import joint_pilots, solo_pilots
 from lattice_exchange.exchange.training.runner import PilotRunner
 from lattice_exchange.protocol.api_operator import SellerStatus
@@ -36,6 +38,7 @@ class MarketServices:
     node: NodeContext
     payments: PaymentService
     deliveries: DeliveryService
+    delivery_reader: DeliveryReader
     joint_pilots: joint_pilots.JointPilotScheduler
 
     async def list_seller_statuses(self, seller_ids: Sequence[str]) -> list[SellerStatus]:
@@ -58,7 +61,6 @@ async def open_market_services(node: NodeContext) -> AsyncIterator[MarketService
     joint = joint_pilots.JointPilotScheduler(node, runner)
     deliveries = DeliveryService(node, runner)
     payments = PaymentService(node, auditor, OutcomeAuditor(node, runner), deliveries)
-    sweeper = recovery.RecoverySweeper(node, payments, deliveries)
     Gauge(
         "lattice_connected_sellers",
         "Sellers connected to this node.",
@@ -78,12 +80,17 @@ async def open_market_services(node: NodeContext) -> AsyncIterator[MarketService
             _run_on_one_node(
                 node, "joint-pilots", joint.schedule_pilots, joint_pilots.SCHEDULE_INTERVAL_SECONDS
             ),
+            _run_on_one_node(node, "payments", payments.sweep_payments, SWEEP_INTERVAL_SECONDS),
+            run_periodically(deliveries.sweep_deliveries, SWEEP_INTERVAL_SECONDS),
             _run_on_one_node(
-                node, "payment-recovery", sweeper.sweep_payments, recovery.SWEEP_INTERVAL_SECONDS
+                node,
+                "suspensions",
+                lambda _: suspensions.reconcile_suspensions(node, payments),
+                suspensions.RECONCILE_INTERVAL_SECONDS,
             ),
         )
         await stack.enter_async_context(loops)
-        yield MarketServices(node, payments, deliveries, joint)
+        yield MarketServices(node, payments, deliveries, DeliveryReader(node, runner), joint)
 
 
 async def _run_on_one_node(

@@ -10,6 +10,7 @@ from urllib.parse import quote
 
 from lattice_exchange.protocol import api, api_operator, api_payments, api_quotes
 from lattice_exchange.protocol.api import Page, Role
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.signatures import SignedDocument
 
 ResponseT = TypeVar("ResponseT")
@@ -40,6 +41,10 @@ class Route(Generic[ResponseT]):
 
     def format_path(self, **parameters: str) -> str:
         """Return `path` with the percent-encoded `parameters` substituted."""
+        for name, text in parameters.items():
+            # URL normalization would turn an empty or dot segment into another route.
+            if not isinstance(text, str) or text in ("", ".", ".."):
+                raise LatticeError(ErrorCode.INVALID_REQUEST, f"{name} is not an ID: {text!r}")
         return self.path.format(**{name: quote(text, safe="") for name, text in parameters.items()})
 
 
@@ -96,6 +101,9 @@ UPDATE_PARTY = Route(
 )
 GET_PARTY_ACCOUNT = Route(
     "GET", "/v1/operator/parties/{party_id}/account", OPERATOR, api_payments.Account
+)
+LIST_PARTY_STATEMENT = Route(
+    "GET", "/v1/operator/parties/{party_id}/statement", OPERATOR, Page[api_payments.StatementEntry]
 )
 RECORD_DEPOSIT = Route(
     "POST", "/v1/operator/deposits", OPERATOR, api_payments.Account, api_operator.TransferRequest

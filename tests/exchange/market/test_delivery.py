@@ -5,21 +5,24 @@ The quotes state chosen gains. The tasks, the sketches and the scoring are real.
 
 import asyncio
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import numpy as np
 import pytest
 
+from lattice_exchange.exchange import market_services
 from lattice_exchange.exchange.audits import reports
 from lattice_exchange.exchange.audits.outcome import compute_least_expected_gain
 from lattice_exchange.exchange.settlement import delivery as delivery_module
-from lattice_exchange.exchange.settlement import purchases, recovery
+from lattice_exchange.exchange.settlement import model_building, purchases
+from lattice_exchange.exchange.settlement.fair_semaphore import FairSemaphore
 from lattice_exchange.exchange.settlement.refunds import compute_refunds
 from lattice_exchange.ledger.types import build_buyer_account_id, build_seller_account_id
 from lattice_exchange.models.export import load_estimator
 from lattice_exchange.models.network import Architecture
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.api import encode_dataset
-from lattice_exchange.protocol.api_operator import SettingsUpdate
+from lattice_exchange.protocol.api_operator import PartyUpdate, Quota, SettingsUpdate
 from lattice_exchange.protocol.api_quotes import TaskRequest
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.valuation import pilot_planning
@@ -64,16 +67,16 @@ def build_step(market, labels=LABELS):
 @pytest.fixture
 def build_errors(monkeypatch):
     """Return a list of error codes. Each model build raises the next one, while any remains."""
-    error_codes, select_model = [], delivery_module.select_model
+    error_codes, select_model = [], model_building.select_model
 
     def fail_or_select_model(*arguments):
         if error_codes:
             raise LatticeError(error_codes.pop(0), "injected build failure")
         return select_model(*arguments)
 
-    monkeypatch.setattr(delivery_module, "select_model", fail_or_select_model)
+    monkeypatch.setattr(model_building, "select_model", fail_or_select_model)
     monkeypatch.setattr(delivery_module, "_FAILURE_BACKOFF_SECONDS", 0.0)
-    monkeypatch.setattr(recovery, "SWEEP_INTERVAL_SECONDS", 0.05)
+    monkeypatch.setattr(market_services, "SWEEP_INTERVAL_SECONDS", 0.05)
     return error_codes
 
 
@@ -86,9 +89,9 @@ async def wait_for_release(market, payment):
 
 
 async def wait_for_delivery(market, payment):
-    payment, deliveries = await wait_for_release(market, payment), market.services[-1].deliveries
-    estimator = load_estimator(await deliveries.export_model(payment))
-    return await deliveries.get_delivery(payment), estimator
+    payment, reader = await wait_for_release(market, payment), market.services[-1].delivery_reader
+    estimator = load_estimator(await reader.export_model(payment))
+    return await reader.get_delivery(payment), estimator
 
 
 async def wait_for_solo_pilots(market, seller):
@@ -107,7 +110,7 @@ async def test_model_is_delivered_after_its_seller_has_retired_and_left(market):
     with pytest.raises(LatticeError, match="insufficient_funds"):
         await market.ledger.withdraw(account_id, 1, idempotency_key="before delivery")
     with pytest.raises(LatticeError, match="not delivered"):
-        await deliveries.export_model(payment)
+        await market.services[0].delivery_reader.export_model(payment)
     await seller.request(messages.Retire(seller.commitment_id))
     await seller.disconnect()
 
@@ -153,12 +156,12 @@ async def test_repeated_build_failure_is_final_and_refunds_the_whole_payment(mar
         purchases.PurchasedModel(Architecture(DIMENSION, 0, 2), b""),
     )
 
-    deliveries = market.services[0].deliveries
-    delivery = await deliveries.get_delivery(payment)
+    reader = market.services[0].delivery_reader
+    delivery = await reader.get_delivery(payment)
     assert (delivery.status, delivery.refunded_cents) == ("failed", LINE_CENTS)
     assert (delivery.realized_gain, build_errors) == (None, [])
     with pytest.raises(LatticeError, match="could not be built"):
-        await deliveries.export_model(payment)
+        await reader.export_model(payment)
     buyer = await market.ledger.get_account(build_buyer_account_id(BUYER_ID))
     account = await market.ledger.get_account(build_seller_account_id(seller.seller_id))
     assert buyer.available_cents == DEPOSIT_CENTS
@@ -175,6 +178,98 @@ async def test_outages_do_not_count_as_build_failures(market, build_errors):
     delivery, _ = await wait_for_delivery(market, payment)
 
     assert (delivery.status, delivery.refunded_cents, build_errors) == ("delivered", 0, [])
+
+
+@run_with_market()
+async def test_outage_that_never_ends_becomes_a_refund(market, build_errors, monkeypatch):
+    monkeypatch.setattr(delivery_module, "_MAX_OUTAGE_SECONDS", 0.0)
+    build_errors += [ErrorCode.UNAVAILABLE] * purchases.MAX_BUILD_FAILURE_COUNT
+    seller, task_id = await market.add_listed_seller(), await create_task(market)
+
+    payment = await market.pay([seller], task_id=task_id, **NOTHING_AT_RISK)
+
+    assert (await wait_for_release(market, payment)).refunded_cents == LINE_CENTS
+
+
+@run_with_market()
+async def test_unexpected_exception_counts_as_a_build_failure(market, build_errors, monkeypatch):
+    monkeypatch.setattr(delivery_module, "build_model", AsyncMock(side_effect=KeyError))
+
+    payment = await market.pay([await market.add_listed_seller()])
+
+    assert (await wait_for_release(market, payment)).refunded_cents == LINE_CENTS
+
+
+@run_with_market(node_count=3)
+async def test_every_node_takes_part_in_a_backlog(market, monkeypatch):
+    seller, node_ids = await market.add_listed_seller(), set()
+
+    async def stall_build(node, _quote):
+        node_ids.add(node.config.node_id)
+        await asyncio.Future()
+
+    monkeypatch.setattr(delivery_module, "build_model", stall_build)
+    slot_count = market.services[0].deliveries._build_slots.free_slot_count
+    payments = [await market.hold_payment([seller]) for _ in range(3 * slot_count)]
+
+    await wait_until(lambda: len(node_ids) == len(market.nodes))
+    assert not any([(await market.wait_for_payment(item)).is_released for item in payments])
+
+
+@run_with_market()
+async def test_full_backlog_refuses_new_payments_but_not_repeated_ones(market):
+    seller, task_id = await market.add_listed_seller(), await create_task(market)
+    update = PartyUpdate(quota=Quota(pending_valuation_count=1))
+    await market.nodes[0].directory.update_party(BUYER_ID, update)
+    payments, deliveries = market.services[0].payments, market.services[0].deliveries
+    start_delivery, deliveries.start_delivery = deliveries.start_delivery, lambda _: None
+    first, second = [
+        market.build_payment_request([seller], task_id=task_id, **NOTHING_AT_RISK) for _ in range(2)
+    ]
+    payment = await market.wait_for_payment(await payments.create_payment(BUYER_ID, first))
+    await wait_until(lambda: deliveries._undelivered_counts)
+
+    with pytest.raises(LatticeError, match="rate_limited"):
+        await payments.create_payment(BUYER_ID, second)
+    assert await payments.create_payment(BUYER_ID, first) == payment
+
+    deliveries.start_delivery = start_delivery
+    await wait_until(lambda: not deliveries._undelivered_counts)
+    assert (await payments.create_payment(BUYER_ID, second)).status == "held"
+
+
+def test_backlog_of_one_buyer_delays_another_by_one_turn():
+    async def list_turns():
+        semaphore, turns = FairSemaphore(1), []
+
+        async def take_turn(buyer_id):
+            async with semaphore.hold_slot(buyer_id):
+                turns.append(buyer_id)
+                await asyncio.sleep(0)
+
+        await asyncio.gather(*map(take_turn, "aaaaab"))
+        return "".join(turns)
+
+    assert asyncio.run(list_turns()) == "aabaaa"
+
+
+@pytest.mark.parametrize("void_reason", ["audit_timeout", "hold_expired", "account_suspended"])
+@run_with_market()
+async def test_hold_reserves_the_job_and_each_void_cancels_it(market, void_reason):
+    seller, node = await market.add_listed_seller(policy=TRAINING_ONLY), market.nodes[0]
+    seller.block_requests(messages.PossessionChallenge)
+    settings = {"audit_timeout": "audit_timeout_seconds", "hold_expired": "hold_seconds"}
+    market.configure(**({settings[void_reason]: 0.3} if void_reason in settings else {}))
+
+    payment = await market.hold_payment([seller], task_id=await create_task(market), **NEEDS_A_JOB)
+    (pilot_id,) = await wait_until(lambda: seller.opened_sessions)
+    if void_reason == "account_suspended":
+        await node.directory.update_party(BUYER_ID, PartyUpdate("suspended"))
+
+    assert (await market.wait_for_payment(payment)).void_reason == void_reason
+    closings = await wait_until(lambda: seller.list_requests(messages.CloseTraining))
+    assert closings[0].pilot_id == pilot_id
+    assert not seller.list_requests(messages.TrainingRound)
 
 
 @pytest.mark.parametrize("expected_source", ["training_job", "surrogate"])

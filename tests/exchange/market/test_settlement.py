@@ -1,6 +1,7 @@
 """Holds, possession audits and payouts, with sellers and nodes that fail."""
 
 import asyncio
+from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
@@ -8,8 +9,10 @@ import pytest
 from lattice_exchange.audit.encoding import encode_message
 from lattice_exchange.audit.possession import PossessionProof
 from lattice_exchange.exchange.audits import possession, reports
+from lattice_exchange.exchange.settlement import suspensions
 from lattice_exchange.ledger.types import build_buyer_account_id, build_seller_account_id
 from lattice_exchange.protocol import seller_messages as messages
+from lattice_exchange.protocol.api_operator import PartyUpdate
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.seller_channel import RefusedError
 from tests.exchange.market.harness import (
@@ -239,10 +242,40 @@ async def test_suspension_voids_only_the_held_payments_of_that_party(market):
         seller.block_requests(Challenge)
     payments = [await market.hold_payment([seller]) for seller in sellers]
 
-    await market.services[0].payments.void_party_payments(sellers[0].seller_id)
+    await market.nodes[0].directory.update_party(sellers[0].seller_id, PartyUpdate("suspended"))
+    await suspensions.apply_party_status(
+        market.nodes[0], market.services[0].payments, sellers[0].seller_id
+    )
 
     suspended, other = [await market.ledger.get_payment(p.payment_id) for p in payments]
     assert (suspended.void_reason, other.status) == ("account_suspended", "held")
+
+
+@run_with_market()
+async def test_status_change_that_reached_only_the_directory_is_completed(market):
+    seller, directory = await market.add_listed_seller(), market.nodes[0].directory
+    account_id = build_seller_account_id(seller.seller_id)
+
+    for status in ("suspended", "active", "revoked"):
+        await directory.update_party(seller.seller_id, PartyUpdate(status))
+
+        async def has_status(is_suspended=status != "active"):
+            return (await market.ledger.get_account(account_id)).is_suspended == is_suspended
+
+        await wait_until(has_status)
+
+    with pytest.raises(LatticeError, match="account_suspended"):
+        await market.hold_payment([seller])
+
+
+@run_with_market()
+async def test_payment_is_voided_before_the_ledger_has_its_buyers_revocation(market, monkeypatch):
+    monkeypatch.setattr(suspensions, "apply_party_status", AsyncMock())
+    seller = await market.add_listed_seller()
+    await market.nodes[0].directory.update_party(BUYER_ID, PartyUpdate("revoked"))
+
+    assert (await market.pay([seller])).void_reason == "account_suspended"
+    await assert_paid(market, [seller], 0)
 
 
 @run_with_market()

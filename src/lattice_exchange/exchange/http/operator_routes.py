@@ -1,11 +1,12 @@
 """Handlers for the operator. Each one that changes something adds to the action log."""
 
 from collections.abc import Awaitable, Callable
+from functools import partial
 
 from msgspec.structs import replace
 from prometheus_client import generate_latest
 
-from lattice_exchange.exchange.accounts import build_account_id, describe_account
+from lattice_exchange.exchange.accounts import build_account_id, describe_account, describe_line
 from lattice_exchange.exchange.endpoints import (
     ApiCall,
     Cursor,
@@ -15,6 +16,7 @@ from lattice_exchange.exchange.endpoints import (
 )
 from lattice_exchange.exchange.paging import slice_page
 from lattice_exchange.exchange.schemas import describe_schema
+from lattice_exchange.exchange.settlement.suspensions import apply_party_status
 from lattice_exchange.ledger.types import Transfer
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import Page, SchemaInfo
@@ -31,7 +33,7 @@ from lattice_exchange.protocol.api_operator import (
     SettingsUpdate,
     TransferRequest,
 )
-from lattice_exchange.protocol.api_payments import Account
+from lattice_exchange.protocol.api_payments import Account, StatementEntry
 
 
 @implement_route(api_routes.PUBLISH_SCHEMA)
@@ -60,15 +62,7 @@ async def list_parties(call: ApiCall, cursor: Cursor = None, limit: PageSize = 1
 async def update_party(call: ApiCall, party_id: str, data: PartyUpdate) -> Party:
     """Suspend, reactivate, revoke or pause a party, or set its quota, on every node at once."""
     party = await call.node.directory.update_party(party_id, data)
-    # The ledger has its own switch, so that it also stops the payments that are already held.
-    # If another update overtakes this one, the loop applies the newer status.
-    applied_status = None
-    while (status := call.node.directory.require_party(party_id).status) != applied_status:
-        await call.node.ledger.set_account_suspended(build_account_id(party), status != "active")
-        applied_status = status
-        await call.node.directory.refresh()
-    if applied_status != "active":
-        await call.market.payments.void_party_payments(party_id)
+    await apply_party_status(call.node, call.market.payments, party_id)
     return party
 
 
@@ -80,6 +74,17 @@ async def get_party_account(call: ApiCall, party_id: str) -> Account:
     return describe_account(party, await call.node.ledger.get_account(build_account_id(party)))
 
 
+@implement_route(api_routes.LIST_PARTY_STATEMENT)
+async def list_party_statement(
+    call: ApiCall, party_id: str, cursor: Cursor = None, limit: PageSize = 100
+) -> Page[StatementEntry]:
+    """List the changes to a party's balances, newest first, whatever its status."""
+    await call.node.directory.refresh()
+    account_id = build_account_id(call.node.directory.require_party(party_id))
+    page = await call.node.ledger.get_statement(account_id, cursor=cursor, limit=limit)
+    return Page(list(map(describe_line, page.items)), page.next_cursor)
+
+
 @implement_route(api_routes.RECORD_DEPOSIT)
 async def record_deposit(call: ApiCall, data: TransferRequest) -> Account:
     """Credit a party once for each idempotency key, and return the balances after the credit."""
@@ -89,7 +94,11 @@ async def record_deposit(call: ApiCall, data: TransferRequest) -> Account:
 @implement_route(api_routes.RECORD_WITHDRAWAL)
 async def record_withdrawal(call: ApiCall, data: TransferRequest) -> Account:
     """Debit a party once for each idempotency key, and return the balances after the debit."""
-    return await _record_transfer(call, data, call.node.ledger.withdraw)
+    await call.node.directory.refresh()
+    # A revocation is permanent, so the block on withdrawals would strand the party's balance.
+    is_revoked = call.node.directory.require_party(data.party_id).status == "revoked"
+    submit = partial(call.node.ledger.withdraw, allow_suspended=is_revoked)
+    return await _record_transfer(call, data, submit)
 
 
 @implement_route(api_routes.GET_SETTINGS)
@@ -162,6 +171,7 @@ ENDPOINTS = [
     list_parties,
     update_party,
     get_party_account,
+    list_party_statement,
     record_deposit,
     record_withdrawal,
     get_settings,

@@ -55,13 +55,15 @@ async def list_payments(
 @implement_route(api_routes.GET_DELIVERY)
 async def get_delivery(call: ApiCall, payment_id: str) -> Delivery:
     """Return the progress of the purchased model, and its realized gain once it is delivered."""
-    return await call.market.deliveries.get_delivery(await _get_visible_payment(call, payment_id))
+    payment = await _get_visible_payment(call, payment_id)
+    return await call.market.delivery_reader.get_delivery(payment)
 
 
 @implement_route(api_routes.GET_MODEL, media_type="application/octet-stream")
 async def get_model(call: ApiCall, payment_id: str) -> bytes:
     """Download the delivered model, an `.npz` archive of weights for the original features."""
-    return await call.market.deliveries.export_model(await _get_visible_payment(call, payment_id))
+    payment = await _get_visible_payment(call, payment_id)
+    return await call.market.delivery_reader.export_model(payment)
 
 
 PAYMENT_ENDPOINTS = [create_payment, get_payment, list_payments, get_delivery, get_model]
@@ -69,7 +71,9 @@ PAYMENT_ENDPOINTS = [create_payment, get_payment, list_payments, get_delivery, g
 
 def describe_payment(payment: ledger_types.Payment, signer: DocumentSigner) -> Payment:
     """Return the wire form of `payment`. Ed25519 is deterministic, so a receipt never varies."""
-    lines = [PaymentLine(x.seller_id, x.commitment_id, x.amount_cents) for x in payment.lines]
+    lines = [
+        PaymentLine(line.seller_id, line.commitment_id, line.amount_cents) for line in payment.lines
+    ]
     receipt = Receipt(
         payment_id=payment.payment_id,
         quote_id=payment.quote_id,

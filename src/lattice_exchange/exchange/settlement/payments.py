@@ -11,16 +11,19 @@ from prometheus_client import Counter
 
 from lattice_exchange.exchange.audits.outcome import OutcomeAuditor
 from lattice_exchange.exchange.audits.possession import AUDIT_FAILED_REASON, PossessionAuditor
+from lattice_exchange.exchange.errors import RateLimitError
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.node_context import NodeContext
 from lattice_exchange.exchange.sellers.relay_messages import AuditRequest
 from lattice_exchange.exchange.settlement.delivery import DeliveryService
 from lattice_exchange.exchange.settlement.purchases import Purchase, PurchaseStore
+from lattice_exchange.exchange.settlement.stall_detector import StallDetector
 from lattice_exchange.ledger.types import Payment, PaymentLine, PaymentStatus, derive_payment_id
 from lattice_exchange.protocol.api_payments import PaymentRequest
 from lattice_exchange.protocol.api_quotes import Quote
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.signatures import verify_document
+from lattice_exchange.store.base import Fence
 
 _POLL_INTERVAL_SECONDS = 0.2
 _VOID_REASONS = {
@@ -46,6 +49,8 @@ class PaymentService:
         self._deliveries = deliveries
         self._purchases = PurchaseStore(node.store)
         self._settlements: KeyedTasks[None] = KeyedTasks("settlement")
+        self._stall_detector = StallDetector()
+        self._sweep_fence: Fence | None = None
         self._outcome_counter = Counter(
             "lattice_settlements",
             "Payments that this node drove to their end, by void reason or `settled`.",
@@ -64,16 +69,21 @@ class PaymentService:
             raise LatticeError(ErrorCode.FORBIDDEN, f"quote {quote.quote_id} is another buyer's")
         if not quote.lines:
             raise LatticeError(ErrorCode.INVALID_REQUEST, f"quote {quote.quote_id} sells nothing")
+        payment_id = derive_payment_id(quote.quote_id)
+        await self._require_delivery_capacity(buyer_id, payment_id)
         # Stored first, so that a node that finds the hold after a crash also finds its quote.
         purchase = Purchase(request.quote, self._outcome_auditor.draw_selection(quote))
-        await self._purchases.create_purchase(derive_payment_id(quote.quote_id), purchase, quote)
+        await self._purchases.create_purchase(payment_id, purchase, quote)
         payment = await self._node.ledger.hold_payment(
             buyer_id=buyer_id,
             idempotency_key=request.idempotency_key,
             quote_id=quote.quote_id,
             quote_expires_at=quote.expires_at,
             amount_cents=quote.price_cents,
-            lines=[PaymentLine(x.seller_id, x.commitment_id, x.amount_cents) for x in quote.lines],
+            lines=[
+                PaymentLine(line.seller_id, line.commitment_id, line.amount_cents)
+                for line in quote.lines
+            ],
             hold_seconds=self._node.config.market.hold_seconds,
         )
         if payment.status is PaymentStatus.HELD:
@@ -97,20 +107,42 @@ class PaymentService:
             payment = await self._node.ledger.get_payment(payment.payment_id) or payment
         return payment
 
-    async def void_party_payments(self, party_id: str) -> None:
-        """Void the held payments of a buyer or seller whose account has just been suspended."""
+    async def sweep_payments(self, fence: Fence) -> None:
+        """Void expired holds and resume stalled ones. Call it every `SWEEP_INTERVAL_SECONDS`.
+
+        The lease of `fence` only saves duplicate work, because the ledger applies each step once.
+        """
         ledger = self._node.ledger
-        await asyncio.gather(
-            *(
-                ledger.void_payment(payment.payment_id, ErrorCode.ACCOUNT_SUSPENDED)
-                for payment in await ledger.list_held_payments()
-                if party_id in (payment.buyer_id, *(line.seller_id for line in payment.lines))
-            )
-        )
+        held = await ledger.list_held_payments()
+        # After a takeover, the payments have already waited for the previous holder's lease.
+        stalled = self._stall_detector.find_stalled(held, is_overdue=fence != self._sweep_fence)
+        self._sweep_fence = fence
+        if stalled:
+            expired_ids = {payment.payment_id for payment in await ledger.void_expired_payments()}
+            is_paused = (await ledger.get_head()).is_paused
+            for payment in stalled:
+                if not is_paused and payment.payment_id not in expired_ids:
+                    self.start_settlement(payment)
+            await asyncio.gather(*map(self._deliveries.cancel_job, expired_ids))
+
+    async def void_payment(self, payment_id: str, reason: str) -> Payment:
+        """Return the escrow and free the sellers' budgets, unless the payment has settled."""
+        payment = await self._node.ledger.void_payment(payment_id, reason)
+        if payment.status is PaymentStatus.VOIDED:
+            await self._deliveries.cancel_job(payment_id)
+        return payment
 
     async def close(self) -> None:
         """Stop driving payments, which another node resumes."""
         await self._settlements.close()
+
+    async def _require_delivery_capacity(self, buyer_id: str, payment_id: str) -> None:
+        """Refuse a new payment, but never a repeated one, of a buyer with a full backlog."""
+        try:
+            self._deliveries.require_capacity(buyer_id)
+        except RateLimitError:
+            if await self._node.ledger.get_payment(payment_id) is None:
+                raise
 
     async def _run_settlement(self, payment: Payment) -> None:
         payment = await self._settle_payment(payment)
@@ -118,35 +150,48 @@ class PaymentService:
 
     async def _settle_payment(self, payment: Payment) -> Payment:
         ledger, payment_id = self._node.ledger, payment.payment_id
-        void_reason = await self._audit_possession(payment) or self._check_approval(payment)
+        purchase = await self._deliveries.reserve_job(payment_id)
+        void_reason = (
+            await self._audit_possession(payment)
+            or await self._audit_outcome(payment, purchase)
+            or await self._check_parties(payment)
+        )
         if void_reason is not None:
-            return await ledger.void_payment(payment_id, void_reason)
+            return await self.void_payment(payment_id, void_reason)
 
-        purchase = await self._purchases.get_purchase(payment_id)
         if not purchase.is_confirmed:
-            quote = purchase.decode_quote()
-            if purchase.needs_outcome_audit:
-                void_reason = await self._outcome_auditor.audit_purchase(payment, quote)
-                if void_reason is not None:
-                    return await ledger.void_payment(payment_id, void_reason)
             await self._node.quotes.retain_quote(purchase.signed_quote)
-            job = await self._deliveries.plan_job(payment_id, quote)
-            purchase = await self._purchases.confirm_purchase(payment_id, job)
-        await self._deliveries.reserve_budgets(purchase)
+            await self._purchases.confirm_purchase(payment_id)
 
         # The ledger checks the commitments again, and voids the payment if one was replaced.
-        payment = await ledger.settle_payment(payment_id, [x.commitment_id for x in payment.lines])
+        commitment_ids = [line.commitment_id for line in payment.lines]
+        payment = await ledger.settle_payment(payment_id, commitment_ids)
         if payment.status is PaymentStatus.SETTLED:
             self._deliveries.start_delivery(payment)
         else:
-            await self._deliveries.cancel_job(purchase)
+            await self._deliveries.cancel_job(payment_id)
         return payment
 
-    def _check_approval(self, payment: Payment) -> str | None:
-        """Return a void reason if a clinic has withdrawn its approval since the quote."""
-        has_declined = self._node.presence.has_declined_buyer
-        is_declined = any(has_declined(line.seller_id, payment.buyer_id) for line in payment.lines)
-        return "buyer_not_approved" if is_declined else None
+    async def _audit_outcome(self, payment: Payment, purchase: Purchase) -> str | None:
+        """Return a void reason if the purchase was drawn for an outcome audit and fails it."""
+        if purchase.is_confirmed or not purchase.needs_outcome_audit:
+            return None
+        # The audit spends the sellers' privacy, so it runs only for a payment that can settle.
+        return await self._check_parties(payment) or await self._outcome_auditor.audit_purchase(
+            payment, purchase.decode_quote()
+        )
+
+    async def _check_parties(self, payment: Payment) -> str | None:
+        """Return a void reason if a party is inactive, or a clinic has withdrawn its approval."""
+        directory, presence = self._node.directory, self._node.presence
+        seller_ids = [line.seller_id for line in payment.lines]
+        await directory.refresh()
+        parties = map(directory.require_party, [payment.buyer_id, *seller_ids])
+        if any(party.status != "active" for party in parties):
+            return ErrorCode.ACCOUNT_SUSPENDED
+        if any(presence.has_declined_buyer(key, payment.buyer_id) for key in seller_ids):
+            return "buyer_not_approved"
+        return None
 
     async def _audit_possession(self, payment: Payment) -> str | None:
         """Audit all sellers at once, and return the void reason of the first that does not pass."""

@@ -85,16 +85,24 @@ class PurchaseStore:
             payment_id, await self._store.get_object(_build_key(payment_id), Purchase)
         )
 
-    async def confirm_purchase(self, payment_id: str, job: PilotJob | None) -> Purchase:
-        """Make the purchase permanent, with `job` as its training job."""
+    async def record_job(self, payment_id: str, job: PilotJob) -> Purchase:
+        """Give the purchase its training job, unless it has one or is confirmed."""
 
-        def confirm(stored: Purchase | None) -> Purchase:
+        def add_job(stored: Purchase | None) -> Purchase:
             purchase = _require_purchase(payment_id, stored)
-            if purchase.is_confirmed:
+            if purchase.is_confirmed or purchase.job is not None:
                 return purchase
-            return msgspec.structs.replace(purchase, is_confirmed=True, job=job)
+            return msgspec.structs.replace(purchase, job=job)
 
-        return await self._store.update_object(_build_key(payment_id), Purchase, confirm)
+        return await self._store.update_object(_build_key(payment_id), Purchase, add_job)
+
+    async def confirm_purchase(self, payment_id: str) -> Purchase:
+        """Record that the audits have passed, which makes the purchase permanent."""
+
+        def mark_confirmed(stored: Purchase | None) -> Purchase:
+            return msgspec.structs.replace(_require_purchase(payment_id, stored), is_confirmed=True)
+
+        return await self._store.update_object(_build_key(payment_id), Purchase, mark_confirmed)
 
     async def record_delivery(
         self, payment_id: str, result: DeliveryResult, model: PurchasedModel

@@ -1,0 +1,78 @@
+"""What a buyer reads about a purchase: the progress of its delivery, and the model file."""
+
+import asyncio
+
+from lattice_exchange.exchange.node_context import NodeContext
+from lattice_exchange.exchange.settlement.purchases import Purchase, PurchaseStore
+from lattice_exchange.exchange.training.runner import PilotRunner
+from lattice_exchange.ledger.types import Payment, PaymentStatus
+from lattice_exchange.models import export
+from lattice_exchange.models.network import split_layers
+from lattice_exchange.models.private_training import get_input_scale
+from lattice_exchange.protocol.api_payments import Delivery, DeliveryStatus
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.valuation.pilots import decode_parameters
+
+
+class DeliveryReader:
+    """Reads only the store, so any node answers for any payment."""
+
+    def __init__(self, node: NodeContext, runner: PilotRunner) -> None:
+        self._node = node
+        self._runner = runner
+        self._purchases = PurchaseStore(node.store)
+
+    async def get_delivery(self, payment: Payment) -> Delivery:
+        """Return the progress of delivery. It is final once the ledger has released the funds."""
+        purchase = await self._purchases.get_purchase(_require_not_voided(payment).payment_id)
+        quote, job = purchase.decode_quote(), purchase.job
+        result = purchase.result if payment.is_released else None
+        round_count = completed_round_count = 0 if job is None else job.plan.round_count
+        if job is not None and self._node.evidence.get_pilot_entry(job.plan.pilot_id) is None:
+            completed_round_count = await self._runner.count_completed_rounds(job)
+        return Delivery(
+            payment_id=payment.payment_id,
+            status=_get_delivery_status(payment, purchase),
+            predicted_gain=quote.predicted_gain,
+            deliverable_gain=quote.deliverable_gain,
+            priced_gain=quote.priced_gain,
+            realized_gain=None if result is None else result.realized_gain,
+            model_source=None if result is None else result.model_source,
+            refunded_cents=payment.refunded_cents,
+            completed_round_count=round_count if result else completed_round_count,
+            round_count=round_count,
+        )
+
+    async def export_model(self, payment: Payment) -> bytes:
+        """Return the delivered model in the format of `models.export`."""
+        model = await self._purchases.get_model(_require_not_voided(payment).payment_id)
+        if model is None:
+            is_failed = (await self._purchases.get_purchase(payment.payment_id)).is_failed
+            cause = "could not be built and is refunded" if is_failed else "is not delivered yet"
+            raise LatticeError(ErrorCode.NOT_FOUND, f"the model of {payment.payment_id} {cause}")
+        schema = await self._node.schemas.wait_for_schema()
+
+        def encode_model() -> bytes:
+            layers = export.fold_transform(
+                split_layers(decode_parameters(model.parameters), model.architecture),
+                schema.transform.mean,
+                get_input_scale(schema.dimension) * schema.transform.projection,
+            )
+            return export.encode_model(export.ExportedModel(schema.class_names, tuple(layers)))
+
+        return await asyncio.to_thread(encode_model)
+
+
+def _get_delivery_status(payment: Payment, purchase: Purchase) -> DeliveryStatus:
+    if payment.is_released:
+        return "failed" if purchase.is_failed else "delivered"
+    is_training = purchase.job is not None and payment.status is PaymentStatus.SETTLED
+    return "training" if is_training else "pending"
+
+
+def _require_not_voided(payment: Payment) -> Payment:
+    if payment.status is PaymentStatus.VOIDED:
+        raise LatticeError(
+            ErrorCode.NOT_FOUND, f"payment {payment.payment_id} was voided and has no delivery"
+        )
+    return payment

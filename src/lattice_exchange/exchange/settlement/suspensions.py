@@ -1,0 +1,44 @@
+"""Copies each party's status from the directory to the ledger, which stops its money moving.
+
+The two writes are not atomic. The operator's request makes both, and `reconcile_suspensions`
+completes a request whose node failed between them.
+"""
+
+import asyncio
+
+from lattice_exchange.exchange.accounts import build_account_id
+from lattice_exchange.exchange.node_context import NodeContext
+from lattice_exchange.exchange.settlement.payments import PaymentService
+from lattice_exchange.protocol.errors import ErrorCode
+
+RECONCILE_INTERVAL_SECONDS = 2.0
+
+
+async def apply_party_status(node: NodeContext, payments: PaymentService, party_id: str) -> None:
+    """Give the party's account its status in this node's directory, and void what it may not hold.
+
+    The ledger ignores an older version of the directory than it has seen, so a delayed call
+    cannot undo a later one.
+    """
+    party, version = node.directory.require_party(party_id), node.directory.version
+    account = await node.ledger.set_account_suspended(
+        build_account_id(party), party.status != "active", version=version
+    )
+    if account.is_suspended:
+        await asyncio.gather(
+            *(
+                payments.void_payment(payment.payment_id, ErrorCode.ACCOUNT_SUSPENDED)
+                for payment in await node.ledger.list_held_payments()
+                if party_id in (payment.buyer_id, *(line.seller_id for line in payment.lines))
+            )
+        )
+
+
+async def reconcile_suspensions(node: NodeContext, payments: PaymentService) -> None:
+    """Apply the status of each party whose account disagrees with the directory."""
+    accounts = await node.ledger.list_accounts()
+    suspended_ids = {account.account_id for account in accounts if account.is_suspended}
+    await node.directory.refresh()
+    for party in node.directory.list_parties():
+        if (party.status != "active") != (build_account_id(party) in suspended_ids):
+            await apply_party_status(node, payments, party.party_id)
