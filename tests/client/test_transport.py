@@ -1,6 +1,7 @@
 """Failover, retries and error classification of the SDK, against a scripted network."""
 
 import json
+import math
 import threading
 
 import httpx
@@ -108,7 +109,7 @@ def test_fails_over_without_delay_and_stays_with_the_working_node(network):
 
 def test_every_client_sends_one_task_to_one_node_and_tasks_spread_over_all(network):
     ports_by_task = {f"task_{index}": set() for index in range(30)}
-    for api_urls in (API_URLS, API_URLS[::-1]):
+    for api_urls in (API_URLS, " ".join(API_URLS[::-1])):
         client = network.create_client(build_refusal(404, "not_found"), api_urls=api_urls)
         for task_id, ports in ports_by_task.items():
             with pytest.raises(AccessError):
@@ -273,6 +274,38 @@ def test_pages_are_requested_lazily_by_cursor(network):
     assert network.requests[1].url.params["cursor"] == "c"
 
 
+def test_untrusted_certificate_is_tried_once_at_each_node_and_names_ca_file(network):
+    client = network.create_client(httpx.ConnectError("[SSL: CERTIFICATE_VERIFY_FAILED]"))
+
+    with pytest.raises(UnavailableError, match="ca_file"):
+        client.get_account()
+    assert len(network.requests) == len(API_URLS)
+
+
+def test_payment_with_an_undecodable_response_has_an_unknown_outcome(network):
+    client = network.create_client(httpx.Response(200, text="<h1>Sign in</h1>"))
+
+    with pytest.raises(OutcomeUnknownError):
+        client.settle_quote(SIGNED_QUOTE, "key")
+
+
+@pytest.mark.parametrize(
+    ("send_request", "parameter"),
+    [
+        (lambda client: client.request_quote("t", ["s"], budget_cents=math.nan), "budget_cents"),
+        (lambda client: client.submit_quote("t", ["s"], budget_cents=math.nan), "budget_cents"),
+        (lambda client: client.request_quote(None, ["s"]), "task_id"),
+        (lambda client: client.request_quote("t", 3), "seller_id"),
+        (lambda client: client.get_task(""), "task_id"),
+        (lambda client: client.get_payment("."), "payment_id"),
+    ],
+)
+def test_invalid_argument_is_refused_before_any_request(network, send_request, parameter):
+    with pytest.raises(InputError, match=parameter):
+        send_request(network.create_client())
+    assert network.requests == []
+
+
 @pytest.mark.parametrize(
     "arguments",
     [
@@ -281,6 +314,7 @@ def test_pages_are_requested_lazily_by_cursor(network):
         {"api_urls": "localhost:1"},
         {"api_urls": "https://localhost:port"},
         {"api_key": "key\r\nX-Injected: 1"},
+        {"api_key": None},
         {"ca_file": "/nonexistent/ca.pem"},
     ],
 )

@@ -1,5 +1,6 @@
 """Bad input gets a stable code and a cause, and no record value."""
 
+import gzip
 import io
 import os
 import pickle
@@ -71,6 +72,13 @@ def encode_npy_header(shape, dtype="<f4"):
         ("a;b;label\n1,234;2,345;x\n", "decimal or a thousands separator"),
         ("a;b;label\n1,5;1.234;x\n2,5;1,5;x\n", "column 'b' of data row 1 is not a number"),
         ("a,label,patient\n1,x,p\n2,x,\n", "data row 2 has no patient"),
+        ("a,label,patient\n1,x,p\n2,x,NULL\n", "data row 2 has no patient"),
+        (FIRST_ROWS + "1,2,NaN\n", "data row 2 has no label"),
+        (FIRST_ROWS + "1,2,#N/A\n", "data row 2 has no label"),
+        ("a;b;label\n1.234;17;x\n2.345;12.000;x\n", "decimal or a thousands separator"),
+        ("a,b,label\nmm,mm,text\n1,2,x\n", "line 2 is not a row of numbers"),
+        (f"v,label\n[1 2 3],x\n[{RECORD_VALUE} ... 3],x\n", "abbreviated"),
+        ("v,label\n[1 2 3],x\n[1 2],x\n", "wrong_width.*data row 2"),
     ],
 )
 def test_bad_csv_names_the_cause(tmp_path, text, pattern):
@@ -121,6 +129,7 @@ def test_pickles_are_refused_without_running(tmp_path):
     np.save(tmp_path / "table.npy", objects)
     np.savez(tmp_path / "table.npz", features=FEATURES, labels=objects)
 
+    assert_refused((FEATURES, tmp_path / "table.npy"), "invalid_file: labels is not an NPY file")
     for name in ("table.pkl", "table.npy", "table.npz"):
         assert_refused(tmp_path / name, "invalid_file.*pickle")
     assert not (tmp_path / "executed").exists()
@@ -133,6 +142,10 @@ def write_npz_bomb(path):
             for _ in range(2**5):
                 member.write(bytes(2**24))
         archive.writestr("labels.npy", encode_npy_header((2**17,), "|u1") + bytes(2**17))
+
+
+def write_gzip_bomb(path):
+    path.write_bytes(gzip.compress(b"a,label\n1,x\n") + gzip.compress(b"\n" * 2**22) * 2**7)
 
 
 def write_parquet_bomb(path):
@@ -159,6 +172,7 @@ def write_endless_line(path):
     ("write_file", "expected_message"),
     [
         (write_npz_bomb, "limit_exceeded: the compression ratio"),
+        (write_gzip_bomb, "limit_exceeded: the compression ratio"),
         (write_parquet_bomb, "limit_exceeded: the compression ratio"),
         (write_parquet_with_long_label, "limit_exceeded: the size of a label"),
         (write_csv_with_long_label, "limit_exceeded: the length of a label"),
@@ -179,7 +193,7 @@ def test_oversized_input_is_refused_within_memory_and_cpu_limits(
     assert expected_message in process.stdout, process.stderr
 
 
-@pytest.mark.parametrize("format_name", ["npz", "npy", "csv", "parquet"])
+@pytest.mark.parametrize("format_name", ["npz", "npy", "csv", "gzip", "parquet"])
 def test_corrupted_file_is_read_or_refused(tmp_path, format_name):
     random = np.random.default_rng(0)
     features = random.normal(size=(4, 3))
@@ -189,6 +203,7 @@ def test_corrupted_file_is_read_or_refused(tmp_path, format_name):
         "npz": lambda: np.savez_compressed(buffer, features=features, labels=LABELS),
         "npy": lambda: np.save(buffer, np.column_stack([features, LABELS])),
         "csv": lambda: frame.to_csv(buffer),
+        "gzip": lambda: frame.to_csv(buffer, compression={"method": "gzip", "mtime": 0}),
         "parquet": lambda: frame.to_parquet(buffer),
     }[format_name]()
     refusal_count = 0

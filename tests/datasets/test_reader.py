@@ -7,6 +7,7 @@ import numpy as np
 import pandas as pd
 import pyarrow as pa
 import pytest
+import scipy.sparse
 
 from lattice_exchange.datasets.labels import encode_labels
 from lattice_exchange.datasets.reader import read_table, stream_table
@@ -47,6 +48,12 @@ CSV_TEXTS = {
     "columns sorted as text": FRAME[sorted(FRAME.columns)].to_csv(index=False),
     "metadata columns": FRAME.assign(image_id=7, note="left, arm\nsecond line").to_csv(index=False),
     "comment header": "# " + CLEAN_TEXT,
+    "lists in one column": pd.DataFrame({"v": FEATURES.tolist(), "label": LABELS}).to_csv(),
+    "arrays in one column": pd.DataFrame(
+        {"label": LABELS, "age": 3, "embedding": list(FEATURES.astype(float).astype(str))}
+    )
+    .to_csv(index=False)
+    .replace("'", ""),
 }
 
 
@@ -86,6 +93,7 @@ BINARY_WRITERS = {
     ),
     "npy structured": lambda file: np.save(file, build_structured_array()),
     "npy records": lambda file: np.save(file, FRAME.to_records(column_dtypes={"label": "U9"})),
+    "csv gzip": lambda file: FRAME.to_csv(file, compression="gzip"),
     "parquet": FRAME.to_parquet,
     "parquet index": FRAME.set_axis(np.arange(40) ** 2).to_parquet,
     "parquet categorical": FRAME.astype({"label": "category"}).to_parquet,
@@ -107,6 +115,9 @@ def test_binary_file_is_recognized_by_content(tmp_path, name):
         (FEATURES, LABELS),
         (FEATURES.tolist(), LABELS.tolist()),
         (FRAME.drop(columns="label"), FRAME["label"]),
+        (FRAME.drop(columns="label").sort_index(axis=1), LABELS),
+        (scipy.sparse.csr_array(FEATURES), LABELS),
+        {"X": FEATURES, "y": LABELS},
         FRAME,
         FRAME.astype(str),
         FRAME.assign(taken=pd.Timestamp("2024-01-01")).set_axis(np.arange(40) + 5),
@@ -116,6 +127,27 @@ def test_binary_file_is_recognized_by_content(tmp_path, name):
 )
 def test_in_memory_source_equals_clean_rows(source):
     assert_expected_rows(read_table(source))
+
+
+def test_loaded_archive_and_pair_of_npy_files_equal_clean_rows(tmp_path):
+    np.savez(tmp_path / "table.npz", features=FEATURES, labels=LABELS)
+    np.save(tmp_path / "features.npy", FEATURES)
+    np.save(tmp_path / "labels.npy", LABELS)
+
+    assert_expected_rows(read_table((tmp_path / "features.npy", tmp_path / "labels.npy")))
+    with np.load(tmp_path / "table.npz") as archive:
+        assert_expected_rows(read_table(archive))
+
+
+def test_labels_in_the_exponent_form_of_savetxt_are_integers(tmp_path):
+    labels = np.arange(40)
+    rows = np.column_stack([FEATURES, labels])
+    np.savetxt(tmp_path / "table.csv", rows, delimiter=",", header=HEADER)
+
+    table = read_table(tmp_path / "table.csv")
+
+    np.testing.assert_array_equal(table.features, FEATURES)
+    np.testing.assert_array_equal(encode_labels(table.labels, list(map(str, labels))), labels)
 
 
 def test_plain_matrix_has_its_label_in_the_last_column(tmp_path):

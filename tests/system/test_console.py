@@ -2,15 +2,18 @@
 
 import os
 import shutil
+from concurrent import futures
 from pathlib import Path
 
 import httpx
+import psutil
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
 from lattice_exchange.client import load_estimator
 from lattice_exchange.exchange.console.context import SESSION_COOKIE_NAME
 from lattice_exchange.exchange.console.sessions import derive_csrf_token
+from lattice_exchange.protocol.api_operator import Quota
 from lattice_exchange.protocol.formatting import format_cents
 from lattice_exchange.protocol.tls import create_anonymous_context
 from lattice_exchange.simulation.tampering import change_committed_record
@@ -130,6 +133,30 @@ def test_invalid_upload_shows_its_cause(cluster, page, tmp_path):
 
     expect(page.get_by_role("alert")).to_contain_text("Wrong width")
     expect(page.get_by_role("alert")).to_contain_text("train")
+
+
+def test_upload_counts_as_a_pending_request_while_it_is_parsed(cluster):
+    with cluster.create_operator_client() as operator:
+        api_key = operator.admit_party("uploader", "buyer").api_key
+        operator.update_party("uploader", quota=Quota(pending_valuation_count=1))
+    session = open_http_session(cluster, api_key)
+    files = {"train": ("train.csv", b"no table"), "validation": ("validation.csv", b"no table")}
+    workers = psutil.Process(cluster.state.get_process("exchange-0").pid).children(recursive=True)
+
+    def upload_files():
+        return session.post("/tasks", data=get_csrf_field(session), files=files).status_code
+
+    with futures.ThreadPoolExecutor() as pool:
+        for worker in workers:
+            worker.suspend()
+        try:
+            uploads = [pool.submit(upload_files) for _ in range(2)]
+            futures.wait(uploads, timeout=60, return_when=futures.FIRST_COMPLETED)
+        finally:
+            for worker in workers:
+                worker.resume()
+
+    assert sorted(upload.result() for upload in uploads) == [400, 429]
 
 
 def test_clinic_sees_its_budget_and_earnings(cluster, page, purchase):

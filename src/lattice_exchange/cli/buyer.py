@@ -32,7 +32,7 @@ SubmitOption = Annotated[
 IdOnlyOption = Annotated[bool, typer.Option("--id-only", help="Print only the new ID.")]
 _DEFAULT_MODEL = ModelSpec()
 _HISTORY_FIELDS = {
-    "tasks": ("task_id", "name", "metric", "train_row_count", "validation_row_count"),
+    "tasks": ("task_id", "name", "metric", "train_row_count", "validation_row_count", "expires_at"),
     "quotes": ("quote_id", "task_id", "status", "predicted_gain", "price_cents"),
     "payments": ("payment_id", "quote_id", "status", "amount_cents", "refunded_cents"),
 }
@@ -179,7 +179,7 @@ def settle_quote(
     """Pay for a quote from escrow. Exits with 3 if the payment is voided."""
     client = connect_client(context, Client)
     with show_progress("Auditing sellers"):
-        payment = client.settle_quote(client.get_quote(quote_id), idempotency_key)
+        payment = client.settle_quote(quote_id, idempotency_key)
     fields = ("payment_id", "status", "amount_cents", "void_reason")
     if id_only:
         print(payment.payment_id)

@@ -16,7 +16,8 @@ class BaseClient:
     """A thread-safe connection to a market. Every method raises `LatticeError` on failure.
 
     Args:
-        api_urls: The `https` URL of each exchange node. Requests fail over between them.
+        api_urls: The `https` URL of each exchange node, as a list or separated by spaces. Requests
+            fail over between them.
         api_key: The key that the operator issued.
         ca_file: The market's root certificate. Defaults to the system's trust store.
         timeout_seconds: How long to wait for one response.

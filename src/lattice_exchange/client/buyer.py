@@ -7,11 +7,17 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 from lattice_exchange.client.base import AccountHolderClient
-from lattice_exchange.client.errors import OutcomeUnknownError, UnavailableError, build_error
+from lattice_exchange.client.errors import (
+    InputError,
+    OutcomeUnknownError,
+    UnavailableError,
+    build_error,
+    classify_errors,
+)
 from lattice_exchange.client.estimators import build_model_spec
-from lattice_exchange.client.inputs import DataSource, build_dataset
 from lattice_exchange.client.quote import Quote, require_unmodified, verify_quote
 from lattice_exchange.client.transport import iterate_backoff_delays
+from lattice_exchange.datasets.uploads import DataSource, read_task_datasets
 from lattice_exchange.models.export import load_estimator
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import CatalogueEntry
@@ -38,7 +44,7 @@ LONG_POLL_SECONDS = 10
 
 
 class Client(AccountHolderClient):
-    """A buyer's connection. Methods that take a task, job or payment also take its ID."""
+    """A buyer's connection. Methods that take a task, quote, job or payment also take its ID."""
 
     def list_sellers(self) -> list[CatalogueEntry]:
         """Return the listed sellers, with their audited sizes and classes."""
@@ -66,10 +72,12 @@ class Client(AccountHolderClient):
             weighting: `pooled` counts all rows equally; `optimized` also weights each source.
             name: A label for the buyer's own use.
             label_column: The label column of a data frame or file, if it cannot be inferred.
-            group_column: The subgroup column of a data frame or file.
+            group_column: The subgroup column of the validation set.
         """
-        train_set = build_dataset(train, "train", label_column, group_column)
-        validation_set = build_dataset(validation, "validation", label_column, group_column)
+        with classify_errors():
+            train_set, validation_set = read_task_datasets(
+                train, validation, label_column, group_column
+            )
         if model is None:
             model = ModelSpec()
         elif not isinstance(model, ModelSpec):
@@ -105,13 +113,8 @@ class Client(AccountHolderClient):
             require_all: Raise `seller_unavailable` instead of returning a partial quote.
             excluded_seller_ids: Sellers to leave out, such as those already bought.
         """
-        request = QuoteRequest(
-            _get_task_id(task),
-            _list_ids(seller_ids),
-            max_seller_count,
-            budget_cents,
-            require_all,
-            frozenset(_list_ids(excluded_seller_ids) or ()),
+        request = _build_quote_request(
+            task, seller_ids, max_seller_count, budget_cents, require_all, excluded_seller_ids
         )
         return self._verify_quote(self.transport.call(api_routes.CREATE_QUOTE, request))
 
@@ -125,7 +128,7 @@ class Client(AccountHolderClient):
 
     def rank_sellers(self, task: Task | str, seller_ids: Iterable[str] | None = None) -> Ranking:
         """Value each seller alone, best first. `seller_ids` defaults to all listed sellers."""
-        request = RankingRequest(_get_task_id(task), _list_ids(seller_ids))
+        request = RankingRequest(_get_id(task, "task_id"), _list_seller_ids(seller_ids))
         return self.transport.call(api_routes.RANK_SELLERS, request)
 
     def submit_quote(
@@ -140,13 +143,8 @@ class Client(AccountHolderClient):
         idempotency_key: str | None = None,
     ) -> ValuationJob:
         """Start `request_quote` as a job that survives the loss of the client or of a node."""
-        request = QuoteRequest(
-            _get_task_id(task),
-            _list_ids(seller_ids),
-            max_seller_count,
-            budget_cents,
-            require_all,
-            frozenset(_list_ids(excluded_seller_ids) or ()),
+        request = _build_quote_request(
+            task, seller_ids, max_seller_count, budget_cents, require_all, excluded_seller_ids
         )
         job_request = ValuationJobRequest(_ensure_key(idempotency_key), quote=request)
         return self.transport.call(api_routes.SUBMIT_VALUATION, job_request)
@@ -159,14 +157,13 @@ class Client(AccountHolderClient):
         idempotency_key: str | None = None,
     ) -> ValuationJob:
         """Start `rank_sellers` as a job that survives the loss of the client or of a node."""
-        request = RankingRequest(_get_task_id(task), _list_ids(seller_ids))
+        request = RankingRequest(_get_id(task, "task_id"), _list_seller_ids(seller_ids))
         job_request = ValuationJobRequest(_ensure_key(idempotency_key), ranking=request)
         return self.transport.call(api_routes.SUBMIT_VALUATION, job_request)
 
     def get_job(self, job: ValuationJob | str) -> ValuationJob:
         """Return the current state of a submitted job."""
-        job_id = job if isinstance(job, str) else job.job_id
-        return self.transport.call(api_routes.GET_VALUATION, job_id=job_id)
+        return self.transport.call(api_routes.GET_VALUATION, job_id=_get_id(job, "job_id"))
 
     def wait_for_job(
         self, job: ValuationJob | str, *, timeout_seconds: float = DEFAULT_WAIT_SECONDS
@@ -184,7 +181,7 @@ class Client(AccountHolderClient):
 
     def settle_quote(
         self,
-        quote: Quote | SignedDocument,
+        quote: Quote | SignedDocument | str,
         idempotency_key: str | None = None,
         *,
         timeout_seconds: float = DEFAULT_WAIT_SECONDS,
@@ -212,12 +209,14 @@ class Client(AccountHolderClient):
 
     def submit_payment(
         self,
-        quote: Quote | SignedDocument,
+        quote: Quote | SignedDocument | str,
         idempotency_key: str | None = None,
         *,
         wait_seconds: int = 0,
     ) -> Payment:
         """Move the price of `quote` into escrow. The payment may still be `held` on return."""
+        if isinstance(quote, str):
+            quote = self.get_quote(quote)
         if isinstance(quote, Quote):
             require_unmodified(quote)
             quote = quote.signed
@@ -230,7 +229,7 @@ class Client(AccountHolderClient):
         return self.transport.call(
             api_routes.GET_PAYMENT,
             query={"wait_seconds": wait_seconds},
-            payment_id=_get_payment_id(payment),
+            payment_id=_get_id(payment, "payment_id"),
         )
 
     def iterate_payments(self) -> Iterator[Payment]:
@@ -239,7 +238,9 @@ class Client(AccountHolderClient):
 
     def get_delivery(self, payment: Payment | str) -> Delivery:
         """Return the progress of a settled payment's model, and its realized gain when done."""
-        return self.transport.call(api_routes.GET_DELIVERY, payment_id=_get_payment_id(payment))
+        return self.transport.call(
+            api_routes.GET_DELIVERY, payment_id=_get_id(payment, "payment_id")
+        )
 
     def wait_for_delivery(
         self, payment: Payment | str, *, timeout_seconds: float = DEFAULT_WAIT_SECONDS
@@ -291,15 +292,37 @@ def _ensure_key(idempotency_key: str | None) -> str:
     return uuid.uuid4().hex if idempotency_key is None else idempotency_key
 
 
-def _list_ids(seller_ids: Iterable[str] | None) -> list[str] | None:
-    if seller_ids is None:
+def _build_quote_request(
+    task: Task | str,
+    seller_ids: Iterable[str] | None,
+    max_seller_count: int | None,
+    budget_cents: int | None,
+    require_all: bool,
+    excluded_seller_ids: Iterable[str],
+) -> QuoteRequest:
+    return QuoteRequest(
+        _get_id(task, "task_id"),
+        _list_seller_ids(seller_ids),
+        max_seller_count,
+        budget_cents,
+        require_all,
+        frozenset(_list_seller_ids(excluded_seller_ids) or ()),
+    )
+
+
+def _list_seller_ids(sellers: Iterable[str] | None) -> list[str] | None:
+    if sellers is None:
         return None
-    return [seller_ids] if isinstance(seller_ids, str) else list(map(str, seller_ids))
+    is_collection = isinstance(sellers, Iterable) and not isinstance(sellers, str)
+    return [_get_id(seller, "seller_id") for seller in (sellers if is_collection else [sellers])]
 
 
-def _get_task_id(task: Task | str) -> str:
-    return task if isinstance(task, str) else task.task_id
-
-
-def _get_payment_id(payment: Payment | str) -> str:
-    return payment if isinstance(payment, str) else payment.payment_id
+def _get_id(value: object, field_name: str) -> str:
+    """Return `value` if it is an ID, or else its attribute `field_name`."""
+    identifier = getattr(value, field_name, value)
+    if not isinstance(identifier, str):
+        raise InputError(
+            ErrorCode.INVALID_REQUEST,
+            f"expected a {field_name} or an object that has one, got {type(value).__name__}",
+        )
+    return str(identifier)

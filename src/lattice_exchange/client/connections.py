@@ -34,7 +34,7 @@ class ConnectionPool:
         timeout_seconds: float,
         http_transport: httpx.BaseTransport | None,
     ) -> None:
-        api_key = api_key.strip()
+        api_key = api_key.strip() if isinstance(api_key, str) else ""
         if not (api_key and api_key.isascii() and api_key.isprintable()):
             raise InputError(ErrorCode.INVALID_REQUEST, "api_key must be printable ASCII text")
         self._http = httpx.Client(

@@ -9,6 +9,9 @@ LatticeError
     OutcomeUnknownError   Funds may have moved. Retry with the same idempotency key.
 """
 
+from collections.abc import Iterator
+from contextlib import contextmanager
+
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 
@@ -74,3 +77,12 @@ def build_error(code: ErrorCode, message: str) -> LatticeError:
         if code in codes:
             return error_type(code, message)
     return LatticeError(code, message)
+
+
+@contextmanager
+def classify_errors() -> Iterator[None]:
+    """Raise each `LatticeError` of the context again as its most specific type."""
+    try:
+        yield
+    except LatticeError as error:
+        raise build_error(error.code, error.message) from None

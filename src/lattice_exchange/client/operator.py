@@ -6,8 +6,9 @@ from typing import Literal
 import numpy as np
 
 from lattice_exchange.client.base import BaseClient
-from lattice_exchange.client.inputs import DataSource, build_dataset
+from lattice_exchange.client.errors import classify_errors
 from lattice_exchange.datasets.labels import infer_class_names
+from lattice_exchange.datasets.uploads import DataSource, read_reference_dataset
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import SchemaInfo
 from lattice_exchange.protocol.api_operator import (
@@ -26,7 +27,7 @@ from lattice_exchange.protocol.api_operator import (
     SettingsUpdate,
     TransferRequest,
 )
-from lattice_exchange.protocol.api_payments import Account, Payment
+from lattice_exchange.protocol.api_payments import Account, Payment, StatementEntry
 
 
 class OperatorClient(BaseClient):
@@ -42,16 +43,25 @@ class OperatorClient(BaseClient):
         max_dimension: int | None = None,
     ) -> SchemaInfo:
         """Fit the public transform on `reference`, whose labels are the default classes."""
-        dataset = build_dataset(reference, "reference")
+        with classify_errors():
+            dataset = read_reference_dataset(reference)
         class_names = class_names or infer_class_names(np.asarray(dataset.labels))
         request = SchemaRequest(dataset, list(class_names), encoder, encoder_version, max_dimension)
         return self.transport.call(api_routes.PUBLISH_SCHEMA, request)
 
     def admit_party(
-        self, party_id: str, role: Literal["buyer", "seller"], display_name: str = ""
+        self,
+        party_id: str,
+        role: Literal["buyer", "seller"],
+        display_name: str = "",
+        *,
+        keeps_seller_key: bool = False,
     ) -> Admission:
-        """Issue an API key, and a join token to a seller. A repeat replaces both."""
-        request = AdmissionRequest(party_id, role, display_name)
+        """Issue an API key, and a join token to a seller. A repeat replaces both.
+
+        A repeat also disconnects a seller until it joins again, unless `keeps_seller_key` is set.
+        """
+        request = AdmissionRequest(party_id, role, display_name, keeps_seller_key)
         return self.transport.call(api_routes.ADMIT_PARTY, request)
 
     def update_party(
@@ -73,6 +83,10 @@ class OperatorClient(BaseClient):
     def get_account(self, party_id: str) -> Account:
         """Return the balance of a buyer or seller."""
         return self.transport.call(api_routes.GET_PARTY_ACCOUNT, party_id=party_id)
+
+    def iterate_statement(self, party_id: str) -> Iterator[StatementEntry]:
+        """Yield the changes to the balances of a buyer or seller, newest first."""
+        return self.transport.iterate_items(api_routes.LIST_PARTY_STATEMENT, party_id=party_id)
 
     def get_payment(self, payment_id: str) -> Payment:
         """Return any buyer's payment."""

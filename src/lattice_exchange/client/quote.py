@@ -9,7 +9,7 @@ from lattice_exchange.protocol import api_quotes
 from lattice_exchange.protocol.api_payments import Receipt
 from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.protocol.formatting import format_cents, format_time
-from lattice_exchange.protocol.signatures import SignedDocument, verify_document
+from lattice_exchange.protocol.signatures import SignedDocument, decode_document, verify_document
 
 LINE_COLUMN_NAMES = ("Seller", "Commitment", "Weight", "Distance", "Amount")
 
@@ -85,7 +85,7 @@ def require_unmodified(quote: Quote) -> None:
     """Refuse a quote whose fields differ from `quote.signed`, which is what a payment pays for."""
     fields = msgspec.structs.asdict(quote)
     signed = fields.pop("signed")
-    if api_quotes.Quote(**fields) != msgspec.json.decode(signed.payload, type=api_quotes.Quote):
+    if api_quotes.Quote(**fields) != decode_document(signed, api_quotes.Quote):
         raise PaymentError(
             ErrorCode.INVALID_SIGNATURE, "the fields of quote differ from its signed payload"
         )

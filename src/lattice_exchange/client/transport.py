@@ -5,7 +5,9 @@ quote commits nobody to anything, so each of them is safe to repeat at another n
 """
 
 import itertools
+import math
 import random
+import re
 import time
 import uuid
 from collections.abc import Iterator, Mapping, Sequence
@@ -15,15 +17,22 @@ from typing import Any, TypeVar, cast
 
 import httpx
 import msgspec
+import numpy as np
 
 from lattice_exchange.client.connections import ConnectionPool
-from lattice_exchange.client.errors import InputError, OutcomeUnknownError, build_error
+from lattice_exchange.client.errors import (
+    InputError,
+    OutcomeUnknownError,
+    build_error,
+    classify_errors,
+)
 from lattice_exchange.client.routing import NodeRouter
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import MESSAGEPACK_MEDIA_TYPE, ErrorResponse, Page, RequestBody
 from lattice_exchange.protocol.api_quotes import TaskRequest, derive_task_id
 from lattice_exchange.protocol.api_routes import Route
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.formats import decode_record
 
 ResponseT = TypeVar("ResponseT")
 ItemT = TypeVar("ItemT")
@@ -74,6 +83,7 @@ class _Failure:
     message: str
     is_ambiguous: bool = False
     retry_after_seconds: float = 0.0
+    is_certificate_error: bool = False
 
 
 class Transport:
@@ -112,25 +122,32 @@ class Transport:
         **path_parameters: str,
     ) -> ResponseT:
         """Send one request, with retries, and return its decoded response."""
+        with classify_errors():
+            path = route.format_path(**path_parameters)
+        if body is not None:
+            _require_finite_fields(body)
         encode = msgspec.msgpack.encode if route.is_upload else msgspec.json.encode
         content = None if body is None else encode(body, enc_hook=_encode_array_value)
         if content is not None and isinstance(body, TaskRequest):
             affinity_key = derive_task_id(content)
         else:
             affinity_key = getattr(body, "task_id", self._default_affinity_key)
-        path = route.format_path(**path_parameters)
         response = self._send_with_retries(
             _Request(route, path, query or {}, content, affinity_key)
         )
         if route.response_type is bytes:
             return cast(ResponseT, response)
-        return msgspec.json.decode(response, type=route.response_type)
+        try:
+            return decode_record(response, route.response_type, msgspec.json.decode)
+        except msgspec.DecodeError as error:
+            failure = _Failure(ErrorCode.INTERNAL_ERROR, f"invalid response to {path}: {error}")
+            raise _build_final_error(route, failure, is_ambiguous=True) from None
 
-    def iterate_items(self, route: Route[Page[ItemT]]) -> Iterator[ItemT]:
+    def iterate_items(self, route: Route[Page[ItemT]], **path_parameters: str) -> Iterator[ItemT]:
         """Yield the items of a paged route, requesting each page when it is reached."""
         query: dict[str, str | float] = {"limit": PAGE_SIZE}
         while True:
-            page = self.call(route, query=query)
+            page = self.call(route, None, query=query, **path_parameters)
             yield from page.items
             if page.next_cursor is None:
                 return
@@ -142,12 +159,14 @@ class Transport:
         delays = iterate_backoff_delays()
         deadline = None
         is_ambiguous = False
+        is_untrusted = True
         for attempt_count, api_url in enumerate(itertools.cycle(api_urls), start=1):
             with self._router.track_request(api_url):
                 result = self._send_once(api_url, request, attempt_count < len(api_urls))
             if isinstance(result, bytes):
                 return result
             is_ambiguous |= result.is_ambiguous
+            is_untrusted &= result.is_certificate_error
             if result.code not in _RETRYABLE_CODES:
                 break
             if result.code is not ErrorCode.RATE_LIMITED:
@@ -155,7 +174,7 @@ class Transport:
             deadline = deadline or time.monotonic() + self._retry_seconds
             if attempt_count % len(api_urls) == 0:
                 delay_seconds = result.retry_after_seconds + next(delays)
-                if time.monotonic() + delay_seconds > deadline:
+                if is_untrusted or time.monotonic() + delay_seconds > deadline:
                     break
                 time.sleep(delay_seconds)
         raise _build_final_error(request.route, cast(_Failure, result), is_ambiguous)
@@ -180,9 +199,7 @@ class Transport:
             else:
                 response = self._connections.send_monitored_request(api_url, http_request)
         except httpx.TransportError as error:
-            was_sent = not isinstance(error, httpx.ConnectError | httpx.ConnectTimeout)
-            message = f"no response from {api_url}: {type(error).__name__}: {error}"
-            return _Failure(ErrorCode.UNAVAILABLE, message, is_ambiguous=was_sent)
+            return _describe_transport_error(api_url, error)
         return response.content if response.is_success else _parse_failure(api_url, response)
 
 
@@ -192,6 +209,15 @@ def iterate_backoff_delays() -> Iterator[float]:
     while True:
         yield random.uniform(delay_seconds / 2, delay_seconds)
         delay_seconds = min(2 * delay_seconds, MAX_BACKOFF_SECONDS)
+
+
+def _describe_transport_error(api_url: str, error: httpx.TransportError) -> _Failure:
+    if "CERTIFICATE_VERIFY_FAILED" in str(error):
+        message = f"cannot verify {api_url}; ca_file must be the market's root certificate: {error}"
+        return _Failure(ErrorCode.UNAVAILABLE, message, is_certificate_error=True)
+    was_sent = not isinstance(error, httpx.ConnectError | httpx.ConnectTimeout)
+    message = f"no response from {api_url}: {type(error).__name__}: {error}"
+    return _Failure(ErrorCode.UNAVAILABLE, message, is_ambiguous=was_sent)
 
 
 def _parse_failure(api_url: str, response: httpx.Response) -> _Failure:
@@ -218,7 +244,8 @@ def _build_final_error(route: Route[Any], failure: _Failure, is_ambiguous: bool)
 
 
 def _parse_api_urls(api_urls: str | Sequence[str]) -> list[str]:
-    urls = [url.rstrip("/") for url in ([api_urls] if isinstance(api_urls, str) else api_urls)]
+    texts = re.findall(r"[^\s,]+", api_urls) if isinstance(api_urls, str) else api_urls or ()
+    urls = [str(text).rstrip("/") for text in texts]
     try:
         is_valid = all(url.scheme == "https" and url.host for url in map(httpx.URL, urls))
     except httpx.InvalidURL:
@@ -228,6 +255,15 @@ def _parse_api_urls(api_urls: str | Sequence[str]) -> list[str]:
             ErrorCode.INVALID_REQUEST, f"api_urls must be one or more https URLs, got {urls}"
         )
     return urls
+
+
+def _require_finite_fields(body: RequestBody) -> None:
+    """Refuse NaN and infinity. JSON encodes them as null, which would mean "not set"."""
+    for name, value in msgspec.structs.asdict(body).items():
+        if isinstance(value, RequestBody):
+            _require_finite_fields(value)
+        elif isinstance(value, float | np.floating) and not math.isfinite(value):
+            raise InputError(ErrorCode.INVALID_REQUEST, f"{name} must be finite, got {value}")
 
 
 def _encode_array_value(value: object) -> object:

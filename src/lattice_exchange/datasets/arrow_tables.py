@@ -1,5 +1,6 @@
 """Named columns in Arrow memory: Parquet files, data frames and parsed CSV text."""
 
+import re
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any, Literal
@@ -16,7 +17,13 @@ from lattice_exchange.datasets.columns import (
     list_feature_indices,
     sort_feature_indices,
 )
-from lattice_exchange.datasets.table import ColumnNames, RawBlock, Role, build_file_error
+from lattice_exchange.datasets.table import (
+    MISSING_VALUE_SPELLINGS,
+    ColumnNames,
+    RawBlock,
+    Role,
+    build_file_error,
+)
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 DecimalSeparator = Literal[".", ","]
@@ -24,7 +31,8 @@ DecimalSeparator = Literal[".", ","]
 MAX_COLUMN_COUNT = limits.MAX_INPUT_WIDTH + 256
 _PARQUET_BUFFER_BYTES = 2**14
 _NUMBER_PATTERN = r"(?i)^[+-]?((\d+\.?\d*|\.\d+)(e[+-]?\d+)?|nan|inf|infinity)$"
-_MISSING_VALUE_SPELLINGS = ["", "NA", "N/A", "n/a", "#N/A", "NULL", "null", "None", "\\N"]
+# A list or an array in one cell, as a data frame writes it to CSV.
+VECTOR_TEXT_PATTERN = r"^\[\s*[+-]?\d[\d\s.,eE+-]*\]$"
 
 
 class BatchConverter:
@@ -38,6 +46,7 @@ class BatchConverter:
         self._decimal_separator = decimal_separator
         self._role_indices = find_role_indices(names, columns)
         self._feature_indices: list[int] = []
+        self._has_vector_text = False
         self._row_count = 0
 
     def convert_batch(self, batch: pa.RecordBatch, progress: tuple[int, int]) -> RawBlock:
@@ -46,6 +55,8 @@ class BatchConverter:
         if not self._feature_indices:
             self._feature_indices = self._select_features(arrays)
         feature_arrays = [arrays[index] for index in self._feature_indices]
+        if self._has_vector_text:
+            feature_arrays = list(map(_split_vector_text, feature_arrays))
         if all(pa.types.is_string(array.type) for array in feature_arrays):
             features = self._parse_numbers(feature_arrays, self._feature_indices)
         else:
@@ -57,12 +68,16 @@ class BatchConverter:
             for role, index in self._role_indices.items()
         }
         self._row_count += batch.num_rows
-        return RawBlock(features, categories, progress)
+        feature_names = tuple(self._names[index] for index in self._feature_indices)
+        return RawBlock(features, categories, progress, feature_names)
 
     def _select_features(self, arrays: Sequence[pa.Array]) -> list[int]:
         candidates = list_feature_indices(self._names, self._role_indices)
         # Beside a column of vectors, scalar columns are metadata.
         indices = [index for index in candidates if _is_vector(arrays[index].type)]
+        if not indices:
+            indices = [index for index in candidates if _is_vector_text(arrays[index])]
+            self._has_vector_text = bool(indices)
         indices = indices or [index for index in candidates if self._has_numbers(arrays[index])]
         if not indices:
             raise build_file_error("found no numeric feature column")
@@ -117,7 +132,7 @@ class BatchConverter:
         if self._decimal_separator == ",":
             # A point would be a thousands separator, which must fail to parse.
             text = pc.replace_substring(pc.replace_substring(text, ".", "_"), ",", ".")
-        return pc.if_else(pc.is_in(text, pa.array(_MISSING_VALUE_SPELLINGS)), None, text)
+        return pc.if_else(pc.is_in(text, pa.array([*MISSING_VALUE_SPELLINGS, "None"])), None, text)
 
 
 def read_parquet_blocks(path: Path, columns: ColumnNames) -> Iterator[RawBlock]:
@@ -200,6 +215,24 @@ def _decode_dictionary(array: pa.DictionaryArray, description: str) -> pa.Array:
         # A UTF-8 character has at most four bytes.
         limits.require_at_most(f"the size of a {description}", length, 4 * limits.MAX_LABEL_LENGTH)
     return array.dictionary_decode()
+
+
+def _is_vector_text(array: pa.Array) -> bool:
+    first_value = array[0].as_py()
+    return isinstance(first_value, str) and bool(re.match(VECTOR_TEXT_PATTERN, first_value.strip()))
+
+
+def _split_vector_text(text: pa.Array) -> pa.Array:
+    """Convert cells such as `[0.5, 1]` or `[0.5 1]` to lists of numbers."""
+    spaced_text = pc.replace_substring(text.cast(pa.string()), ",", " ")
+    words = pc.utf8_split_whitespace(pc.utf8_trim(spaced_text, "[] \t\r\n"))
+    try:
+        return words.cast(pa.list_(pa.float64()))
+    except pa.ArrowInvalid:
+        raise build_file_error(
+            "a cell of the vector column is empty, is abbreviated with '...' or is not a list of "
+            "numbers: save the vectors with tolist(), or use Parquet"
+        ) from None
 
 
 def _is_text(data_type: pa.DataType) -> bool:

@@ -12,6 +12,7 @@ _USUAL_NAMES: dict[Role, tuple[tuple[str, ...], ...]] = {
     "patient": (("patient", "patients", "patient_id", "patient_ids", "patientid"),),
     "site": (("site", "sites", "site_id"),),
 }
+_FEATURE_ARRAY_NAMES = ("features", "x", "embeddings", "embedding", "data")
 _INDEX_PATTERN = re.compile(r"index|level_0|unnamed_[\d_]+|index_level_\d+|row|id|.*_id")
 _NUMBERED_PATTERN = re.compile(r"(\D*)(\d{1,9})")
 
@@ -41,9 +42,21 @@ def find_role_indices(names: Sequence[str], columns: ColumnNames) -> dict[Role, 
             )
         if match:
             indices[role] = match[0]
-        elif role == "label" or getattr(columns, role) is not None:
+        elif role == "label" or role in columns.list_required_roles():
             raise build_file_error(describe_missing_column(role, columns))
     return indices
+
+
+def find_feature_array(names: Sequence[str]) -> int:
+    """Return the index of the feature matrix among the `names` of arrays."""
+    keys = [normalize_name(name) for name in names]
+    for key in _FEATURE_ARRAY_NAMES:
+        if key in keys:
+            return keys.index(key)
+    raise build_file_error(
+        f"found no feature array among {list(names[:10])}: name it one of "
+        f"{', '.join(_FEATURE_ARRAY_NAMES)}"
+    )
 
 
 def describe_missing_column(role: Role, columns: ColumnNames) -> str:

@@ -3,6 +3,7 @@
 import re
 import unicodedata
 from collections.abc import Sequence
+from decimal import Decimal
 from typing import Any
 
 import numpy as np
@@ -11,13 +12,17 @@ from numpy.typing import NDArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 _INTEGER_PATTERN = re.compile(r"([+-]?\d{1,18})(?:[.,]0*)?")
+# As numpy.savetxt writes every value. The exponent's sign tells it from a hexadecimal identifier.
+_EXPONENT_PATTERN = re.compile(r"[+-]?\d(\.\d+)?[eE]\+[01]\d")
 _LISTED_CLASS_COUNT = 30
 
 
 def format_label(label: object) -> str:
-    """Return `label` as trimmed text, in which 3, 3.0 and "03" are all "3"."""
+    """Return `label` as trimmed text, in which 3, 3.0, "03" and "3e+00" are all "3"."""
     text = label.decode(errors="replace") if isinstance(label, bytes) else str(label)
     text = " ".join(unicodedata.normalize("NFKC", text).split())
+    if _EXPONENT_PATTERN.fullmatch(text):
+        text = f"{Decimal(text):f}"
     match = _INTEGER_PATTERN.fullmatch(text)
     return str(int(match[1])) if match else text
 

@@ -16,9 +16,9 @@ from numpy.typing import NDArray
 
 from lattice_exchange.datasets import limits
 from lattice_exchange.datasets.columns import (
+    find_feature_array,
     find_role_indices,
     list_feature_indices,
-    normalize_name,
     sort_feature_indices,
 )
 from lattice_exchange.datasets.table import (
@@ -28,7 +28,6 @@ from lattice_exchange.datasets.table import (
     validate_shapes,
 )
 
-_FEATURE_ARRAY_NAMES = ("features", "x", "embeddings", "embedding", "data")
 _MAX_HEADER_BYTES = 2**20
 _MAX_ITEM_BYTES = 16 * limits.MAX_INPUT_WIDTH
 
@@ -104,7 +103,7 @@ def _read_archive(
         raise build_file_error("the file is a ZIP archive without arrays: use NPZ, CSV or Parquet")
     if names == ["arr_0", "arr_1"]:
         names = ["features", "labels"]
-    feature_index = _find_feature_array(names)
+    feature_index = find_feature_array(names)
     role_indices = find_role_indices(names, columns)
     used_members = [members[index] for index in (feature_index, *role_indices.values())]
     limits.require_plausible_compression(
@@ -134,17 +133,6 @@ def _read_archive(
         )
 
 
-def _find_feature_array(names: list[str]) -> int:
-    keys = [normalize_name(name) for name in names]
-    for key in _FEATURE_ARRAY_NAMES:
-        if key in keys:
-            return keys.index(key)
-    raise build_file_error(
-        f"found no feature array among {names[:10]}: name it one of "
-        f"{', '.join(_FEATURE_ARRAY_NAMES)}"
-    )
-
-
 def _list_ranges(row_count: int, row_bytes: int) -> list[tuple[int, int]]:
     limits.require_at_most("the row count", row_count, limits.MAX_ROW_COUNT)
     step = limits.get_block_row_count(row_bytes // 4)
@@ -168,18 +156,19 @@ def _split_fields(rows: NDArray[Any], columns: ColumnNames, progress: tuple[int,
     names = rows.dtype.names or ()
     role_indices = find_role_indices(names, columns)
     categories = {role: rows[names[index]] for role, index in role_indices.items()}
-    fields = [
-        rows[names[index]].reshape(len(rows), -1)
+    feature_names = tuple(
+        names[index]
         for index in sort_feature_indices(names, list_feature_indices(names, role_indices))
         if rows.dtype[index].base.kind in "biuf"
-    ]
+    )
+    fields = [rows[name].reshape(len(rows), -1) for name in feature_names]
     features = np.hstack(fields) if fields else np.empty((len(rows), 0))
     validate_shapes(features.shape, {role: values.shape for role, values in categories.items()})
-    return RawBlock(features, categories, progress)
+    return RawBlock(features, categories, progress, feature_names)
 
 
 def _split_matrix(rows: NDArray[Any], columns: ColumnNames, progress: tuple[int, int]) -> RawBlock:
-    if columns != ColumnNames():
+    if columns.list_required_roles():
         raise build_file_error("a plain NPY matrix has no column names: use NPZ, CSV or Parquet")
     labels = rows[:, -1]
     if rows.shape[1] < 2 or rows.dtype.kind not in "iuf" or (labels != np.trunc(labels)).any():

@@ -1,7 +1,7 @@
 """Reads a labelled feature table from arrays, a data frame or a file. See docs/files.md."""
 
 import os
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -9,22 +9,20 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lattice_exchange.datasets import limits
+from lattice_exchange.datasets.memory_arrays import read_array_blocks, read_mapping_blocks
 from lattice_exchange.datasets.numpy_files import read_npy_blocks, read_npz_blocks
 from lattice_exchange.datasets.table import (
     ColumnNames,
     RawBlock,
-    Role,
     Table,
     build_file_error,
     validate_block,
-    validate_shapes,
 )
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 _USUAL_COLUMNS = ColumnNames()
 _REFUSED_SIGNATURES = {
     b"\x80": "a pickle, which is never loaded because it can run code",
-    b"\x1f\x8b": "compressed with gzip",
     b"\xd0\xcf\x11\xe0": "an Excel workbook",
     b"\x89HDF": "in HDF5 format",
 }
@@ -48,6 +46,7 @@ def read_table(
         groups=_concatenate_optional([block.groups for block in blocks]),
         patients=_concatenate_optional([block.patients for block in blocks]),
         sites=_concatenate_optional([block.sites for block in blocks]),
+        feature_names=blocks[0].feature_names,
     )
 
 
@@ -62,7 +61,8 @@ def stream_table(
 
     Args:
         source: The path of an NPZ, NPY, CSV or Parquet file (recognized by content), a data
-            frame, `(features, labels)`, `(features, labels, groups)` or a `Table`.
+            frame, `(features, labels)`, `(features, labels, groups)`, a mapping of arrays by name
+            or a `Table`.
         columns: Names of the label column and of the optional columns.
         expected_width: The required number of features.
         report_progress: Called after each block with the completed and the total amount.
@@ -80,7 +80,9 @@ def stream_table(
             if report_progress is not None:
                 report_progress(*raw_block.progress)
     except OSError as error:
-        raise build_file_error(f"cannot read {error.filename}: {error.strerror}") from None
+        # Arrow reports a corrupt gzip stream with no file name.
+        cause = f"{error.filename}: {error.strerror}" if error.filename else f"the file: {error}"
+        raise build_file_error(f"cannot read {cause}") from None
     except ModuleNotFoundError as error:
         raise LatticeError(
             ErrorCode.INVALID_REQUEST,
@@ -95,9 +97,11 @@ def _read_raw_blocks(source: object, columns: ColumnNames) -> Iterator[RawBlock]
         return _read_file_blocks(Path(source).expanduser(), columns)
     if isinstance(source, Table):
         optional = (source.groups, source.patients, source.sites)
-        return _read_array_blocks(source.features, source.labels, *optional)
+        return read_array_blocks(source.features, source.labels, *optional)
     if isinstance(source, tuple | list) and len(source) in (2, 3):
-        return _read_array_blocks(*source)
+        return read_array_blocks(*source)
+    if isinstance(source, Mapping):
+        return read_mapping_blocks(source, columns)
     if hasattr(source, "columns") and hasattr(source, "__arrow_c_stream__"):
         from lattice_exchange.datasets.arrow_tables import read_frame_blocks
 
@@ -113,7 +117,7 @@ def _read_file_blocks(path: Path, columns: ColumnNames) -> Iterator[RawBlock]:
         signature = file.read(8)
     for prefix, description in _REFUSED_SIGNATURES.items():
         if signature.startswith(prefix):
-            raise build_file_error(f"{path.name} is {description}: use NPZ, NPY, CSV or Parquet")
+            raise build_file_error(f"the file is {description}: use NPZ, NPY, CSV or Parquet")
     if not signature:
         return iter(())
     if signature.startswith((b"PK\x03\x04", b"PK\x05\x06")):
@@ -126,29 +130,6 @@ def _read_file_blocks(path: Path, columns: ColumnNames) -> Iterator[RawBlock]:
 
     read_blocks = read_parquet_blocks if signature.startswith(b"PAR1") else read_csv_blocks
     return read_blocks(path, columns)
-
-
-def _read_array_blocks(features: Any, *category_values: Any) -> Iterator[RawBlock]:
-    roles: tuple[Role, ...] = ("label", "group", "patient", "site")
-    matrix = _convert_to_array(features, "features")
-    categories = {
-        role: _convert_to_array(values, f"{role}s")
-        for role, values in zip(roles, category_values, strict=False)
-        if values is not None or role == "label"
-    }
-    validate_shapes(matrix.shape, {role: values.shape for role, values in categories.items()})
-    row_count, step = len(matrix), limits.get_block_row_count(matrix.shape[1])
-    for start in range(0, row_count, step):
-        rows = slice(start, min(start + step, row_count))
-        block_categories = {role: values[rows] for role, values in categories.items()}
-        yield RawBlock(matrix[rows], block_categories, (rows.stop, row_count))
-
-
-def _convert_to_array(values: Any, name: str) -> NDArray[Any]:
-    try:
-        return np.asarray(values)
-    except ValueError:
-        raise LatticeError(ErrorCode.WRONG_WIDTH, f"the rows of {name} differ in length") from None
 
 
 def _concatenate_optional(arrays: Sequence[NDArray[Any] | None]) -> NDArray[Any] | None:

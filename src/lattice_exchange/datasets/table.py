@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping
 from dataclasses import dataclass
-from typing import Any, Literal
+from typing import Any, Literal, get_args
 
 import numpy as np
 from numpy.typing import NDArray
@@ -18,18 +18,31 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 Role = Literal["label", "group", "patient", "site"]
 
+ROLES: tuple[Role, ...] = get_args(Role)
 MISSING_CATEGORY = "(missing)"
+MISSING_VALUE_SPELLINGS = ("", "NA", "N/A", "n/a", "#N/A", "NULL", "null", "\\N", "<NA>")
+_MISSING_IDENTIFIERS = (*MISSING_VALUE_SPELLINGS, "nan", "NaN", "#DIV/0!", "#REF!", "#VALUE!")
+# "NA" can name a region, so only these spellings count for a group or a site.
+_MISSING_CATEGORIES = ("", "nan", "NaN", "<NA>")
 _NUMERIC_KINDS = "biuf"
 
 
 @dataclass(frozen=True)
 class ColumnNames:
-    """Names of the columns (or NPZ arrays) that are not features. None finds the usual names."""
+    """Names of the columns (or NPZ arrays) that are not features. None finds the usual names.
+
+    A named column must exist, unless its role is in `optional_roles`.
+    """
 
     label: str | None = None
     group: str | None = None
     patient: str | None = None
     site: str | None = None
+    optional_roles: tuple[Role, ...] = ()
+
+    def list_required_roles(self) -> list[Role]:
+        """Return the roles whose named column must exist."""
+        return [role for role in ROLES if getattr(self, role) and role not in self.optional_roles]
 
 
 @dataclass(frozen=True)
@@ -43,6 +56,7 @@ class Table:
         patients: The patient of each row, for patient-level privacy.
         sites: The origin of each row, for partitioning.
         first_row_index: Index of the first row in the whole table, if this is one block.
+        feature_names: The columns that `features` came from, if the source names them.
     """
 
     features: NDArray[np.float32]
@@ -51,6 +65,7 @@ class Table:
     patients: NDArray[Any] | None = None
     sites: NDArray[Any] | None = None
     first_row_index: int = 0
+    feature_names: tuple[str, ...] = ()
 
 
 @dataclass(frozen=True)
@@ -64,6 +79,7 @@ class RawBlock:
     features: NDArray[Any]
     categories: Mapping[Role, NDArray[Any]]
     progress: tuple[int, int]
+    feature_names: tuple[str, ...] = ()
 
 
 def build_file_error(message: str) -> LatticeError:
@@ -114,6 +130,7 @@ def validate_block(block: RawBlock, first_row_index: int, expected_width: int | 
         patients=categories.get("patient"),
         sites=categories.get("site"),
         first_row_index=first_row_index,
+        feature_names=block.feature_names,
     )
 
 
@@ -146,12 +163,14 @@ def _convert_categories(values: NDArray[Any], role: Role, first_row_index: int) 
     if is_float and ((np.abs(values) < np.float64(2**53)) & (values == np.trunc(values))).all():
         return values.astype(np.int64)
     text = _convert_to_text(values, role)
-    is_missing: BoolArray = np.isin(text, ("", "nan", "<NA>"))
+    is_optional = role in ("group", "site")
+    spellings = _MISSING_CATEGORIES if is_optional else _MISSING_IDENTIFIERS
+    is_missing: BoolArray = np.isin(text, spellings)
     if values.dtype.kind == "O":
         is_missing |= np.array([value is None for value in values])
     if not is_missing.any():
         return text
-    if role in ("group", "site"):
+    if is_optional:
         return np.where(is_missing, MISSING_CATEGORY, text)
     raise LatticeError(
         ErrorCode.UNKNOWN_LABEL if role == "label" else ErrorCode.INVALID_REQUEST,

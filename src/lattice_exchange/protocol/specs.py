@@ -1,6 +1,7 @@
 """What a buyer trains and how it is scored."""
 
 import math
+from numbers import Integral, Real
 from typing import Literal
 
 import msgspec
@@ -31,13 +32,16 @@ class ModelSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def __post_init__(self) -> None:
         if self.kind not in ("logistic_regression", "mlp"):
             problem = f"kind must be 'logistic_regression' or 'mlp', got {self.kind!r}"
-        elif not MIN_HIDDEN_UNITS <= self.hidden_units <= MAX_HIDDEN_UNITS:
+        elif not (
+            isinstance(self.hidden_units, Integral)
+            and MIN_HIDDEN_UNITS <= self.hidden_units <= MAX_HIDDEN_UNITS
+        ):
             problem = (
-                f"hidden_units must be in [{MIN_HIDDEN_UNITS}, {MAX_HIDDEN_UNITS}], "
-                f"got {self.hidden_units}"
+                f"hidden_units must be an integer in [{MIN_HIDDEN_UNITS}, {MAX_HIDDEN_UNITS}], "
+                f"got {self.hidden_units!r}"
             )
-        elif not (math.isfinite(self.l2_penalty) and self.l2_penalty > 0):
-            problem = f"l2_penalty must be finite and positive, got {self.l2_penalty}"
+        elif not (isinstance(self.l2_penalty, Real) and 0 < self.l2_penalty < math.inf):
+            problem = f"l2_penalty must be a finite and positive number, got {self.l2_penalty!r}"
         else:
             return
         raise LatticeError(ErrorCode.INVALID_REQUEST, problem)

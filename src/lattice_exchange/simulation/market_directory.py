@@ -13,6 +13,7 @@ from numpy.typing import DTypeLike, NDArray
 from lattice_exchange.protocol.api import Identifier
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.formats import decode_record
 
 MAX_SELLER_COUNT = 4_000
 MAX_BUYER_COUNT = 1_000
@@ -94,7 +95,8 @@ class MarketDirectory:
 
     def read_manifest(self) -> MarketManifest:
         """Read `market.json`, which only simulated markets have."""
-        return msgspec.json.decode((self.root / "market.json").read_bytes(), type=MarketManifest)
+        content = (self.root / "market.json").read_bytes()
+        return decode_record(content, MarketManifest, msgspec.json.decode)
 
 
 def format_seller_id(index: int) -> str:

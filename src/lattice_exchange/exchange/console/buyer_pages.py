@@ -15,11 +15,12 @@ from lattice_exchange.exchange.console.context import (
     build_download,
     build_redirect,
 )
-from lattice_exchange.exchange.console.uploads import parse_upload
+from lattice_exchange.exchange.console.uploads import parse_uploads
+from lattice_exchange.exchange.http.buyer_routes import admit_buyer_request
 from lattice_exchange.exchange.http.middleware import UploadBudget
 from lattice_exchange.ledger.types import derive_payment_id
 from lattice_exchange.protocol import api_routes
-from lattice_exchange.protocol.api import Dataset, Page
+from lattice_exchange.protocol.api import Page
 from lattice_exchange.protocol.api_payments import PaymentRequest, Receipt
 from lattice_exchange.protocol.api_quotes import (
     MAX_CANDIDATE_COUNT,
@@ -68,12 +69,13 @@ async def show_task_form(page: PageContext) -> Response[str]:
 async def create_task(page: PageContext) -> Redirect:
     """Create a task from the uploaded files."""
     page.require_access(api_routes.CREATE_TASK)
-    request = page.convert_form(
-        TaskRequest,
-        model=page.convert_form(ModelSpec),
-        train=await _parse_upload(page, "train"),
-        validation=await _parse_upload(page, "validation"),
-    )
+    model = page.convert_form(ModelSpec)
+    files = await _read_upload(page, "train"), await _read_upload(page, "validation")
+    async with admit_buyer_request(page.call) as buyer_id:
+        train, validation = await page.call.node.workers.run_for_buyer(
+            buyer_id, None, parse_uploads, *files
+        )
+    request = page.convert_form(TaskRequest, model=model, train=train, validation=validation)
     task = await page.call_api(api_routes.CREATE_TASK, data=request)
     return build_redirect(f"/tasks/{task.task_id}")
 
@@ -157,13 +159,11 @@ def build_upload_router(max_upload_bytes: int) -> Router:
     )
 
 
-async def _parse_upload(page: PageContext, parameter: str) -> Dataset:
+async def _read_upload(page: PageContext, parameter: str) -> bytes:
     upload = page.form.get(parameter)
     if not isinstance(upload, UploadFile):
         raise LatticeError(ErrorCode.INVALID_REQUEST, f"{parameter} must be a file")
-    arguments = (parameter, upload.filename, await upload.read())
-    buyer_id = page.call.identity.party_id
-    return await page.call.node.workers.run_for_buyer(buyer_id, None, parse_upload, *arguments)
+    return await upload.read()
 
 
 HANDLERS = [

@@ -1,23 +1,16 @@
-"""Parsing of an uploaded feature file, which runs in a worker process."""
+"""Parsing of uploaded feature files, which runs in a worker process."""
 
-import re
 import tempfile
 from pathlib import Path
 
-from lattice_exchange.datasets.reader import read_table
-from lattice_exchange.protocol.api import Dataset, encode_dataset
-from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.datasets.uploads import read_task_datasets
+from lattice_exchange.protocol.api import Dataset
 
 
-def parse_upload(parameter: str, file_name: str, content: bytes) -> Dataset:
-    """Read `content` in the format that the suffix of the untrusted `file_name` names."""
-    suffix = re.search(r"\.[A-Za-z]{1,10}\Z", file_name)
+def parse_uploads(train_content: bytes, validation_content: bytes) -> tuple[Dataset, Dataset]:
+    """Read a task's two files. Formats are recognized by content, so their names are not used."""
     with tempfile.TemporaryDirectory() as directory:
-        path = Path(directory) / (parameter + (suffix[0] if suffix else ""))
-        path.write_bytes(content)
-        try:
-            table = read_table(path)
-        except LatticeError as error:
-            message = error.message.replace(str(path), file_name)
-            raise LatticeError(error.code, f"{parameter}: {message}") from None
-    return encode_dataset(table.features, table.labels, table.groups)
+        train_path, validation_path = Path(directory, "train"), Path(directory, "validation")
+        train_path.write_bytes(train_content)
+        validation_path.write_bytes(validation_content)
+        return read_task_datasets(train_path, validation_path)

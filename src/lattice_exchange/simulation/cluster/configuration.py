@@ -106,7 +106,7 @@ def _configure_store(state: ClusterState, state_directory: Path) -> StoreConfig:
     files = provision_replica_set(state_directory / REPLICA_DIRECTORY_NAME, endpoints)
     for index, config_file in enumerate(files.replica_config_files):
         data_directory = files.data_directories[index]
-        _add_process(state, "replica", f"replica-{index}", config_file, data_directory)
+        add_process(state, "replica", f"replica-{index}", config_file, data_directory)
     return files.store_config
 
 
@@ -133,7 +133,7 @@ def _add_exchange_nodes(
         config = load_config(config_file)
         state.api_urls.append(config.api_url)
         state.gateway_urls.append(config.gateway_url)
-        _add_process(state, "exchange", node_id, config_file, Path(config.data_directory))
+        add_process(state, "exchange", node_id, config_file, Path(config.data_directory))
 
 
 def _add_sellers(
@@ -157,12 +157,13 @@ def _add_sellers(
         gateway_urls = state.gateway_urls[offset:] + state.gateway_urls[:offset]
         directory = state_directory / "sellers" / seller_id
         config_file = provision_seller(directory, seller_id, gateway_urls, keys, settings)
-        _add_process(state, "seller", seller_id, config_file, directory / "data")
+        add_process(state, "seller", seller_id, config_file, directory / "data")
 
 
-def _add_process(
+def add_process(
     state: ClusterState, role: ProcessRole, process_id: str, config_file: Path, data_directory: Path
 ) -> None:
+    """Add a process that has not started to `state`."""
     record = ProcessRecord(
         role=role,
         id=process_id,

@@ -7,6 +7,7 @@ import msgspec
 
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.files import write_private_file
+from lattice_exchange.protocol.formats import decode_record
 
 STATE_FILE_NAME = "cluster.json"
 
@@ -32,7 +33,7 @@ class ProcessRecord(msgspec.Struct, kw_only=True):
 class ClusterState(msgspec.Struct, kw_only=True):
     """The content of `cluster.json`, which only its owner can read."""
 
-    format_version: Literal[1] = 1
+    format_version: int = 1
     api_urls: list[str] = []
     gateway_urls: list[str] = []
     ca_file: str
@@ -58,7 +59,7 @@ def read_state(state_directory: Path) -> ClusterState:
     """Read `cluster.json` in `state_directory`."""
     state_file = state_directory / STATE_FILE_NAME
     try:
-        return msgspec.json.decode(state_file.read_bytes(), type=ClusterState)
+        return decode_record(state_file.read_bytes(), ClusterState, msgspec.json.decode)
     except FileNotFoundError:
         raise LatticeError(ErrorCode.NOT_FOUND, f"{state_file} does not exist") from None
     except (OSError, msgspec.DecodeError) as error:
