@@ -91,8 +91,7 @@ class LoadDriver:
 
         async def create_task(slot: TaskSlot) -> None:
             async with semaphore:
-                while not await self._try_creating_task(slot):
-                    await asyncio.sleep(_CREATION_RETRY_SECONDS)
+                await self._create_initial_task(slot)
 
         for model in workload.MODELS:
             await asyncio.gather(*(create_task(s) for s in self._slots if s.model == model))
@@ -122,16 +121,17 @@ class LoadDriver:
         )
         return self._observations
 
-    async def _try_creating_task(self, slot: TaskSlot) -> bool:
-        """Create and quote the task of `slot`. Return False if that was refused with HTTP 429."""
-        try:
-            slot.task_id = await self._upload_task(slot, random=None)
-            await self._request_quote(slot, QuoteRequest(slot.task_id, max_seller_count=9))
-        except LatticeError as error:
-            if error.code is not ErrorCode.RATE_LIMITED:
-                raise
-            return False
-        return True
+    async def _create_initial_task(self, slot: TaskSlot) -> None:
+        """Create and quote the task of `slot`, and retry after HTTP 429."""
+        while True:
+            try:
+                slot.task_id = await self._upload_task(slot, random=None)
+                await self._request_quote(slot, QuoteRequest(slot.task_id, max_seller_count=9))
+                return
+            except LatticeError as error:
+                if error.code is not ErrorCode.RATE_LIMITED:
+                    raise
+            await asyncio.sleep(_CREATION_RETRY_SECONDS)
 
     async def _send_stream(
         self,

@@ -35,8 +35,7 @@ async def measure_resources(
     state: ClusterState, state_directory: Path, client: ApiClient
 ) -> ResourceUsage:
     """Read the counters of every live process and of the driver."""
-    usage = await asyncio.to_thread(_measure_processes, state)
-    usage.store_mib = sum(path.stat().st_size for path in state_directory.glob("store/*")) / _MIB
+    usage = await asyncio.to_thread(_measure_host, state, state_directory)
     # With several hosts, each driver measures only its own.
     if len(state.list_processes("exchange")) == len(state.api_urls):
         for api_url in state.api_urls:
@@ -47,8 +46,9 @@ async def measure_resources(
     return usage
 
 
-def _measure_processes(state: ClusterState) -> ResourceUsage:
+def _measure_host(state: ClusterState, state_directory: Path) -> ResourceUsage:
     usage = ResourceUsage()
+    usage.store_mib = sum(path.stat().st_size for path in state_directory.glob("store/*")) / _MIB
     leader_pids = {record.pid for record in state.processes}
     for role in ("exchange", "replica", "seller"):
         for process in processes.list_live_processes(state.list_processes(role)):
