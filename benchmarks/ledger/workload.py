@@ -44,11 +44,13 @@ async def prepare_market(config: StoreConfig) -> None:
     async with open_ledger(config) as ledger:
         await asyncio.gather(
             *[
-                ledger.list_commitment(f"s{index}", f"{index:064x}")
+                ledger.publish_commitment(f"s{index}", f"{index:064x}")
                 for index in range(SELLER_COUNT)
             ],
             *[
-                ledger.deposit(build_buyer_account_id(f"b{index}"), 10**12, idempotency_key="start")
+                ledger.record_deposit(
+                    build_buyer_account_id(f"b{index}"), 10**12, idempotency_key="start"
+                )
                 for index in range(BUYER_COUNT)
             ],
         )

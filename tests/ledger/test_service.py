@@ -48,9 +48,9 @@ class RawChanges(msgspec.Struct):
 async def ledger(store):
     """A buyer with 1,000 cents and two listed sellers, at time 0."""
     ledger = Ledger(store, clock=lambda: 0.0)
-    await ledger.deposit(BUYER, 1000, idempotency_key="funding")
-    await ledger.list_commitment("x", "x1")
-    await ledger.list_commitment("y", "y1")
+    await ledger.record_deposit(BUYER, 1000, idempotency_key="funding")
+    await ledger.publish_commitment("x", "x1")
+    await ledger.publish_commitment("y", "y1")
     return ledger
 
 
@@ -91,12 +91,12 @@ async def test_credits_are_locked_until_delivery_and_refund_is_new_entry(ledger,
     assert payment.receipt.journal_hash == (await ledger.get_head()).journal_hash
     assert payment.receipt.replica_count == store.replica_count
     assert await ledger.list_undelivered_payments() == [payment]
-    early_withdrawal = ledger.withdraw("seller:y", 1, idempotency_key="early")
+    early_withdrawal = ledger.record_withdrawal("seller:y", 1, idempotency_key="early")
     await assert_refused(early_withdrawal, ErrorCode.INSUFFICIENT_FUNDS)
 
     for _ in range(2):
         await ledger.release_credits(PAYMENT_ID, {"y": 20})
-        await ledger.withdraw("seller:y", 45, idempotency_key="payout")
+        await ledger.record_withdrawal("seller:y", 45, idempotency_key="payout")
     assert await ledger.list_accounts() == [
         Account(BUYER, 920),
         Account("seller:x", 30),
@@ -135,7 +135,7 @@ async def test_two_nodes_cannot_overdraw_one_buyer(ledger, other_ledger):
 
 async def test_replacement_refuses_hold_and_voids_held_payment(ledger, other_ledger):
     await hold_payment(ledger)
-    await other_ledger.list_commitment("y", "y2")
+    await other_ledger.publish_commitment("y", "y2")
 
     await assert_refused(hold_payment(ledger, "later"), ErrorCode.COMMITMENT_REPLACED)
     payment = await ledger.settle_payment(PAYMENT_ID, AUDITED_IDS)
@@ -144,8 +144,8 @@ async def test_replacement_refuses_hold_and_voids_held_payment(ledger, other_led
 
 
 async def test_commitment_version_must_rise(ledger):
-    await ledger.list_commitment("x", "x5", version=5)
-    await assert_refused(ledger.list_commitment("x", "x4", 4), ErrorCode.COMMITMENT_REPLACED)
+    await ledger.publish_commitment("x", "x5", version=5)
+    await assert_refused(ledger.publish_commitment("x", "x4", 4), ErrorCode.COMMITMENT_REPLACED)
 
 
 async def test_payment_of_another_buyer_is_not_disclosed(ledger):
@@ -185,7 +185,7 @@ async def test_catalogue_follows_changes_of_another_node(ledger, other_ledger):
     first = await ledger.get_catalogue()
     assert await ledger.get_catalogue() is first
 
-    await asyncio.gather(*[other_ledger.list_commitment("x", f"x{i}") for i in (2, 3)])
+    await asyncio.gather(*[other_ledger.publish_commitment("x", f"x{i}") for i in (2, 3)])
     await other_ledger.delist_commitment("y", "y1", "audit_failed")
     second = await ledger.get_catalogue()
 
@@ -228,7 +228,7 @@ async def test_node_stops_when_store_loses_confirmed_entry(ledger, store):
 
 async def test_catalogue_is_refused_after_store_goes_back(ledger, store):
     old_head = await store.get(keys.HEAD_KEY)
-    await ledger.list_commitment("x", "x2")
+    await ledger.publish_commitment("x", "x2")
     await ledger.get_catalogue()
     await store.run_transaction(RawChanges(RowChanges(updates={keys.HEAD_KEY: old_head.value})))
 
@@ -270,7 +270,7 @@ async def test_backup_under_load_restores_consistent_ledger(ledger, store, spare
 
     async def deposit_repeatedly():
         for index in range(30):
-            await ledger.deposit(BUYER, 1, idempotency_key=f"deposit{index}")
+            await ledger.record_deposit(BUYER, 1, idempotency_key=f"deposit{index}")
 
     report, _ = await asyncio.gather(write_backup(store, tmp_path / "backup"), deposit_repeatedly())
     await restore_backup(spare_store, tmp_path / "backup")
@@ -289,7 +289,7 @@ async def test_backup_under_load_restores_consistent_ledger(ledger, store, spare
 async def test_interrupted_restore_blocks_ledger_and_resumes(
     store, spare_store, tmp_path, monkeypatch
 ):
-    await Ledger(spare_store).deposit(BUYER, 7, idempotency_key="funding")
+    await Ledger(spare_store).record_deposit(BUYER, 7, idempotency_key="funding")
     await write_backup(spare_store, tmp_path / "backup")
 
     async def fail_write(puts):
@@ -298,7 +298,7 @@ async def test_interrupted_restore_blocks_ledger_and_resumes(
     with monkeypatch.context() as patch:
         patch.setattr(store, "put_many", fail_write)
         await assert_refused(restore_backup(store, tmp_path / "backup"), ErrorCode.OUTCOME_UNKNOWN)
-    deposit = Ledger(store).deposit(BUYER, 1, idempotency_key="early")
+    deposit = Ledger(store).record_deposit(BUYER, 1, idempotency_key="early")
     with pytest.raises(LatticeError, match="incomplete restore"):
         await deposit
 

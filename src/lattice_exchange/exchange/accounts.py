@@ -15,13 +15,13 @@ def build_account_id(party: Party) -> str:
 def describe_account(party: Party, account: ledger_types.Account) -> Account:
     """Return the wire form of the party's balances."""
     return Account(
-        party.party_id, account.available_cents, account.held_cents, account.locked_cents
+        party.party_id, account.available_cents, account.held_cents, account.pending_cents
     )
 
 
 def describe_line(line: ledger_types.StatementLine) -> StatementEntry:
     """Return the wire form of a statement line."""
-    changes = (line.available_change_cents, line.held_change_cents, line.locked_change_cents)
+    changes = (line.available_change_cents, line.held_change_cents, line.pending_change_cents)
     return StatementEntry(
         journal_sequence=line.journal_sequence,
         created_at=line.timestamp,
@@ -30,5 +30,5 @@ def describe_line(line: ledger_types.StatementLine) -> StatementEntry:
         reference=line.reference,
         available_cents=line.available_cents,
         held_cents=line.held_cents,
-        pending_cents=line.locked_cents,
+        pending_cents=line.pending_cents,
     )

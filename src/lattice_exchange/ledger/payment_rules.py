@@ -158,7 +158,7 @@ class SettlePayment(_PaymentCommand, frozen=True):
         _require_unpaused(state)
         self._require_audits(payment)
         postings = [Posting(buyer_account_id, held_cents=-payment.amount_cents)] + [
-            Posting(build_seller_account_id(line.seller_id), locked_cents=line.amount_cents)
+            Posting(build_seller_account_id(line.seller_id), pending_cents=line.amount_cents)
             for line in payment.lines
         ]
         state.head.held_count -= 1
@@ -212,7 +212,7 @@ class ReleaseCredits(_PaymentCommand, frozen=True):
         for line in payment.lines:
             earned_cents = line.amount_cents - refunds.get(line.seller_id, 0)
             account_id = build_seller_account_id(line.seller_id)
-            postings.append(Posting(account_id, earned_cents, locked_cents=-earned_cents))
+            postings.append(Posting(account_id, earned_cents, pending_cents=-earned_cents))
         state.append_entry(EntryKind.RELEASE, self.payment_id, postings)
         state.delete(keys.UNDELIVERED_PREFIX + self.payment_id)
         return _store_payment(state, replace(payment, is_released=True, refunds=refunds))
@@ -272,7 +272,7 @@ def _void_payment(state: LedgerState, payment: Payment, reason: str) -> Payment:
 def _refund_buyer(state: LedgerState, payment: Payment, refunds: dict[str, int]) -> None:
     total_cents = sum(refunds.values())
     postings = [Posting(build_buyer_account_id(payment.buyer_id), available_cents=total_cents)] + [
-        Posting(build_seller_account_id(seller_id), locked_cents=-cents)
+        Posting(build_seller_account_id(seller_id), pending_cents=-cents)
         for seller_id, cents in refunds.items()
     ]
     state.head.refunded_cents += total_cents

@@ -61,7 +61,7 @@ class LedgerReader:
         return [payment for payment in payments if payment.status is PaymentStatus.HELD]
 
     async def list_undelivered_payments(self) -> list[Payment]:
-        """Return the settled payments whose credits are still locked, oldest first."""
+        """Return the settled payments whose credits are still pending, oldest first."""
         payments = await self._read_index(keys.UNDELIVERED_PREFIX)
         return [payment for payment in payments if not payment.is_released]
 

@@ -51,14 +51,14 @@ class Ledger(LedgerReader):
         await self._committer.close()
         await self._catalogue_reader.close()
 
-    async def deposit(
+    async def record_deposit(
         self, account_id: str, amount_cents: int, *, idempotency_key: str
     ) -> Transfer:
         """Add funds from outside the market, once for each `idempotency_key` of the account."""
         command = TransferFunds(EntryKind.DEPOSIT, account_id, amount_cents, idempotency_key)
         return await self._committer.submit(command)
 
-    async def withdraw(
+    async def record_withdrawal(
         self,
         account_id: str,
         amount_cents: int,
@@ -107,7 +107,7 @@ class Ledger(LedgerReader):
     async def settle_payment(
         self, payment_id: str, audited_commitment_ids: Iterable[str]
     ) -> Payment:
-        """Credit the sellers of a held payment, whose credits stay locked until delivery.
+        """Credit the sellers of a held payment, whose credits stay pending until delivery.
 
         The result is voided instead if a commitment is no longer listed or a party is suspended.
 
@@ -145,7 +145,7 @@ class Ledger(LedgerReader):
         """
         return await self._committer.submit(ReleaseCredits(payment_id, dict(refunds or {})))
 
-    async def list_commitment(
+    async def publish_commitment(
         self, seller_id: str, commitment_id: str, version: int | None = None
     ) -> Listing:
         """List a commitment, replacing the seller's previous one.
@@ -170,7 +170,7 @@ class Ledger(LedgerReader):
         await self._committer.submit(SetSettlementPaused(is_paused))
 
     async def set_account_suspended(
-        self, account_id: str, is_suspended: bool, *, version: int = 0
+        self, account_id: str, is_suspended: bool, *, version: int
     ) -> Account:
         """Block or unblock one account, unless a call with a higher `version` has applied."""
         return await self._committer.submit(SetAccountSuspended(account_id, is_suspended, version))

@@ -62,18 +62,18 @@ def apply_posting(account: Account, posting: Posting) -> Account:
         account.account_id,
         account.available_cents + posting.available_cents,
         account.held_cents + posting.held_cents,
-        account.locked_cents + posting.locked_cents,
+        account.pending_cents + posting.pending_cents,
         account.is_suspended,
         account.suspension_version,
     )
-    if min(updated.available_cents, updated.held_cents, updated.locked_cents) < 0:
+    if min(updated.available_cents, updated.held_cents, updated.pending_cents) < 0:
         raise LedgerInvariantError(f"{posting} would overdraw {account}")
     return updated
 
 
 def sum_postings(postings: Sequence[Posting]) -> int:
     """Return the net amount of `postings`, which is zero for a balanced entry."""
-    return sum(item.available_cents + item.held_cents + item.locked_cents for item in postings)
+    return sum(item.available_cents + item.held_cents + item.pending_cents for item in postings)
 
 
 class LedgerState:
@@ -176,10 +176,10 @@ class LedgerState:
             entry.reference,
             posting.available_cents,
             posting.held_cents,
-            posting.locked_cents,
+            posting.pending_cents,
             account.available_cents,
             account.held_cents,
-            account.locked_cents,
+            account.pending_cents,
         )
         self.append_to_log(keys.build_statement_prefix(account.account_id), entry.sequence, line)
 

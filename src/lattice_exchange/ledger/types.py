@@ -69,14 +69,14 @@ class Account(msgspec.Struct, frozen=True):
     Attributes:
         available_cents: Funds that can be spent or withdrawn.
         held_cents: A buyer's escrow for payments that await their audits.
-        locked_cents: A seller's credits for payments that await delivery.
+        pending_cents: A seller's credits for payments that await delivery.
         suspension_version: The version of the latest command that set `is_suspended`.
     """
 
     account_id: str
     available_cents: int = 0
     held_cents: int = 0
-    locked_cents: int = 0
+    pending_cents: int = 0
     is_suspended: bool = False
     suspension_version: int = 0
 
@@ -163,7 +163,7 @@ class Posting(msgspec.Struct, frozen=True, array_like=True):
     account_id: str
     available_cents: int = 0
     held_cents: int = 0
-    locked_cents: int = 0
+    pending_cents: int = 0
 
 
 class JournalEntry(msgspec.Struct, frozen=True, kw_only=True):
@@ -191,10 +191,10 @@ class StatementLine(msgspec.Struct, frozen=True, array_like=True):
     reference: str
     available_change_cents: int
     held_change_cents: int
-    locked_change_cents: int
+    pending_change_cents: int
     available_cents: int
     held_cents: int
-    locked_cents: int
+    pending_cents: int
 
 
 class LedgerHead(msgspec.Struct):

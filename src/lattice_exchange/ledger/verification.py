@@ -139,7 +139,7 @@ class _Verifier:
         if sum_postings(entry.postings) != 0:
             self.report_problem(f"entry {entry.sequence} is unbalanced")
         for posting in entry.postings:
-            for field_name in ("available_cents", "held_cents", "locked_cents"):
+            for field_name in ("available_cents", "held_cents", "pending_cents"):
                 balance_key = (posting.account_id, field_name)
                 self._balances[balance_key] += getattr(posting, field_name)
                 if self._balances[balance_key] < 0 and posting.account_id != EXTERNAL_ACCOUNT_ID:
@@ -208,7 +208,9 @@ class _Verifier:
             self._expected_undelivered_ids.add(payment_id)
             for line in payment.lines:
                 seller_account_id = build_seller_account_id(line.seller_id)
-                self._balances_from_payments[seller_account_id, "locked_cents"] += line.amount_cents
+                self._balances_from_payments[seller_account_id, "pending_cents"] += (
+                    line.amount_cents
+                )
 
     def _check_listings(self) -> None:
         stored = {(item.seller_id, item.commitment_id) for item in self._listings if item.is_listed}
@@ -228,9 +230,9 @@ class _Verifier:
             for source, balances, field_name in [
                 ("journal", self._balances, "available_cents"),
                 ("journal", self._balances, "held_cents"),
-                ("journal", self._balances, "locked_cents"),
+                ("journal", self._balances, "pending_cents"),
                 ("open payments", self._balances_from_payments, "held_cents"),
-                ("open payments", self._balances_from_payments, "locked_cents"),
+                ("open payments", self._balances_from_payments, "pending_cents"),
             ]:
                 actual, expected = getattr(account, field_name), balances[account_id, field_name]
                 if actual != expected:

@@ -33,7 +33,7 @@ async def assert_paid(market, sellers, payment_count):
     assert (buyer.available_cents, buyer.held_cents) == (expected_cents, 0)
     for seller in sellers:
         account = await market.ledger.get_account(build_seller_account_id(seller.seller_id))
-        assert account.available_cents + account.locked_cents == LINE_CENTS * payment_count
+        assert account.available_cents + account.pending_cents == LINE_CENTS * payment_count
 
 
 @run_with_market(node_count=2)

@@ -88,7 +88,7 @@ async def list_party_statement(
 @implement_route(api_routes.RECORD_DEPOSIT)
 async def record_deposit(call: ApiCall, data: TransferRequest) -> Account:
     """Credit a party once for each idempotency key, and return the balances after the credit."""
-    return await _record_transfer(call, data, call.node.ledger.deposit)
+    return await _record_transfer(call, data, call.node.ledger.record_deposit)
 
 
 @implement_route(api_routes.RECORD_WITHDRAWAL)
@@ -97,7 +97,7 @@ async def record_withdrawal(call: ApiCall, data: TransferRequest) -> Account:
     await call.node.directory.refresh()
     # A revocation is permanent, so the block on withdrawals would strand the party's balance.
     is_revoked = call.node.directory.require_party(data.party_id).status == "revoked"
-    submit = partial(call.node.ledger.withdraw, allow_suspended=is_revoked)
+    submit = partial(call.node.ledger.record_withdrawal, allow_suspended=is_revoked)
     return await _record_transfer(call, data, submit)
 
 

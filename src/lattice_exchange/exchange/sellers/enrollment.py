@@ -81,7 +81,9 @@ class EnrollmentService:
         async with self._auditor.suspend_audits(seller_id, commitment_id):
             if (listing := await self._find_reissuable(seller_id, commitment_id)) is not None:
                 await self._node.evidence.record_reissue(commitment_id, reissued_id)
-                await self._node.ledger.list_commitment(seller_id, reissued_id, listing.version + 1)
+                await self._node.ledger.publish_commitment(
+                    seller_id, reissued_id, listing.version + 1
+                )
 
     async def retire_commitment(self, seller_id: str, commitment_id: str) -> None:
         """Delist `commitment_id` if it is the seller's listed commitment."""
@@ -208,7 +210,7 @@ class EnrollmentService:
         if enrollment.commitment_id is not None:
             version = enrollment.sequence_number << _REISSUE_BITS
             try:
-                await self._node.ledger.list_commitment(
+                await self._node.ledger.publish_commitment(
                     enrollment.seller_id, enrollment.commitment_id, version
                 )
             except LatticeError as error:

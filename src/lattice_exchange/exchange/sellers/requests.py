@@ -78,9 +78,9 @@ class SellerRequestHandler:
         reports = await list_seller_reports(self._node.store, seller_id, None, limit)
         return messages.Statement(
             available_cents=account.available_cents,
-            held_cents=account.locked_cents,
+            held_cents=account.pending_cents,
             earnings=tuple(
-                messages.Earning(line.reference, line.locked_change_cents, line.timestamp)
+                messages.Earning(line.reference, line.pending_change_cents, line.timestamp)
                 for line in statement.items
                 if line.kind in (EntryKind.SETTLEMENT, EntryKind.REFUND)
             ),
