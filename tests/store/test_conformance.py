@@ -189,7 +189,7 @@ async def test_failed_transaction_releases_lock(store, other_store):
 
 async def test_snapshot_ignores_later_writes(store):
     # Large enough to need several pages from either engine.
-    keys = [f"k{index:04d}" for index in range(400)]
+    keys = [f"k{index:04d}" for index in range(2500)]
     await store.put_many([Put(key, b"old") for key in keys])
     snapshot = store.iterate_snapshot("k")
     documents = [await anext(snapshot)]
@@ -198,6 +198,14 @@ async def test_snapshot_ignores_later_writes(store):
     documents += [document async for document in snapshot]
 
     assert [(item.key, item.value) for item in documents] == [(key, b"old") for key in keys]
+
+
+async def test_snapshot_continues_after_a_page_that_its_size_cut_short(store):
+    keys = [f"k{index}" for index in range(5)]
+    for key in keys:
+        await store.put(key, bytes(MAX_VALUE_BYTES // 2))
+
+    assert [document.key async for document in store.iterate_snapshot("k")] == keys
 
 
 async def test_takeover_requires_observed_silence_and_fences_old_holder(store, other_store):

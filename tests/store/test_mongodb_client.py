@@ -11,7 +11,8 @@ from pymongo.errors import ServerSelectionTimeoutError
 from lattice_exchange.protocol.certificates import CertificateAuthority
 from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.simulation.cluster.ports import LOOPBACK_HOST, reserve_port
-from lattice_exchange.store.base import StoreError
+from lattice_exchange.store import mongodb
+from lattice_exchange.store.base import Put, StoreError
 from lattice_exchange.store.config import MongoConfig, open_store
 from lattice_exchange.store.mongodb_client import (
     DATABASE_NAME,
@@ -83,10 +84,35 @@ async def test_scan_waits_for_the_time_of_every_acknowledged_write(replica_set):
     async with writer._client.start_session() as session:
         await writer._collection.insert_one({"_id": "key", "value": b""}, session=session)
         write_time = session.operation_time
-    async with reader._client.start_session() as session:
-        await reader._advance_to_present(session)
-        assert session.operation_time > write_time
+    assert await reader._confirm_present_time() > write_time
     await asyncio.gather(reader.close(), writer.close())
+
+
+@pytest.mark.anyio
+async def test_scan_is_repeated_after_a_reply_without_operation_time(replica_set, monkeypatch):
+    store = await open_store(replica_set.store_config)
+
+    async def answer_without_time(*arguments, **options):
+        monkeypatch.undo()
+
+    monkeypatch.setattr(store._linearizable, "find_one", answer_without_time)
+    assert await store.scan("absent/") == []
+    await store.close()
+
+
+@pytest.mark.anyio
+async def test_read_that_outlasts_the_snapshot_window_names_the_setting(replica_set, monkeypatch):
+    monkeypatch.setattr(mongodb, "_SNAPSHOT_PAGE_SIZE", 1)
+    store = await open_store(replica_set.store_config)
+    await store.put_many([Put(f"row/{index}", b"") for index in range(2)])
+    snapshot = store.iterate_snapshot("row/")
+    await anext(snapshot)
+    await asyncio.to_thread(replica_set.end_snapshots)
+
+    with pytest.raises(StoreError, match="snapshot_window_seconds"):
+        async for _ in snapshot:
+            pass
+    await store.close()
 
 
 def test_server_is_not_bound_by_the_soft_descriptor_limit():

@@ -49,6 +49,14 @@ def test_leader_returns_with_old_disk(replica_set):
     assert_replica_is_complete(replica_set, leader)
 
 
+def test_idle_primary_appends_keepalive_entries(replica_set):
+    """Without them, a secondary can time out early and choose a silent primary again."""
+    replica_set.wait_until_healthy()
+    initial_count = replica_set.count_keepalive_entries()
+
+    wait_until(lambda: replica_set.count_keepalive_entries() > initial_count + 2, "entries appear")
+
+
 def test_damaged_disk_is_quarantined_and_rebuilt(replica_set):
     index = replica_set.find_follower()
     replica_set.write_documents()

@@ -166,6 +166,19 @@ class ReplicaSet:
             oplog = client.local["oplog.rs"]
             return [oplog.find_one(sort=[("$natural", order)])["ts"] for order in (1, -1)]
 
+    def count_keepalive_entries(self) -> int:
+        with self._connect_directly(self.wait_for_primary()) as client:
+            return client.local["oplog.rs"].count_documents({"o.msg": "keepalive"})
+
+    def end_snapshots(self) -> None:
+        """Make the primary discard the history that the snapshots taken so far need."""
+        with self._connect_directly(self.wait_for_primary()) as client:
+            name = "minSnapshotHistoryWindowInSeconds"
+            reply = client.admin.command("setParameter", 1, **{name: 0})
+            expected_count = self.count_keepalive_entries() + 8
+            wait_until(lambda: self.count_keepalive_entries() >= expected_count, "the log advances")
+            client.admin.command("setParameter", 1, **{name: reply["was"]})
+
     def _connect_directly(self, index: int) -> MongoClient:
         config = load_replica_config(self.files.replica_config_files[index])
         address = config.endpoint.database_address

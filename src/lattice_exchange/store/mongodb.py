@@ -5,7 +5,8 @@ import contextlib
 import random
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable, Sequence
-from typing import Any, TypeVar, cast
+from functools import partial
+from typing import Any, TypeVar
 
 from bson import Timestamp
 from pymongo.asynchronous.client_session import AsyncClientSession
@@ -131,20 +132,15 @@ class MongoStore(Store):
         return [decode_document(row) for row in rows]
 
     async def iterate_snapshot(self, prefix: str) -> AsyncIterator[Document]:
-        start, end = compute_key_range(prefix, None, reverse=False)
-        collection = self._collection.with_options(read_concern=_SNAPSHOT)
-        session = self._client.start_session(causal_consistency=True)
-        cursor = collection.find({"_id": {"$gte": start, "$lt": end}}, session=session).sort("_id")
-        try:
-            await self._run_read(lambda: self._advance_to_present(session))
-            while rows := await self._run_operation(
-                cursor.to_list(_SNAPSHOT_PAGE_SIZE), ErrorCode.UNAVAILABLE
-            ):
-                for row in rows:
-                    yield decode_document(row)
-        finally:
-            await run_driver_call(cursor.close(), _STATUS_TIMEOUT_SECONDS)
-            await session.end_session()
+        # Each page is its own query, because one cursor would have one deadline for all pages.
+        snapshot_time = await self._run_read(self._confirm_present_time)
+        after = None
+        while rows := await self._run_read(
+            partial(self._find_snapshot_page, prefix, after, snapshot_time)
+        ):
+            for row in rows:
+                yield decode_document(row)
+            after = rows[-1]["_id"]
 
     async def purge_expired(self, now: float) -> int:
         total_count = 0
@@ -242,19 +238,37 @@ class MongoStore(Store):
     ) -> list[BsonDocument]:
         async with self._client.start_session(causal_consistency=True) as session:
             if not allow_stale:
-                await self._advance_to_present(session)
+                session.advance_operation_time(await self._confirm_present_time())
             # With the default batch size, more than 101 rows would take another round trip.
             cursor = self._collection.find(
                 {"_id": key_filter}, field_names, limit=limit, batch_size=limit + 1, session=session
             )
             return await cursor.sort("_id", -1 if reverse else 1).to_list()
 
-    async def _advance_to_present(self, session: AsyncClientSession) -> None:
-        """Make the reads of `session` include every write that was acknowledged before now."""
+    async def _find_snapshot_page(
+        self, prefix: str, after: str | None, snapshot_time: Timestamp
+    ) -> list[BsonDocument]:
+        start, end = compute_key_range(prefix, after, reverse=False)
+        reply = await self._database.command(
+            "find",
+            COLLECTION_NAME,
+            filter={"_id": {"$gte": start, "$lt": end}},
+            sort={"_id": 1},
+            batchSize=_SNAPSHOT_PAGE_SIZE,
+            singleBatch=True,  # The server also ends a batch at 16 MiB.
+            readConcern={"level": "snapshot", "atClusterTime": snapshot_time},
+        )
+        return list(reply["cursor"]["firstBatch"])
+
+    async def _confirm_present_time(self) -> Timestamp:
+        """Return a committed time that follows every write acknowledged before this call."""
         # A linearizable read is not allowed in a causally consistent session.
-        async with self._client.start_session(causal_consistency=False) as barrier_session:
-            await self._linearizable.find_one({"_id": _LOCK_ID}, session=barrier_session)
-            session.advance_operation_time(cast(Timestamp, barrier_session.operation_time))
+        async with self._client.start_session(causal_consistency=False) as session:
+            await self._linearizable.find_one({"_id": _LOCK_ID}, session=session)
+            if session.operation_time is None:
+                # A new replica set reports no times until it has generated the key that signs them.
+                raise OperationFailure("the reply has no operationTime")
+            return session.operation_time
 
     async def _run_read(self, read: Callable[[], Awaitable[T]]) -> T:
         """Also repeat what the driver does not: an unconfirmed read, and a lost cursor."""

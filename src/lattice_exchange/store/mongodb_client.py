@@ -35,7 +35,7 @@ def build_client_options(tls: TlsFiles) -> dict[str, Any]:
         "authMechanism": "MONGODB-X509",
         # The driver interrupts the operations on a silent server after the sum of these two.
         "heartbeatFrequencyMS": 500,
-        "connectTimeoutMS": 2000,
+        "connectTimeoutMS": 1500,
     }
 
 

@@ -1,6 +1,7 @@
 """Periodic work while the server runs: regain the vote, and exclude a peer that is down."""
 
 import time
+from datetime import timedelta
 
 import structlog
 
@@ -18,6 +19,7 @@ from lattice_exchange.store.replication.transport import PeerNotRunningError, Su
 
 # A replica regains its vote once it reaches a barrier that is at most this old.
 _MAX_ADMISSION_LAG_SECONDS = 5.0
+_MAX_LOG_IDLE_TIME = timedelta(milliseconds=200)
 
 _logger = structlog.get_logger()
 
@@ -71,12 +73,22 @@ class Upkeep:
         # After a rejoin, the local configuration may be an old one in which this replica votes.
         self.is_voter = self._config.index in voter_indexes and not self._needs_admission
         if self.is_primary:
+            await self._append_keepalive_entry(status)
             await self._run_primary_step(members, voter_indexes)
         elif state == "SECONDARY":
             self._silence_start_times.clear()
             await self._restore_sync_source(status)
             if not self.is_voter:
                 await self._seek_admission(parse_position(status["optimes"]["durableOpTime"]))
+
+    async def _append_keepalive_entry(self, status: BsonDocument) -> None:
+        """Restart the secondaries' fetch timeouts, which run from the last entry they received.
+
+        If this server goes silent, those timeouts must end after the heartbeats have failed.
+        """
+        if status["date"] - status["optimes"]["lastAppliedWallTime"] > _MAX_LOG_IDLE_TIME:
+            note = {"msg": "keepalive"}
+            await self._server.run_command("appendOplogNote", data=note, writeConcern={"w": 1})
 
     async def _run_primary_step(
         self, members: dict[int, BsonDocument], voter_indexes: frozenset[int]
