@@ -40,6 +40,8 @@ BUYER_ID = "buyer"
 DEPOSIT_CENTS = 1_000_000
 LINE_CENTS = 700
 DIMENSION = 8
+# The task of a quote whose test ends at the settlement. It is not stored.
+PLACEHOLDER_TASK_ID = "task"
 BUDGET = messages.Budget(4, 0.25, 0.75, 0.2, 0.75, 0.2, 3.5, 10.0, 1e-6)
 NO_PILOTS = messages.Policy(approved_purposes=())
 MARKET_SETTINGS = {
@@ -122,8 +124,9 @@ class TestMarket:
         store = await open_store(store_config)
         stack.push_async_callback(store.close)
         node = NodeContext(load_config(config_file), store)
-        node.workers.run = asyncio.to_thread
+        node.workers.run = node.workers.run_urgent = asyncio.to_thread
         node.workers.run_for_buyer = lambda _buyer, _key, *call: asyncio.to_thread(*call)
+        node.tasks.retain_task = functools.partial(_retain_stored_task, node.tasks.retain_task)
         stack.push_async_callback(node.ledger.close)
         refreshes = (node.directory.refresh, node.evidence.refresh, node.schemas.find_schema)
         await stack.enter_async_context(
@@ -153,7 +156,7 @@ class TestMarket:
         self.schema = await node.schemas.publish_schema(request)
         await node.directory.admit_party(AdmissionRequest(BUYER_ID, "buyer"))
         account_id = build_buyer_account_id(BUYER_ID)
-        await node.ledger.deposit(account_id, DEPOSIT_CENTS, idempotency_key="initial")
+        await node.ledger.record_deposit(account_id, DEPOSIT_CENTS, idempotency_key="initial")
 
     async def add_seller(self, node_index=0, policy=NO_PILOTS):
         """Admit a seller and connect it to a node."""
@@ -188,7 +191,7 @@ class TestMarket:
         fields = dict.fromkeys(gains, 5.0) | {
             "quote_id": f"quote_{secrets.token_hex(8)}",
             "buyer_id": BUYER_ID,
-            "task_id": "task",
+            "task_id": PLACEHOLDER_TASK_ID,
             "metric": "accuracy",
             "estimator_version": "test",
             "issued_at": time.time(),
@@ -374,6 +377,11 @@ def reply_with(reply):
         return reply
 
     return override
+
+
+async def _retain_stored_task(retain_task, buyer_id, task_id):
+    if task_id != PLACEHOLDER_TASK_ID:
+        await retain_task(buyer_id, task_id)
 
 
 def _raise_error(error):

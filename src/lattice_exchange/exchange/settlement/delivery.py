@@ -11,7 +11,7 @@ from collections import Counter
 
 import structlog
 
-from lattice_exchange.exchange.errors import RateLimitError
+from lattice_exchange.exchange.errors import RateLimitError, WorkerCrashError
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.node_context import NodeContext
 from lattice_exchange.exchange.settlement.fair_semaphore import FairSemaphore
@@ -27,7 +27,7 @@ _LEASE_SECONDS = 4.0
 _FAILURE_BACKOFF_SECONDS = 15.0
 _RETRY_AFTER_SECONDS = 2.0
 _OUTAGE_CODES = (ErrorCode.UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN, ErrorCode.RATE_LIMITED)
-# A build that still kills its worker this long after the settlement will never succeed.
+# A build that still lacks memory or disk space this long after the settlement never will succeed.
 _MAX_OUTAGE_SECONDS = 86_400.0
 
 _logger = structlog.get_logger()
@@ -136,8 +136,8 @@ class DeliveryService:
 
 def _is_outage(error: Exception, payment: Payment) -> bool:
     """Return whether `error` is a fault of the store or this node, not one of the purchase."""
-    if isinstance(error, StoreError):
-        return True
+    if isinstance(error, StoreError | WorkerCrashError):
+        return isinstance(error, StoreError)
     is_transient = isinstance(error, OSError) or (
         isinstance(error, LatticeError) and error.code in _OUTAGE_CODES
     )

@@ -160,7 +160,11 @@ class PaymentService:
             return await self.void_payment(payment_id, void_reason)
 
         if not purchase.is_confirmed:
-            await self._node.quotes.retain_quote(purchase.signed_quote)
+            quote = purchase.decode_quote()
+            await asyncio.gather(
+                self._node.quotes.retain_quote(purchase.signed_quote),
+                self._node.tasks.retain_task(quote.buyer_id, quote.task_id),
+            )
             await self._purchases.confirm_purchase(payment_id)
 
         # The ledger checks the commitments again, and voids the payment if one was replaced.
