@@ -11,8 +11,9 @@ from scipy import special, stats
 
 from benchmarks.cheating.fabrication import Records, concatenate_records
 from benchmarks.cheating.recording_seller import RecordedRound
+from lattice_exchange.models.input_map import InputMap
 from lattice_exchange.models.network import Architecture, compute_gradient_sum
-from lattice_exchange.models.private_training import get_input_scale, run_private_steps
+from lattice_exchange.models.private_training import run_private_steps
 from lattice_exchange.protocol.seller_messages import PARAMETER_DTYPE
 from lattice_exchange.valuation.types import ReleasedSketch
 
@@ -50,7 +51,7 @@ class Attacker:
         update = np.frombuffer(recorded.update, PARAMETER_DTYPE)
         residual = self._predict_update(recorded, architecture, generator) - update
         midpoint = (initial + update) / 2
-        inputs = self.canaries.features * np.float32(get_input_scale(dimension))
+        inputs = InputMap.decode(settings.input_map, dimension).map_rows(self.canaries.features)
         correlations = [
             residual
             @ compute_gradient_sum(
@@ -74,6 +75,7 @@ class Attacker:
         return run_private_steps(
             np.frombuffer(recorded.request.parameters, PARAMETER_DTYPE),
             architecture,
+            input_map=InputMap.decode(recorded.settings.input_map, architecture.dimension),
             learning_rates=recorded.request.learning_rates,
             weight_decay=recorded.request.weight_decay,
             clip_norm=recorded.settings.clip_norm,

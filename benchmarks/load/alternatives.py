@@ -53,7 +53,7 @@ def build_simulated_market(truth: TruthCache) -> tuple[MarketContext, Market]:
     for seller_id in truth.market.list_seller_ids()[:SELLER_COUNT]:
         features, labels = truth.load_rows(truth.market.get_seller_path(seller_id))
         rows = quantize_rows(context.transform.project_rows(features.astype(np.float32)))
-        evidence[seller_id] = simulate_evidence(seller_id, (rows, labels), class_count, random)
+        evidence[seller_id] = simulate_evidence(context, seller_id, (rows, labels), random)
     prior = fit_market_prior(context, [sketch for sketch, _ in evidence.values()])
     profiles = [
         build_seller_profile(
@@ -168,9 +168,10 @@ def compare_quotes(truth: TruthCache, context: MarketContext, market: Market, mo
             validation[0].astype(np.float32),
             validation[1],
         )
-        valuator = Valuator(context, prepare_task(context, TaskData(*arrays, model)))
+        valuator = Valuator(prepare_task(context, TaskData(*arrays, model)))
         return [
-            valuator.value(market, ValuationRequest(mix), Tariff()).predicted_gain for mix in mixes
+            valuator.value_request(market, ValuationRequest(mix), Tariff()).predicted_gain
+            for mix in mixes
         ]
 
     def train_mixes() -> list[float]:

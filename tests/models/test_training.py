@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from sklearn.linear_model import LogisticRegression
 
+from lattice_exchange.models.input_map import InputMap
 from lattice_exchange.models.logistic import append_bias_column, train_logistic
 from lattice_exchange.models.metrics import Scorer
 from lattice_exchange.models.mlp import train_mlp
@@ -126,6 +127,7 @@ def test_an_empty_batch_gives_noise_of_the_stated_scale():
     parameters = run_private_steps(
         np.zeros(architecture.parameter_count, dtype=np.float32),
         architecture,
+        input_map=InputMap.decode(b"", 64),
         learning_rates=[1.0],
         weight_decay=0.0,
         clip_norm=3.0,

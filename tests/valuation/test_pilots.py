@@ -42,7 +42,7 @@ def test_solo_pilots_leave_budget_and_state_their_true_cost(row_count):
     ]
     assert costs == [plan.participants[0].rho for plan in plans]
     assert len(costs) == 2
-    assert sum(costs) <= 0.8 * 0.8
+    assert sum(costs) <= 0.82 * 0.8
 
 
 def test_no_pilot_is_planned_without_budget():

@@ -7,9 +7,9 @@ import ot
 import pytest
 
 from lattice_exchange.datasets.transform import MAX_ROW_NORM, quantize_rows
+from lattice_exchange.models.input_map import get_input_scale
 from lattice_exchange.models.logistic import append_bias_column, train_logistic
 from lattice_exchange.models.network import compute_softmax
-from lattice_exchange.models.private_training import get_input_scale
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.simulation.evidence import simulate_sketch
 from lattice_exchange.valuation.distance import compute_distance, embed_moments

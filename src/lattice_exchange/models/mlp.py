@@ -87,3 +87,40 @@ def train_mlp(
         gradient /= len(indices) if batch_weights is None else batch_weights.sum()
         optimizer.apply_gradient(gradient, learning_rate)
     return parameters
+
+
+def train_on_batches(
+    initial_parameters: FloatArray,
+    architecture: Architecture,
+    inputs: FloatArray,
+    targets: FloatArray,
+    *,
+    batches: IntArray,
+    learning_rate: float,
+    weight_decay: float,
+    row_weights: FloatArray | None = None,
+) -> FloatArray:
+    """Run a short Adam schedule, whose learning rate falls linearly in the second half.
+
+    Args:
+        targets: Class probabilities of shape (class_count, row_count).
+        batches: Row indices of shape (step_count, batch_size).
+        row_weights: The weight of each position of a batch. By default, the loss is the mean.
+    """
+    if row_weights is None:
+        row_weights = np.full(batches.shape[1], 1 / batches.shape[1], dtype=np.float32)
+    # One row's targets are contiguous here, so a batch reads one cache line a row.
+    row_targets = np.ascontiguousarray(targets.T)
+    parameters = initial_parameters.copy()
+    optimizer = Adam(parameters, second_moment_decay=0.99)
+    for step, indices in enumerate(batches):
+        gradient = compute_gradient_sum(
+            parameters,
+            architecture,
+            inputs.take(indices, axis=0),
+            row_targets.take(indices, axis=0).T,
+            row_weights=row_weights,
+        )
+        gradient += weight_decay * parameters
+        optimizer.apply_gradient(gradient, learning_rate * min(1, 2.05 - 2 * step / len(batches)))
+    return parameters

@@ -1,28 +1,24 @@
 """Differentially private SGD (Abadi et al., 2016) on rows of a committed table."""
 
-import math
 from collections.abc import Callable, Sequence
 
 import numpy as np
 
+from lattice_exchange.models.input_map import InputMap
 from lattice_exchange.models.network import Architecture, compute_gradient_sum
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 
-TABLE_RMS_NORM = 96.0
 # Activations of this many rows fit a core's L2 cache.
 _CHUNK_ROW_COUNT = 512
-_MOMENTUM = 0.9
-
-
-def get_input_scale(dimension: int) -> float:
-    """Return the factor from table units to model inputs of unit within-class variance."""
-    return math.sqrt(dimension) / TABLE_RMS_NORM
+# Momentum restarts in each round, so it averages over this share of a round's steps.
+_MOMENTUM_WINDOW_SHARE = 1 / 6
 
 
 def run_private_steps(
     parameters: FloatArray,
     architecture: Architecture,
     *,
+    input_map: InputMap,
     learning_rates: Sequence[float],
     weight_decay: float,
     clip_norm: float,
@@ -43,7 +39,7 @@ def run_private_steps(
         sample_noise: Returns that many fresh standard normal values.
     """
     parameters = parameters.astype(np.float32)
-    input_scale = np.float32(get_input_scale(architecture.dimension))
+    momentum = max(0.0, 1 - 1 / (_MOMENTUM_WINDOW_SHARE * len(learning_rates)))
     # A floating-point warning would depend on the rows, so none may be raised or logged.
     with np.errstate(all="ignore"):
         velocity = np.zeros_like(parameters)
@@ -52,11 +48,11 @@ def run_private_steps(
             gradient = sample_noise(len(parameters)) * np.float32(noise_multiplier * clip_norm)
             for start in range(0, len(rows), _CHUNK_ROW_COUNT):
                 chunk = slice(start, start + _CHUNK_ROW_COUNT)
-                features = rows[chunk].astype(np.float32) * input_scale
+                features = input_map.map_rows(rows[chunk])
                 gradient += compute_gradient_sum(
                     parameters, architecture, features, labels[chunk], clip_norm=clip_norm
                 )
             parameters *= np.float32(1 - learning_rate * weight_decay)
-            velocity += np.float32((1 - _MOMENTUM) / (1 - _MOMENTUM**step)) * (gradient - velocity)
+            velocity += np.float32((1 - momentum) / (1 - momentum**step)) * (gradient - velocity)
             parameters -= velocity * np.float32(learning_rate / expected_batch_size)
     return parameters

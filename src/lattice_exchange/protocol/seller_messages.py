@@ -25,6 +25,7 @@ MAX_HIDDEN_UNITS = 512
 MAX_ROUND_COUNT = 2_000
 MAX_STEP_COUNT = 20_000
 MAX_EXPECTED_BATCH_SIZE = 65_536
+MAX_INPUT_MAP_BYTES = 2 * 257 * 256
 MAX_BATCH_COUNT = 1_000
 MAX_STATEMENT_ENTRY_COUNT = 1_000
 MAX_MAGNITUDE = 1e6  # Of a model parameter, a learning rate or a weight decay.
@@ -304,6 +305,7 @@ class OpenTraining(Message, frozen=True):
 
     The first round charges that cost. `CloseTraining`, or a day without a first round, frees it.
     `hidden_units=0` selects logistic regression. `buyer_id` is required for purpose "training".
+    `input_map` is an encoded `InputMap`, which is applied to each row before the network.
     """
 
     pilot_id: Identifier
@@ -316,6 +318,7 @@ class OpenTraining(Message, frozen=True):
     noise_multiplier: Annotated[float, Meta(ge=0.3, le=MAX_MAGNITUDE)]
     clip_norm: Annotated[float, Meta(ge=1e-4, le=1e4)]
     buyer_id: Identifier | None = None
+    input_map: Annotated[bytes, Meta(max_length=MAX_INPUT_MAP_BYTES)] = b""
 
 
 class TrainingOpened(Message, frozen=True):

@@ -3,6 +3,7 @@
 import numpy as np
 
 from lattice_exchange.datasets.schema import Schema
+from lattice_exchange.models.input_map import InputMap
 from lattice_exchange.models.network import Architecture
 from lattice_exchange.models.private_training import run_private_steps
 from lattice_exchange.privacy.sampling import RandomBytes, sample_normal, snap_to_grid
@@ -32,6 +33,7 @@ class Trainer:
         self._architecture = Architecture(
             schema.dimension, session.request.hidden_units, schema.class_count
         )
+        self._input_map = InputMap.decode(session.request.input_map, schema.dimension)
         self._random_bytes = random_bytes
         self._rows = store.map_rows()
         self._labels = store.select_labels(session.batch_ids)
@@ -48,6 +50,7 @@ class Trainer:
         parameters = run_private_steps(
             self._decode_parameters(request.parameters),
             self._architecture,
+            input_map=self._input_map,
             learning_rates=request.learning_rates,
             weight_decay=request.weight_decay,
             clip_norm=settings.clip_norm,

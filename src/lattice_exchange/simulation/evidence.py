@@ -13,10 +13,13 @@ from lattice_exchange.audit.parameters import (
     compute_count_variance,
     compute_noise_parameters,
 )
+from lattice_exchange.models.input_map import InputMap
 from lattice_exchange.models.private_training import run_private_steps
 from lattice_exchange.privacy.sketch_budget import get_published_rho
 from lattice_exchange.protocol.arrays import IntArray
+from lattice_exchange.valuation.context import MarketContext
 from lattice_exchange.valuation.pilot_planning import PilotCandidate, plan_solo_pilots
+from lattice_exchange.valuation.pilot_start import initialize_plan
 from lattice_exchange.valuation.pilots import (
     Participant,
     PilotPlan,
@@ -41,19 +44,20 @@ _MIN_CLASS_ROW_COUNT = 32
 
 
 def simulate_evidence(
+    context: MarketContext,
     seller_id: str,
     table: Table,
-    class_count: int,
     rng: np.random.Generator,
     handler: RoundHandler | None = None,
 ) -> tuple[ReleasedSketch, list[PilotResult]]:
     """Return the sketch and solo pilots of `table`. `seller_id` is also the commitment ID."""
-    sketch = simulate_sketch(table, class_count, rng)
+    sketch = simulate_sketch(table, context.class_count, rng)
     rows, labels = table
     is_enrolled = sketch.counts[labels] > 0
     tables = {seller_id: (rows[is_enrolled], labels[is_enrolled])}
     candidate = PilotCandidate(seller_id, seller_id, sketch.credited_row_count, PILOT_RHO)
-    plans = plan_solo_pilots(candidate, dimension=rows.shape[1], class_count=class_count)
+    plans = plan_solo_pilots(candidate, dimension=rows.shape[1], class_count=context.class_count)
+    plans = [initialize_plan(context, plan, sketch) for plan in plans]
     return sketch, [simulate_pilot(plan, tables, rng, handler) for plan in plans]
 
 
@@ -116,6 +120,7 @@ def answer_round(
     parameters = run_private_steps(
         decode_parameters(request.parameters),
         plan.architecture,
+        input_map=InputMap.decode(plan.input_map, plan.architecture.dimension),
         learning_rates=request.learning_rates,
         weight_decay=request.weight_decay,
         clip_norm=plan.clip_norm,

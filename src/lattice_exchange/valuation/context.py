@@ -5,7 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from lattice_exchange.datasets.transform import PublicTransform, quantize_rows
-from lattice_exchange.models.private_training import get_input_scale
+from lattice_exchange.models.input_map import get_input_scale
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.valuation.moments import ClassMoments, measure_moments
 from lattice_exchange.valuation.operator_task import OperatorTask, build_operator_task

@@ -1,4 +1,4 @@
-"""Gaussian log densities of rows, up to a constant that depends only on the dimension."""
+"""Class Gaussians: samples, and log densities up to a constant that depends on the dimension."""
 
 from dataclasses import dataclass
 from typing import Self
@@ -7,7 +7,7 @@ import numpy as np
 from scipy.linalg import cholesky
 from scipy.linalg.lapack import strtri
 
-from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.valuation.moments import ClassMoments
 from lattice_exchange.valuation.sketch import MIN_VARIANCE
 
@@ -50,6 +50,20 @@ def compute_class_log_densities(moments: ClassMoments, inputs: FloatArray) -> Fl
             np.log(moments.shares[label]) + log_scale - np.vecdot(whitened, whitened) / 2
         )
     return densities
+
+
+def draw_gaussian_rows(moments: ClassMoments, labels: IntArray, normals: FloatArray) -> FloatArray:
+    """Turn standard normal rows into rows of the classes `labels`, which must be sorted."""
+    rows = np.empty_like(normals)
+    classes, starts, counts = np.unique(labels, return_index=True, return_counts=True)
+    covariances = moments.covariances[classes].astype(np.float64)
+    floor = 1e-4 * (1 + covariances.max()) * np.eye(normals.shape[1])
+    factors = np.linalg.cholesky(covariances + floor).astype(np.float32)
+    for label, start, count, factor in zip(classes, starts, counts, factors, strict=True):
+        block = slice(start, start + count)
+        np.matmul(normals[block], factor.T, out=rows[block])
+        rows[block] += moments.means[label]
+    return rows
 
 
 def _compute_whitening(covariance: FloatArray) -> tuple[FloatArray, float]:

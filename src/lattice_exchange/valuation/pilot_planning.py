@@ -32,9 +32,12 @@ MAX_JOINT_SELLER_COUNT = 4
 MIN_JOINT_ROW_COUNT = 50_000
 MIN_RHO = 1e-3
 
-_STEPS_PER_ROUND = 32
-_EPOCH_COUNT = 12
-_BATCH_SIZE_RANGE = (256, 8192)
+_ROUND_COUNT = 16
+_STEPS_PER_ROUND_RANGE = (16, 64)
+# Subsampling amplifies privacy fully only at noise multipliers above about 1.5, which takes large
+# batches. At 12 epochs of 1,024 steps, the same rho needs twice the noise.
+_EPOCH_COUNT = 30
+_MAX_BATCH_SIZE = 8192
 # Below this many effective rows per audited row, a job cannot improve on the stored pilots.
 _MIN_JOB_SIZE_RATIO = 0.5
 # Beyond this ratio of noise variance to sampling variance, more privacy buys little accuracy.
@@ -71,7 +74,7 @@ def plan_solo_pilots(
             [candidate],
             budget_share,
         )
-        for hidden_units, budget_share in ((0, 0.08), (SOLO_WIDTH, 0.72))
+        for hidden_units, budget_share in ((0, 0.1), (SOLO_WIDTH, 0.72))
     ]
     return [plan for plan in plans if plan is not None]
 
@@ -106,7 +109,7 @@ def plan_joint_pilot(
 def plan_outcome_pilot(
     candidates: Sequence[PilotCandidate], *, dimension: int, class_count: int, hidden_units: int
 ) -> PilotPlan | None:
-    """Plan a cold-start pilot on purchased commitments; None if it is not affordable."""
+    """Plan a fresh pilot on purchased commitments; None if it is not affordable."""
     architecture = Architecture(dimension, hidden_units, class_count)
     return _plan_training(_name_mix("outcome", candidates), "pilot", architecture, candidates, 0.25)
 
@@ -119,13 +122,10 @@ def plan_training_job(
     class_count: int,
     hidden_units: int,
     weights: Sequence[float] | None = None,
-    initial_parameters: bytes = b"",
 ) -> PilotPlan | None:
     """Plan full-scale training for a purchase; None if the budget is too small to add gain."""
     architecture = Architecture(dimension, hidden_units, class_count)
-    plan = _plan_training(
-        f"job/{job_id}", "training", architecture, candidates, 0.25, weights, initial_parameters
-    )
+    plan = _plan_training(f"job/{job_id}", "training", architecture, candidates, 0.25, weights)
     if plan is None:
         return None
     effective_size = plan.round_count * compute_round_size(plan, list(plan.participants))
@@ -144,7 +144,6 @@ def _plan_training(
     candidates: Sequence[PilotCandidate],
     budget_share: float,
     weights: Sequence[float] | None = None,
-    initial_parameters: bytes = b"",
 ) -> PilotPlan | None:
     """Plan training that costs each candidate at most `budget_share` of its remaining budget."""
     if not candidates or any(c.remaining_rho * budget_share < MIN_RHO for c in candidates):
@@ -154,29 +153,36 @@ def _plan_training(
         *(c.row_count * math.sqrt(budget_share * c.remaining_rho) for c in candidates)
     )
     signal /= math.sqrt(architecture.parameter_count)
-    round_count = 32 if architecture.hidden_units and signal > 50 else 8
+    min_steps, max_steps = _STEPS_PER_ROUND_RANGE
+    row_count = max(c.row_count for c in candidates) if architecture.hidden_units else 0
+    steps_per_round = round(_EPOCH_COUNT * row_count / (_MAX_BATCH_SIZE * _ROUND_COUNT))
+    steps_per_round = min(max(steps_per_round, min_steps), max_steps)
+    step_count = _ROUND_COUNT * steps_per_round
     participants = tuple(
-        _plan_participant(candidate, weight, architecture, round_count, budget_share)
+        _plan_participant(candidate, weight, architecture, step_count, budget_share)
         for candidate, weight in zip(
             candidates, weights or [c.row_count for c in candidates], strict=True
         )
     )
     # With less noise, longer steps converge further and looser clipping leaves less bias.
-    step_length = min(max(signal / 450, 0.4), 4.0 if architecture.hidden_units else 1.5)
+    step_length = min(max(1.9 * (signal / 450) ** 0.7, 0.5), 7)
+    step_length *= (min_steps / steps_per_round) ** 0.22
     clip_factor = min(max(math.sqrt(signal / 1400), 0.5), 2.0)
+    total_decay = 0.4
+    if not architecture.hidden_units:
+        step_length, clip_factor, total_decay = min(step_length / 2, 1), max(clip_factor, 0.7), 0
     digest = hashlib.sha256(f"{name}/{architecture.hidden_units}".encode()).hexdigest()
     return PilotPlan(
         pilot_id=f"{name.partition('/')[0]}-{digest[:24]}",
         purpose=purpose,
         architecture=architecture,
         participants=participants,
-        round_count=round_count,
-        steps_per_round=_STEPS_PER_ROUND,
+        round_count=_ROUND_COUNT,
+        steps_per_round=steps_per_round,
         clip_norm=clip_factor * math.sqrt(architecture.dimension),
         learning_rate=step_length / clip_factor,
-        weight_decay=6e-4 * clip_factor / step_length if architecture.hidden_units else 0.0,
+        weight_decay=total_decay * clip_factor / (step_length * step_count),
         quorum=(len(participants) + 1) // 2,
-        initial_parameters=initial_parameters,
     )
 
 
@@ -184,12 +190,10 @@ def _plan_participant(
     candidate: PilotCandidate,
     weight: float,
     architecture: Architecture,
-    round_count: int,
+    step_count: int,
     budget_share: float,
 ) -> Participant:
-    step_count = round_count * _STEPS_PER_ROUND
-    batch_size = max(_EPOCH_COUNT * candidate.row_count / step_count, _BATCH_SIZE_RANGE[0])
-    batch_size = min(batch_size, _BATCH_SIZE_RANGE[1], candidate.row_count)
+    batch_size = min(_EPOCH_COUNT * candidate.row_count / step_count, _MAX_BATCH_SIZE)
     sampling_rate = batch_size / candidate.row_count
     noise_multiplier = max(
         calibrate_noise_multiplier(

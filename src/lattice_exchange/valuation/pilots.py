@@ -13,6 +13,7 @@ from typing import Literal
 import msgspec
 import numpy as np
 
+from lattice_exchange.models.input_map import InputMap
 from lattice_exchange.models.network import Architecture, initialize_parameters
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
@@ -21,6 +22,8 @@ PILOT_FORMAT_VERSION = 1
 CHECKPOINT_COUNT = 3
 # Privacy noise is isotropic, so an honest update exceeds its expected norm by far less than this.
 _UPDATE_NORM_MARGIN = 1.5
+# The learning rate falls linearly to this share in the second half of the rounds.
+_FINAL_RATE_FACTOR = 0.2
 
 
 class Participant(msgspec.Struct, frozen=True):
@@ -41,6 +44,8 @@ class PilotPlan(msgspec.Struct, frozen=True):
     Attributes:
         quorum: The least number of participants whose updates complete a round.
         initial_parameters: Float32 bytes; empty for a cold start.
+        input_map: An encoded `InputMap`. Rounds exchange parameters on the mapped inputs, and
+            checkpoints hold them on model inputs.
     """
 
     pilot_id: str
@@ -54,6 +59,7 @@ class PilotPlan(msgspec.Struct, frozen=True):
     weight_decay: float
     quorum: int
     initial_parameters: bytes = b""
+    input_map: bytes = b""
     format_version: int = PILOT_FORMAT_VERSION
 
 
@@ -128,7 +134,9 @@ def start_pilot(plan: PilotPlan) -> PilotState:
 
 def build_round(plan: PilotPlan, state: PilotState) -> RoundRequest:
     """Return the request for round `state.round_index`."""
-    learning_rates = (plan.learning_rate,) * plan.steps_per_round
+    progress = (state.round_index + 0.5) / plan.round_count
+    factor = 1 - (1 - _FINAL_RATE_FACTOR) * max(0, 2 * progress - 1)
+    learning_rates = (plan.learning_rate * factor,) * plan.steps_per_round
     return RoundRequest(state.round_index, state.parameters, learning_rates, plan.weight_decay)
 
 
@@ -242,7 +250,9 @@ def _record_checkpoint(plan: PilotPlan, state: PilotState) -> PilotState:
     average = decode_parameters(state.parameter_sum) / state.summed_round_count
     checkpoints = state.checkpoints
     if state.round_index != boundaries[-1]:
-        checkpoints += (Checkpoint(state.effective_size, encode_parameters(average)),)
+        input_map = InputMap.decode(plan.input_map, plan.architecture.dimension)
+        folded = input_map.fold_parameters(average, plan.architecture)
+        checkpoints += (Checkpoint(state.effective_size, encode_parameters(folded)),)
     return msgspec.structs.replace(
         state,
         parameter_sum=bytes(len(state.parameter_sum)),

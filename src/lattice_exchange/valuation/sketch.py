@@ -5,7 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from lattice_exchange.datasets.transform import MAX_ROW_NORM
-from lattice_exchange.models.private_training import get_input_scale
+from lattice_exchange.models.input_map import get_input_scale
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.valuation.moments import ClassMoments, rebuild_matrices

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from lattice_exchange.models.input_map import get_input_scale
 from lattice_exchange.models.logistic import (
     append_bias_column,
     get_effective_penalty,
@@ -13,7 +14,6 @@ from lattice_exchange.models.logistic import (
 from lattice_exchange.models.metrics import Scorer
 from lattice_exchange.models.mlp import train_mlp
 from lattice_exchange.models.network import Architecture, compute_logits, compute_softmax
-from lattice_exchange.models.private_training import get_input_scale
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.specs import ModelSpec, Weighting
@@ -40,6 +40,8 @@ class PreparedTask:
         validation_inputs: Shape (row_count, dimension + 1), with a bias column.
         baseline_probabilities: Shape (seed_count, class_count, row_count), from the buyer's model
             trained on the buyer's rows alone.
+        reference_probabilities: Shape (class_count, row_count), from the same model trained on the
+            buyer's rows and the public reference set.
         reference_gain: What adding the public reference set to the buyer's rows gains.
         projection_covariates: See `describe_projection`.
     """
@@ -55,6 +57,7 @@ class PreparedTask:
     scorer: Scorer
     baseline_probabilities: FloatArray
     baseline_score: float
+    reference_probabilities: FloatArray
     reference_gain: float
     projection_covariates: FloatArray
 
@@ -130,6 +133,7 @@ def prepare_task(context: MarketContext, task: TaskData) -> PreparedTask:
         scorer=scorer,
         baseline_probabilities=baseline,
         baseline_score=baseline_score,
+        reference_probabilities=with_reference[0],
         reference_gain=scorer.score(with_reference[0]) - baseline_score,
         projection_covariates=describe_projection(
             np.vstack([task.train_features, validation_features], dtype=np.float32),

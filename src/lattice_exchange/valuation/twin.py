@@ -9,18 +9,17 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from lattice_exchange.models.mlp import BATCH_SIZE, Adam
+from lattice_exchange.models.mlp import BATCH_SIZE, train_on_batches
 from lattice_exchange.models.network import (
     Architecture,
-    compute_gradient_sum,
     compute_logits,
     compute_softmax,
     initialize_parameters,
 )
-from lattice_exchange.protocol.arrays import FloatArray, IntArray
+from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.experts import compute_pilot_reliability
+from lattice_exchange.valuation.gaussian import draw_gaussian_rows
 from lattice_exchange.valuation.mix import Mix
-from lattice_exchange.valuation.moments import ClassMoments
 from lattice_exchange.valuation.task import PreparedTask
 
 MAX_SAMPLE_COUNT = 16_384
@@ -101,41 +100,22 @@ def train_briefly(
     sizes = (_SELLER_BATCH_SIZE, _BUYER_BATCH_SIZE)
     row_weights = np.repeat(np.divide(masses, sizes) / sum(masses), sizes).astype(np.float32)
     inputs = np.vstack([sellers.inputs, buyer.inputs])
-    # One row's targets are contiguous here, so a batch reads one cache line a row.
-    targets = np.ascontiguousarray(np.hstack([sellers.targets, buyer.targets]).T)
     batches = np.hstack(
         [
             rng.integers(len(sellers.inputs), size=(step_count, sizes[0])),
             rng.integers(len(sellers.inputs), len(inputs), size=(step_count, sizes[1])),
         ]
     )
-    parameters = initial_parameters.copy()
-    optimizer = Adam(parameters, second_moment_decay=0.99)
-    for step, indices in enumerate(batches):
-        gradient = compute_gradient_sum(
-            parameters,
-            architecture,
-            inputs.take(indices, axis=0),
-            targets.take(indices, axis=0).T,
-            row_weights=row_weights,
-        )
-        gradient += l2_penalty / sum(masses) * parameters
-        optimizer.apply_gradient(gradient, _LEARNING_RATE * min(1, 2.05 - 2 * step / step_count))
-    return parameters
-
-
-def draw_gaussian_rows(moments: ClassMoments, labels: IntArray, normals: FloatArray) -> FloatArray:
-    """Turn standard normal rows into rows of the classes `labels`, which must be sorted."""
-    rows = np.empty_like(normals)
-    classes, starts, counts = np.unique(labels, return_index=True, return_counts=True)
-    covariances = moments.covariances[classes].astype(np.float64)
-    floor = 1e-4 * (1 + covariances.max()) * np.eye(normals.shape[1])
-    factors = np.linalg.cholesky(covariances + floor).astype(np.float32)
-    for label, start, count, factor in zip(classes, starts, counts, factors, strict=True):
-        block = slice(start, start + count)
-        np.matmul(normals[block], factor.T, out=rows[block])
-        rows[block] += moments.means[label]
-    return rows
+    return train_on_batches(
+        initial_parameters,
+        architecture,
+        inputs,
+        np.hstack([sellers.targets, buyer.targets]),
+        batches=batches,
+        learning_rate=_LEARNING_RATE,
+        weight_decay=l2_penalty / sum(masses),
+        row_weights=row_weights,
+    )
 
 
 @functools.cache

@@ -61,8 +61,9 @@ async def test_solo_pilots_resume_at_another_node_without_a_second_release(marke
     round_count = sum(request.round_count for request in seller.opened_sessions.values())
     assert len(seller.opened_sessions) == 2
     assert sum(seller.computed_rounds.values()) == len(seller.computed_rounds) == round_count
-    # Each round adds 0.001, so the last window's mean shows that no training was lost.
-    assert decode_parameters(results[0].checkpoints[-1].parameters).min() > 0.006
+    # Each round adds 0.001 to each weight, so the windows' means show that no training was lost.
+    first, _, last = (decode_parameters(x.parameters) for x in results[0].checkpoints)
+    assert (last - first)[:-2] == pytest.approx(0.001 * (12.5 - 3.5), rel=0.01)
 
 
 @run_with_market(node_count=2)
@@ -116,14 +117,15 @@ async def test_pilot_without_a_quorum_is_not_evidence(market):
 
 @run_with_market()
 async def test_stored_plan_wins_over_a_later_plan_with_its_id(market):
-    seller, node = await market.add_seller(), market.nodes[0]
+    seller, node = await market.add_listed_seller(), market.nodes[0]
     seller.block_requests(messages.OpenTraining)
     runner, job = PilotRunner(node, SellerRouter(node)), build_job([seller], quorum=1)
-    await runner.submit_job(job)
+    stored_job = await runner.submit_job(job)
 
     later_job = PilotJob("joint", msgspec.structs.replace(job.plan, round_count=2 * ROUND_COUNT))
 
-    assert await runner.submit_job(later_job) == job
+    assert await runner.submit_job(later_job) == stored_job
+    assert stored_job.plan.round_count == ROUND_COUNT
 
 
 @run_with_market(pilot_requests_per_day=1)

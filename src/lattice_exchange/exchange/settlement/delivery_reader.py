@@ -7,8 +7,8 @@ from lattice_exchange.exchange.settlement.purchases import Purchase, PurchaseSto
 from lattice_exchange.exchange.training.runner import PilotRunner
 from lattice_exchange.ledger.types import Payment, PaymentStatus
 from lattice_exchange.models import export
+from lattice_exchange.models.input_map import get_input_scale
 from lattice_exchange.models.network import split_layers
-from lattice_exchange.models.private_training import get_input_scale
 from lattice_exchange.protocol.api_payments import Delivery, DeliveryStatus
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.valuation.pilots import decode_parameters

@@ -134,6 +134,7 @@ class Federation:
             noise_multiplier=participant.noise_multiplier,
             clip_norm=plan.clip_norm,
             buyer_id=self._buyer_id,
+            input_map=plan.input_map,
         )
         opened = await self._router.request_seller(
             participant.seller_id, request, messages.TrainingOpened, timeout_seconds

@@ -16,6 +16,7 @@ from lattice_exchange.exchange.evidence import PilotEntry, PilotKind
 from lattice_exchange.exchange.node_context import NodeContext
 from lattice_exchange.exchange.sellers.router import SellerRouter
 from lattice_exchange.exchange.training.rounds import Federation
+from lattice_exchange.exchange.worker_jobs import initialize_pilot
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.seller_messages import TrainingPurpose
 from lattice_exchange.store.base import Fence, StoreError
@@ -94,6 +95,9 @@ class PilotRunner:
     async def submit_job(self, job: PilotJob, fence: Fence | None = None) -> PilotJob:
         """Store `job`, or return the stored job with its pilot ID, whose settings may differ."""
         store = self._node.store
+        if (stored_job := await store.get_object(job.key, PilotJob)) is not None:
+            return stored_job
+        job = msgspec.structs.replace(job, plan=await self._initialize_plan(job.plan))
         if await store.put_if_absent(job.key, msgspec.msgpack.encode(job), fence=fence):
             return job
         return await store.get_object(job.key, PilotJob) or job
@@ -131,6 +135,13 @@ class PilotRunner:
             except StoreError as error:
                 _logger.warning("pilot_interrupted", pilot_id=pilot_id, error=str(error))
             await asyncio.sleep(_RETRY_DELAY_SECONDS)
+
+    async def _initialize_plan(self, plan: pilots.PilotPlan) -> pilots.PilotPlan:
+        node, sketch = self._node, None
+        if len(plan.participants) == 1:
+            sketch = await node.evidence.get_sketch(plan.participants[0].commitment_id)
+        context_file = await node.market_cache.get_context_file()
+        return await node.workers.run(initialize_pilot, context_file, plan, sketch)
 
     async def _run_under_lease(self, job: PilotJob, fence: Fence) -> None:
         store, evidence, plan = self._node.store, self._node.evidence, job.plan

@@ -1,0 +1,81 @@
+"""The affine map from table rows to the inputs of a privately trained network.
+
+Clipping and noise are isotropic, so the coordinates in which they apply decide what a given privacy
+cost can learn. A pilot's plan chooses them from public values.
+"""
+
+import math
+from dataclasses import dataclass
+from typing import Self
+
+import numpy as np
+
+from lattice_exchange.models.network import Architecture, split_layers
+from lattice_exchange.protocol.arrays import FloatArray, IntArray
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+
+TABLE_RMS_NORM = 96.0
+_UNIT = 1024
+# With rows of norm 127 or less and 256 columns, every partial sum is an integer below 2**24. The
+# float32 product is then exact, so no row's rounding depends on the other rows of its batch.
+_MAX_COEFFICIENT = 8 * _UNIT
+_DTYPE = np.dtype("<i2")
+
+
+def get_input_scale(dimension: int) -> float:
+    """Return the factor from table units to model inputs of unit within-class variance."""
+    return math.sqrt(dimension) / TABLE_RMS_NORM
+
+
+@dataclass(frozen=True)
+class InputMap:
+    """`inputs = rows @ matrix / 1024 + offsets`, in table units. Both arrays hold integers."""
+
+    matrix: FloatArray
+    offsets: FloatArray
+
+    @classmethod
+    def from_center(cls, center: FloatArray, matrix: FloatArray) -> Self:
+        """Round the map `(inputs - center) @ matrix` on model inputs."""
+        offsets = -center @ matrix / get_input_scale(len(matrix))
+        return cls._from_coefficients(np.rint(np.vstack([matrix * _UNIT, offsets])))
+
+    @classmethod
+    def decode(cls, encoded: bytes, dimension: int) -> Self:
+        """Read the result of `encode`. No bytes are the identity.
+
+        Raises:
+            LatticeError: `invalid_request` if `encoded` has another length.
+        """
+        if not encoded:
+            return cls.from_center(np.zeros(dimension), np.eye(dimension))
+        if len(encoded) != (byte_count := (dimension + 1) * dimension * _DTYPE.itemsize):
+            raise LatticeError(
+                ErrorCode.INVALID_REQUEST,
+                f"input_map must have {byte_count} bytes, got {len(encoded)}",
+            )
+        return cls._from_coefficients(np.frombuffer(encoded, _DTYPE).reshape(-1, dimension))
+
+    @classmethod
+    def _from_coefficients(cls, coefficients: FloatArray | IntArray) -> Self:
+        bounded = np.clip(coefficients, -_MAX_COEFFICIENT, _MAX_COEFFICIENT).astype(np.float32)
+        return cls(bounded[:-1], bounded[-1])
+
+    def encode(self) -> bytes:
+        """Return the matrix and then the offsets, as little-endian 16-bit integers."""
+        return np.vstack([self.matrix, self.offsets]).astype(_DTYPE).tobytes()
+
+    def map_rows(self, rows: IntArray | FloatArray) -> FloatArray:
+        """Return the network's inputs for `rows` in table units."""
+        inputs: FloatArray = rows.astype(np.float32) @ self.matrix
+        inputs += _UNIT * self.offsets
+        inputs *= np.float32(get_input_scale(len(self.matrix)) / _UNIT)
+        return inputs
+
+    def fold_parameters(self, parameters: FloatArray, architecture: Architecture) -> FloatArray:
+        """Return the parameters of the same network on unmapped model inputs."""
+        folded = parameters.copy()
+        weights, biases = split_layers(folded, architecture)[0]
+        biases += get_input_scale(len(self.matrix)) * self.offsets @ weights
+        weights[:] = self.matrix @ weights / _UNIT
+        return folded

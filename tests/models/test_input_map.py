@@ -1,0 +1,41 @@
+import numpy as np
+import pytest
+
+from lattice_exchange.datasets.transform import quantize_rows
+from lattice_exchange.models.input_map import InputMap, get_input_scale
+from lattice_exchange.models.network import Architecture, compute_logits, initialize_parameters
+from lattice_exchange.protocol.errors import LatticeError
+
+
+@pytest.mark.parametrize("hidden_units", [0, 16])
+def test_folded_parameters_give_the_same_logits_on_unmapped_inputs(hidden_units):
+    rng = np.random.default_rng(0)
+    architecture = Architecture(8, hidden_units, 3)
+    parameters = initialize_parameters(architecture, rng)
+    rows = quantize_rows(rng.normal(0, 30, (50, 8)))
+    center, matrix = rng.normal(size=8), rng.normal(size=(8, 8))
+    input_map = InputMap.decode(InputMap.from_center(center, matrix).encode(), 8)
+    inputs = rows * np.float32(get_input_scale(8))
+
+    logits = compute_logits(
+        input_map.fold_parameters(parameters, architecture), architecture, inputs
+    )
+
+    mapped = input_map.map_rows(rows)
+    np.testing.assert_allclose(mapped, (inputs - center) @ matrix, atol=0.03)
+    np.testing.assert_allclose(logits, compute_logits(parameters, architecture, mapped), atol=1e-4)
+
+
+def test_the_product_is_exact_for_the_largest_coefficients():
+    rng = np.random.default_rng(0)
+    rows = quantize_rows(rng.uniform(500, 1000, (300, 256)))
+    input_map = InputMap.decode(rng.integers(8000, 32768, 257 * 256, np.int16).tobytes(), 256)
+
+    product = rows.astype(np.float32) @ input_map.matrix
+
+    np.testing.assert_array_equal(product, rows.astype(np.int64) @ input_map.matrix.astype(int))
+
+
+def test_a_map_of_another_dimension_is_refused():
+    with pytest.raises(LatticeError, match="input_map must have 144 bytes, got 40"):
+        InputMap.decode(bytes(40), 8)
