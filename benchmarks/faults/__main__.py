@@ -25,10 +25,9 @@ from benchmarks.faults.history import (
     write_history,
 )
 from benchmarks.faults.injector import Injector
-from benchmarks.faults.local_run import RECOVERY_TIMEOUT_SECONDS
 from benchmarks.faults.report import summarize_history
 from benchmarks.faults.schedule import NODE_AND_SELLER_FAULTS, REPLICA_FAULTS, iterate_faults
-from benchmarks.faults.workload import MAX_REISSUING_SELLER_COUNT, Workload, WorkloadOptions
+from benchmarks.faults.workload import Workload, WorkloadOptions
 from lattice_exchange.simulation.market_directory import MarketDirectory
 from lattice_exchange.simulation.truth_cache import TruthCache
 
@@ -94,13 +93,13 @@ def run_load(
     async def record_history() -> None:
         options = WorkloadOptions(seed, purchase_rate, quote_rate)
         async with aclosing(Workload(deployment.open_host(market, state), options)) as workload:
-            await workload.prepare()
+            await workload.prepare_market()
             stop_event = asyncio.Event()
             asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop_event.set)
             print("The load has started.", flush=True)
             async with workload.generate_load():
                 await stop_event.wait()
-            write_history(output_file, await workload.finish(RECOVERY_TIMEOUT_SECONDS))
+            write_history(output_file, await workload.read_history())
 
     uvloop.run(record_history())
 
@@ -116,8 +115,7 @@ def inject_faults(
 ) -> None:
     """Follow the seeded schedule. This sets the machine's clock and fills its disk."""
     cluster = deployment.open_host(market, state)
-    seller_ids = cluster.market.list_seller_ids()[MAX_REISSUING_SELLER_COUNT:-1]
-    injector = Injector(cluster, seller_ids, partial(append_fault, fault_log), NODE_GAP_SECONDS)
+    injector = Injector(cluster, partial(append_fault, fault_log), NODE_GAP_SECONDS)
     injector.save_disks()
 
     async def run_schedule() -> None:

@@ -1,7 +1,7 @@
-"""An exchange node that kills itself between two steps of a payment.
+"""An exchange node that kills itself between two steps of a payment or of a suspension.
 
 Run it as `python -m benchmarks.faults.crashing_node CONFIG`. It behaves like any node until a file
-named `crash-after-<step>` appears beside CONFIG. The next payment to finish that step removes the
+named `crash-after-<step>` appears beside CONFIG. The next request to finish that step removes the
 file, and the node dies with all its workers.
 """
 
@@ -11,6 +11,7 @@ import runpy
 import signal
 from pathlib import Path
 
+from lattice_exchange.exchange.directory import Directory
 from lattice_exchange.exchange.settlement.delivery import DeliveryService
 from lattice_exchange.exchange.settlement.payments import PaymentService
 from lattice_exchange.exchange.settlement.purchases import PurchaseStore
@@ -26,6 +27,8 @@ STEP_METHODS = {
     "confirm": (PurchaseStore, "confirm_purchase"),
     "settle": (Ledger, "settle_payment"),
     "deliver": (PurchaseStore, "record_delivery"),
+    # A party's new status is in the directory, and not yet in the ledger.
+    "status_change": (Directory, "update_party"),
 }
 
 

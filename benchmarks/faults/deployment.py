@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from benchmarks.faults.local_run import build_cluster_options
-from benchmarks.faults.workload import MAX_REISSUING_SELLER_COUNT
+from benchmarks.faults.roles import REISSUING_SELLER_COUNT
 from lattice_exchange.exchange.provisioning import MarketKeys, NodeEndpoint, provision_node
 from lattice_exchange.protocol.api_operator import ClusterStatus
 from lattice_exchange.protocol.certificates import CertificateAuthority
@@ -45,7 +45,7 @@ class Layout:
 
     def get_seller_host(self, index: int) -> str:
         """Return the host of the seller with the zero-based `index`."""
-        if index < MAX_REISSUING_SELLER_COUNT:
+        if index < REISSUING_SELLER_COUNT:
             return self.client_host
         return self.seller_hosts[index % len(self.seller_hosts)]
 
@@ -96,7 +96,7 @@ def configure_host(
 def open_host(market_directory: Path, state_directory: Path) -> LocalCluster:
     """Return the processes that `configure_host` assigned to this machine."""
     state = read_state(state_directory)
-    options = build_cluster_options(len(state.api_urls))
+    options = build_cluster_options(MarketDirectory(market_directory), len(state.api_urls))
     cluster = LocalCluster(market_directory, state_directory, options)
     cluster.state = state
     return cluster

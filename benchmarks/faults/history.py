@@ -11,9 +11,9 @@ from typing import Literal
 
 import msgspec
 
-from lattice_exchange.protocol.api_operator import AuditReport, ClusterStatus
+from lattice_exchange.protocol.api_operator import AuditReport, ClusterStatus, OperatorAction, Party
 from lattice_exchange.protocol.api_payments import Account, Delivery, Payment, StatementEntry
-from lattice_exchange.protocol.api_quotes import QuoteRequest, Task
+from lattice_exchange.protocol.api_quotes import QuoteRequest, Task, ValuationJob
 from lattice_exchange.protocol.signatures import SignedDocument
 
 # The code of a call that never reached a node, because no connection could be opened.
@@ -29,7 +29,15 @@ CallKind = Literal[
     "get_payment",
     "get_delivery",
     "get_model",
+    "get_statement",
+    "submit_job",
+    "get_job",
+    "access_foreign",
     "set_status",
+    "pause_seller",
+    "pause_settlement",
+    "issue_key",
+    "use_key",
     "reissue",
     "get_cluster_status",
 ]
@@ -45,8 +53,10 @@ class Call(msgspec.Struct, kw_only=True, omit_defaults=True):
         party_id: The buyer that called, or the party that an operator's call names.
         outcome: A `refusal` changed nothing. An `unknown` call may take effect at any later time.
         code: The error code of a call that did not succeed.
-        subject: The ID of the quote or payment in the request, or the status to set.
+        subject: The ID of the quote, payment or job in the request, or the status to set.
         value: The commitment ID after a reissue, or the SHA-256 digest of a model.
+        api_key: The key that the call issued or tried. Only buyers that never trade have one here.
+        score: The accuracy of a downloaded model on its buyer's validation set, in percent.
     """
 
     kind: CallKind
@@ -65,9 +75,13 @@ class Call(msgspec.Struct, kw_only=True, omit_defaults=True):
     payment: Payment | None = None
     delivery: Delivery | None = None
     cluster_status: ClusterStatus | None = None
+    statement: list[StatementEntry] | None = None
+    job: ValuationJob | None = None
     value: str | None = None
+    api_key: str | None = None
+    score: float | None = None
 
-    def describe(self) -> str:
+    def format_summary(self) -> str:
         """Return the fields that locate this call in the history and in the nodes' logs."""
         return (
             f"{self.kind}({self.party_id}, {self.subject or self.idempotency_key or ''}) at node "
@@ -81,6 +95,7 @@ class FaultRecord(msgspec.Struct, kw_only=True):
     Attributes:
         target: The process or host. Records with the same `fault_id` are parts of one fault.
         stops_replica: Whether `target` is a replica that could not acknowledge anything.
+        stops_seller: Whether `target` is a seller that could not answer anything.
         hits_leader: Whether `target` led the store when the fault began.
         minority_node_indices: Exchange nodes that could not reach a majority of the replicas.
     """
@@ -91,6 +106,7 @@ class FaultRecord(msgspec.Struct, kw_only=True):
     start: float
     end: float
     stops_replica: bool = False
+    stops_seller: bool = False
     hits_leader: bool = False
     minority_node_indices: list[int] = []
 
@@ -99,20 +115,26 @@ class History(msgspec.Struct, kw_only=True):
     """A run on a ledger that was empty at its start.
 
     Attributes:
-        statements: Each party's statement, read after all faults were healed.
-        payments: Every buyer's list of payments, read at the same time.
+        load_end_time: When the last request of the load arrived.
+        idle_time: When no funds were held or pending any more.
+        statements: Each party's statement. It and the later fields are read after `idle_time`.
     """
 
     format_version: Literal[1] = 1
     public_key: bytes
     replica_count: int
     node_count: int
+    cheating_seller_ids: list[str] = []
+    load_end_time: float = 0.0
+    idle_time: float = 0.0
     tasks: list[Task] = []
     calls: list[Call] = []
     faults: list[FaultRecord] = []
     statements: dict[str, list[StatementEntry]] = {}
     payments: list[Payment] = []
+    parties: list[Party] = []
     failed_audits: list[AuditReport] = []
+    actions: list[OperatorAction] = []
 
     def list_calls(self, *kinds: CallKind, outcome: Outcome | None = None) -> list[Call]:
         """Return the calls of `kinds`, with any outcome unless `outcome` is given."""

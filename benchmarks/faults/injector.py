@@ -6,12 +6,13 @@ import shutil
 import signal
 import time
 from collections import defaultdict
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 
 from benchmarks.faults.crashing_node import get_trigger_path
 from benchmarks.faults.history import FaultRecord, read_clock
+from benchmarks.faults.roles import assign_roles
 from benchmarks.faults.schedule import DISK_LOSS_ACTIONS, Fault, Step
 from lattice_exchange.simulation.cluster import LocalCluster, ProcessRecord, processes
 from lattice_exchange.simulation.cluster.configuration import REPLICA_DIRECTORY_NAME
@@ -30,20 +31,18 @@ class Injector:
 
     Args:
         cluster: Lists the processes on this machine.
-        seller_ids: The sellers, on any machine, that faults may hit.
         record_fault: Receives each step that took effect.
-        crash_timeout_seconds: How long to wait for a payment to reach a crash point.
+        crash_timeout_seconds: How long to wait for a request to reach a crash point.
     """
 
     def __init__(
         self,
         cluster: LocalCluster,
-        seller_ids: Sequence[str],
         record_fault: Callable[[FaultRecord], None],
         crash_timeout_seconds: float,
     ) -> None:
         self._cluster = cluster
-        self._seller_ids = seller_ids
+        self._seller_ids = assign_roles(cluster.market).steady_seller_ids
         self._node_ids = [f"exchange-{index}" for index in range(len(cluster.state.api_urls))]
         self._record_fault = record_fault
         self._crash_timeout_seconds = crash_timeout_seconds
@@ -122,6 +121,7 @@ class Injector:
                 start=start,
                 end=end,
                 stops_replica=is_stopped and record.role == "replica",
+                stops_seller=is_stopped and record.role == "seller",
                 hits_leader=record.id == f"replica-{leader_index}",
             )
         )
@@ -159,8 +159,8 @@ class Injector:
             self._cluster.start_process(record.id)
 
     async def _wait_for_crash(self, record: ProcessRecord, step: Step) -> bool:
-        """Return whether the node crashed after `step.payment_step`."""
-        trigger_path = get_trigger_path(Path(record.config_file).parent, step.payment_step)
+        """Return whether the node crashed after `step.crash_step`."""
+        trigger_path = get_trigger_path(Path(record.config_file).parent, step.crash_step)
         trigger_path.touch()
         deadline = read_clock() + self._crash_timeout_seconds
         while processes.is_running(record) and read_clock() < deadline:  # noqa: ASYNC110

@@ -2,16 +2,19 @@
 
 import asyncio
 import os
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from contextlib import aclosing
 from pathlib import Path
 
 from benchmarks.faults.history import FaultRecord, History
 from benchmarks.faults.injector import Injector
 from benchmarks.faults.planted_bugs import BUGS
+from benchmarks.faults.roles import assign_roles
 from benchmarks.faults.schedule import Fault
-from benchmarks.faults.workload import MAX_REISSUING_SELLER_COUNT, Workload, WorkloadOptions
+from benchmarks.faults.workload import Workload, WorkloadOptions
+from lattice_exchange.simulation import dishonest_seller
 from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster, readiness
+from lattice_exchange.simulation.market_directory import MarketDirectory
 
 REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
 # These only end a run that hangs.
@@ -20,16 +23,20 @@ HANG_TIMEOUT_SECONDS = 1_800.0
 GAP_SECONDS = 1.0
 
 
-def build_cluster_options(node_count: int, bug: str | None = None, **options) -> ClusterOptions:
-    """Return options for nodes that can crash on demand, with `bug` planted if it is given."""
+def build_cluster_options(
+    market: MarketDirectory, node_count: int, bugs: Sequence[str] = (), **options
+) -> ClusterOptions:
+    """Return options for nodes that can crash on demand, a cheating seller, and `bugs`."""
     commands = {
         f"exchange-{index}": ["-m", "benchmarks.faults.crashing_node"]
         for index in range(node_count)
     }
-    if bug is not None:
-        role = BUGS[bug][0]
+    for seller_id in assign_roles(market).cheating_seller_ids:
+        commands[seller_id] = dishonest_seller.build_command("swapped-table")
+    if bugs:
+        [role] = {BUGS[bug][0] for bug in bugs}
         for index in range(max(node_count, 3)):
-            commands[f"{role}-{index}"] = ["-m", "benchmarks.faults.planted_bugs", bug]
+            commands[f"{role}-{index}"] = ["-m", "benchmarks.faults.planted_bugs", *bugs]
     python_path = os.pathsep.join(filter(None, [str(REPOSITORY_ROOT), os.getenv("PYTHONPATH")]))
     return ClusterOptions(
         node_count=node_count,
@@ -45,11 +52,10 @@ async def record_history(
 ) -> History:
     """Inject `faults` one after another under load that lasts at least `min_seconds`."""
     records: list[FaultRecord] = []
-    seller_ids = sorted(cluster.state.seller_api_keys)[MAX_REISSUING_SELLER_COUNT:-1]
-    injector = Injector(cluster, seller_ids, records.append, RECOVERY_TIMEOUT_SECONDS)
+    injector = Injector(cluster, records.append, RECOVERY_TIMEOUT_SECONDS)
     workload = Workload(cluster, options)
     async with asyncio.timeout(HANG_TIMEOUT_SECONDS), aclosing(workload):
-        await workload.prepare()
+        await workload.prepare_market()
         await asyncio.to_thread(injector.save_disks)
         async with workload.generate_load(), asyncio.TaskGroup() as group:
             group.create_task(asyncio.sleep(min_seconds))
@@ -58,7 +64,7 @@ async def record_history(
                     await _wait_until_healthy(cluster, injector)
                     await injector.inject_fault(fault)
             await _wait_until_healthy(cluster, injector)
-        history = await workload.finish(RECOVERY_TIMEOUT_SECONDS)
+        history = await workload.read_history()
     history.faults = records
     return history
 

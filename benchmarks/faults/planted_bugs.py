@@ -1,25 +1,32 @@
 """Servers with a known bug, which show that the checker can fail.
 
-Run one as `python -m benchmarks.faults.planted_bugs BUG CONFIG`. Each bug patches the product from
-the outside, and a patch fails if its target no longer exists.
+Run one as `python -m benchmarks.faults.planted_bugs BUG... CONFIG`. Each bug patches the product
+from the outside, and a patch fails if its target no longer exists.
 """
 
 import asyncio
 import runpy
 import sys
-from unittest.mock import patch
+from unittest.mock import AsyncMock, patch
 
 from msgspec.structs import replace
 from pymongo.read_concern import ReadConcern
 from pymongo.write_concern import WriteConcern
 
+from lattice_exchange.exchange.directory import Directory
+from lattice_exchange.exchange.settlement import endpoints
+from lattice_exchange.exchange.settlement.delivery import DeliveryService
+from lattice_exchange.exchange.settlement.payments import PaymentService
 from lattice_exchange.ledger import account_rules, payment_rules
 from lattice_exchange.ledger.reader import LedgerReader
+from lattice_exchange.ledger.service import Ledger
+from lattice_exchange.models import export
 from lattice_exchange.simulation.cluster.processes import ROLE_MODULES
 from lattice_exchange.store import mongodb
 from lattice_exchange.store.replication.supervisor import Supervisor
 
 STALE_READ_SECONDS = 0.5
+BUILD_DELAY_SECONDS = 2.0
 
 
 def acknowledge_from_one_replica() -> None:
@@ -62,6 +69,69 @@ def serve_stale_reads() -> None:
     patch.object(LedgerReader, "get_account", get_cached_account).start()
 
 
+def skip_possession_audit() -> None:
+    """A payment settles without an audit."""
+    patch.object(PaymentService, "_audit_possession", AsyncMock(return_value=None)).start()
+
+
+def cache_api_keys() -> None:
+    """A node accepts every API key that it has accepted once."""
+    authenticate, identities = Directory.authenticate, {}
+
+    async def authenticate_once(directory: Directory, api_key: str):
+        if api_key not in identities:
+            identities[api_key] = await authenticate(directory, api_key)
+        return identities[api_key]
+
+    patch.object(Directory, "authenticate", authenticate_once).start()
+
+
+def keep_suspension_from_ledger() -> None:
+    """A suspension reaches only the directory."""
+
+    async def get_unchanged_account(ledger: Ledger, account_id: str, *_, **__):
+        return await ledger.get_account(account_id)
+
+    patch.object(Ledger, "set_account_suspended", get_unchanged_account).start()
+
+
+def ignore_settlement_pause() -> None:
+    """The ledger holds and settles payments during a pause."""
+    patch.object(payment_rules, "_require_unpaused", lambda _: None).start()
+
+
+def release_before_delivery() -> None:
+    """Half of the payments unlock their credits `BUILD_DELAY_SECONDS` before their model."""
+    queue_delivery = DeliveryService._queue_delivery
+
+    async def release_then_deliver(service: DeliveryService, payment) -> None:
+        if payment.payment_id[-1] < "8":
+            await service._node.ledger.release_credits(payment.payment_id)
+            await asyncio.sleep(BUILD_DELAY_SECONDS)
+        await queue_delivery(service, payment)
+
+    patch.object(DeliveryService, "_queue_delivery", release_then_deliver).start()
+
+
+def export_wrong_model() -> None:
+    """The model file is not the model that was scored."""
+    fold_transform = export.fold_transform
+
+    def fold_negated_transform(layers, mean, matrix):
+        return fold_transform(layers, mean, -matrix)
+
+    patch.object(export, "fold_transform", fold_negated_transform).start()
+
+
+def skip_ownership_check() -> None:
+    """A buyer can read any payment."""
+
+    async def get_any_payment(call, payment_id: str):
+        return await call.node.ledger.get_payment(payment_id)
+
+    patch.object(endpoints, "_get_visible_payment", get_any_payment).start()
+
+
 def rejoin_unsafely() -> None:
     """A replica that has data starts as a voter at once, as MongoDB does without a supervisor."""
 
@@ -79,10 +149,18 @@ BUGS = {
     "missing_idempotency_check": ("exchange", omit_idempotency_check),
     "skipped_commitment_check": ("exchange", skip_commitment_check),
     "stale_read": ("exchange", serve_stale_reads),
+    "skipped_audit": ("exchange", skip_possession_audit),
+    "cached_api_key": ("exchange", cache_api_keys),
+    "suspension_not_in_ledger": ("exchange", keep_suspension_from_ledger),
+    "ignored_pause": ("exchange", ignore_settlement_pause),
+    "release_before_delivery": ("exchange", release_before_delivery),
+    "wrong_model": ("exchange", export_wrong_model),
+    "missing_ownership_check": ("exchange", skip_ownership_check),
     "unsafe_rejoin": ("replica", rejoin_unsafely),
 }
 
 if __name__ == "__main__":
-    role, plant_bug = BUGS[sys.argv.pop(1)]
-    plant_bug()
+    while len(sys.argv) > 2:
+        role, plant_bug = BUGS[sys.argv.pop(1)]
+        plant_bug()
     runpy.run_module(ROLE_MODULES[role], run_name="__main__")

@@ -7,7 +7,7 @@ from concurrent.futures import ProcessPoolExecutor
 
 import numpy as np
 
-from benchmarks.faults.checker.documents import UNAVAILABILITY_REASONS, decode_quote
+from benchmarks.faults.checker.quotes import UNAVAILABILITY_REASONS, decode_quote
 from benchmarks.faults.history import Call, History
 from lattice_exchange.protocol.api_quotes import Quote
 from lattice_exchange.simulation.truth_cache import TruthCache

@@ -4,9 +4,11 @@ import math
 from collections import Counter
 from typing import NamedTuple
 
-from benchmarks.faults.checker.documents import decode_quote, index_quotes
+import numpy as np
+
 from benchmarks.faults.checker.escrow_model import replay_statements
 from benchmarks.faults.checker.linearizability import linearize_calls
+from benchmarks.faults.checker.quotes import decode_quote, index_quotes
 from benchmarks.faults.history import FaultRecord, History
 
 # Faults after which the other two replicas must elect a leader.
@@ -14,6 +16,8 @@ LEADER_LOSS_KINDS = (
     *("kill_leader", "pause_leader", "old_disk", "empty_disk"),
     *("isolated_replica", "one_way_partition_replica", "power_loss_replica"),
 )
+# A pause of settlement this close to a loss of the leader may lengthen the gap.
+PAUSE_MARGIN_SECONDS = 6.0
 
 
 class _Settlement(NamedTuple):
@@ -35,6 +39,9 @@ def summarize_history(history: History) -> dict:
         "payment_count": len(history.payments),
         "payments": Counter(payment.void_reason or payment.status for payment in history.payments),
         "refunded_payment_count": sum(payment.refunded_cents > 0 for payment in history.payments),
+        "delivery_seconds": _measure_deliveries(history),
+        "drain_seconds": round(history.idle_time - history.load_end_time, 1),
+        "final_statuses": Counter(party.status for party in history.parties),
         "quotes": Counter(quote.status for quote in quotes),
         "fault_count": len(fault_kinds),
         "faults": dict(sorted(Counter(fault_kinds.values()).items())),
@@ -68,6 +75,11 @@ def measure_failovers(history: History) -> list[dict]:
         start = max(previous, default=fault.start)
         return {
             "kind": fault.kind,
+            "overlaps_pause": any(
+                start - PAUSE_MARGIN_SECONDS < call.end
+                and call.start < start + PAUSE_MARGIN_SECONDS
+                for call in history.list_calls("pause_settlement")
+            ),
             "any_payment": round(min((x.latest_time for x in later), default=math.inf) - start, 2),
             "new_payment": round(min((x.latest_time for x in new), default=math.inf) - start, 2),
         }
@@ -77,6 +89,23 @@ def measure_failovers(history: History) -> list[dict]:
         for fault in sorted(history.faults, key=lambda fault: fault.kind)
         if fault.kind in LEADER_LOSS_KINDS and _hits_leader(history, fault)
     ]
+
+
+def _measure_deliveries(history: History) -> dict:
+    """Return percentiles of the time from a polled delivery's settlement to its end.
+
+    A delivery that outlasted the load counts until the ledger was idle.
+    """
+    start_times, end_times = {}, {}
+    for call in history.list_calls("get_model", "get_delivery"):
+        if call.start < history.load_end_time:
+            start_times.setdefault(call.subject, call.start)
+            if call.kind == "get_delivery" and call.code in ("forbidden", "unauthenticated"):
+                end_times.setdefault(call.subject, math.nan)
+            elif call.delivery and call.delivery.status == "delivered":
+                end_times.setdefault(call.subject, call.end)
+    seconds = [end_times.get(key, history.idle_time) - start for key, start in start_times.items()]
+    return {f"p{rank}": round(float(np.nanpercentile(seconds, rank)), 1) for rank in (50, 99, 100)}
 
 
 def _hits_leader(history: History, fault: FaultRecord) -> bool:

@@ -24,7 +24,7 @@ class Step(NamedTuple):
     target: Target
     start: float
     end: float
-    payment_step: str | None = None
+    crash_step: str | None = None
 
 
 class Fault(NamedTuple):
@@ -75,9 +75,13 @@ NODE_AND_SELLER_FAULTS: dict[str, list[Step]] = {
     "empty_disk_node": [Step("empty_disk", "node", 0, 1)],
     "clock_ahead_node": [Step("clock_ahead", "node", 0, 3)],
     "clock_behind_node": [Step("clock_behind", "node", 0, 3)],
+    "full_disk_node": [Step("full_disk", "node", 0, 6)],
     "kill_seller": [Step("kill", "seller", 0, 2)],
     "pause_seller": [Step("pause", "seller", 0, 6)],
     "old_disk_seller": [Step("old_disk", "seller", 0, 1)],
+    "full_disk_seller": [Step("full_disk", "seller", 0, 6)],
+    "clock_ahead_seller": [Step("clock_ahead", "seller", 0, 3)],
+    "clock_behind_seller": [Step("clock_behind", "seller", 0, 3)],
     **{f"crash_after_{step}": [Step("crash", "node", 0, 2, step)] for step in STEP_METHODS},
 }
 FAULT_KINDS = REPLICA_FAULTS | NODE_AND_SELLER_FAULTS

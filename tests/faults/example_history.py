@@ -8,6 +8,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from benchmarks.faults.history import Call, History
+from lattice_exchange.protocol.api_operator import OperatorAction
 from lattice_exchange.protocol.api_payments import (
     Account,
     Delivery,
@@ -88,18 +89,18 @@ def build_read_call(start, available_cents, held_cents=0, **fields):
     return build_call("get_account", start, account=account, **fields)
 
 
-def build_delivery_call(start, realized_gain=5.0, payment_id="p1"):
-    """Return a read of a finished delivery."""
+def build_delivery_call(start, realized_gain=5.0, status="delivered"):
+    """Return a read of the delivery of the first payment."""
     delivery = Delivery(
-        payment_id=payment_id,
-        status="delivered",
+        payment_id="p1",
+        status=status,
         predicted_gain=10.0,
         deliverable_gain=10.0,
         priced_gain=10.0,
         realized_gain=realized_gain,
         refunded_cents=30,
     )
-    return build_call("get_delivery", start, subject=payment_id, delivery=delivery)
+    return build_call("get_delivery", start, subject="p1", delivery=delivery)
 
 
 def build_line(sequence, kind, amount_cents, reference, *balances):
@@ -117,6 +118,7 @@ def build_history():
         public_key=SIGNER.public_key,
         replica_count=3,
         node_count=2,
+        idle_time=100.0,
         calls=[
             build_call("deposit", 0, **deposit),
             build_quote_call(10, "q1"),
@@ -146,4 +148,5 @@ def build_history():
             ],
         },
         payments=[replace(settled, refunded_cents=30), voided],
+        actions=[OperatorAction(0.0, "record_deposit", "b", {"idempotency_key": "d1"})],
     )

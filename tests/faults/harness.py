@@ -21,15 +21,19 @@ WORKLOAD = WorkloadOptions(
     transfer_rate=8.0,
     reissue_interval_seconds=2.0,
     suspension_interval_seconds=2.0,
+    job_rate=0.5,
+    download_share=1.0,
+    pause_interval_seconds=4.0,
+    removal_interval_seconds=6.0,
     models=(LOGISTIC_MODEL,),
 )
 
 
-def create_fault_cluster(directory, *, replica_count, node_count, bug=None):
+def create_fault_cluster(directory, *, replica_count, node_count, bugs=()):
     """Return a cluster that is not started. Its sellers' pilots run during the faults."""
-    market = generate_test_market(directory / "market", seller_count=5, buyer_count=4)
+    market = generate_test_market(directory / "market", seller_count=6, buyer_count=4)
     options = build_cluster_options(
-        node_count, bug, replica_count=replica_count, worker_count=1, wait_for_pilots=False
+        market, node_count, bugs, replica_count=replica_count, worker_count=1, wait_for_pilots=False
     )
     return LocalCluster(market.root, directory / "state", options)
 

@@ -5,9 +5,16 @@ from msgspec.structs import replace
 
 from benchmarks.faults.checker import check_history
 from benchmarks.faults.history import FaultRecord, read_history, write_history
-from lattice_exchange.protocol.api_operator import ClusterStatus, SellerStatus
+from lattice_exchange.protocol.api import ErrorResponse
+from lattice_exchange.protocol.api_operator import (
+    AuditReport,
+    ClusterStatus,
+    OperatorAction,
+    Party,
+    SellerStatus,
+)
 from lattice_exchange.protocol.api_payments import Account
-from lattice_exchange.protocol.api_quotes import OmittedSeller
+from lattice_exchange.protocol.api_quotes import OmittedSeller, ValuationJob
 from tests.faults.example_history import (
     build_call,
     build_delivery_call,
@@ -21,6 +28,8 @@ from tests.faults.example_history import (
 
 UNKNOWN = {"outcome": "unknown", "code": "no_response"}
 VOIDED = build_history().payments[1]
+QUOTE_CALL = build_history().calls[1]
+DEPOSIT_LINE, HOLD_LINE = build_history().statements["b"][:2]
 
 
 def list_broken_promises(history):
@@ -29,6 +38,49 @@ def list_broken_promises(history):
 
 def build_status_call(start, party_id, status, **fields):
     return build_call("set_status", start, party_id, subject=status, **fields)
+
+
+def build_switch_calls(kind, party_id, value, start, end):
+    """Return calls that set `value` at `start`, and undo that at `end`."""
+    return [
+        build_call(kind, start, party_id, subject=value),
+        build_call(kind, end, party_id, subject="active"),
+    ]
+
+
+def build_key_call(kind, start, api_key, **fields):
+    return build_call(kind, start, "t", api_key=api_key, **fields)
+
+
+def build_job_call(kind, start, status, job_id="j1", **fields):
+    job = ValuationJob(job_id, status, 0.0, **fields)
+    request = QUOTE_CALL.quote_request
+    return build_call(kind, start, idempotency_key="j", quote_request=request, job=job)
+
+
+def build_model_call(start, payment_id="p1", value="x", score=55.0, **fields):
+    return build_call("get_model", start, subject=payment_id, value=value, score=score, **fields)
+
+
+def build_statement_call(start, *lines):
+    return build_call("get_statement", start, statement=list(lines))
+
+
+def build_omission_call(start, reason):
+    omitted = [OmittedSeller("s", reason)]
+    return build_quote_call(start, "q4", lines=[], price_cents=0, status="partial", omitted=omitted)
+
+
+def extend_history(calls):
+    """Return the example with `calls`, and with their entries in the action log."""
+    history = build_history()
+    history.calls += calls
+    history.actions += [
+        OperatorAction(0.0, "update_party", call.party_id, {})
+        for call in calls
+        if call.kind in ("set_status", "pause_seller") and call.outcome == "success"
+    ]
+    return history
 
 
 def build_transfer_call(kind, start, key, amount_cents, party_id="b", **fields):
@@ -51,8 +103,41 @@ def build_replica_stop(target, start, end):
     )
 
 
+TWO_KEYS = [build_key_call("issue_key", 2, "old"), build_key_call("issue_key", 4, "new")]
+ACCEPTED_JOB = build_job_call("submit_job", 2, "pending")
+FINISHED_JOB = build_job_call("get_job", 4, "succeeded", quote=QUOTE_CALL.quote)
 LEGAL_CALLS = {
     "none": [],
+    "old key works during its replacement, and the new one after": [
+        *TWO_KEYS,
+        build_key_call("use_key", 4.5, "old"),
+        build_key_call("use_key", 6, "old", code="unauthenticated"),
+        build_key_call("use_key", 6, "new"),
+    ],
+    "unknown replacement applies": [
+        *TWO_KEYS,
+        build_key_call("issue_key", 6, None, **UNKNOWN),
+        build_key_call("use_key", 90, "new", code="unauthenticated"),
+        build_read_call(92, 70),
+    ],
+    "refusal during a pause, and its repeat": [
+        *build_switch_calls("pause_settlement", "operator", "paused", 62, 66),
+        *[build_pay_call(start, "q3", "k3", code="settlement_paused") for start in (64, 90)],
+    ],
+    "paused seller is omitted": [
+        *build_switch_calls("pause_seller", "s", "paused", 62, 66),
+        build_omission_call(64, "paused_by_operator"),
+    ],
+    "job finishes": [ACCEPTED_JOB, FINISHED_JOB],
+    "model appears": [build_model_call(42, code="not_found"), build_model_call(55)],
+    "statement grows": [
+        build_statement_call(5, DEPOSIT_LINE),
+        build_statement_call(25, HOLD_LINE, DEPOSIT_LINE),
+    ],
+    "transfer key with another amount conflicts": [
+        build_transfer_call("deposit", 5, "d1", 101, code="idempotency_conflict")
+    ],
+    "another buyer is refused": [build_call("access_foreign", 90, "c", code="not_found")],
     "concurrent reads on both sides of a hold": [
         build_read_call(20.2, 100),
         build_read_call(20.3, 40, 60),
@@ -150,12 +235,88 @@ ILLEGAL_CALLS = {
     "delivery changes": ("delivery", [build_delivery_call(90, realized_gain=5.1)]),
     "model changes": (
         "delivery",
-        [build_call("get_model", 90, subject="p1", value=digest) for digest in "xy"],
+        [build_model_call(90, value=digest) for digest in "xy"],
     ),
-    "voided payment has a model": (
-        "delivery",
-        [build_call("get_model", 90, subject="p2", value="x")],
+    "voided payment has a model": ("delivery", [build_model_call(90, "p2")]),
+    "model lacks its realized gain": ("delivery", [build_model_call(90, score=54.5)]),
+    "model is lost": ("linearizability", [build_model_call(90, code="not_found")]),
+    "delivery is pending after the release": (
+        "linearizability",
+        [build_delivery_call(90, None, "pending")],
     ),
+    "stale statement": ("linearizability", [build_statement_call(25, DEPOSIT_LINE)]),
+    "statement is rewritten": (
+        "durability",
+        [build_statement_call(5, replace(DEPOSIT_LINE, reference="d0"))],
+    ),
+    "replaced key works": ("api_key", [*TWO_KEYS, build_key_call("use_key", 6, "old")]),
+    "current key is refused": (
+        "refusal",
+        [*TWO_KEYS, build_key_call("use_key", 6, "new", code="unauthenticated")],
+    ),
+    "key of a revoked buyer works": (
+        "suspension",
+        [*TWO_KEYS, build_status_call(6, "t", "revoked"), build_key_call("use_key", 8, "new")],
+    ),
+    "revoked seller is quoted": (
+        "suspension",
+        [build_status_call(85, "s", "revoked"), build_quote_call(90, "q4")],
+    ),
+    "active seller is omitted as revoked": ("quote", [build_omission_call(90, "revoked")]),
+    "unknown reactivation excuses a much later payment": (
+        "suspension",
+        [
+            build_status_call(-100, "b", "active", **UNKNOWN),
+            build_status_call(65, "b", "suspended"),
+        ],
+    ),
+    "active party cannot be suspended": (
+        "refusal",
+        [build_status_call(90, "b", "suspended", code="invalid_request")],
+    ),
+    "balance of a revoked party is stranded": (
+        "refusal",
+        [
+            build_status_call(85, "s", "revoked"),
+            build_transfer_call("withdrawal", 90, "w", 1, "s", code="account_suspended"),
+        ],
+    ),
+    "refused transfer key applies later": (
+        "refusal",
+        [build_transfer_call("deposit", -5, "d1", 100, code="insufficient_funds")],
+    ),
+    "hold during a pause": (
+        "pause",
+        build_switch_calls("pause_settlement", "operator", "paused", 62, 75),
+    ),
+    "paused seller is quoted": ("pause", build_switch_calls("pause_seller", "s", "paused", 8, 12)),
+    "refusal without a pause": (
+        "refusal",
+        [build_pay_call(25, "q3", "k3", code="settlement_paused")],
+    ),
+    "another buyer is served": ("isolation", [build_call("access_foreign", 90, "c")]),
+    "job never ends": ("job", [ACCEPTED_JOB]),
+    "job is lost": (
+        "job",
+        [ACCEPTED_JOB, FINISHED_JOB, build_call("get_job", 6, code="not_found")],
+    ),
+    "job restarts": ("job", [ACCEPTED_JOB, FINISHED_JOB, build_job_call("get_job", 6, "pending")]),
+    "job fails for an outage": (
+        "job",
+        [
+            ACCEPTED_JOB,
+            build_job_call("get_job", 4, "failed", error=ErrorResponse("unavailable", "")),
+        ],
+    ),
+    "one key starts two jobs": (
+        "job",
+        [
+            build_job_call("submit_job", 2, "succeeded", job_id, quote=QUOTE_CALL.quote)
+            for job_id in "ab"
+        ],
+    ),
+    "price exceeds the deliverable gain": ("quote", [build_quote_call(90, "q4", priced_gain=10.1)]),
+    "gain is not rounded": ("quote", [build_quote_call(90, "q4", predicted_gain=10.01)]),
     "suspended buyer pays": ("suspension", [build_status_call(65, "b", "suspended")]),
     "suspended seller is paid": (
         "suspension",
@@ -177,18 +338,14 @@ ILLEGAL_CALLS = {
 
 @pytest.mark.parametrize("name", LEGAL_CALLS)
 def test_legal_calls_are_accepted(name):
-    history = build_history()
-    history.calls += LEGAL_CALLS[name]
-
-    assert check_history(history) == []
+    assert check_history(extend_history(LEGAL_CALLS[name])) == []
 
 
 @pytest.mark.parametrize("name", ILLEGAL_CALLS)
 def test_illegal_calls_are_reported(name):
-    history, (promise, calls) = build_history(), ILLEGAL_CALLS[name]
-    history.calls += calls
+    promise, calls = ILLEGAL_CALLS[name]
 
-    assert promise in list_broken_promises(history)
+    assert promise in list_broken_promises(extend_history(calls))
 
 
 @pytest.mark.parametrize(
@@ -241,7 +398,86 @@ def test_refund_that_differs_from_shortfall_is_reported(realized_gain):
     history = build_history()
     history.calls[7] = build_delivery_call(50, realized_gain)
 
+    assert list_broken_promises(history) == {"refund"}
+
+
+def test_failed_delivery_is_reported():
+    history = build_history()
+    history.calls[7] = build_delivery_call(50, None, "failed")
+
     assert list_broken_promises(history) == {"delivery"}
+
+
+@pytest.mark.parametrize(
+    ("status", "expected"), [("suspended", {"withdrawal"}), ("revoked", set()), ("active", set())]
+)
+def test_only_a_suspension_blocks_a_withdrawal(status, expected):
+    withdrawal = build_transfer_call("withdrawal", 90, "w", 1, account=Account("b", 69, 0))
+    history = extend_history([build_status_call(85, "b", status), withdrawal])
+    history.statements["b"].append(build_line(8, "withdrawal", -1, "w", 69, 0))
+    history.actions.append(OperatorAction(0.0, "record_withdrawal", "b", {"idempotency_key": "w"}))
+
+    assert list_broken_promises(history) == expected
+
+
+@pytest.mark.parametrize(
+    ("final_status", "expected"),
+    [("suspended", set()), ("active", {"suspension"}), ("revoked", {"suspension", "durability"})],
+)
+def test_unknown_suspension_must_apply_to_both_key_and_funds(final_status, expected):
+    history = extend_history(
+        [
+            build_status_call(90, "b", "suspended", **UNKNOWN),
+            build_transfer_call("withdrawal", 110, "w", 1, code="account_suspended"),
+        ]
+    )
+    history.parties = [Party("b", "buyer", "", final_status, 0.0)]
+
+    assert list_broken_promises(history) == expected
+
+
+@pytest.mark.parametrize("entry_count", [0, 2])
+def test_transfer_that_is_not_logged_once_is_reported(entry_count):
+    history = build_history()
+    history.actions *= entry_count
+
+    assert list_broken_promises(history) == {"action_log"}
+
+
+@pytest.mark.parametrize(("stop_time", "expected"), [(15, {"audit"}), (25, set())])
+def test_seller_that_was_stopped_since_the_hold_is_not_paid(stop_time, expected):
+    stop = replace(build_replica_stop("s", stop_time, 45), stops_replica=False, stops_seller=True)
+
+    assert list_broken_promises(replace(build_history(), faults=[stop])) == expected
+
+
+def test_cheating_seller_that_is_paid_or_stays_listed_is_reported():
+    history = extend_history([build_seller_status_call(110, 7.0)])
+    history.cheating_seller_ids = ["s"]
+    fields = dict.fromkeys(["audit_id", "commitment_id", "kind", "outcome", "reason"], "")
+    history.failed_audits = [AuditReport(seller_id="s", created_at=0.0, **fields)]
+
+    assert check_history(history) == [
+        ("audit", "p1 credited ['s']"),
+        ("audit", "s is listed after a failed audit"),
+    ]
+
+
+@pytest.mark.parametrize(
+    ("void_reason", "promise"),
+    [
+        ("audit_failed", "seller"),
+        ("hold_expired", "refusal"),
+        ("buyer_not_approved", "refusal"),
+        ("account_suspended", "refusal"),
+        ("commitment_replaced", "refusal"),
+    ],
+)
+def test_false_void_reason_is_reported(void_reason, promise):
+    history = build_history()
+    history.payments[1] = replace(VOIDED, void_reason=void_reason)
+
+    assert list_broken_promises(history) == {promise}
 
 
 @pytest.mark.parametrize(("outcome", "expected"), [("unknown", set()), ("refusal", {"refusal"})])

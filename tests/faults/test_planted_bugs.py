@@ -1,6 +1,8 @@
 """The checker reports each bug that is planted in real processes."""
 
 import asyncio
+import dataclasses
+import re
 
 import pytest
 
@@ -8,27 +10,31 @@ from benchmarks.faults.checker import check_history
 from benchmarks.faults.local_run import record_history
 from tests.faults.harness import WORKLOAD, create_fault_cluster, run_faults
 
-# Long enough for several reissues, and for dozens of repeated keys and reads after writes.
-LOAD_SECONDS = 15.0
+# Long enough for several reissues and pauses, and dozens of repeated keys and reads after writes.
+LOAD_SECONDS = 20.0
+# These bugs share one run, so each is identified by the promise and the text of its violation.
+VIOLATION_PATTERNS = {
+    "missing_idempotency_check": "exactly_once: .* is applied again",
+    "skipped_commitment_check": "commitment: .* follows a reissue",
+    "stale_read": r"linearizability: get_account\(",
+    "skipped_audit": "audit: .* credited",
+    "cached_api_key": "api_key: .* with a replaced key",
+    "suspension_not_in_ledger": "withdrawal: .* during a suspension",
+    "ignored_pause": "pause: .* was during a pause",
+    "release_before_delivery": r"linearizability: get_model\(.*: not_found precedes",
+    "wrong_model": "delivery: the model of",
+    "missing_ownership_check": "isolation: ",
+}
 
 
-def list_broken_promises(history):
-    return {violation.promise for violation in check_history(history)}
+def test_each_bug_is_found_without_faults(tmp_path):
+    bugs = list(VIOLATION_PATTERNS)
+    workload = dataclasses.replace(WORKLOAD, recovery_timeout_seconds=0.0)
+    with create_fault_cluster(tmp_path, replica_count=1, node_count=1, bugs=bugs) as cluster:
+        history = asyncio.run(record_history(cluster, workload, [], LOAD_SECONDS))
 
-
-@pytest.mark.parametrize(
-    ("bug", "promise"),
-    [
-        ("missing_idempotency_check", "exactly_once"),
-        ("skipped_commitment_check", "commitment"),
-        ("stale_read", "linearizability"),
-    ],
-)
-def test_bug_is_found_without_faults(tmp_path, bug, promise):
-    with create_fault_cluster(tmp_path, replica_count=1, node_count=1, bug=bug) as cluster:
-        history = asyncio.run(record_history(cluster, WORKLOAD, [], LOAD_SECONDS))
-
-    assert promise in list_broken_promises(history)
+    report = "\n".join(map(": ".join, check_history(history)))
+    assert [bug for bug in bugs if not re.search(VIOLATION_PATTERNS[bug], report)] == []
 
 
 @pytest.mark.parametrize(
@@ -39,7 +45,7 @@ def test_bug_is_found_without_faults(tmp_path, bug, promise):
     ],
 )
 def test_bug_loses_acknowledged_writes_in_fault(tmp_path, bug, fault_kind):
-    with create_fault_cluster(tmp_path, replica_count=3, node_count=1, bug=bug) as cluster:
+    with create_fault_cluster(tmp_path, replica_count=3, node_count=1, bugs=[bug]) as cluster:
         history = run_faults(cluster, [fault_kind])
 
-    assert "durability" in list_broken_promises(history)
+    assert "durability" in {violation.promise for violation in check_history(history)}

@@ -6,9 +6,18 @@ product. Keep it so: a checker that shares logic with the ledger shares its bugs
 
 from itertools import chain
 
-from benchmarks.faults.checker import access, commitments, documents, recovery
+from benchmarks.faults.checker import (
+    access,
+    commitments,
+    deliveries,
+    payments,
+    quotes,
+    recovery,
+    sellers,
+)
 from benchmarks.faults.checker.escrow_model import replay_statements
 from benchmarks.faults.checker.linearizability import linearize_calls
+from benchmarks.faults.checker.operator_actions import OperatorActionChecker, check_action_log
 from benchmarks.faults.checker.violations import Violation
 from benchmarks.faults.history import History
 
@@ -17,22 +26,26 @@ __all__ = ["Violation", "check_history"]
 
 def check_history(history: History) -> list[Violation]:
     """Return every violation in `history`."""
-    quotes = documents.index_quotes(history)
+    quotes_by_id = quotes.index_quotes(history)
     timeline = replay_statements(history)
-    linearization = linearize_calls(history, timeline, quotes)
+    linearization = linearize_calls(history, timeline, quotes_by_id)
     return list(
         chain(
             timeline.violations,
             linearization.violations,
-            documents.check_quotes(history, quotes),
-            documents.check_payments(history, timeline, quotes),
-            documents.check_idempotency_keys(history),
-            documents.check_deliveries(history, quotes),
-            commitments.check_commitments(history, linearization, quotes),
-            access.check_suspensions(history, linearization, quotes),
+            quotes.check_quotes(history, quotes_by_id),
+            quotes.check_jobs(history),
+            payments.check_payments(history, timeline, quotes_by_id),
+            payments.check_idempotency_keys(history),
+            deliveries.check_deliveries(history, quotes_by_id),
+            commitments.check_commitments(history, linearization, quotes_by_id),
+            OperatorActionChecker(history, linearization, quotes_by_id).iterate_violations(),
+            check_action_log(history, timeline),
             access.check_minority_refusals(history),
-            access.check_refusal_codes(history, quotes),
+            access.check_isolation(history),
+            access.check_refusal_codes(history, quotes_by_id),
             recovery.check_final_state(history, timeline),
-            recovery.check_sellers(history),
+            sellers.check_audits(history, linearization),
+            sellers.check_sellers(history),
         )
     )

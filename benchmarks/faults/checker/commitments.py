@@ -9,8 +9,8 @@ import math
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 
-from benchmarks.faults.checker.documents import decode_quote
 from benchmarks.faults.checker.linearizability import Linearization
+from benchmarks.faults.checker.quotes import decode_quote
 from benchmarks.faults.checker.violations import Violation
 from benchmarks.faults.history import Call, History
 from lattice_exchange.protocol.api_payments import PaymentLine
@@ -22,6 +22,8 @@ class _CommitmentLifetimes:
         self._replaced_by: dict[str, float] = {}
         self._current_until: dict[str, float] = defaultdict(lambda: -math.inf)
         self._first_reissue_times: dict[str, float] = defaultdict(lambda: math.inf)
+        for seller_id in history.cheating_seller_ids:  # A failed audit delists it at any time.
+            self._first_reissue_times[seller_id] = -math.inf
         sightings: dict[str, list[tuple[str, Call]]] = defaultdict(list)
         for call in history.list_calls("request_quote", outcome="success"):
             for line in decode_quote(call).lines:
@@ -71,11 +73,13 @@ def check_commitments(
     lifetimes = _CommitmentLifetimes(history)
     for call in history.list_calls("request_quote", outcome="success"):
         if seller_ids := lifetimes.list_replaced_sellers(decode_quote(call).lines, call.start):
-            yield Violation("commitment", f"{call.describe()} names old commitments: {seller_ids}")
+            yield Violation(
+                "commitment", f"{call.format_summary()} names old commitments: {seller_ids}"
+            )
     for call in history.list_calls("pay", outcome="refusal"):
         lines = quotes[call.subject].lines
         if call.code == "commitment_replaced" and not lifetimes.may_be_replaced(lines, call.end):
-            yield Violation("refusal", f"{call.describe()}, but its commitments were current")
+            yield Violation("refusal", f"{call.format_summary()}, but its commitments were current")
     for payment in history.payments:
         for kind, earliest, latest in linearization.iterate_step_windows(payment.payment_id):
             seller_ids = lifetimes.list_replaced_sellers(payment.lines, earliest)

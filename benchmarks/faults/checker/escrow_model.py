@@ -85,7 +85,7 @@ class _Replay:
             is_uniform = all(
                 (line.kind, line.reference) == (kind, reference) for line in lines.values()
             )
-            _require(is_uniform, "escrow", "its lines have different kinds or references")
+            _require_legal(is_uniform, "escrow", "its lines have different kinds or references")
             apply = self._apply_transfer if kind in TRANSFER_KINDS else self._apply_payment_step
             self._compare_lines(apply(position, kind, reference, lines), lines)
         except _IllegalEntryError as error:
@@ -97,21 +97,23 @@ class _Replay:
             self.timeline.balances[party_id].append((position, Balance.from_wire(line)))
 
     def _apply_transfer(self, position, kind, key, lines) -> dict[str, Balance]:
-        _require(len(lines) == 1, "escrow", f"it changes {len(lines)} accounts")
+        _require_legal(len(lines) == 1, "escrow", f"it changes {len(lines)} accounts")
         [(party_id, line)] = lines.items()
         transfer = (kind, party_id, key)
-        _require(transfer not in self.timeline.transfers, "exactly_once", "it is applied again")
+        _require_legal(
+            transfer not in self.timeline.transfers, "exactly_once", "it is applied again"
+        )
         amount_cents = abs(line.amount_cents)
         self.timeline.transfers[transfer] = (position, amount_cents)
         return {party_id: Balance(amount_cents if kind == "deposit" else -amount_cents)}
 
     def _apply_payment_step(self, position, kind, payment_id, lines) -> dict[str, Balance]:
-        _require(payment_id in self._payments, "durability", "no buyer lists this payment")
+        _require_legal(payment_id in self._payments, "durability", "no buyer lists this payment")
         steps = self.timeline.steps[payment_id]
-        _require(kind not in steps, "exactly_once", "it is applied again")
+        _require_legal(kind not in steps, "exactly_once", "it is applied again")
         previous_kind = next(reversed(steps), None)
         steps[kind] = position
-        _require(previous_kind in PREDECESSORS.get(kind, ()), "escrow", f"{previous_kind=}")
+        _require_legal(previous_kind in PREDECESSORS.get(kind, ()), "escrow", f"{previous_kind=}")
         payment = self._payments[payment_id]
         buyer_id, price = payment.buyer_id, payment.amount_cents
         credits = {line.seller_id: line.amount_cents for line in payment.lines}
@@ -121,7 +123,9 @@ class _Replay:
             case "void":
                 return {buyer_id: Balance(available=price, held=-price)}
             case "settlement":
-                _require(sum(credits.values()) == price, "escrow", f"{credits=}, but {price=}")
+                _require_legal(
+                    sum(credits.values()) == price, "escrow", f"{credits=}, but {price=}"
+                )
                 changes = {
                     seller_id: Balance(pending=cents) for seller_id, cents in credits.items()
                 }
@@ -138,9 +142,11 @@ class _Replay:
         refunds = {key: -lines[key].amount_cents for key in credits if key in lines}
         self._refunds[payment.payment_id] = refunds
         is_bounded = all(0 <= cents <= credits[key] for key, cents in refunds.items())
-        _require(is_bounded, "escrow", f"{refunds=}, but {credits=}")
+        _require_legal(is_bounded, "escrow", f"{refunds=}, but {credits=}")
         total_cents = sum(refunds.values())
-        _require(total_cents == payment.refunded_cents, "escrow", f"{refunds=}, but {payment=}")
+        _require_legal(
+            total_cents == payment.refunded_cents, "escrow", f"{refunds=}, but {payment=}"
+        )
         changes = {seller_id: Balance(pending=-cents) for seller_id, cents in refunds.items()}
         return changes | {payment.buyer_id: Balance(available=total_cents)}
 
@@ -148,14 +154,16 @@ class _Replay:
         for party_id in changes.keys() | lines.keys():
             change = changes.get(party_id, Balance())
             if party_id not in lines:
-                _require(change == Balance(), "escrow", f"{party_id} has no line for {change}")
+                _require_legal(
+                    change == Balance(), "escrow", f"{party_id} has no line for {change}"
+                )
                 continue
             previous = self.timeline.balances[party_id][-1][1]
             expected = Balance(*map(sum, zip(previous, change, strict=True)))
             line = lines[party_id]
             is_expected = Balance.from_wire(line) == expected and line.amount_cents == sum(change)
-            _require(is_expected, "escrow", f"{party_id} has {line}, expected {expected}")
-            _require(min(expected) >= 0, "escrow", f"{party_id} is overdrawn: {expected}")
+            _require_legal(is_expected, "escrow", f"{party_id} has {line}, expected {expected}")
+            _require_legal(min(expected) >= 0, "escrow", f"{party_id} is overdrawn: {expected}")
 
 
 def replay_statements(history: History) -> Timeline:
@@ -173,6 +181,6 @@ def replay_statements(history: History) -> Timeline:
     return replay.timeline
 
 
-def _require(condition: bool, promise: Promise, cause: str) -> None:
+def _require_legal(condition: bool, promise: Promise, cause: str) -> None:
     if not condition:
         raise _IllegalEntryError(promise, cause)

@@ -9,6 +9,7 @@ and that began before any call saw it.
 
 import heapq
 import math
+from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
@@ -70,12 +71,12 @@ def linearize_calls(
             latest_times[position] = min(latest_times[position], operation.end)
         elif floor_call is None or operation.find_position(0) is None:
             call = operation.call
-            message = f"no state of the journal explains {call.describe()}"
+            message = f"no state of the journal explains {call.format_summary()}"
             violations.append(Violation("durability", f"{message}: {call.account or call.payment}"))
         else:
             message = (
-                f"{operation.call.describe()} precedes journal entry "
-                f"{timeline.journal_sequences[floor]}, which {floor_call.describe()} had seen"
+                f"{operation.call.format_summary()} precedes journal entry "
+                f"{timeline.journal_sequences[floor]}, which {floor_call.format_summary()} had seen"
             )
             violations.append(Violation("linearizability", message))
     return Linearization(
@@ -94,6 +95,10 @@ class _OperationBuilder:
         self._timeline = timeline
         self._quotes = quotes
         self._payments_by_quote = {payment.quote_id: payment for payment in history.payments}
+        self._statements = {
+            party_id: sorted(lines, key=lambda line: line.journal_sequence)
+            for party_id, lines in history.statements.items()
+        }
         self._first_start_times: dict[tuple, float] = defaultdict(lambda: math.inf)
         for call in history.list_calls("pay", *TRANSFER_KINDS):
             request = _identify_request(call)
@@ -118,10 +123,33 @@ class _OperationBuilder:
         if call.kind == "get_payment" and call.code == "not_found":
             hold_position = self._timeline.steps[call.subject].get("hold", math.inf)
             return partial(_find_in_range, 0, hold_position)
-        if call.delivery is not None and call.delivery.status == "delivered":
-            position = self._timeline.steps[call.subject].get("settlement", math.inf)
-            return partial(_find_in_range, position, math.inf)
+        if call.statement is not None:
+            return self._build_statement_finder(call)
+        if call.delivery is not None or call.kind == "get_model":
+            return self._build_delivery_finder(call)
         return None
+
+    def _build_statement_finder(self, call: Call) -> PositionFinder:
+        """A page must be part of the final statement, and ends before the party's next line."""
+        lines = self._statements[call.party_id]
+        newest_sequence = call.statement[0].journal_sequence if call.statement else 0
+        count = bisect_left(lines, newest_sequence + 1, key=lambda line: line.journal_sequence)
+        if lines[max(0, count - len(call.statement)) : count] != call.statement[::-1]:
+            return lambda _: None
+        end_sequence = lines[count].journal_sequence if count < len(lines) else math.inf
+        find_position = partial(bisect_left, self._timeline.journal_sequences)
+        return partial(_find_in_range, find_position(newest_sequence), find_position(end_sequence))
+
+    def _build_delivery_finder(self, call: Call) -> PositionFinder | None:
+        """Credits unlock exactly when a delivery is final, and never before its model exists."""
+        steps = defaultdict(lambda: math.inf, self._timeline.steps[call.subject])
+        if call.kind == "get_model" and call.outcome == "success":
+            return partial(_find_in_range, steps["settlement"], math.inf)
+        if call.kind == "get_model" and call.code != "not_found":
+            return None
+        if call.delivery is not None and call.delivery.status in ("delivered", "failed"):
+            return partial(_find_in_range, steps["release"], math.inf)
+        return partial(_find_in_range, 0, steps["release"])
 
     def _iterate_causes(self) -> Iterator[_Operation]:
         """Yield, for each hold and transfer, the first call that could have caused it."""
