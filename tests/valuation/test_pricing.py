@@ -40,10 +40,17 @@ def test_cents_sum_exactly_and_stay_within_one_of_the_quota(total_cents, shares)
     np.testing.assert_allclose(amounts, np.multiply(total_cents, shares) / sum(shares), atol=1.001)
 
 
-def test_each_line_costs_at_least_its_reserve():
-    tariff = Tariff(cents_per_point=1000, reserve_share=0.1)
+@settings(derandomize=True)
+@given(st.floats(0, 50), st.floats(0, 50), st.lists(st.floats(0.01, 100), min_size=1, max_size=64))
+def test_the_price_is_the_larger_of_tariff_and_reserve_for_any_line_count(
+    priced_gain, reserve_gain, shares
+):
+    lines = compute_line_amounts(priced_gain, reserve_gain, shares, Tariff(cents_per_point=1000))
 
-    assert compute_line_amounts(4.0, [9, 1], [5.0, 8.0], tariff) == [3600, 800]
+    reserve_cents = max(round(1000 * reserve_gain), len(shares))
+    assert sum(line.reserve_cents for line in lines) == reserve_cents
+    assert sum(line.amount_cents for line in lines) == max(round(1000 * priced_gain), reserve_cents)
+    assert all(line.amount_cents >= line.reserve_cents >= 1 for line in lines)
 
 
 def test_optimism_is_the_luck_among_equal_models_and_zero_for_a_clear_winner():

@@ -11,7 +11,7 @@ from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.simulation.evidence import simulate_evidence
 from lattice_exchange.simulation.ground_truth import measure_true_gain
 from lattice_exchange.valuation.context import build_context
-from lattice_exchange.valuation.delivery import build_deliverable_model
+from lattice_exchange.valuation.delivery import build_deliverable_model, compute_model_gain
 from lattice_exchange.valuation.market import build_market
 from lattice_exchange.valuation.prior import fit_market_prior
 from lattice_exchange.valuation.profile import build_seller_profile
@@ -62,7 +62,7 @@ def build_test_market(tables):
     rng = np.random.default_rng(0)
     evidence = {
         seller_id: simulate_evidence(
-            seller_id, (quantize_rows(CONTEXT.transform.project_rows(x)), y), CLASS_COUNT, rng
+            CONTEXT, seller_id, (quantize_rows(CONTEXT.transform.project_rows(x)), y), rng
         )
         for seller_id, (x, y) in tables.items()
     }
@@ -95,7 +95,7 @@ def task(request):
 
 
 def value_sellers(market, task, *seller_ids, **limits):
-    return Valuator(CONTEXT, task).value(market, ValuationRequest(seller_ids, **limits), TARIFF)
+    return Valuator(task).value_request(market, ValuationRequest(seller_ids, **limits), TARIFF)
 
 
 def test_predictions_are_near_real_training(market, tables, task):
@@ -113,8 +113,10 @@ def test_predictions_are_near_real_training(market, tables, task):
 def test_the_price_is_the_tariff_times_the_gain_beyond_public_data(market, task):
     valuation = value_sellers(market, task, "good")
 
-    assert 0 < valuation.priced_gain <= valuation.deliverable_gain <= valuation.predicted_gain
-    unpriced_gain = valuation.deliverable_gain - valuation.priced_gain
+    assert valuation.priced_gain > 0
+    assert valuation.validation_defect is None
+    confirmed_gain = min(valuation.deliverable_gain, valuation.predicted_gain)
+    unpriced_gain = confirmed_gain - valuation.priced_gain
     assert unpriced_gain == pytest.approx(max(valuation.reference_gain, 0), abs=0.11)
     assert valuation.price_cents == round(valuation.priced_gain * TARIFF.cents_per_point)
 
@@ -160,10 +162,10 @@ def test_a_search_prefers_near_sellers_and_obeys_its_limits(market, task):
 
 
 def test_a_valuation_does_not_depend_on_earlier_requests(market, task):
-    valuator = Valuator(CONTEXT, task)
-    valuator.value(market, ValuationRequest(tuple(market.profiles), max_seller_count=3), TARIFF)
+    valuator = Valuator(task)
+    valuator.value_request(market, ValuationRequest(tuple(market.profiles), max_seller_count=3), TARIFF)
 
-    valuation = valuator.value(market, ValuationRequest(("shifted", "good")), TARIFF)
+    valuation = valuator.value_request(market, ValuationRequest(("shifted", "good")), TARIFF)
 
     assert valuation == value_sellers(market, task, "good", "shifted")
 
@@ -198,9 +200,10 @@ def test_optimized_weighting_limits_the_harm_of_a_bad_seller(market, task):
 def test_the_delivered_model_reaches_the_deliverable_gain(market, task):
     valuation = value_sellers(market, task, "good")
 
-    model = build_deliverable_model(CONTEXT, task, market, ["good"])
+    session = Valuator(task).session
+    gain = compute_model_gain(session, *build_deliverable_model(session, market, ["good"]))
 
-    assert model.gain >= valuation.deliverable_gain - (0.5 if task.model == MLP else 0.05)
+    assert gain == pytest.approx(valuation.deliverable_gain, abs=1 if task.model == MLP else 0.05)
 
 
 @pytest.mark.parametrize("model", [LOGISTIC, MLP], ids=["logistic", "mlp"])

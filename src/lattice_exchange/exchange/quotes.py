@@ -132,6 +132,7 @@ class QuoteService:
                 task.group_names[key]: gain for key, gain in valuation.group_gains.items()
             },
             learning_curve=list(valuation.learning_curve),
+            validation_defect=valuation.validation_defect,
         )
 
 

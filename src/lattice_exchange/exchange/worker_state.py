@@ -9,7 +9,6 @@ from lattice_exchange.exchange.cache_files import FilePath, load_object
 from lattice_exchange.exchange.mapped_market import map_market_files
 from lattice_exchange.exchange.scheduler import AFFINITY_CACHE_SIZE
 from lattice_exchange.exchange.shared_cache import SharedCache, TaskResultCache
-from lattice_exchange.valuation.context import MarketContext
 from lattice_exchange.valuation.market import Market
 from lattice_exchange.valuation.task import PreparedTask
 from lattice_exchange.valuation.valuator import Valuator
@@ -42,11 +41,6 @@ def load_shared_object(file: FilePath) -> Any:
     return load_object(file)
 
 
-def load_context(files: MarketFiles) -> MarketContext:
-    """Return the market's context."""
-    return cast(MarketContext, load_shared_object(files.context))
-
-
 @lru_cache(maxsize=2)
 def load_market(files: MarketFiles) -> Market:
     """Return the market, whose arrays all workers share."""
@@ -61,7 +55,7 @@ def load_task(task_file: FilePath) -> PreparedTask:
 
 
 @lru_cache(maxsize=AFFINITY_CACHE_SIZE)
-def load_valuator(context_file: FilePath, task_file: FilePath) -> Valuator:
+def load_valuator(task_file: FilePath) -> Valuator:
     """Return the task's valuator. The scheduler mirrors this cache to route jobs to it."""
     cache = _shared_cache and TaskResultCache(_shared_cache, os.fspath(task_file))
-    return Valuator(load_shared_object(context_file), load_task(task_file), cache)
+    return Valuator(load_task(task_file), cache)

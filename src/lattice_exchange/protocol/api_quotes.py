@@ -15,7 +15,7 @@ from lattice_exchange.protocol.api import (
     RequestBody,
 )
 from lattice_exchange.protocol.signatures import SignedDocument
-from lattice_exchange.protocol.specs import Metric, ModelSpec, Weighting
+from lattice_exchange.protocol.specs import Metric, ModelSpec, ValidationDefect, Weighting
 
 MAX_MIX_SIZE = 64
 MAX_CANDIDATE_COUNT = 10_000
@@ -81,13 +81,19 @@ class QuoteRequest(RequestBody, frozen=True):
 
 
 class QuoteLine(msgspec.Struct, frozen=True):
-    """One seller that is sold. `weight` is its share of the training loss."""
+    """One seller that is sold.
+
+    Attributes:
+        weight: Its share of the training loss.
+        reserve_cents: The part of `amount_cents` that a shortfall at delivery does not refund.
+    """
 
     seller_id: str
     commitment_id: str
     weight: float
     distance: float
     amount_cents: int
+    reserve_cents: int = 0
 
 
 class OmittedSeller(msgspec.Struct, frozen=True):
@@ -108,6 +114,7 @@ class Quote(msgspec.Struct, frozen=True, kw_only=True):
         class_gains: Recall gain by class name.
         group_gains: Metric gain by subgroup name.
         learning_curve: (row_count, gain) points of the scaling law for this mix.
+        validation_defect: The check that the validation set fails, which raises the reserve.
     """
 
     format_version: int = 1
@@ -133,6 +140,7 @@ class Quote(msgspec.Struct, frozen=True, kw_only=True):
     class_gains: dict[str, float]
     group_gains: dict[str, float]
     learning_curve: list[tuple[int, float]]
+    validation_defect: ValidationDefect | None = None
 
 
 class RankingRequest(RequestBody, frozen=True):

@@ -11,6 +11,7 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 ModelKind = Literal["logistic_regression", "mlp"]
 Metric = Literal["accuracy", "balanced_accuracy", "auroc"]
 Weighting = Literal["pooled", "optimized"]
+ValidationDefect = Literal["few_rows", "noisy_labels", "easy_rows"]
 
 MIN_HIDDEN_UNITS = 16
 MAX_HIDDEN_UNITS = 512

@@ -1,7 +1,6 @@
 """The model that stored evidence alone can deliver. It costs the sellers no further privacy."""
 
-from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from collections.abc import Sequence
 
 import numpy as np
 
@@ -14,103 +13,111 @@ from lattice_exchange.models.network import (
 )
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.calibration import Calibration
-from lattice_exchange.valuation.context import MarketContext
-from lattice_exchange.valuation.estimator import compute_consensus, gather_evidence
+from lattice_exchange.valuation.estimator import compute_consensus, gather_evidence, list_teachers
 from lattice_exchange.valuation.experts import ExpertPanel
+from lattice_exchange.valuation.gaussian import draw_gaussian_rows
 from lattice_exchange.valuation.market import Market
 from lattice_exchange.valuation.mix import Mix
-from lattice_exchange.valuation.moments import pool_moments
-from lattice_exchange.valuation.predictors import fit_surrogate
+from lattice_exchange.valuation.moments import ClassMoments, pool_moments
+from lattice_exchange.valuation.predictors import Surrogate, fit_surrogate
 from lattice_exchange.valuation.session import TaskSession
 from lattice_exchange.valuation.task import PreparedTask
-from lattice_exchange.valuation.twin import (
-    TrainingSet,
-    draw_gaussian_rows,
-    get_buyer_set,
-    train_briefly,
-)
+from lattice_exchange.valuation.twin import TrainingSet, get_buyer_set, train_briefly
 
-_BLOCK_COUNT = 8
+_BLOCK_COUNT = 4
 _BLOCK_ROW_COUNT = 16_384
-_STEP_COUNT = 3000
-# Sharper targets spend the student's capacity on the decision boundary.
-_TARGET_SHARPNESS = 1.5
+_STEP_COUNT = 2_000
+_L2_PENALTY = 5.0
+# The share of the loss that the buyer's real rows and labels carry.
 _BUYER_SHARE = 0.01
-
-
-@dataclass(frozen=True)
-class DeliverableModel:
-    """A model on `MarketContext.project` inputs, and its gain on the validation set in points."""
-
-    architecture: Architecture
-    parameters: FloatArray
-    gain: float
+# Half of the synthetic rows are this sum of a real row, whose shape no Gaussian has, and of noise.
+_REAL_ROW_FACTOR, _NOISE_FACTOR = 0.8, 0.55
 
 
 def build_deliverable_model(
-    context: MarketContext, task: PreparedTask, market: Market, seller_ids: Sequence[str]
-) -> DeliverableModel:
-    """Return the logistic surrogate, or an MLP distilled from the sellers' evidence."""
-    session = TaskSession(task)
+    session: TaskSession, market: Market, seller_ids: Sequence[str]
+) -> tuple[Architecture, FloatArray]:
+    """Return the logistic surrogate, or an MLP distilled from the sellers' evidence.
+
+    The parameters apply to `MarketContext.project` inputs.
+    """
+    task = session.task
     mix = session.estimate_mix(market, [market.profiles[key] for key in seller_ids]).mix
+    surrogate = fit_surrogate(task, mix)
+    class_count, dimension = task.train_moments.means.shape
     if task.model.kind == "logistic_regression":
-        architecture = Architecture(context.dimension, 0, context.class_count)
-        candidates = [fit_surrogate(task, mix).weights.T.ravel()]
-    else:
-        architecture = Architecture(context.dimension, task.model.hidden_units, context.class_count)
-        candidates = list(_distill_evidence(task, mix, architecture))
-    gains = [
-        session.score_votes(compute_softmax(compute_logits(p, architecture, session.panel.inputs)))
-        for p in candidates
-    ]
-    return DeliverableModel(architecture, candidates[int(np.argmax(gains))], max(gains))
-
-
-def _distill_evidence(
-    task: PreparedTask, mix: Mix, architecture: Architecture
-) -> Iterator[FloatArray]:
-    """Yield a student of the mixture, then of the consensus, trained on synthetic rows."""
+        return Architecture(dimension, 0, class_count), surrogate.weights.T.ravel()
+    architecture = Architecture(dimension, task.model.hidden_units, class_count)
     rng = np.random.default_rng(0)
-    buyer, surrogate = get_buyer_set(task), fit_surrogate(task, mix)
-    own_model = train_mlp(
+    teacher_scores = [
+        *map(task.scorer.score, _predict_teachers(task, session.panel, mix, surrogate))
+    ]
+    labelled = _label_synthetic_rows(
+        task, mix, surrogate, architecture, int(np.argmax(teacher_scores)), rng
+    )
+    row_count = len(labelled.inputs)
+    return architecture, train_briefly(
+        initialize_parameters(architecture, rng),
         architecture,
-        buyer.inputs @ task.standardization,
+        labelled,
+        get_buyer_set(task),
+        masses=((1 - _BUYER_SHARE) * row_count, _BUYER_SHARE * row_count),
+        l2_penalty=_L2_PENALTY,
+        step_count=_STEP_COUNT,
+        rng=rng,
+    )
+
+
+def compute_model_gain(
+    session: TaskSession, architecture: Architecture, parameters: FloatArray
+) -> float:
+    """Return the gain of a model on model inputs over the task's baseline, in points."""
+    logits = compute_logits(parameters, architecture, session.panel.inputs)
+    return session.score_votes(compute_softmax(logits))
+
+
+def _predict_teachers(
+    task: PreparedTask, panel: ExpertPanel, mix: Mix, surrogate: Surrogate
+) -> list[FloatArray]:
+    evidence = gather_evidence(task, panel, mix, surrogate, distance=0.0, is_final=False)
+    return list_teachers(evidence, compute_consensus(evidence, Calibration.load()))
+
+
+def _label_synthetic_rows(
+    task: PreparedTask,
+    mix: Mix,
+    surrogate: Surrogate,
+    architecture: Architecture,
+    teacher_index: int,
+    rng: np.random.Generator,
+) -> TrainingSet:
+    """Draw rows like the buyer's, where the model will be used, with the sellers' spread."""
+    buyer_inputs = get_buyer_set(task).inputs
+    buyer_model = train_mlp(
+        architecture,
+        buyer_inputs @ task.standardization,
         task.train.labels,
         l2_penalty=task.model.l2_penalty,
         rng=rng,
     )
-    # Rows are drawn like the buyer's, where the model will be used, with the sellers' spread.
     seller_weight = mix.buyer_row_count / float(surrogate.moments.counts.sum())
     moments = pool_moments([task.train_moments, surrogate.moments], [1, seller_weight])
+    blocks = [_draw_rows(moments, buyer_inputs, rng) for _ in range(_BLOCK_COUNT)]
+    targets = []
+    for rows in blocks:
+        buyer_logits = compute_logits(buyer_model, architecture, rows @ task.standardization)
+        panel = ExpertPanel(task, rows, compute_softmax(buyer_logits))
+        targets.append(_predict_teachers(task, panel, mix, surrogate)[teacher_index])
+    return TrainingSet(np.vstack(blocks), np.hstack(targets))
+
+
+def _draw_rows(
+    moments: ClassMoments, real_inputs: FloatArray, rng: np.random.Generator
+) -> FloatArray:
     shares = np.sqrt(moments.counts) / np.sqrt(moments.counts).sum()
-    blocks, targets = [], []
-    for _ in range(_BLOCK_COUNT):
-        labels = np.repeat(np.arange(len(shares)), rng.multinomial(_BLOCK_ROW_COUNT, shares))
-        normals = rng.standard_normal((len(labels), architecture.dimension), dtype=np.float32)
-        rows = draw_gaussian_rows(moments, labels, normals)
-        # Half of the rows lie near real ones, whose shape no Gaussian has.
-        rows[::2] = 0.8 * rng.choice(buyer.inputs, len(rows[::2])) + 0.55 * rng.permutation(
-            rows[::2]
-        )
-        own_logits = compute_logits(own_model, architecture, rows @ task.standardization)
-        panel = ExpertPanel(task, rows, compute_softmax(own_logits))
-        evidence = gather_evidence(task, panel, mix, surrogate, distance=0.0, is_final=False)
-        mixture = compute_softmax(_TARGET_SHARPNESS * evidence.predictions.mixture)
-        blocks.append(rows)
-        targets.append((mixture, compute_consensus(evidence, Calibration.load())))
-    parameters = initialize_parameters(architecture, rng)
-    for teacher_index in (0, 1):
-        taught = TrainingSet(
-            np.vstack(blocks), np.hstack([pair[teacher_index] for pair in targets])
-        )
-        parameters = train_briefly(
-            parameters,
-            architecture,
-            taught,
-            buyer,
-            masses=((1 - _BUYER_SHARE) * len(taught.inputs), _BUYER_SHARE * len(taught.inputs)),
-            l2_penalty=5.0,
-            step_count=_STEP_COUNT,
-            rng=rng,
-        )
-        yield parameters
+    labels = np.repeat(np.arange(len(shares)), rng.multinomial(_BLOCK_ROW_COUNT, shares))
+    normals = rng.standard_normal((len(labels), real_inputs.shape[1]), dtype=np.float32)
+    rows = draw_gaussian_rows(moments, labels, normals)
+    noise = rng.permutation(rows[::2])
+    rows[::2] = _REAL_ROW_FACTOR * rng.choice(real_inputs, len(noise)) + _NOISE_FACTOR * noise
+    return rows

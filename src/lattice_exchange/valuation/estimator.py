@@ -16,7 +16,7 @@ import numpy as np
 
 from lattice_exchange.models.metrics import Scorer
 from lattice_exchange.models.network import compute_log_softmax, compute_softmax
-from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.valuation.calibration import Calibration, Stage
 from lattice_exchange.valuation.covariates import (
     compress_points,
@@ -34,8 +34,6 @@ from lattice_exchange.valuation.task import PreparedTask
 from lattice_exchange.valuation.twin import predict_with_twins
 
 _CURVE_SHARES = (0.125, 0.25, 0.5, 1.0)
-# The points that are typically lost when a classifier is distilled into the delivered MLP.
-_DISTILLATION_LOSS = 0.7
 
 
 @dataclass(frozen=True)
@@ -82,6 +80,7 @@ class Assessment:
     row_count: float
     evidence_gain: float
     surrogate_gain: float
+    choices: IntArray
     auroc_row_accuracies: FloatArray | None
     pilot_ids: tuple[str, ...]
 
@@ -94,6 +93,7 @@ class Estimate:
         half_width: Of the 90% interval around `predicted_gain`.
         evidence_gain: The gain of the best classifier that these sellers' own evidence yields.
             No projection to size enters it.
+        choices: The class that this classifier chooses on each validation row.
         row_values: Each validation row's expected value of the metric, in [0, 1].
         row_accuracies: The probability that each validation row is classified correctly.
     """
@@ -102,6 +102,7 @@ class Estimate:
     half_width: float
     evidence_gain: float
     surrogate_gain: float
+    choices: IntArray
     row_values: FloatArray
     row_accuracies: FloatArray
     pilot_ids: tuple[str, ...]
@@ -119,10 +120,7 @@ def assess_evidence(task: PreparedTask, evidence: Evidence) -> Assessment:
     consensus = compute_consensus(evidence, Calibration.load())
     anchor = build_anchor(scorer, evidence, consensus, baseline_score)
     surrogate_gain = scorer.score(np.exp(predictions.linear)) - baseline_score
-    evidence_gain = surrogate_gain
-    if evidence.stage != "logistic":
-        teacher_score = max(anchor.score, scorer.score(np.exp(predictions.mixture)))
-        evidence_gain = teacher_score - baseline_score - _DISTILLATION_LOSS
+    teacher = max(list_teachers(evidence, consensus), key=scorer.score)
     row_accuracies = None
     if scorer.metric == "auroc":
         row_accuracies = scorer.find_correct_rows(consensus).astype(np.float16)
@@ -132,11 +130,19 @@ def assess_evidence(task: PreparedTask, evidence: Evidence) -> Assessment:
         effective_size=predictions.effective_size,
         distance=evidence.distance,
         row_count=evidence.row_count,
-        evidence_gain=evidence_gain,
+        evidence_gain=scorer.score(teacher) - baseline_score,
         surrogate_gain=surrogate_gain,
+        choices=teacher.argmax(axis=0).astype(np.uint8),
         auroc_row_accuracies=row_accuracies,
         pilot_ids=tuple(pilot.pilot_id for pilot in predictions.pilots),
     )
+
+
+def list_teachers(evidence: Evidence, consensus: FloatArray) -> list[FloatArray]:
+    """Return the probabilities of the classifiers that a delivery can reproduce."""
+    if evidence.stage == "logistic":
+        return [consensus]
+    return [consensus, np.exp(evidence.predictions.mixture)]
 
 
 def estimate_gain(
@@ -163,6 +169,7 @@ def estimate_gain(
         half_width=half_width,
         evidence_gain=assessment.evidence_gain,
         surrogate_gain=assessment.surrogate_gain,
+        choices=assessment.choices,
         row_values=row_values,
         row_accuracies=row_values if row_accuracies is None else row_accuracies,
         pilot_ids=(*assessment.pilot_ids, *law.joint_pilot_ids),

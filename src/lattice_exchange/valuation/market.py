@@ -17,6 +17,8 @@ from lattice_exchange.valuation.pilots import PilotResult
 from lattice_exchange.valuation.profile import PilotCurve, SellerProfile
 from lattice_exchange.valuation.profile_blocks import ProfileBlock, split_into_blocks
 
+_MAX_PANEL_SIZE = 8
+
 CopyPairs = frozenset[tuple[str, str]]
 """Pairs of sellers whose tables were made from the same records, each in the order of the IDs."""
 
@@ -31,12 +33,14 @@ class MarketSummary:
         reference_copy_ids: Sellers whose table was made from the public reference set.
         max_reserve_gains: The median gain on the operator's task, by model kind. That task is cut
             from public data, so no seller can raise its reserve above the median by imitating it.
+        panel_ids: By model kind, the sellers whose consensus labels a buyer's rows for the reserve.
         joint_pilots: Joint pilots, outcome audits and finished training jobs.
     """
 
     original_ids: dict[str, str]
     reference_copy_ids: frozenset[str]
     max_reserve_gains: dict[ModelKind, float]
+    panel_ids: dict[ModelKind, tuple[str, ...]]
     joint_pilots: tuple[PilotCurve, ...]
 
 
@@ -112,11 +116,15 @@ def summarize_market(
 ) -> MarketSummary:
     """Group the copies, and decode the pilots that are evidence."""
     sequences = (sequence for block in blocks for sequence in block.listing_sequences)
+    original_ids = group_clones(
+        copy_pairs, dict(zip(_list_seller_ids(blocks), sequences, strict=True))
+    )
+    reference_copy_ids = frozenset[str]().union(*(block.reference_copy_ids for block in blocks))
+    copy_ids = reference_copy_ids.union(original_ids)
     return MarketSummary(
-        original_ids=group_clones(
-            copy_pairs, dict(zip(_list_seller_ids(blocks), sequences, strict=True))
-        ),
-        reference_copy_ids=frozenset().union(*(block.reference_copy_ids for block in blocks)),
+        original_ids=original_ids,
+        reference_copy_ids=reference_copy_ids,
+        panel_ids={kind: _select_panel(blocks, kind, copy_ids) for kind in get_args(ModelKind)},
         max_reserve_gains={
             kind: statistics.median(
                 [gain for block in blocks for gain in block.operator_gains[kind]] or [0.0]
@@ -127,6 +135,20 @@ def summarize_market(
             PilotCurve.from_result(result) for result in joint_pilots if result.checkpoints
         ),
     )
+
+
+def _select_panel(
+    blocks: Sequence[ProfileBlock], kind: ModelKind, copy_ids: Set[str]
+) -> tuple[str, ...]:
+    """Return the best sellers on the operator's task, from the better half of the market."""
+    ranked = sorted(
+        (-gain, seller_id)
+        for block in blocks
+        for seller_id, gain in zip(block.seller_ids, block.operator_gains[kind], strict=True)
+        if seller_id not in copy_ids
+    )
+    panel_size = min(_MAX_PANEL_SIZE, (len(ranked) + 1) // 2)
+    return tuple(seller_id for _, seller_id in ranked[:panel_size])
 
 
 def _list_seller_ids(blocks: Sequence[ProfileBlock]) -> list[str]:

@@ -1,13 +1,14 @@
 """Which sellers of a mix are sold, and for how much."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.valuation.market import Market
 from lattice_exchange.valuation.pricing import compute_line_amounts, compute_shapley_values
 from lattice_exchange.valuation.profile import SellerProfile
+from lattice_exchange.valuation.reserve import compute_reserve_gain
 from lattice_exchange.valuation.session import TaskSession
 from lattice_exchange.valuation.types import Tariff, ValuationLine
 
@@ -69,28 +70,29 @@ def compute_shares(
 def build_offer(
     session: TaskSession,
     market: Market,
-    shares: dict[str, float],
+    shares: Mapping[str, float],
     tariff: Tariff,
     max_gain: float = math.inf,
 ) -> Offer:
     """Price the sellers in `shares` by the gain that their own evidence can deliver.
 
     Args:
-        max_gain: A further cap on the deliverable gain. It can only lower the price, so an offer
-            that a search found affordable stays so.
+        max_gain: A further cap on the gain that is priced. It can only lower the price, so an
+            offer that a search found affordable stays so.
     """
     if not shares:
         return Offer()
     entry = session.estimate_mix(market, [market.profiles[seller_id] for seller_id in shares])
     mix, estimate = entry.mix, entry.estimate
-    deliverable_gain = round_figure(min(estimate.confirmed_gain, max_gain))
-    if deliverable_gain <= 0:
+    confirmed_gain = round_figure(min(estimate.confirmed_gain, max_gain))
+    if confirmed_gain <= 0:
         return Offer()
-    priced_gain = round_figure(max(0, deliverable_gain - max(session.task.reference_gain, 0)))
+    reference_gain = max(round_figure(session.task.reference_gain), 0)
+    priced_gain = round_figure(max(confirmed_gain - reference_gain, 0))
     amounts = compute_line_amounts(
         priced_gain,
+        round_figure(compute_reserve_gain(session, market, entry, tariff.reserve_share)),
         [shares[profile.seller_id] for profile in mix.profiles],
-        [market.get_reserve_gain(p.seller_id, session.task.model.kind) for p in mix.profiles],
         tariff,
     )
     lines = tuple(
@@ -99,12 +101,11 @@ def build_offer(
             profile.commitment_id,
             float(weight),
             round_figure(session.get_distance(profile)),
-            amount_cents,
+            *amount,
         )
-        for profile, weight, amount_cents in zip(
-            mix.profiles, mix.loss_shares, amounts, strict=True
-        )
+        for profile, weight, amount in zip(mix.profiles, mix.loss_shares, amounts, strict=True)
     )
+    deliverable_gain = round_figure(estimate.evidence_gain)
     return Offer(lines, deliverable_gain, priced_gain, round_figure(estimate.surrogate_gain))
 
 

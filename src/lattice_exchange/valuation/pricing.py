@@ -3,6 +3,7 @@
 import itertools
 import math
 from collections.abc import Callable, Sequence
+from typing import NamedTuple
 
 import numpy as np
 
@@ -12,6 +13,13 @@ from lattice_exchange.valuation.types import Tariff
 _MAX_EXACT_PLAYER_COUNT = 5
 _EVALUATION_BUDGET = 96
 _MIN_ORDER_PAIR_COUNT = 2
+
+
+class LineAmount(NamedTuple):
+    """What one line costs, and the part of that which is its reserve."""
+
+    amount_cents: int
+    reserve_cents: int
 
 
 def compute_shapley_values(
@@ -55,16 +63,14 @@ def split_cents(total_cents: int, shares: Sequence[float]) -> list[int]:
 
 
 def compute_line_amounts(
-    priced_gain: float, shares: Sequence[float], operator_gains: Sequence[float], tariff: Tariff
-) -> list[int]:
-    """Split the tariff times `priced_gain` by `shares`, then raise each line to its reserve."""
-    amounts = split_cents(round(tariff.cents_per_point * priced_gain), shares)
+    priced_gain: float, reserve_gain: float, shares: Sequence[float], tariff: Tariff
+) -> list[LineAmount]:
+    """Split the tariff times the larger gain by `shares`. Each line costs at least a cent."""
+    line_count = len(shares)
+    reserve_cents = max(round(tariff.cents_per_point * reserve_gain), line_count)
+    excess_cents = max(round(tariff.cents_per_point * priced_gain) - reserve_cents, 0)
+    reserves = [1 + cents for cents in split_cents(reserve_cents - line_count, shares)]
     return [
-        max(amount, compute_reserve_cents(operator_gain, tariff))
-        for amount, operator_gain in zip(amounts, operator_gains, strict=True)
+        LineAmount(reserve + excess, reserve)
+        for reserve, excess in zip(reserves, split_cents(excess_cents, shares), strict=True)
     ]
-
-
-def compute_reserve_cents(operator_gain: float, tariff: Tariff) -> int:
-    """Return the least that a sold line costs: a share of its gain on the operator's task."""
-    return max(1, round(tariff.cents_per_point * tariff.reserve_share * round(operator_gain, 1)))

@@ -33,7 +33,7 @@ class SearchResult:
     """The chosen sellers' shares, and the points by which choosing them flatters their gain."""
 
     shares: dict[str, float]
-    optimism: float
+    selection_bias: float
 
 
 def search_mixes(

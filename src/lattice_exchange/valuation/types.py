@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
-from lattice_exchange.protocol.specs import Metric, ModelSpec, Weighting
+from lattice_exchange.protocol.specs import Metric, ModelSpec, ValidationDefect, Weighting
 
 
 @dataclass(frozen=True)
@@ -47,11 +47,12 @@ class Tariff:
 
     Attributes:
         cents_per_point: Price of one point of priced gain.
-        reserve_share: Each line costs at least this share of its gain on the operator's task.
+        reserve_share: A mix costs at least this share of its best seller's gain on the operator's
+            task. 0 turns the whole reserve off.
     """
 
     cents_per_point: int = 10_000
-    reserve_share: float = 0.25
+    reserve_share: float = 0.05
 
 
 @dataclass(frozen=True)
@@ -62,16 +63,25 @@ class ValuationRequest:
     max_seller_count: int | None = None
     budget_cents: int | None = None
 
+    @property
+    def is_search(self) -> bool:
+        """Whether the exchange chooses the mix."""
+        return self.max_seller_count is not None or self.budget_cents is not None
+
 
 @dataclass(frozen=True)
 class ValuationLine:
-    """One seller that is sold. `weight` is its share of the training loss."""
+    """One seller that is sold. `weight` is its share of the training loss.
+
+    `reserve_cents` is its part of the mix's reserve, and is included in `amount_cents`.
+    """
 
     seller_id: str
     commitment_id: str
     weight: float
     distance: float
     amount_cents: int
+    reserve_cents: int
 
 
 @dataclass(frozen=True)
@@ -102,3 +112,4 @@ class Valuation:
     class_gains: dict[int, float] = field(default_factory=dict)
     group_gains: dict[int, float] = field(default_factory=dict)
     learning_curve: tuple[tuple[int, float], ...] = ()
+    validation_defect: ValidationDefect | None = None

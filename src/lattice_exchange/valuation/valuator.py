@@ -1,24 +1,23 @@
 """From a request to a valuation: choose the mix, estimate its gain, and price it."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
+from dataclasses import replace
 
-from lattice_exchange.models.network import Architecture, compute_logits, compute_softmax
-from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.valuation.breakdown import compute_class_gains, compute_group_gains
-from lattice_exchange.valuation.context import MarketContext
+from lattice_exchange.valuation.estimator import Estimate
 from lattice_exchange.valuation.market import Market
 from lattice_exchange.valuation.nearest import select_nearest_ids
 from lattice_exchange.valuation.offers import (
-    Offer,
     build_offer,
     compute_shares,
     remove_copies,
     round_figure,
 )
 from lattice_exchange.valuation.profile import SellerProfile
-from lattice_exchange.valuation.result_cache import LocalResultCache, ResultCache
+from lattice_exchange.valuation.reserve import get_consensus_labels, get_repeated_rows
+from lattice_exchange.valuation.result_cache import ResultCache
 from lattice_exchange.valuation.search import NEAREST_COUNT, search_mixes
 from lattice_exchange.valuation.session import TaskSession
 from lattice_exchange.valuation.task import PreparedTask
@@ -28,99 +27,113 @@ ESTIMATOR_VERSION = "2"
 
 
 class Valuator:
-    """Values requests for one task, and caches the work that they share."""
+    """Values requests for one task. `session` caches the work that they share."""
 
-    def __init__(
-        self, context: MarketContext, task: PreparedTask, cache: ResultCache | None = None
-    ) -> None:
-        self._cache = cache or LocalResultCache()
-        self._task = task
-        self._session = TaskSession(task, self._cache)
+    def __init__(self, task: PreparedTask, cache: ResultCache | None = None) -> None:
+        self.session = TaskSession(task, cache)
 
-    def value(self, market: Market, request: ValuationRequest, tariff: Tariff) -> Valuation:
+    def value_request(self, market: Market, request: ValuationRequest, tariff: Tariff) -> Valuation:
         """Value the named mix, or the best mix within the request's limits.
 
         Raises:
             LatticeError: `unknown_seller`, or `numerical_failure`.
         """
-        if request.max_seller_count is None and request.budget_cents is None:
-            profiles = _get_profiles(market, request.seller_ids)
-            return self._value_named_mix(market, profiles, tariff, is_final=True)
         _require_listed(market, request.seller_ids)
-        candidates = _get_profiles(
-            market,
-            select_nearest_ids(self._task, self._cache, market, request.seller_ids, NEAREST_COUNT),
-        )
-        result = search_mixes(self._session, market, candidates, request, tariff)
-        chosen = _get_profiles(market, list(result.shares))
-        return self._build_valuation(
-            market, chosen, result.shares, tariff, optimism=result.optimism
-        )
+        if request.is_search:
+            return self._value_best_mix(market, request, tariff)
+        profiles = _get_profiles(market, request.seller_ids)
+        estimate = self.session.estimate_mix(market, profiles, is_final=True).estimate
+        return self._add_breakdown(self._value_mix(market, profiles, estimate, tariff), estimate)
 
     def rank_sellers(
         self, market: Market, seller_ids: Sequence[str], tariff: Tariff
     ) -> list[Valuation]:
         """Value each seller alone with the screening estimate, in the order of `seller_ids`."""
+        _require_listed(market, seller_ids)
         return [
-            self._value_named_mix(market, [profile], tariff, is_final=False)
+            self._value_mix(
+                market, [profile], self.session.estimate_mix(market, [profile]).estimate, tariff
+            )
             for profile in _get_profiles(market, seller_ids)
         ]
 
     def compute_distances(self, market: Market, seller_ids: Sequence[str]) -> list[float]:
         """Return each seller's distance to the validation set, rounded for release."""
         profiles = _get_profiles(market, seller_ids)
-        return [round_figure(self._session.get_distance(profile)) for profile in profiles]
+        return [round_figure(self.session.get_distance(profile)) for profile in profiles]
 
-    def score_parameters(self, architecture: Architecture, parameters: FloatArray) -> float:
-        """Return the gain of a model on model inputs over the baseline, in points."""
-        logits = compute_logits(parameters, architecture, self._session.panel.inputs)
-        return self._session.score_votes(compute_softmax(logits))
-
-    def _value_named_mix(
-        self, market: Market, profiles: list[SellerProfile], tariff: Tariff, *, is_final: bool
+    def _value_mix(
+        self, market: Market, profiles: list[SellerProfile], estimate: Estimate, tariff: Tariff
     ) -> Valuation:
-        shares = compute_shares(self._session, market, remove_copies(market, profiles)[0])
-        return self._build_valuation(market, profiles, shares, tariff, is_final=is_final)
+        """Report the `estimate` of all `profiles`, and sell those that add gain."""
+        originals, reasons = remove_copies(market, profiles)
+        shares = compute_shares(self.session, market, originals)
+        max_gain = estimate.predicted_gain if len(shares) == len(profiles) else math.inf
+        valuation = self._build_valuation(market, estimate, shares, tariff, max_gain)
+        unsold_ids = {p.seller_id for p in profiles} - {line.seller_id for line in valuation.lines}
+        excluded = tuple((key, reasons.get(key, "no_gain")) for key in sorted(unsold_ids))
+        return replace(valuation, excluded=excluded)
+
+    def _value_best_mix(
+        self, market: Market, request: ValuationRequest, tariff: Tariff
+    ) -> Valuation:
+        session = self.session
+        nearest_ids = select_nearest_ids(
+            session.task, session.cache, market, request.seller_ids, NEAREST_COUNT
+        )
+        result = search_mixes(session, market, _get_profiles(market, nearest_ids), request, tariff)
+        if not result.shares:
+            return self._build_empty_valuation()
+        profiles = _get_profiles(market, list(result.shares))
+        estimate = session.estimate_mix(market, profiles, is_final=True).estimate
+        estimate = _subtract_bias(estimate, result.selection_bias)
+        valuation = self._build_valuation(
+            market, estimate, result.shares, tariff, estimate.predicted_gain
+        )
+        return self._add_breakdown(valuation, estimate)
+
+    def _build_empty_valuation(self) -> Valuation:
+        task = self.session.task
+        return Valuation(round(task.baseline_score, 2), round_figure(task.reference_gain))
 
     def _build_valuation(
         self,
         market: Market,
-        profiles: list[SellerProfile],
-        shares: dict[str, float],
+        estimate: Estimate,
+        shares: Mapping[str, float],
         tariff: Tariff,
-        *,
-        optimism: float = 0.0,
-        is_final: bool = True,
+        max_gain: float,
     ) -> Valuation:
-        """Predict the gain of all `profiles`, and sell those that are in `shares`."""
-        task = self._task
-        baseline_score = round(task.baseline_score, 2)
-        reference_gain = round_figure(task.reference_gain)
-        if not profiles:
-            return Valuation(baseline_score=baseline_score, reference_gain=reference_gain)
-        estimate = self._session.estimate_mix(market, profiles, is_final=is_final).estimate
-        gain, half_width = estimate.predicted_gain - optimism, estimate.half_width
-        max_gain = gain if len(shares) == len(profiles) else math.inf
-        offer = build_offer(self._session, market, shares, tariff, max_gain)
-        return Valuation(
-            baseline_score=baseline_score,
+        gain, half_width = estimate.predicted_gain, estimate.half_width
+        offer = build_offer(self.session, market, shares, tariff, max_gain)
+        return replace(
+            self._build_empty_valuation(),
             predicted_gain=round_figure(gain),
             gain_interval=(round_figure(gain - half_width), round_figure(gain + half_width)),
             deliverable_gain=offer.deliverable_gain,
             priced_gain=offer.priced_gain,
             surrogate_gain=offer.surrogate_gain,
-            reference_gain=reference_gain,
             price_cents=offer.price_cents,
             lines=offer.lines,
-            excluded=_list_excluded(market, profiles, offer),
             pilot_ids=estimate.pilot_ids,
-            class_gains=compute_class_gains(task, estimate),
-            group_gains=compute_group_gains(task, estimate),
+            validation_defect=get_consensus_labels(self.session, market).defect,
+        )
+
+    def _add_breakdown(self, valuation: Valuation, estimate: Estimate) -> Valuation:
+        task, is_distinct = self.session.task, ~get_repeated_rows(self.session)
+        return replace(
+            valuation,
+            class_gains=compute_class_gains(task, estimate, is_distinct),
+            group_gains=compute_group_gains(task, estimate, is_distinct),
             learning_curve=tuple(
-                (row_count, round_figure(point_gain - optimism))
-                for row_count, point_gain in estimate.learning_curve
+                (row_count, round_figure(gain)) for row_count, gain in estimate.learning_curve
             ),
         )
+
+
+def _subtract_bias(estimate: Estimate, bias: float) -> Estimate:
+    curve = tuple((row_count, gain - bias) for row_count, gain in estimate.learning_curve)
+    return replace(estimate, predicted_gain=estimate.predicted_gain - bias, learning_curve=curve)
 
 
 def _require_listed(market: Market, seller_ids: Sequence[str]) -> None:
@@ -129,13 +142,4 @@ def _require_listed(market: Market, seller_ids: Sequence[str]) -> None:
 
 
 def _get_profiles(market: Market, seller_ids: Sequence[str]) -> list[SellerProfile]:
-    _require_listed(market, seller_ids)
     return [market.profiles[seller_id] for seller_id in seller_ids]
-
-
-def _list_excluded(
-    market: Market, profiles: list[SellerProfile], offer: Offer
-) -> tuple[tuple[str, str], ...]:
-    _, reasons = remove_copies(market, profiles)
-    unsold_ids = {p.seller_id for p in profiles} - {line.seller_id for line in offer.lines}
-    return tuple((seller_id, reasons.get(seller_id, "no_gain")) for seller_id in sorted(unsold_ids))

@@ -13,6 +13,7 @@ import pytest
 from lattice_exchange.exchange import market_services
 from lattice_exchange.exchange.audits import reports
 from lattice_exchange.exchange.audits.outcome import compute_least_expected_gain
+from lattice_exchange.exchange.errors import WorkerCrashError
 from lattice_exchange.exchange.settlement import delivery as delivery_module
 from lattice_exchange.exchange.settlement import model_building, purchases
 from lattice_exchange.exchange.settlement.fair_semaphore import FairSemaphore
@@ -108,7 +109,7 @@ async def test_model_is_delivered_after_its_seller_has_retired_and_left(market):
     payment = await market.pay([seller], task_id=task_id, **NOTHING_AT_RISK)
     account_id = build_seller_account_id(seller.seller_id)
     with pytest.raises(LatticeError, match="insufficient_funds"):
-        await market.ledger.withdraw(account_id, 1, idempotency_key="before delivery")
+        await market.ledger.record_withdrawal(account_id, 1, idempotency_key="before delivery")
     with pytest.raises(LatticeError, match="not delivered"):
         await market.services[0].delivery_reader.export_model(payment)
     await seller.request(messages.Retire(seller.commitment_id))
@@ -119,12 +120,15 @@ async def test_model_is_delivered_after_its_seller_has_retired_and_left(market):
 
     assert (delivery.model_source, delivery.refunded_cents) == ("surrogate", 0)
     assert estimator.score(FEATURES, LABELS) > 0.65
-    await market.ledger.withdraw(account_id, LINE_CENTS, idempotency_key="after delivery")
+    assert (await market.nodes[0].tasks.get_task(BUYER_ID, task_id)).expires_at is None
+    await market.ledger.record_withdrawal(account_id, LINE_CENTS, idempotency_key="after delivery")
 
 
 @run_with_market()
 async def test_undelivered_gain_is_refunded_by_a_balanced_entry(market):
-    await market.nodes[0].directory.update_settings(SettingsUpdate(reserve_share=0.0))
+    # The quote's own reserve applies, whatever the tariff is at delivery.
+    raised_tariff = SettingsUpdate(cents_per_point=10**6, reserve_share=1.0)
+    await market.nodes[0].directory.update_settings(raised_tariff)
     seller, task_id = await market.add_listed_seller(), await create_task(market)
     gains = dict.fromkeys(
         ["predicted_gain", "deliverable_gain", "priced_gain", "surrogate_gain"], 100.0
@@ -139,7 +143,7 @@ async def test_undelivered_gain_is_refunded_by_a_balanced_entry(market):
     buyer = await market.ledger.get_account(build_buyer_account_id(BUYER_ID))
     account = await market.ledger.get_account(build_seller_account_id(seller.seller_id))
     assert buyer.available_cents == DEPOSIT_CENTS - kept_cents
-    assert (account.available_cents, account.locked_cents) == (kept_cents, 0)
+    assert (account.available_cents, account.pending_cents) == (kept_cents, 0)
 
 
 @run_with_market()
@@ -165,7 +169,7 @@ async def test_repeated_build_failure_is_final_and_refunds_the_whole_payment(mar
     buyer = await market.ledger.get_account(build_buyer_account_id(BUYER_ID))
     account = await market.ledger.get_account(build_seller_account_id(seller.seller_id))
     assert buyer.available_cents == DEPOSIT_CENTS
-    assert (account.available_cents, account.locked_cents) == (0, 0)
+    assert (account.available_cents, account.pending_cents) == (0, 0)
 
 
 @run_with_market()
@@ -191,9 +195,12 @@ async def test_outage_that_never_ends_becomes_a_refund(market, build_errors, mon
     assert (await wait_for_release(market, payment)).refunded_cents == LINE_CENTS
 
 
+@pytest.mark.parametrize("error", [KeyError(), WorkerCrashError("injected")], ids=repr)
 @run_with_market()
-async def test_unexpected_exception_counts_as_a_build_failure(market, build_errors, monkeypatch):
-    monkeypatch.setattr(delivery_module, "build_model", AsyncMock(side_effect=KeyError))
+async def test_exception_or_worker_crash_is_a_build_failure(
+    market, build_errors, monkeypatch, error
+):
+    monkeypatch.setattr(delivery_module, "build_model", AsyncMock(side_effect=error))
 
     payment = await market.pay([await market.add_listed_seller()])
 
@@ -389,11 +396,9 @@ def test_expected_gain_follows_the_weakest_seller_and_allows_for_a_smaller_pilot
 )
 def test_refund_is_the_undelivered_share_above_the_reserve(realized_gain, expected_refunds):
     lines = [
-        SimpleNamespace(seller_id="a", amount_cents=300),
-        SimpleNamespace(seller_id="b", amount_cents=100),
+        SimpleNamespace(seller_id="a", amount_cents=300, reserve_cents=0),
+        SimpleNamespace(seller_id="b", amount_cents=100, reserve_cents=40),
     ]
     quote = SimpleNamespace(deliverable_gain=6.0, priced_gain=4.0, reference_gain=2.0, lines=lines)
 
-    assert (
-        compute_refunds(quote, realized_gain, reserve_cents={"a": 0, "b": 40}) == expected_refunds
-    )
+    assert compute_refunds(quote, realized_gain) == expected_refunds

@@ -24,6 +24,7 @@ from lattice_exchange.exchange.training.runner import (
 from lattice_exchange.ledger.types import Payment
 from lattice_exchange.protocol.api_operator import AuditReport
 from lattice_exchange.protocol.api_quotes import Quote, QuoteLine
+from lattice_exchange.valuation.delivery import compute_model_gain
 from lattice_exchange.valuation.pilot_planning import (
     SOLO_WIDTH,
     get_pilot_width,
@@ -121,10 +122,9 @@ class OutcomeAuditor:
             and entry.hidden_units == result.architecture.hidden_units
         ]
         solo_results = await node.evidence.get_pilot_results(solo_pilot_ids)
-        context_file = await node.market_cache.get_context_file()
         task_file = await node.tasks.get_task_file(quote.buyer_id, quote.task_id)
         curve, *solo_curves = await node.workers.run(
-            _score_pilots, context_file, task_file, [result, *solo_results]
+            _score_pilots, task_file, [result, *solo_results]
         )
         least_gain = compute_least_expected_gain(solo_curves, effective_size=curve[-1][0])
         # Sellers read their audit reports, so the reason has no figure from the buyer's task.
@@ -155,16 +155,14 @@ class OutcomeAuditor:
         )
 
 
-def _score_pilots(
-    context_file: FilePath, task_file: FilePath, results: list[PilotResult]
-) -> list[LearningCurve]:
-    valuator = worker_state.load_valuator(context_file, task_file)
+def _score_pilots(task_file: FilePath, results: list[PilotResult]) -> list[LearningCurve]:
+    session = worker_state.load_valuator(task_file).session
     return [
         [
             (
                 checkpoint.effective_size,
-                valuator.score_parameters(
-                    result.architecture, decode_parameters(checkpoint.parameters)
+                compute_model_gain(
+                    session, result.architecture, decode_parameters(checkpoint.parameters)
                 ),
             )
             for checkpoint in result.checkpoints

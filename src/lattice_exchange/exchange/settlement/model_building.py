@@ -10,10 +10,11 @@ from lattice_exchange.exchange.evidence import PilotEntry
 from lattice_exchange.exchange.node_context import NodeContext
 from lattice_exchange.exchange.settlement.model_selection import select_model
 from lattice_exchange.exchange.settlement.purchases import DeliveryResult, PurchasedModel
+from lattice_exchange.exchange.settlement.refunds import compute_refunds
 from lattice_exchange.exchange.training.runner import PilotJob, build_candidate
 from lattice_exchange.protocol.api_quotes import Quote
+from lattice_exchange.valuation.offers import round_figure
 from lattice_exchange.valuation.pilot_planning import get_pilot_width, plan_training_job
-from lattice_exchange.valuation.types import Tariff
 
 # A job spends privacy that the sellers never get back, so it must have this many points to gain.
 _MIN_JOB_HEADROOM = 0.5
@@ -52,11 +53,10 @@ async def build_model(node: NodeContext, quote: Quote) -> tuple[DeliveryResult, 
     commitment_ids = {line.seller_id: line.commitment_id for line in quote.lines}
     snapshot = await node.market_cache.get_purchase_snapshot(commitment_ids)
     task_file = await node.tasks.get_task_file(quote.buyer_id, quote.task_id)
-    settings = node.directory.settings
-    tariff = Tariff(settings.cents_per_point, settings.reserve_share)
-    return await node.workers.run(
-        select_model, snapshot.files, task_file, quote, tariff, job_results
+    source, gain, model = await node.workers.run(
+        select_model, snapshot.files, task_file, list(commitment_ids), job_results
     )
+    return DeliveryResult(source, round_figure(gain), compute_refunds(quote, gain)), model
 
 
 async def _list_finished_jobs(node: NodeContext, quote: Quote) -> tuple[int, list[PilotEntry]]:

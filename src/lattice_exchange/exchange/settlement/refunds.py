@@ -1,7 +1,5 @@
 """The refund for gain that was priced and not delivered."""
 
-from collections.abc import Mapping
-
 from lattice_exchange.protocol.api_quotes import Quote
 
 # Quoted gains are rounded to a tenth of a point.
@@ -16,13 +14,11 @@ def compute_paid_gain(quote: Quote) -> float:
     return min(quote.deliverable_gain, quote.priced_gain + max(quote.reference_gain, 0.0))
 
 
-def compute_refunds(
-    quote: Quote, realized_gain: float, reserve_cents: Mapping[str, int]
-) -> dict[str, int]:
+def compute_refunds(quote: Quote, realized_gain: float) -> dict[str, int]:
     """Return the cents that each seller gives back: its amount times the undelivered share.
 
-    A seller keeps its reserve. Otherwise a buyer could get a model for nothing, by quoting it on a
-    validation set so noisy that the delivered gain misses the quoted one by chance.
+    A seller keeps its quoted reserve. Otherwise a buyer could get a model for nothing, by quoting
+    it on a validation set so noisy that the delivered gain misses the quoted one by chance.
     """
     shortfall = compute_paid_gain(quote) - realized_gain
     if shortfall <= _TOLERANCE_POINTS:
@@ -30,8 +26,7 @@ def compute_refunds(
     share = shortfall / max(quote.priced_gain, shortfall)
     return {
         line.seller_id: min(
-            round(share * line.amount_cents),
-            max(line.amount_cents - reserve_cents[line.seller_id], 0),
+            round(share * line.amount_cents), line.amount_cents - line.reserve_cents
         )
         for line in quote.lines
     }
