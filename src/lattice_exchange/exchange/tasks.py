@@ -23,6 +23,7 @@ from lattice_exchange.exchange.task_store import (
     is_expired,
 )
 from lattice_exchange.exchange.worker_pool import WorkerPool
+from lattice_exchange.ledger.reader import LedgerReader
 from lattice_exchange.protocol.api import Page
 from lattice_exchange.protocol.api_quotes import Task, TaskRequest, derive_task_id
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
@@ -55,7 +56,7 @@ class TaskService:
     ) -> None:
         self._lifetime_seconds = config.task_lifetime_seconds
         self._task_store = TaskStore(store, config.market.hold_seconds)
-        self._quota = TaskQuota(store, directory)
+        self._quota = TaskQuota(store, directory, LedgerReader(store))
         self._directory = directory
         self._schemas = schemas
         self._market_cache = market_cache
