@@ -163,7 +163,9 @@ def test_a_search_prefers_near_sellers_and_obeys_its_limits(market, task):
 
 def test_a_valuation_does_not_depend_on_earlier_requests(market, task):
     valuator = Valuator(task)
-    valuator.value_request(market, ValuationRequest(tuple(market.profiles), max_seller_count=3), TARIFF)
+    valuator.value_request(
+        market, ValuationRequest(tuple(market.profiles), max_seller_count=3), TARIFF
+    )
 
     valuation = valuator.value_request(market, ValuationRequest(("shifted", "good")), TARIFF)
 
