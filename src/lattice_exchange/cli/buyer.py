@@ -1,6 +1,5 @@
 """`lattice buyer`: tasks, quotes, payments and models."""
 
-import sys
 from itertools import islice
 from pathlib import Path
 from typing import Annotated, Literal
@@ -14,8 +13,8 @@ from lattice_exchange.cli.connection import (
     connect_client,
     store_connection_options,
 )
-from lattice_exchange.cli.output import JsonOption, print_result, show_progress
-from lattice_exchange.client import Client, Quote, verify_quote, verify_receipt, write_statement_csv
+from lattice_exchange.cli.output import JsonOption, print_result, print_statement, show_progress
+from lattice_exchange.client import Client, Quote, verify_quote, verify_receipt
 from lattice_exchange.protocol.api_quotes import Ranking
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.signatures import SignedDocument
@@ -211,11 +210,7 @@ def show_account(context: typer.Context, as_json: JsonOption = False) -> None:
 @app.command("statement")
 def export_statement(context: typer.Context, as_json: JsonOption = False) -> None:
     """Print every debit and credit as CSV, newest first."""
-    entries = connect_client(context, Client).iterate_statement()
-    if as_json:
-        print_result(list(entries), as_json=True)
-    else:
-        write_statement_csv(entries, sys.stdout)
+    print_statement(connect_client(context, Client).iterate_statement(), as_json=as_json)
 
 
 @app.command("history")

@@ -13,7 +13,7 @@ from lattice_exchange.cli.connection import (
     connect_client,
     store_connection_options,
 )
-from lattice_exchange.cli.output import JsonOption, print_result, show_progress
+from lattice_exchange.cli.output import JsonOption, print_result, print_statement, show_progress
 from lattice_exchange.client import OperatorClient
 from lattice_exchange.protocol.api_operator import PartyStatus, SettingsUpdate
 
@@ -150,6 +150,14 @@ def record_withdrawal(
 def show_account(context: typer.Context, party_id: str, as_json: JsonOption = False) -> None:
     """Show the balance of a buyer or seller."""
     print_result(connect_client(context, OperatorClient).get_account(party_id), as_json=as_json)
+
+
+@app.command("statement")
+def export_statement(context: typer.Context, party_id: str, as_json: JsonOption = False) -> None:
+    """Print every debit and credit of a buyer or seller as CSV, newest first."""
+    print_statement(
+        connect_client(context, OperatorClient).iterate_statement(party_id), as_json=as_json
+    )
 
 
 @app.command("settings")

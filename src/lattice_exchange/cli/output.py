@@ -15,8 +15,9 @@ from rich.console import Console
 from rich.progress import BarColumn, Progress, TaskProgressColumn, TextColumn, TimeElapsedColumn
 from rich.table import Table
 
+from lattice_exchange.protocol.api_payments import StatementEntry
 from lattice_exchange.protocol.errors import LatticeError
-from lattice_exchange.protocol.formatting import format_time
+from lattice_exchange.protocol.formatting import format_time, write_statement_csv
 
 JsonOption = Annotated[bool, typer.Option("--json", help="Print the result as JSON.")]
 
@@ -125,3 +126,11 @@ def _format_value(value: object) -> str:
     if isinstance(value, list | tuple):
         return ", ".join(map(_format_value, value))
     return str(value)
+
+
+def print_statement(entries: Iterable[StatementEntry], *, as_json: bool) -> None:
+    """Print `entries` as CSV, or as a JSON array."""
+    if as_json:
+        print_result(list(entries), as_json=True)
+    else:
+        write_statement_csv(entries, sys.stdout)
