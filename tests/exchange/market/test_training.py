@@ -20,7 +20,7 @@ ROUND_COUNT = 8
 
 def build_job(sellers, quorum):
     participants = tuple(
-        Participant(seller.seller_id, f"table-{seller.seller_id}", 400, 0.5, 2.0, 0.1, 1.0)
+        Participant(seller.seller_id, seller.commitment_id or "table", 400, 0.5, 2.0, 0.1, 1.0)
         for seller in sellers
     )
     architecture = Architecture(DIMENSION, 0, 2)
