@@ -1,37 +1,64 @@
-"""Starts one host's share of a market that spans many machines.
+"""Runs one host's share of a market that spans many machines (docs/scaling.md).
 
-Each host runs one exchange node and every n-th seller, and drives every n-th buyer. A seller dials
-the next host's gateway, so that its traffic crosses the network. Before this runs, copy the
-market's keys and the store's client settings to every host (docs/performance.md).
+Every host runs `start` with the same host lists. A host may have any of the roles: one replica, one
+exchange node, every n-th seller, and the tables and keys of every n-th buyer. Run again with fewer
+`--node-hosts`, it stops the other nodes and reconnects the sellers to those that remain.
 """
 
 import argparse
+import asyncio
+import json
+import shutil
 import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
+from benchmarks.faults.deployment import (
+    API_PORT,
+    DATABASE_PORT,
+    GATEWAY_PORT,
+    SUPERVISOR_PORT,
+    create_shared_keys,
+)
 from lattice_exchange.client import OperatorClient
 from lattice_exchange.exchange.provisioning import MarketKeys, NodeEndpoint, provision_node
-from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.simulation.cluster import ClusterState, ProcessRecord, processes, readiness
-from lattice_exchange.simulation.cluster.configuration import provision_seller
-from lattice_exchange.simulation.cluster.options import DEFAULT_DEPOSIT_CENTS, get_core_count
-from lattice_exchange.simulation.cluster.state import write_state
+from lattice_exchange.simulation.cluster import ClusterOptions, ClusterState, processes, read_state
+from lattice_exchange.simulation.cluster.admission import admit_parties
+from lattice_exchange.simulation.cluster.configuration import (
+    REPLICA_DIRECTORY_NAME,
+    add_process,
+    provision_seller,
+)
+from lattice_exchange.simulation.cluster.options import get_core_count
+from lattice_exchange.simulation.cluster.state import STATE_FILE_NAME, write_state
 from lattice_exchange.simulation.generation import MarketSpec, SyntheticMarket
 from lattice_exchange.simulation.market_directory import MarketDirectory
-from lattice_exchange.store.config import load_store_config
+from lattice_exchange.store.replication.config import ReplicaEndpoint
+from lattice_exchange.store.replication.provisioning import (
+    initialize_replica_set,
+    provision_replica_set,
+)
 
-API_PORT = 8443
-GATEWAY_PORT = 8444
+_RETRY_SECONDS = 300.0
+_POLL_INTERVAL_SECONDS = 2.0
 
 
 def parse_arguments() -> argparse.Namespace:
-    """Read the command line, which differs between hosts only in `--index`."""
+    """Read the command line, which differs between hosts only in `--host`."""
     parser = argparse.ArgumentParser(description=__doc__)
-    add = parser.add_argument
-    add("--hosts", nargs="+", required=True)
-    add("--index", type=int, required=True, help="this machine's position in --hosts")
-    add("--keys", type=Path, required=True, help="directory of the market's keys")
-    add("--store", type=Path, required=True, help="TOML file of the store's client settings")
+    commands = parser.add_subparsers(dest="command", required=True)
+    keys = commands.add_parser("keys", help="create the keys that every host needs a copy of")
+    keys.add_argument("--keys", type=Path, required=True)
+    wait = commands.add_parser("wait", help="wait until all sellers are quotable and piloted")
+    wait.add_argument("--state", type=Path, required=True)
+    wait.add_argument("--timeout-seconds", type=float, default=600)
+    add = commands.add_parser("start", help="start or reconfigure this host").add_argument
+    add("--host", required=True, help="this machine's name in the lists")
+    for role in ("replica", "node", "seller", "buyer"):
+        add(f"--{role}-hosts", nargs="+", required=True)
+    add("--keys", type=Path, required=True)
     add("--market", type=Path, required=True, help="receives this host's tables")
     add("--state", type=Path, required=True, help="receives this host's cluster.json")
     add("--sellers", type=int, default=4_000)
@@ -40,108 +67,148 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def write_market_share(arguments: argparse.Namespace) -> MarketDirectory:
+def select_indices(host: str, hosts: list[str], count: int) -> range:
+    """Return the indices, of `count` parties spread over `hosts`, that belong to `host`."""
+    return range(hosts.index(host), count, len(hosts)) if host in hosts else range(0)
+
+
+def write_market_share(arguments: argparse.Namespace, directory: MarketDirectory) -> None:
     """Generate the reference set and this host's sellers and buyers."""
-    market = SyntheticMarket(
-        MarketSpec(
-            seller_count=arguments.sellers,
-            min_seller_rows=arguments.seller_rows,
-            max_seller_rows=arguments.seller_rows,
-            buyer_count=arguments.buyers,
-        )
+    spec = MarketSpec(
+        seller_count=arguments.sellers,
+        min_seller_rows=arguments.seller_rows,
+        max_seller_rows=arguments.seller_rows,
+        buyer_count=arguments.buyers,
     )
-    directory = MarketDirectory(arguments.market.resolve())
+    market = SyntheticMarket(spec)
     market.write_reference(directory)
-    for index in range(arguments.index, arguments.sellers, len(arguments.hosts)):
-        market.write_seller(directory, index)
-    for index in range(arguments.index, arguments.buyers, len(arguments.hosts)):
-        market.write_buyer(directory, index)
-    return directory
+    for write_party, hosts, count in (
+        (market.write_seller, arguments.seller_hosts, arguments.sellers),
+        (market.write_buyer, arguments.buyer_hosts, arguments.buyers),
+    ):
+        with ThreadPoolExecutor(get_core_count()) as pool:
+            indices = select_indices(arguments.host, hosts, count)
+            list(pool.map(partial(write_party, directory), indices))
 
 
-def configure_host(arguments: argparse.Namespace, market: MarketDirectory) -> ClusterState:
-    """Write the configuration of this host's node and sellers."""
-    keys, directory = MarketKeys.load_or_create(arguments.keys), arguments.state.resolve()
-    host = arguments.hosts[arguments.index]
-    peers = arguments.hosts[arguments.index + 1 :] + arguments.hosts[: arguments.index + 1]
+def configure_servers(arguments: argparse.Namespace) -> ClusterState:
+    """Write the configuration of this host's replica and exchange node, if it has them."""
+    directory, host = arguments.state, arguments.host
+    shutil.copytree(arguments.keys, directory)
+    keys = MarketKeys.load_or_create(directory / "keys")
+    endpoints = [
+        ReplicaEndpoint(x, DATABASE_PORT, SUPERVISOR_PORT) for x in arguments.replica_hosts
+    ]
+    files = provision_replica_set(directory / REPLICA_DIRECTORY_NAME, endpoints)
     state = ClusterState(
-        api_urls=[f"https://{host}:{API_PORT}"],
-        gateway_urls=[f"wss://{peer}:{GATEWAY_PORT}" for peer in peers],
         ca_file=str(keys.authority.certificate_file),
         operator_api_key=keys.operator_api_key,
-        replica_count=3,
+        replica_count=len(endpoints),
     )
-    node_file = provision_node(
-        directory / "exchange",
-        f"exchange-{arguments.index}",
-        NodeEndpoint(host, API_PORT, GATEWAY_PORT, listen_host=host),
-        keys,
-        load_store_config(arguments.store),
-        {"worker_count": get_core_count()},
-    )
-    state.processes.append(_build_record("exchange", node_file))
-    for seller_id in market.list_seller_ids():
-        settings = {
-            "initial_data_file": str(market.get_seller_path(seller_id)),
-            "enrollment_lock_directory": str(directory / "enrollment-locks"),
-            "max_concurrent_enrollments": get_core_count(),
-        }
-        seller_file = provision_seller(
-            directory / seller_id, seller_id, state.gateway_urls, keys, settings
+    if host in arguments.replica_hosts:
+        index = arguments.replica_hosts.index(host)
+        config_file = files.replica_config_files[index]
+        add_process(state, "replica", "replica", config_file, files.data_directories[index])
+    if host in arguments.node_hosts:
+        node_id = f"exchange-{arguments.node_hosts.index(host)}"
+        config_file = provision_node(
+            directory / "exchange",
+            node_id,
+            NodeEndpoint(host, API_PORT, GATEWAY_PORT, listen_host=host),
+            keys,
+            files.store_config,
+            {"worker_count": get_core_count()},
         )
-        state.processes.append(_build_record("seller", seller_file))
+        add_process(state, "exchange", node_id, config_file, config_file.with_name("data"))
     return state
 
 
-def admit_parties(state: ClusterState, market: MarketDirectory, is_first_host: bool) -> None:
-    """Admit this host's parties, once the first host has published the schema."""
-    with OperatorClient(
-        state.api_urls, api_key=state.operator_api_key, ca_file=state.ca_file, retry_seconds=300.0
-    ) as operator:
-        if is_first_host:
-            operator.publish_schema(market.reference_path)
-        while not _has_schema(operator):
-            time.sleep(1)
-        for buyer_id in market.list_buyer_ids():
-            state.buyer_api_keys[buyer_id] = operator.admit_party(buyer_id, "buyer").api_key
-            operator.record_deposit(buyer_id, DEFAULT_DEPOSIT_CENTS, idempotency_key="initial")
-        for seller_id in market.list_seller_ids():
-            state.seller_api_keys[seller_id] = operator.admit_party(seller_id, "seller").api_key
+def configure_sellers(
+    arguments: argparse.Namespace, state: ClusterState, market: MarketDirectory
+) -> None:
+    """Spread this host's sellers over the other hosts' gateways, so that they use the network."""
+    keys = MarketKeys.load_or_create(arguments.state / "keys")
+    hosts = [host for host in arguments.node_hosts if host != arguments.host] or [arguments.host]
+    urls = [f"wss://{host}:{GATEWAY_PORT}" for host in hosts]
+    state.processes = [record for record in state.processes if record.role != "seller"]
+    for index, seller_id in enumerate(market.list_seller_ids()):
+        settings = {
+            "initial_data_file": str(market.get_seller_path(seller_id)),
+            "enrollment_lock_directory": str(arguments.state / "enrollment-locks"),
+            "max_concurrent_enrollments": get_core_count(),
+        }
+        offset = (index + arguments.seller_hosts.index(arguments.host)) % len(urls)
+        directory = arguments.state / "sellers" / seller_id
+        gateway_urls = urls[offset:] + urls[:offset]
+        config_file = provision_seller(directory, seller_id, gateway_urls, keys, settings)
+        add_process(state, "seller", seller_id, config_file, directory / "data")
 
 
-def main() -> None:
-    """Start the processes, without waiting for the sellers to enroll."""
-    arguments = parse_arguments()
-    market = write_market_share(arguments)
-    state = configure_host(arguments, market)
+def start_host(arguments: argparse.Namespace) -> None:
+    """Start this host's processes, without waiting for its sellers to enroll."""
+    arguments.state, market = arguments.state.resolve(), MarketDirectory(arguments.market.resolve())
+    is_first_run = not (arguments.state / STATE_FILE_NAME).exists()
+    state = configure_servers(arguments) if is_first_run else read_state(arguments.state)
+    state.api_urls = [f"https://{host}:{API_PORT}" for host in arguments.node_hosts]
+    if arguments.host not in arguments.node_hosts:
+        processes.stop_processes(state.list_processes("exchange"))
+        state.processes = [record for record in state.processes if record.role != "exchange"]
+    processes.stop_processes(state.list_processes("seller"))
     try:
-        processes.start_process(state.list_processes("exchange")[0], None, {})
-        readiness.wait_for_nodes(state)
-        admit_parties(state, market, is_first_host=arguments.index == 0)
-        for record in state.list_processes("seller"):
-            processes.start_process(record, None, {})
+        _start_missing_processes(state)
+        if is_first_run:
+            if arguments.host == arguments.replica_hosts[0]:
+                asyncio.run(initialize_replica_set(arguments.state / REPLICA_DIRECTORY_NAME))
+            write_market_share(arguments, market)
+            # Admissions are totally ordered, so a single node takes them without conflicts.
+            with _connect_to_node(state, state.api_urls[0]) as operator:
+                admit_parties(operator, market, state, ClusterOptions())
+        configure_sellers(arguments, state, market)
+        _start_missing_processes(state)
     finally:
-        state.api_urls = [f"https://{host}:{API_PORT}" for host in arguments.hosts]
         write_state(arguments.state, state)
 
 
-def _has_schema(operator: OperatorClient) -> bool:
-    try:
-        operator.get_schema()
-    except LatticeError as error:
-        if error.code is not ErrorCode.NOT_FOUND:
-            raise
-        return False
-    return True
+def wait_for_sellers(state: ClusterState, timeout_seconds: float) -> bool:
+    """Print the first node's count of sellers by state. Return whether all became ready in time."""
+    deadline = time.monotonic() + timeout_seconds
+    with _connect_to_node(state, state.api_urls[0]) as operator:
+        while True:
+            status = operator.get_cluster_status()
+            counts = Counter(
+                "ready" if seller.quotable and not seller.pending_pilot_count else seller.state
+                for seller in status.sellers
+            )
+            is_ready = counts.keys() <= {"ready", "rejected"}
+            is_ready &= not status.pending_joint_pilot_count
+            if is_ready or time.monotonic() > deadline:
+                pilot_count = sum(seller.completed_pilot_count for seller in status.sellers)
+                joint_count = status.pending_joint_pilot_count
+                print(json.dumps({**counts, "solo_pilots": pilot_count, "joint_due": joint_count}))
+                return is_ready
+            time.sleep(_POLL_INTERVAL_SECONDS)
 
 
-def _build_record(role: str, config_file: Path) -> ProcessRecord:
-    return ProcessRecord(
-        role=role,
-        id=config_file.parent.name,
-        data_directory=str(config_file.with_name("data")),
-        config_file=str(config_file),
-        log_file=str(config_file.with_name("process.log")),
+def main() -> None:
+    """Run one command."""
+    arguments = parse_arguments()
+    if arguments.command == "keys":
+        create_shared_keys(arguments.keys)
+    elif arguments.command == "start":
+        start_host(arguments)
+    elif not wait_for_sellers(read_state(arguments.state), arguments.timeout_seconds):
+        raise SystemExit(1)
+
+
+def _start_missing_processes(state: ClusterState) -> None:
+    for record in state.processes:
+        if not processes.is_running(record):
+            processes.start_process(record, None, {})
+
+
+def _connect_to_node(state: ClusterState, api_url: str) -> OperatorClient:
+    return OperatorClient(
+        api_url, api_key=state.operator_api_key, ca_file=state.ca_file, retry_seconds=_RETRY_SECONDS
     )
 
 
