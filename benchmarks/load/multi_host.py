@@ -130,7 +130,6 @@ def configure_sellers(
     keys = MarketKeys.load_or_create(arguments.state / "keys")
     hosts = [host for host in arguments.node_hosts if host != arguments.host] or [arguments.host]
     urls = [f"wss://{host}:{GATEWAY_PORT}" for host in hosts]
-    state.processes = [record for record in state.processes if record.role != "seller"]
     for index, seller_id in enumerate(market.list_seller_ids()):
         settings = {
             "initial_data_file": str(market.get_seller_path(seller_id)),
@@ -150,10 +149,9 @@ def start_host(arguments: argparse.Namespace) -> None:
     is_first_run = not (arguments.state / STATE_FILE_NAME).exists()
     state = configure_servers(arguments) if is_first_run else read_state(arguments.state)
     state.api_urls = [f"https://{host}:{API_PORT}" for host in arguments.node_hosts]
+    _remove_processes(state, "seller")
     if arguments.host not in arguments.node_hosts:
-        processes.stop_processes(state.list_processes("exchange"))
-        state.processes = [record for record in state.processes if record.role != "exchange"]
-    processes.stop_processes(state.list_processes("seller"))
+        _remove_processes(state, "exchange")
     try:
         _start_missing_processes(state)
         if is_first_run:
@@ -198,6 +196,11 @@ def main() -> None:
         start_host(arguments)
     elif not wait_for_sellers(read_state(arguments.state), arguments.timeout_seconds):
         raise SystemExit(1)
+
+
+def _remove_processes(state: ClusterState, role: str) -> None:
+    processes.stop_processes(state.list_processes(role))
+    state.processes = [record for record in state.processes if record.role != role]
 
 
 def _start_missing_processes(state: ClusterState) -> None:
