@@ -4,7 +4,8 @@ import json
 
 import pytest
 
-from lattice_exchange.seller.config import load_config
+from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.seller.config import load_config, write_config
 from tests.seller.harness import write_records
 from tests.support.cli import run_lattice, run_lattice_json
 
@@ -30,6 +31,17 @@ def test_relative_paths_start_at_the_configuration_file(config_file, tmp_path):
     assert config.checkpoint_file is None
 
 
+def test_written_configuration_has_a_version_and_another_one_is_refused(config_file):
+    config = load_config(config_file)
+
+    write_config(config_file, config)
+
+    assert load_config(config_file) == config
+    config_file.write_text(config_file.read_text().replace("version = 1", "version = 2"))
+    with pytest.raises(LatticeError, match="unsupported_version"):
+        load_config(config_file)
+
+
 def test_commit_is_queued_for_a_stopped_node(config_file, tmp_path):
     records_file = write_records(tmp_path / "records.npz", 500, seed=1)
     run_lattice("seller", "add", records_file, "--config", config_file)
@@ -51,6 +63,7 @@ def test_commit_is_queued_for_a_stopped_node(config_file, tmp_path):
         ("add missing.npz --max-records-per-patient 0", "invalid_request"),
         ("erase", "invalid_request"),
         ("erase --batch 3", "not_found"),
+        ("erase --patient P-1", "not_found"),
         ("commit", "empty_dataset"),
         ("reissue", "not_found"),
     ],

@@ -1,13 +1,17 @@
 """One round has the sensitivity and the noise that its session paid for."""
 
+import os
+
 import numpy as np
 import pytest
 
 from lattice_exchange.models.network import Architecture
 from lattice_exchange.protocol.seller_messages import MAX_MAGNITUDE
+from lattice_exchange.seller import trainer as trainer_module
 from lattice_exchange.seller.documents import TrainingSession
 from lattice_exchange.seller.ingestion import SourceFile, ingest_file
-from lattice_exchange.seller.record_store import RecordStore
+from lattice_exchange.seller.record_store import NO_LABEL, RecordStore
+from lattice_exchange.seller.subnormals import IS_FLUSH_SUPPORTED
 from lattice_exchange.seller.trainer import Trainer
 from tests.seller.harness import (
     CLASS_COUNT,
@@ -60,3 +64,43 @@ def test_update_has_the_stated_noise_and_no_low_bits(state, tmp_path):
 
     assert np.std(first - second) / np.sqrt(2) == pytest.approx(6.0, rel=0.03)
     np.testing.assert_array_equal(first % 0.5, 0)
+
+
+def build_trainer(state, batch_ids, class_ids=(0, 1), random_bytes=os.urandom, **settings):
+    request = build_open_request("c", **settings)
+    session = TrainingSession(request, batch_ids, class_ids, unit_count=300, rho=0.0)
+    return Trainer(session, SCHEMA, RecordStore(state, WIDTH), random_bytes)
+
+
+def test_rows_in_a_step_depend_on_the_noisy_count_only(state, tmp_path):
+    for row_count, seed in ((200, 1), (201, 2)):
+        ingest_file(state, SourceFile(write_records(tmp_path / "table.npz", row_count, seed)))
+    selections = [((1,), (0, 1)), ((2,), (0, 1)), ((2,), (0,))]
+
+    batches = [build_trainer(state, *ids, sampling_rate=1.0).sample_batch() for ids in selections]
+
+    assert [len(rows) for rows, _ in batches] == [725] * 3
+    assert [(labels != NO_LABEL).sum() for _, labels in batches[:2]] == [200, 201]
+    trainer = build_trainer(state, (1,), random_bytes=np.random.default_rng(0).bytes)
+    sizes = [len(trainer.sample_batch()[0]) for _ in range(2_000)]
+    assert np.mean(sizes) == pytest.approx(0.05 * 725, rel=0.02)
+
+
+def test_padding_has_no_gradient(state, tmp_path):
+    ingest_file(state, SourceFile(write_records(tmp_path / "table.npz", 200, seed=1)))
+    trainer = build_trainer(state, (1,), class_ids=(), sampling_rate=1.0, noise_multiplier=1e-9)
+
+    update = trainer.run_round(build_round_request(0))
+
+    assert np.abs(np.frombuffer(update, "<f4")).max() < 1e-8
+
+
+def test_steps_run_without_subnormal_numbers(state, tmp_path, monkeypatch):
+    ingest_file(state, SourceFile(write_records(tmp_path / "table.npz", 200, seed=1)))
+    factors = np.full((64, 64), 1e-21, np.float32)
+    monkeypatch.setattr(trainer_module, "run_private_steps", lambda *_, **__: factors @ factors)
+
+    update = build_trainer(state, (1,)).run_round(build_round_request(0))
+
+    assert any(update) != IS_FLUSH_SUPPORTED
+    assert (factors @ factors).all()

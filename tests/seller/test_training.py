@@ -107,7 +107,7 @@ def test_invalid_requests_are_refused_and_change_nothing(node, gateway, commitme
         {"learning_rates": ()},
         {"learning_rates": (0.1,) * 11},
         {"learning_rates": (math.nan,)},
-        {"weight_decay": 3.0},
+        {"weight_decay": -1.0},
     ]
     requests = [build_open_request(commitment_id, "other", **entry) for entry in invalid_settings]
     requests += [build_round_request(0, **entry) for entry in invalid_rounds]
@@ -120,6 +120,10 @@ def test_invalid_requests_are_refused_and_change_nothing(node, gateway, commitme
     assert gateway.request(build_open_request("0" * 64, "other")) == RefusalCode.UNKNOWN_COMMITMENT
     assert gateway.request(build_round_request(0, "other")) == RefusalCode.UNKNOWN_PILOT
     assert gateway.request(build_open_request(commitment_id)).next_round_index == 0
+    gateway.request(build_open_request(commitment_id, "short-map", input_map=bytes(6)))
+    assert gateway.request(build_round_request(0, "short-map")) == RefusalCode.INVALID_REQUEST
+    gateway.request(messages.CloseTraining("short-map"))
+    assert [entry.purpose for entry in gateway.checkpoint.spending] == ["sketch"]
     assert get_pilot_rho(node) == remaining_rho
 
 

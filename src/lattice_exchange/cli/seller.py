@@ -3,7 +3,6 @@
 import asyncio
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
-from datetime import UTC, datetime
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -18,6 +17,7 @@ from lattice_exchange.cli.output import (
 )
 from lattice_exchange.datasets.table import ColumnNames
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.formatting import format_time
 from lattice_exchange.seller import ingestion
 from lattice_exchange.seller.clinic import Clinic
 from lattice_exchange.seller.config import load_config
@@ -170,6 +170,13 @@ def erase_selected_records(
             else None,
             batch_ids=batch_ids or (),
         )
+    if report.unmatched_count:
+        raise LatticeError(
+            ErrorCode.NOT_FOUND,
+            f"erased {report.erased_count} records, but {report.unmatched_count} of the named "
+            "patients and rows match nothing that was added: check each --patient, and give "
+            "--records the same export that was added",
+        )
     print_result(report, as_json=as_json)
 
 
@@ -262,7 +269,7 @@ def show_statement(
         stored = clinic.fetch_statement(timeout_seconds)
     statement = stored.statement
     balance = {
-        "time": _format_time(stored.time),
+        "time": format_time(stored.time),
         "available_cents": statement.available_cents,
         "held_cents": statement.held_cents,
     }
@@ -293,8 +300,4 @@ def _update_policy(config_file: Path, as_json: bool, **changes: object) -> None:
 
 def _format_entry(entry: msgspec.Struct) -> dict[str, Any]:
     fields = msgspec.structs.asdict(entry)
-    return fields | {"time": _format_time(fields["time"])}
-
-
-def _format_time(unix_seconds: float) -> str:
-    return datetime.fromtimestamp(unix_seconds, UTC).isoformat(timespec="seconds")
+    return fields | {"time": format_time(fields["time"])}

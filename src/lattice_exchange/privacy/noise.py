@@ -4,10 +4,6 @@ import math
 
 import numpy as np
 from numpy.typing import NDArray
-from opendp.domains import atom_domain, vector_domain
-from opendp.measurements import make_gaussian
-from opendp.metrics import l2_distance
-from opendp.mod import enable_features
 
 
 def sample_discrete_gaussian(variance: int, count: int) -> NDArray[np.int64]:
@@ -15,6 +11,12 @@ def sample_discrete_gaussian(variance: int, count: int) -> NDArray[np.int64]:
 
     OpenDP samples with rational arithmetic on OpenSSL's generator, which cannot be seeded.
     """
+    # Loading OpenDP would be a quarter of the start-up of a worker that only audits or trains.
+    from opendp.domains import atom_domain, vector_domain
+    from opendp.measurements import make_gaussian
+    from opendp.metrics import l2_distance
+    from opendp.mod import enable_features
+
     enable_features("contrib")
     scale = math.nextafter(math.sqrt(variance), math.inf)
     mechanism = make_gaussian(vector_domain(atom_domain(T="i64")), l2_distance(T="i64"), scale)

@@ -57,8 +57,10 @@ def snap_to_grid(values: FloatArray, noise_deviation: float) -> NDArray[np.float
     """Round noisy `values` to a public grid that is fine compared with `noise_deviation`.
 
     The lowest bits of a floating-point sum of signal and noise depend on the signal (Mironov,
-    2012). Rounding is post-processing, and removes those bits.
+    2012). Rounding is post-processing, and removes those bits. Without noise there is no grid.
     """
+    if noise_deviation == 0:
+        return values.astype(np.float32)
     spacing = 2.0 ** (math.frexp(noise_deviation / _GRID_STEPS_PER_DEVIATION)[1] - 1)
     # Adding zero turns -0.0 into 0.0.
     return (np.rint(values.astype(np.float64) / spacing) * spacing + 0.0).astype(np.float32)

@@ -8,8 +8,9 @@ MIN_SKETCH_RHO = SKETCH_RHO_VALUES[-1]
 # Each enrollment takes up to 3e-8 of the reserved part of delta.
 MAX_ENROLLMENTS_PER_BATCH = 16
 
-# The cost of the noisy row count of an ingestion batch: a standard deviation of 71 units.
-ROW_COUNT_RHO = 1e-4
+# The noise and the cost of the row count of an ingestion batch: a standard deviation of 71 units.
+ROW_COUNT_VARIANCE = 5_000
+ROW_COUNT_RHO = 1 / (2 * ROW_COUNT_VARIANCE)
 
 _RHO_BY_ROW_LIMIT = ((50_000, 0.25), (200_000, 0.125), (800_000, 0.06))
 _LARGE_SELLER_RHO = 0.03

@@ -1,5 +1,7 @@
 """State transitions of commitments and training sessions, shared by the node and the clinic."""
 
+import msgspec
+
 from lattice_exchange.protocol.seller_messages import derive_reissued_id
 from lattice_exchange.seller.documents import (
     PENDING_STATES,
@@ -69,9 +71,10 @@ def abandon_enrollment(state: SellerState) -> None:
 
 
 def close_session(state: SellerState, session: TrainingSession) -> None:
-    """Refuse all further rounds of `session`, and delete its stored update and its reservation."""
+    """Refuse all further rounds of `session`, and delete its update, input map and reservation."""
     with state.transaction():
         session.is_closed, session.latest_update = True, b""
+        session.request = msgspec.structs.replace(session.request, input_map=b"")
         state.put(session, session.request.pilot_id)
         state.delete(Reservation, session.request.pilot_id)
 

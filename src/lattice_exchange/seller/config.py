@@ -7,7 +7,8 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta
 
-from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.config_files import read_config_file
+from lattice_exchange.protocol.files import write_private_file
 from lattice_exchange.protocol.seller_messages import Identifier
 from lattice_exchange.protocol.tls import TlsFiles
 
@@ -41,7 +42,7 @@ class SellerConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit
             Off by default, because a pilot sends up to 15 MB; turn it on for an outside audit
             (journal/seller-node.md).
         proxy_url: An HTTP proxy through which to reach the gateways.
-        version: The version of this format.
+        format_version: The version of this format.
     """
 
     seller_id: Identifier
@@ -56,7 +57,13 @@ class SellerConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit
     checkpoint_file: str | None = None
     keep_sent_messages: bool = False
     proxy_url: str | None = None
-    version: Annotated[int, Meta(ge=1, le=1)] = 1
+    format_version: int = 1
+
+
+def write_config(path: Path, config: SellerConfig) -> None:
+    """Write `config` as TOML, with its version and without its other default values."""
+    fields = {"format_version": config.format_version} | msgspec.to_builtins(config)
+    write_private_file(path, msgspec.toml.encode(fields))
 
 
 def load_config(path: Path) -> SellerConfig:
@@ -65,15 +72,14 @@ def load_config(path: Path) -> SellerConfig:
     Raises:
         LatticeError: The file is missing or invalid.
     """
-    try:
-        config = msgspec.toml.decode(path.read_bytes(), type=SellerConfig)
-    except (OSError, UnicodeDecodeError, msgspec.DecodeError) as error:
-        raise LatticeError(ErrorCode.INVALID_FILE, f"{path}: {error}") from None
+    config = read_config_file(path, SellerConfig)
 
     def resolve_paths(struct: msgspec.Struct, names: Iterable[str]) -> dict[str, str]:
         values = {name: getattr(struct, name) for name in names}
         return {
-            name: str(path.absolute().parent / value) for name, value in values.items() if value
+            name: str(path.absolute().parent / value)
+            for name, value in values.items()
+            if value is not None
         }
 
     tls = TlsFiles(**resolve_paths(config.tls, TlsFiles.__struct_fields__))

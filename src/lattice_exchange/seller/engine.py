@@ -4,7 +4,6 @@ Nothing here checks a budget or a policy: the node does that before it asks, and
 a result.
 """
 
-import math
 import ssl
 from pathlib import Path
 
@@ -19,7 +18,7 @@ from lattice_exchange.audit.opening import Opening, decode_opening, encode_openi
 from lattice_exchange.audit.parameters import COUNT_RHO_SHARE
 from lattice_exchange.audit.table import Table, arrange_table
 from lattice_exchange.privacy.noise import sample_discrete_gaussian
-from lattice_exchange.privacy.sketch_budget import ROW_COUNT_RHO, select_sketch_rho
+from lattice_exchange.privacy.sketch_budget import ROW_COUNT_VARIANCE, select_sketch_rho
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.files import write_private_file
 from lattice_exchange.protocol.seller_messages import (
@@ -146,5 +145,5 @@ class Engine:
     def _release_unit_count(self, batch_id: int) -> int:
         row_indices = np.flatnonzero(self.store.select_labels([batch_id]) != NO_LABEL)
         unit_count = UnitSampler(row_indices, self.store.map_metadata()).unit_count
-        noise = sample_discrete_gaussian(math.ceil(1 / (2 * ROW_COUNT_RHO)), 1)
+        noise = sample_discrete_gaussian(ROW_COUNT_VARIANCE, 1)
         return max(1, unit_count + int(noise[0]))

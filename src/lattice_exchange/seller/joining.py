@@ -22,7 +22,7 @@ from lattice_exchange.protocol.seller_messages import (
     RefusalCode,
 )
 from lattice_exchange.protocol.tls import create_anonymous_context, create_client_context
-from lattice_exchange.seller.config import SellerConfig
+from lattice_exchange.seller.config import SellerConfig, load_config, write_config
 from lattice_exchange.seller.membership import start_session
 from lattice_exchange.seller.outbox import REQUEST_TIMEOUT_SECONDS, open_outbox
 from lattice_exchange.seller.state import SellerState
@@ -64,9 +64,9 @@ def _prepare_directory(directory: Path, ca_file: Path, gateway_urls: Sequence[st
         "data_directory": str(directory / "data"),
         "tls": msgspec.to_builtins(certificates.get_tls_files(directory / "tls")),
     }
+    fields = msgspec.to_builtins(load_config(config_file)) if config_file.exists() else {}
     try:
         create_anonymous_context(ca_file)
-        fields = msgspec.toml.decode(config_file.read_bytes()) if config_file.exists() else {}
         config = msgspec.convert(defaults | fields | {"gateway_urls": gateway_urls}, SellerConfig)
     except OSError as error:
         raise LatticeError(ErrorCode.INVALID_FILE, f"ca_file {ca_file}: {error}") from None
@@ -95,7 +95,7 @@ async def _join_through(
     for old_key_file in set(key_file.parent.glob("join-*.pem")) - {new_key_file}:
         old_key_file.unlink()
     config = msgspec.structs.replace(config, seller_id=issued.seller_id)
-    write_private_file(config_file, msgspec.toml.encode(config))
+    write_config(config_file, config)
     if state.get_settings().schema_hash is None:
         async with _connect(config, state, url, create_client_context(config.tls)) as channel:
             await start_session(state, channel)

@@ -23,6 +23,7 @@ from lattice_exchange.seller.checkpoint_file import CheckpointFile
 from lattice_exchange.seller.config import SellerConfig
 from lattice_exchange.seller.enrollment import OFFER_INTERVAL_SECONDS, Enroller
 from lattice_exchange.seller.failures import WorkerError, describe_exception
+from lattice_exchange.seller.keepalive import compute_tick_delay
 from lattice_exchange.seller.listing import ListingService
 from lattice_exchange.seller.locks import lock_data_directory
 from lattice_exchange.seller.outbox import open_outbox
@@ -173,7 +174,8 @@ class SellerNode:
                 self._changes.notify()
             version = self._changes.version
             await channel.notify(heartbeat)
-            await self._changes.wait_for_change(version, min(interval_seconds, _MAX_POLL_SECONDS))
+            delay_seconds = compute_tick_delay(min(interval_seconds, _MAX_POLL_SECONDS))
+            await self._changes.wait_for_change(version, delay_seconds)
 
     async def _repeat_step(self, step: Step) -> None:
         """Run `step` after each change while connected, and retry it with backoff."""

@@ -14,7 +14,7 @@ from lattice_exchange.protocol.seller_channel import Channel, FrameKind, Socket
 from lattice_exchange.protocol.seller_messages import MAX_FRAME_BYTES, Heartbeat, Message
 from lattice_exchange.seller.config import SellerConfig
 from lattice_exchange.seller.documents import SentMessage
-from lattice_exchange.seller.keepalive import PING_INTERVAL_SECONDS, MonitoredConnection
+from lattice_exchange.seller.keepalive import MonitoredConnection
 from lattice_exchange.seller.state import SellerState
 
 REQUEST_TIMEOUT_SECONDS = 30.0
@@ -76,8 +76,7 @@ async def open_outbox(
         compression=None,
         max_size=MAX_FRAME_BYTES,
         open_timeout=_OPEN_TIMEOUT_SECONDS,
-        ping_interval=PING_INTERVAL_SECONDS,
-        ping_timeout=None,
+        ping_interval=None,
         create_connection=MonitoredConnection,
         close_timeout=1.0,
         user_agent_header=None,

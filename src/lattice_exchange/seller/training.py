@@ -60,7 +60,6 @@ class TrainingService:
             session = self._get_open_session(request.pilot_id)
             if request.round_index + 1 != session.next_round_index:
                 _validate_round(request, session)
-                self._charge_reservation(request.pilot_id)
                 await self._store_update(session, request)
             await self._replicator.confirm_spending(channel)
             # The clinic may have paused the node or erased records meanwhile.
@@ -80,15 +79,14 @@ class TrainingService:
                 self.close_session(CloseTraining(reservation.pilot_id))
 
     def _charge_reservation(self, pilot_id: str) -> None:
-        with self._state.transaction():
-            if (reservation := self._state.get(Reservation, pilot_id)) is None:
-                return
-            costs = dict.fromkeys(reservation.batch_ids, reservation.cost)
-            try:
-                self._accountant.charge_batches(costs, reservation.purpose)
-            except LatticeError:  # A new ceiling can change the order, and with it the cost.
-                raise RefusedError(RefusalCode.BUDGET_EXCEEDED) from None
-            self._state.delete(Reservation, pilot_id)
+        if (reservation := self._state.get(Reservation, pilot_id)) is None:
+            return
+        costs = dict.fromkeys(reservation.batch_ids, reservation.cost)
+        try:
+            self._accountant.charge_batches(costs, reservation.purpose)
+        except LatticeError:  # A new ceiling can change the order, and with it the cost.
+            raise RefusedError(RefusalCode.BUDGET_EXCEEDED) from None
+        self._state.delete(Reservation, pilot_id)
 
     async def _store_update(self, session: TrainingSession, request: TrainingRound) -> None:
         try:
@@ -98,8 +96,9 @@ class TrainingService:
                 raise RefusedError(RefusalCode.INVALID_REQUEST) from None
             raise
         with self._state.edit_settings() as settings:
-            # A session that was closed during the round may have lost its reservation unpaid.
+            # The clinic may have closed the session during the round.
             session = self._get_open_session(request.pilot_id)
+            self._charge_reservation(request.pilot_id)
             session.next_round_index, session.latest_update = request.round_index + 1, update
             self._state.put(session, request.pilot_id)
             settings.answered_round_count += 1
@@ -163,7 +162,5 @@ def _validate_round(request: TrainingRound, session: TrainingSession) -> None:
     if (
         request.round_index >= session.request.round_count
         or not 1 <= len(request.learning_rates) <= session.request.steps_per_round
-        # A larger decay would magnify the low bits of earlier steps past the release's rounding.
-        or max(request.learning_rates) * request.weight_decay > 1
     ):
         raise RefusedError(RefusalCode.INVALID_REQUEST)

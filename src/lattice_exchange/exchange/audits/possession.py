@@ -251,7 +251,9 @@ class PossessionAuditor:
         finally:
             progress.is_waiting_for_seller = False
         manifest = await self._node.evidence.get_manifest(challenge.commitment_id)
-        return await self._node.workers.run(_find_proof_error, manifest, challenge, answer.proof)
+        return await self._node.workers.run_urgent(
+            _find_proof_error, manifest, challenge, answer.proof
+        )
 
     async def _record_verdict(
         self, seller_id: str, pending: _PendingAudit, revision: str, failure: str | None

@@ -5,8 +5,6 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
-import msgspec
-
 from lattice_exchange.exchange.config import load_config
 from lattice_exchange.exchange.provisioning import (
     CONFIG_FILE_NAME,
@@ -15,8 +13,7 @@ from lattice_exchange.exchange.provisioning import (
     provision_node,
 )
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.protocol.files import write_private_file
-from lattice_exchange.seller.config import SellerConfig
+from lattice_exchange.seller.config import SellerConfig, write_config
 from lattice_exchange.simulation.cluster.options import (
     DEFAULT_REPLICA_COUNT,
     WORKERS_PER_NODE,
@@ -70,7 +67,7 @@ def provision_seller(
     """
     tls = keys.authority.issue_files(directory / "keys", "seller", seller_id)
     config = SellerConfig(seller_id, tuple(gateway_urls), str(directory / "data"), tls, **settings)
-    write_private_file(directory / CONFIG_FILE_NAME, msgspec.toml.encode(config))
+    write_config(directory / CONFIG_FILE_NAME, config)
     return directory / CONFIG_FILE_NAME
 
 
