@@ -33,7 +33,7 @@ class SketchEntry(msgspec.Struct, frozen=True, tag="sketch"):
 
     commitment_id: str
     row_count: int
-    format_version: int = 1
+    format_version: Literal[1] = 1
 
 
 class PilotEntry(msgspec.Struct, frozen=True, tag="pilot"):
@@ -44,7 +44,7 @@ class PilotEntry(msgspec.Struct, frozen=True, tag="pilot"):
     commitment_ids: tuple[str, ...]
     hidden_units: int
     has_checkpoints: bool
-    format_version: int = 1
+    format_version: Literal[1] = 1
 
 
 class ReissueEntry(msgspec.Struct, frozen=True, tag="reissue"):
@@ -52,7 +52,7 @@ class ReissueEntry(msgspec.Struct, frozen=True, tag="reissue"):
 
     original_id: str
     commitment_id: str
-    format_version: int = 1
+    format_version: Literal[1] = 1
 
 
 _Entry = SketchEntry | PilotEntry | ReissueEntry

@@ -26,6 +26,9 @@ from lattice_exchange.valuation.sketch import NoisyMoments
 _MIN_SIGNIFICANCE = 5.0
 # Tables that share less than about half of their records are different tables.
 _MAX_SAMPLING_RATIO = 0.5
+# The covariances of a categorical feature only repeat its means, so they may confirm nothing weaker
+# than this ratio, which 31 independent entries reach in 7 of a million pairs.
+_MAX_CONFIRMABLE_RATIO = 0.25
 # Pairs whose two largest classes disagree by this many times the expected variance are not tested.
 _MAX_CANDIDATE_RATIO = 2.0
 # Below this precision of the means, their agreement is no reason to load the covariances.
@@ -77,11 +80,10 @@ def are_copies(first: Fingerprint, second: Fingerprint) -> bool:
     )
     covariance_precision /= max(first.anisotropy, second.anisotropy) ** 2
     for (ratio,), (precision,) in _compute_mean_ratios(means):
-        shortfall = precision * (1 - ratio)
-        joint_shortfall = shortfall + covariance_precision * (1 - covariance_ratio)
-        significance = max(
-            shortfall / precision**0.5, joint_shortfall / (precision + covariance_precision) ** 0.5
-        )
+        significance = (1 - ratio) * precision**0.5
+        if ratio < _MAX_CONFIRMABLE_RATIO:
+            shortfall = precision * (1 - ratio) + covariance_precision * (1 - covariance_ratio)
+            significance = max(significance, shortfall / (precision + covariance_precision) ** 0.5)
         if _is_similar(ratio, precision) and significance > _MIN_SIGNIFICANCE:
             return True
     return False

@@ -1,0 +1,145 @@
+"""The CPU time of the work that grows with the number of sellers, in one process.
+
+A few sellers are simulated, and the others are copies with displaced class means and embeddings.
+"""
+
+import argparse
+import asyncio
+import json
+import tempfile
+import time
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import replace
+from pathlib import Path
+
+import numpy as np
+import psutil
+
+from benchmarks.cheating.clones import Population
+from lattice_exchange.datasets.transform import quantize_rows
+from lattice_exchange.exchange.cache_files import CacheDirectory, save_object
+from lattice_exchange.exchange.market_snapshots import MarketSnapshot, SnapshotBuilder
+from lattice_exchange.exchange.profile_cache import CachedProfile, Prior, ProfileInputs
+from lattice_exchange.exchange.worker_state import load_market
+from lattice_exchange.protocol.specs import ModelSpec
+from lattice_exchange.simulation.evidence import simulate_sketch
+from lattice_exchange.valuation.distance import Embedding
+from lattice_exchange.valuation.nearest import select_nearest_ids
+from lattice_exchange.valuation.prior import fit_market_prior
+from lattice_exchange.valuation.profile import SellerProfile, build_seller_profile
+from lattice_exchange.valuation.result_cache import LocalResultCache
+from lattice_exchange.valuation.search import NEAREST_COUNT
+from lattice_exchange.valuation.task import PreparedTask, prepare_task
+from lattice_exchange.valuation.types import TaskData
+
+_DISPLACEMENT_DEVIATION = 0.1
+
+
+class InlineWorkers:
+    """Runs a `WorkerPool`'s jobs in this process, and counts them by function name."""
+
+    def __init__(self) -> None:
+        self.job_counts: Counter[str] = Counter()
+
+    async def run(self, function: Callable, *arguments):
+        """Return `function(*arguments)`."""
+        self.job_counts[function.__name__] += 1
+        return function(*arguments)
+
+    run_urgent = run
+
+
+class SyntheticCache:
+    """The cache files of a market of any size, built by the node's `SnapshotBuilder`."""
+
+    def __init__(self, directory: Path, population: Population, site_count: int) -> None:
+        self._population, self._directory = population, CacheDirectory(directory)
+        self._templates = self._simulate_profiles(site_count)
+        self._prior = Prior("", *map(self._directory.allocate_file, ("context", "prior")))
+        self.workers = InlineWorkers()
+
+    def draw_profile(self, index: int) -> SellerProfile:
+        """Return a new table of the seller with `index`."""
+        profile, random = self._templates[index % len(self._templates)], self._population.random
+        means, points = profile.fingerprint.means, profile.embedding.points.copy()
+        offsets = _DISPLACEMENT_DEVIATION * random.standard_normal(means.values.shape, np.float32)
+        points[:, : offsets.shape[2]] += offsets[:, 0]
+        return replace(
+            profile,
+            seller_id=f"s{index:05d}",
+            listing_sequence=index,
+            evidence_id=random.bytes(8).hex(),
+            fingerprint=replace(
+                profile.fingerprint, means=replace(means, values=means.values + offsets)
+            ),
+            embedding=Embedding(points, np.sum(points**2, axis=1, dtype=np.float64)),
+        )
+
+    def save_profile(self, profile: SellerProfile) -> CachedProfile:
+        """Write `profile` to a cache file."""
+        file = self._directory.allocate_file("profile")
+        save_object(profile, file)
+        return CachedProfile(ProfileInputs(profile.evidence_id, (), 0, ""), file, ())
+
+    def build_snapshot(
+        self, previous: MarketSnapshot | None, profiles: dict[str, CachedProfile]
+    ) -> MarketSnapshot:
+        """Return the snapshot of `profiles`, with no joint pilots."""
+        builder = SnapshotBuilder(self.workers, self._directory)
+        return asyncio.run(builder.build_snapshot(previous, self._prior, profiles, []))
+
+    def prepare_task(self) -> PreparedTask:
+        """Return a logistic task of a new site."""
+        sample_site = self._population.draw_site()
+        data = TaskData(*sample_site(500), *sample_site(3_000), ModelSpec("logistic_regression"))
+        return prepare_task(self._population.context, data)
+
+    def _simulate_profiles(self, count: int) -> list[SellerProfile]:
+        context, sketches = self._population.context, []
+        for _ in range(count):
+            features, labels = self._population.draw_site()(20_000)
+            table = quantize_rows(context.transform.project_rows(features)), labels
+            sketches.append(simulate_sketch(table, context.class_count, self._population.random))
+        prior = fit_market_prior(context, sketches)
+        fields = {"seller_id": "", "commitment_id": "", "listing_sequence": 0, "pilots": []}
+        return [build_seller_profile(context, prior, sketch=item, **fields) for item in sketches]
+
+
+def measure_market(cache: SyntheticCache, seller_count: int) -> dict[str, float]:
+    """Return the CPU milliseconds of each step, and the descriptors that a worker holds."""
+    figures = {"sellers": seller_count}
+
+    def measure_step(name: str, function: Callable, *arguments):
+        started_at = time.process_time()
+        result = function(*arguments)
+        figures[name] = round(1e3 * (time.process_time() - started_at), 1)
+        return result
+
+    drawn = map(cache.draw_profile, range(seller_count))
+    profiles = {profile.seller_id: cache.save_profile(profile) for profile in drawn}
+    first = measure_step("summary_at_start", cache.build_snapshot, None, profiles)
+    load_market(first.files)
+    replaced = cache.draw_profile(seller_count // 2)
+    profiles = profiles | {replaced.seller_id: cache.save_profile(replaced)}
+    second = measure_step("summary_after_one_change", cache.build_snapshot, first, profiles)
+    market = measure_step("worker_loads_change", load_market, second.files)
+    search = cache.prepare_task(), LocalResultCache(), market, tuple(profiles), NEAREST_COUNT
+    for name in ("nearest_of_new_task", "nearest_of_known_task"):
+        measure_step(name, lambda: [market.profiles[key] for key in select_nearest_ids(*search)])
+    return figures | {"descriptors": psutil.Process().num_fds()}
+
+
+def main() -> None:
+    """Print one JSON line for each size."""
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--sellers", type=int, nargs="+", default=[400, 4_000])
+    seller_counts = parser.parse_args().sellers
+    with tempfile.TemporaryDirectory() as directory:
+        cache = SyntheticCache(Path(directory), Population("dermatology", seed=0), site_count=32)
+        for seller_count in seller_counts:
+            print(json.dumps(measure_market(cache, seller_count)), flush=True)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,118 @@
+"""The market cache follows changes incrementally, and a restarted node reuses its profiles."""
+
+import asyncio
+import gc
+import os
+from collections import Counter
+from pathlib import Path
+
+import msgspec
+
+from lattice_exchange.exchange.errors import WorkerCrashError
+from lattice_exchange.exchange.node_context import NodeContext
+from lattice_exchange.protocol.api_operator import PartyUpdate
+from tests.exchange.market.harness import BUYER_ID, NO_PILOTS, run_with_market, wait_until
+
+
+def count_jobs(node, crashing_name=None):
+    """Run the node's jobs in threads, and return their counts by function name."""
+    counts = Counter()
+
+    async def run_job(function, *arguments):
+        counts[function.__name__] += 1
+        if function.__name__ == crashing_name:
+            raise WorkerCrashError("3 workers exited")
+        return await asyncio.to_thread(function, *arguments)
+
+    node.workers.run = node.workers.run_urgent = run_job
+    return counts
+
+
+async def restart_cache(node):
+    """Return a new context on the directory and store of `node`, and its job counts."""
+    restarted = NodeContext(node.config, node.store)
+    counts = count_jobs(restarted)
+    await restarted.schemas.find_schema()
+    await restarted.market_cache.refresh()
+    return restarted, counts
+
+
+async def wait_for_selection(node, expected_reasons):
+    async def has_expected_reasons():
+        await node.directory.refresh()
+        await node.market_cache.refresh()
+        selection = await node.selector.select_sellers(BUYER_ID, None)
+        reasons = {seller.seller_id: seller.reason for seller in selection.omitted}
+        return reasons | dict.fromkeys(selection.available_ids) == expected_reasons
+
+    await wait_until(has_expected_reasons)
+
+
+@run_with_market()
+async def test_a_restart_rebuilds_only_a_damaged_profile_and_deletes_foreign_files(market):
+    for _ in range(3):
+        await market.add_listed_seller()
+    node = market.nodes[0]
+    profiles = (await node.market_cache.refresh()).profiles
+    damaged_path = Path(profiles["seller-1"].file)
+    os.truncate(damaged_path, 4_096)
+    (damaged_path.parent / "other-code-version").write_bytes(b"")
+
+    restarted, counts = await restart_cache(node)
+    gc.collect()
+
+    assert (counts["verify_profile"], counts["write_profile"]) == (3, 1)
+    reloaded = restarted.market_cache.snapshot.profiles
+    assert {Path(item.file) for item in reloaded.values()} == set(damaged_path.parent.iterdir())
+    assert [item.class_indices for item in reloaded.values()] == [(0, 1)] * 3
+
+
+@run_with_market()
+async def test_a_replaced_commitment_rebuilds_one_profile_and_deletes_the_old_file(market):
+    sellers = [await market.add_listed_seller() for _ in range(2)]
+    node = market.nodes[0]
+    old_path = Path((await node.market_cache.refresh()).profiles["seller-0"].file)
+    counts = count_jobs(node)
+
+    commitment_id = await sellers[0].enroll()
+    snapshot = await node.market_cache.refresh()
+    gc.collect()
+
+    assert counts["write_profile"] == 1
+    assert snapshot.profiles["seller-0"].inputs.commitment_id == commitment_id
+    assert old_path not in set(old_path.parent.iterdir())
+
+
+@run_with_market()
+async def test_a_profile_that_crashes_workers_is_omitted_and_retried(market, monkeypatch):
+    monkeypatch.setattr("lattice_exchange.exchange.profile_cache._CRASH_RETRY_DELAY_SECONDS", 0)
+    node = market.nodes[0]
+    # A fifth seller is too little growth to refit the prior, which would rebuild every profile.
+    expected = dict.fromkeys([(await market.add_listed_seller()).seller_id for _ in range(4)])
+    await node.market_cache.refresh()
+    count_jobs(node, crashing_name="write_profile")
+    await market.add_listed_seller()
+
+    await wait_for_selection(node, expected | {"seller-4": "evidence_invalid"})
+    count_jobs(node)
+    await wait_for_selection(node, expected | {"seller-4": None})
+
+
+@run_with_market()
+async def test_a_search_follows_presence_policies_and_the_operator(market):
+    node = market.nodes[0]
+    _, second, third = [await market.add_listed_seller() for _ in range(3)]
+    expected = dict.fromkeys(["seller-0", "seller-1", "seller-2"])
+    await wait_for_selection(node, expected)
+
+    await second.disconnect()
+    await wait_for_selection(node, expected | {"seller-1": "offline"})
+    await second.connect()
+    third.policy = msgspec.structs.replace(NO_PILOTS, approved_buyer_ids=("other",))
+    await wait_for_selection(node, expected | {"seller-2": "buyer_not_approved"})
+    approved = await node.selector.select_sellers("other", None, {"seller-0"})
+    assert (approved.available_ids, approved.omitted) == (("seller-1", "seller-2"), [])
+
+    third.policy = NO_PILOTS
+    await node.directory.update_party("seller-1", PartyUpdate(paused=True))
+    await wait_for_selection(node, expected | {"seller-1": "paused_by_operator"})
