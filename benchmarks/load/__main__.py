@@ -51,7 +51,9 @@ def parse_arguments() -> argparse.Namespace:
     add("--seed", type=int, default=0)
     add("--task-name", default=f"load-{time.time_ns()}", help="a repeated name reuses the tasks")
     add("--buyers", type=int, help="buyers of all hosts; this driver sends its share of each rate")
-    add("--align", type=float, default=0, help="start each period at a multiple of these seconds")
+    add(
+        "--start-at", type=float, nargs="+", help="Unix time at which all drivers start each period"
+    )
     add("--output", type=Path, help="directory for each period's raw latencies")
     return parser.parse_args()
 
@@ -96,14 +98,16 @@ async def run_period(
             await kill_server(state, client, event)
 
     before, client.transferred_bytes = await measure_resources(state, arguments.state, client), 0
-    await asyncio.sleep(arguments.align and -time.time() % arguments.align)
+    await asyncio.sleep(arguments.start_at[index] - time.time() if arguments.start_at else 0)
+    started_at = round(time.time(), 1)
     rates = compute_rates(arguments, state, index, has_flood=event == "flood")
     observations, _ = await asyncio.gather(driver.run_period(rates, seconds), kill_after_a_third())
     transferred_bytes = client.transferred_bytes
     after = await measure_resources(state, arguments.state, client)
     if arguments.output:
         np.savez(arguments.output / f"latencies-{index}.npz", **observations.latencies)
-    return summarize_period(observations, seconds, before, after, transferred_bytes)
+    summary = summarize_period(observations, seconds, before, after, transferred_bytes)
+    return summary | {"started_at": started_at}
 
 
 def compute_rates(

@@ -24,7 +24,9 @@ def merge_period(directories: list[Path], summaries: list[dict], index: int) -> 
         misses.update(summary["misses"])
         for role, milliseconds in summary["core_ms_per_quote"].items():
             core_milliseconds[role] += milliseconds * quote_count
+    start_times = [summary["started_at"] for summary in summaries]
     return {
+        "start_skew_seconds": round(max(start_times) - min(start_times), 1),
         "offered_per_hour": sum(summary["offered_per_hour"] for summary in summaries),
         "quotes_per_hour": sum(summary["quotes_per_hour"] for summary in summaries),
         "misses": misses,

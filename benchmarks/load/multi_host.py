@@ -11,8 +11,6 @@ import json
 import shutil
 import time
 from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
-from functools import partial
 from pathlib import Path
 
 from benchmarks.faults.deployment import (
@@ -41,6 +39,8 @@ from lattice_exchange.store.replication.provisioning import (
     provision_replica_set,
 )
 
+_ADMISSION_BATCH_SIZE = 6
+_REPLICA_CACHE_GIGABYTES = 2.0
 _RETRY_SECONDS = 300.0
 _POLL_INTERVAL_SECONDS = 2.0
 
@@ -72,23 +72,30 @@ def select_indices(host: str, hosts: list[str], count: int) -> range:
     return range(hosts.index(host), count, len(hosts)) if host in hosts else range(0)
 
 
-def write_market_share(arguments: argparse.Namespace, directory: MarketDirectory) -> None:
-    """Generate the reference set and this host's sellers and buyers."""
+def add_parties(
+    arguments: argparse.Namespace, state: ClusterState, market: MarketDirectory
+) -> None:
+    """Generate and admit this host's parties in batches, so that the first enroll meanwhile."""
     spec = MarketSpec(
         seller_count=arguments.sellers,
         min_seller_rows=arguments.seller_rows,
         max_seller_rows=arguments.seller_rows,
         buyer_count=arguments.buyers,
     )
-    market = SyntheticMarket(spec)
-    market.write_reference(directory)
-    for write_party, hosts, count in (
-        (market.write_seller, arguments.seller_hosts, arguments.sellers),
-        (market.write_buyer, arguments.buyer_hosts, arguments.buyers),
-    ):
-        with ThreadPoolExecutor(get_core_count()) as pool:
+    source = SyntheticMarket(spec)
+    source.write_reference(market)
+    # Admissions are totally ordered, so a single node takes them without conflicts.
+    with _connect_to_node(state, state.api_urls[0]) as operator:
+        for write_party, hosts, count in (
+            (source.write_seller, arguments.seller_hosts, arguments.sellers),
+            (source.write_buyer, arguments.buyer_hosts, arguments.buyers),
+        ):
             indices = select_indices(arguments.host, hosts, count)
-            list(pool.map(partial(write_party, directory), indices))
+            for start in range(0, len(indices), _ADMISSION_BATCH_SIZE):
+                for index in indices[start : start + _ADMISSION_BATCH_SIZE]:
+                    write_party(market, index)
+                admit_parties(operator, market, state, ClusterOptions())
+                start_sellers(arguments, state, market)
 
 
 def configure_servers(arguments: argparse.Namespace) -> ClusterState:
@@ -99,7 +106,9 @@ def configure_servers(arguments: argparse.Namespace) -> ClusterState:
     endpoints = [
         ReplicaEndpoint(x, DATABASE_PORT, SUPERVISOR_PORT) for x in arguments.replica_hosts
     ]
-    files = provision_replica_set(directory / REPLICA_DIRECTORY_NAME, endpoints)
+    files = provision_replica_set(
+        directory / REPLICA_DIRECTORY_NAME, endpoints, cache_gigabytes=_REPLICA_CACHE_GIGABYTES
+    )
     state = ClusterState(
         ca_file=str(keys.authority.certificate_file),
         operator_api_key=keys.operator_api_key,
@@ -123,14 +132,17 @@ def configure_servers(arguments: argparse.Namespace) -> ClusterState:
     return state
 
 
-def configure_sellers(
+def start_sellers(
     arguments: argparse.Namespace, state: ClusterState, market: MarketDirectory
 ) -> None:
-    """Spread this host's sellers over the other hosts' gateways, so that they use the network."""
+    """Start the sellers that `state` lacks. They dial other hosts, so as to use the network."""
     keys = MarketKeys.load_or_create(arguments.state / "keys")
     hosts = [host for host in arguments.node_hosts if host != arguments.host] or [arguments.host]
     urls = [f"wss://{host}:{GATEWAY_PORT}" for host in hosts]
+    started_ids = {record.id for record in state.processes}
     for index, seller_id in enumerate(market.list_seller_ids()):
+        if seller_id in started_ids:
+            continue
         settings = {
             "initial_data_file": str(market.get_seller_path(seller_id)),
             "enrollment_lock_directory": str(arguments.state / "enrollment-locks"),
@@ -141,6 +153,7 @@ def configure_sellers(
         gateway_urls = urls[offset:] + urls[:offset]
         config_file = provision_seller(directory, seller_id, gateway_urls, keys, settings)
         add_process(state, "seller", seller_id, config_file, directory / "data")
+    _start_missing_processes(state)
 
 
 def start_host(arguments: argparse.Namespace) -> None:
@@ -157,12 +170,8 @@ def start_host(arguments: argparse.Namespace) -> None:
         if is_first_run:
             if arguments.host == arguments.replica_hosts[0]:
                 asyncio.run(initialize_replica_set(arguments.state / REPLICA_DIRECTORY_NAME))
-            write_market_share(arguments, market)
-            # Admissions are totally ordered, so a single node takes them without conflicts.
-            with _connect_to_node(state, state.api_urls[0]) as operator:
-                admit_parties(operator, market, state, ClusterOptions())
-        configure_sellers(arguments, state, market)
-        _start_missing_processes(state)
+            add_parties(arguments, state, market)
+        start_sellers(arguments, state, market)
     finally:
         write_state(arguments.state, state)
 
