@@ -34,12 +34,13 @@ SIGNED_QUOTE = SIGNER.sign_document(
         surrogate_gain=1.0,
         reference_gain=0.5,
         price_cents=123_456,
-        lines=[QuoteLine("s1", "c" * 64, 0.9, 1.25, 123_456)],
+        lines=[QuoteLine("s1", "c" * 64, 0.9, 1.25, 123_456, 7_890)],
         omitted=[OmittedSeller("s2", "<script>")],
         pilot_ids=[],
         class_gains={},
         group_gains={},
         learning_curve=[],
+        validation_defect="few_rows",
     )
 )
 
@@ -48,7 +49,8 @@ def test_quote_text_states_negative_gain_price_and_omissions():
     text = str(verify_quote(SIGNED_QUOTE, SIGNER.public_key))
 
     assert "-1.5 points (90% interval -2.5 to +0.5)" in text
-    assert "1,234.56" in text
+    assert "1,234.56  78.90" in text
+    assert "few_rows, which raises the reserve" in text
     assert "s2: <script>" in text
 
 

@@ -11,7 +11,7 @@ from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.protocol.formatting import format_cents, format_time
 from lattice_exchange.protocol.signatures import SignedDocument, decode_document, verify_document
 
-LINE_COLUMN_NAMES = ("Seller", "Commitment", "Weight", "Distance", "Amount")
+LINE_COLUMN_NAMES = ("Seller", "Commitment", "Weight", "Distance", "Amount", "Reserve")
 
 
 class Quote(api_quotes.Quote, frozen=True, kw_only=True):
@@ -37,6 +37,7 @@ class Quote(api_quotes.Quote, frozen=True, kw_only=True):
 
     def _list_summary_fields(self) -> list[tuple[str, str]]:
         lower, upper = self.gain_interval
+        defect = self.validation_defect
         interval = f"90% interval {lower:+.1f} to {upper:+.1f}"
         return [
             ("Quote", f"{self.quote_id} ({self.status})"),
@@ -45,6 +46,7 @@ class Quote(api_quotes.Quote, frozen=True, kw_only=True):
             ("Deliverable gain", f"{self.deliverable_gain:+.1f} points"),
             ("Priced gain", f"{self.priced_gain:+.1f} points"),
             ("Price", format_cents(self.price_cents)),
+            *([("Validation set", f"{defect}, which raises the reserve")] if defect else []),
             ("Expires", format_time(self.expires_at)),
             *(("Omitted", f"{seller.seller_id}: {seller.reason}") for seller in self.omitted),
         ]
@@ -57,6 +59,7 @@ class Quote(api_quotes.Quote, frozen=True, kw_only=True):
                 f"{line.weight:.3f}",
                 f"{line.distance:.1f}",
                 format_cents(line.amount_cents),
+                format_cents(line.reserve_cents),
             )
             for line in self.lines
         ]
