@@ -298,9 +298,15 @@ async def test_interrupted_restore_blocks_ledger_and_resumes(
     with monkeypatch.context() as patch:
         patch.setattr(store, "put_many", fail_write)
         await assert_refused(restore_backup(store, tmp_path / "backup"), ErrorCode.OUTCOME_UNKNOWN)
-    deposit = Ledger(store).record_deposit(BUYER, 1, idempotency_key="early")
-    with pytest.raises(LatticeError, match="incomplete restore"):
-        await deposit
+    early_ledger = Ledger(store)
+    for call in (
+        early_ledger.record_deposit(BUYER, 1, idempotency_key="early"),
+        early_ledger.get_account(BUYER),
+        early_ledger.get_catalogue(),
+        early_ledger.list_payments(),
+    ):
+        with pytest.raises(LatticeError, match="incomplete restore"):
+            await call
 
     await restore_backup(store, tmp_path / "backup")
     assert await Ledger(store).get_account(BUYER) == Account(BUYER, 7)

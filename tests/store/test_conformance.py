@@ -13,7 +13,7 @@ from lattice_exchange.store.base import (
     RowChanges,
     StoreError,
 )
-from lattice_exchange.store.blobs import CHUNK_BYTES, delete_blob, get_blob, put_blob
+from lattice_exchange.store.blobs import CHUNK_BYTES, get_blob, put_blob
 from lattice_exchange.store.leases import LeaseManager
 
 pytestmark = pytest.mark.anyio
@@ -153,13 +153,13 @@ async def test_ledger_keys_cannot_be_written_outside_transaction(store):
 
 
 @pytest.mark.parametrize("size", [0, CHUNK_BYTES, 9 * CHUNK_BYTES + 1])
-async def test_blob_round_trip_and_deletion(store, other_store, size):
+async def test_blob_round_trip_and_purge(store, other_store, size):
     data = random.Random(size).randbytes(size)
-    await put_blob(store, "task", data)
+    await put_blob(store, "task", data, expires_at=1.0)
     assert await get_blob(other_store, "task") == data
     assert await get_blob(other_store, "task", allow_stale=True) == data
 
-    await delete_blob(store, "task")
+    await store.purge_expired(now=1.0)
     assert await get_blob(store, "task") is None
     assert await list_keys(store, "") == []
 

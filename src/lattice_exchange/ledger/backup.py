@@ -93,7 +93,7 @@ async def read_backup(path: Path) -> AsyncGenerator[Document, None]:
 async def restore_backup(store: Store, path: Path) -> VerificationReport:
     """Verify a backup and load it into an empty store, or resume its interrupted restore.
 
-    Until the end, the head row has `is_restoring`, so the ledger refuses every command.
+    Until the end, the head row has `is_restoring`, so the ledger refuses every call.
     """
     report = await verify_documents(read_backup(path))
     if report.problems:

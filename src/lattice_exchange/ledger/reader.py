@@ -32,6 +32,7 @@ class LedgerReader:
 
     def __init__(self, store: Store) -> None:
         self._store = store
+        self._is_head_checked = False
 
     async def get_head(self) -> LedgerHead:
         """Return the journal position, the pause switch and the totals."""
@@ -40,20 +41,24 @@ class LedgerReader:
 
     async def get_account(self, account_id: str) -> Account:
         """Return the balances of `account_id`, which are zero if it was never used."""
-        account = await self._store.get_object(keys.ACCOUNT_PREFIX + account_id, Account)
+        store = await self._get_checked_store()
+        account = await store.get_object(keys.ACCOUNT_PREFIX + account_id, Account)
         return account or Account(account_id)
 
     async def list_accounts(self) -> list[Account]:
         """Return every account that was ever used. The balances are not one snapshot."""
-        return [item.decode(Account) async for item in self._store.iterate(keys.ACCOUNT_PREFIX)]
+        store = await self._get_checked_store()
+        return [item.decode(Account) async for item in store.iterate(keys.ACCOUNT_PREFIX)]
 
     async def get_listing(self, seller_id: str) -> Listing | None:
         """Return the latest commitment of `seller_id`, listed or delisted."""
-        return await self._store.get_object(keys.LISTING_PREFIX + seller_id, Listing)
+        store = await self._get_checked_store()
+        return await store.get_object(keys.LISTING_PREFIX + seller_id, Listing)
 
     async def get_payment(self, payment_id: str) -> Payment | None:
         """Return a payment in its current state, or None."""
-        return await self._store.get_object(keys.PAYMENT_PREFIX + payment_id, Payment)
+        store = await self._get_checked_store()
+        return await store.get_object(keys.PAYMENT_PREFIX + payment_id, Payment)
 
     async def list_held_payments(self) -> list[Payment]:
         """Return the payments that await settlement, oldest first."""
@@ -88,6 +93,13 @@ class LedgerReader:
         entries = [msgspec.msgpack.decode(row, type=JournalEntry) for row in rows]
         return _build_page([(entry.sequence, entry) for entry in entries], limit)
 
+    async def _get_checked_store(self) -> Store:
+        """Refuse a ledger of another format version, or one whose restore is incomplete."""
+        if not self._is_head_checked:
+            await self.get_head()
+            self._is_head_checked = True
+        return self._store
+
     async def _read_log(
         self, prefix: str, row_type: type[list[tuple[int, T]]], cursor: str | None, limit: int
     ) -> Page[T]:
@@ -103,19 +115,22 @@ class LedgerReader:
     async def _scan_backwards(self, prefix: str, end_sequence: int, limit: int) -> list[bytes]:
         validate_integer("limit", limit, 1, MAX_PAGE_SIZE)
         after = keys.build_sequence_key(prefix, end_sequence)
-        documents = await self._store.scan(prefix, after=after, limit=limit + 1, reverse=True)
+        store = await self._get_checked_store()
+        documents = await store.scan(prefix, after=after, limit=limit + 1, reverse=True)
         return [document.value for document in documents]
 
     async def _read_index(self, prefix: str) -> list[Payment]:
-        payment_ids = [document.decode(str) async for document in self._store.iterate(prefix)]
+        store = await self._get_checked_store()
+        payment_ids = [document.decode(str) async for document in store.iterate(prefix)]
         payments = await self._get_payments(payment_ids)
         return sorted(payments, key=lambda payment: payment.hold_sequence)
 
     async def _get_payments(self, payment_ids: Sequence[str]) -> list[Payment]:
         payment_keys = [keys.PAYMENT_PREFIX + payment_id for payment_id in payment_ids]
         documents: dict[str, Document] = {}
+        store = await self._get_checked_store()
         for start in range(0, len(payment_keys), MAX_PAGE_SIZE):
-            documents |= await self._store.get_many(payment_keys[start : start + MAX_PAGE_SIZE])
+            documents |= await store.get_many(payment_keys[start : start + MAX_PAGE_SIZE])
         return [documents[key].decode(Payment) for key in payment_keys]
 
 

@@ -28,7 +28,7 @@ async def put_blob(
     """Store `data` at `key`. Readers see all of it or none, because the manifest is written last.
 
     Chunk keys contain the content hash, so a retry leaves no orphans and a replacement does not
-    disturb a reader. The chunks of a replaced value remain until they expire or `delete_blob`.
+    disturb a reader. The chunks of a replaced value remain until they expire.
     """
     digest = hashlib.sha256(data).hexdigest()
     offsets = range(0, max(len(data), 1), CHUNK_BYTES)
@@ -40,7 +40,7 @@ async def put_blob(
 
 
 async def get_blob(store: Store, key: str, *, allow_stale: bool = False) -> bytes | None:
-    """Return the blob at `key`, or None if it is absent or being deleted.
+    """Return the blob at `key`, or None if it is absent or being purged.
 
     With `allow_stale`, a stored value may be one that was since replaced or deleted, which suits
     immutable blobs. Absence is always confirmed by a quorum.
@@ -64,13 +64,6 @@ async def get_blob(store: Store, key: str, *, allow_stale: bool = False) -> byte
     return data
 
 
-async def delete_blob(store: Store, key: str) -> None:
-    """Remove the blob at `key` and all of its chunks."""
-    await store.delete(_build_manifest_key(key))
-    async for chunk in store.iterate(_build_chunk_prefix(key), page_size=4):
-        await store.delete(chunk.key)
-
-
 async def _get_document(store: Store, key: str, allow_stale: bool) -> Document | None:
     document = await store.get(key, allow_stale=True) if allow_stale else None
     return document or await store.get(key)
@@ -80,10 +73,5 @@ def _build_manifest_key(key: str) -> str:
     return f"blob/{key}"
 
 
-def _build_chunk_prefix(key: str) -> str:
-    # The hash keeps the chunks of "a" and "a/b" under disjoint prefixes.
-    return f"blob-chunk/{hashlib.sha256(key.encode()).hexdigest()}/"
-
-
 def _build_chunk_key(key: str, digest: str, index: int) -> str:
-    return f"{_build_chunk_prefix(key)}{digest}/{index:06d}"
+    return f"blob-chunk/{hashlib.sha256(key.encode()).hexdigest()}/{digest}/{index:06d}"

@@ -4,6 +4,7 @@ from pathlib import Path
 
 import msgspec
 
+from lattice_exchange.protocol.config_files import read_config_file
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.formats import require_format_version
 from lattice_exchange.protocol.tls import TlsFiles
@@ -49,10 +50,10 @@ StoreConfig = SqliteConfig | MongoConfig
 
 def load_store_config(path: Path) -> StoreConfig:
     """Read a TOML file of store settings, or the `store` table of an exchange node's file."""
+    table = read_config_file(path, dict[str, object])
     try:
-        table = msgspec.toml.decode(path.read_bytes())
         config: StoreConfig = msgspec.convert(table.get("store", table), StoreConfig)
-    except (OSError, msgspec.DecodeError) as error:
+    except msgspec.ValidationError as error:
         raise LatticeError(ErrorCode.INVALID_FILE, f"cannot read {path}: {error}") from error
     return config
 

@@ -5,8 +5,7 @@ from typing import Annotated
 
 import msgspec
 
-from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.protocol.formats import decode_record
+from lattice_exchange.protocol.config_files import read_config_file
 from lattice_exchange.protocol.tls import TlsFiles
 from lattice_exchange.store.mongodb_client import REPLICA_COUNT
 
@@ -61,10 +60,7 @@ class ReplicaConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 def load_replica_config(path: Path) -> ReplicaConfig:
     """Read a TOML file and make its paths absolute."""
-    try:
-        config = decode_record(path.read_bytes(), ReplicaConfig, msgspec.toml.decode)
-    except (OSError, msgspec.DecodeError) as error:
-        raise LatticeError(ErrorCode.INVALID_FILE, f"cannot read {path}: {error}") from error
+    config = read_config_file(path, ReplicaConfig)
     directory = path.absolute().parent
     return msgspec.structs.replace(
         config,

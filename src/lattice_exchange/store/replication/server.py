@@ -83,7 +83,7 @@ class MongodServer:
         """Start at the replica's own address, and wait until the server answers."""
         endpoint = self._config.endpoint
         bind_host = self._config.bind_host or endpoint.host
-        await self._launch(bind_host, endpoint.database_port, endpoint.database_address)
+        await self._launch_process(bind_host, endpoint.database_port, endpoint.database_address)
 
     async def stop(self, *, is_graceful: bool = False) -> None:
         """End the process. Killing it loses nothing, because acknowledged writes are journaled."""
@@ -116,7 +116,7 @@ class MongodServer:
             return DiskReport()
         port = _find_free_port()
         try:
-            await self._launch(_LOOPBACK_HOST, port, f"{_LOOPBACK_HOST}:{port}")
+            await self._launch_process(_LOOPBACK_HOST, port, f"{_LOOPBACK_HOST}:{port}")
             set_config = await self._read_local_document("system.replset")
             if set_config is None:
                 return DiskReport()
@@ -159,7 +159,7 @@ class MongodServer:
                     raise
             await asyncio.sleep(_POLL_SECONDS)
 
-    async def _launch(self, bind_host: str, port: int, address: str) -> None:
+    async def _launch_process(self, bind_host: str, port: int, address: str) -> None:
         await self.stop()
         self._directory.require_free_space()
         self._directory.create_database_directory()
