@@ -203,7 +203,7 @@ def test_the_delivered_model_reaches_the_deliverable_gain(market, task):
     valuation = value_sellers(market, task, "good")
 
     session = Valuator(task).session
-    gain = compute_model_gain(session, *build_deliverable_model(session, market, ["good"]))
+    gain = compute_model_gain(session, *build_deliverable_model(CONTEXT, session, market, ["good"]))
 
     assert gain == pytest.approx(valuation.deliverable_gain, abs=1 if task.model == MLP else 0.05)
 

@@ -13,6 +13,7 @@ from lattice_exchange.models.network import (
 )
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.calibration import Calibration
+from lattice_exchange.valuation.context import MarketContext
 from lattice_exchange.valuation.estimator import compute_consensus, gather_evidence, list_teachers
 from lattice_exchange.valuation.experts import ExpertPanel
 from lattice_exchange.valuation.gaussian import draw_gaussian_rows
@@ -29,13 +30,13 @@ _BLOCK_ROW_COUNT = 16_384
 _STEP_COUNT = 2_000
 _L2_PENALTY = 5.0
 # The share of the loss that the buyer's real rows and labels carry.
-_BUYER_SHARE = 0.01
+_BUYER_SHARE = 0.02
 # Half of the synthetic rows are this sum of a real row, whose shape no Gaussian has, and of noise.
-_REAL_ROW_FACTOR, _NOISE_FACTOR = 0.8, 0.55
+_REAL_ROW_FACTOR, _NOISE_FACTOR = 0.9, 0.44
 
 
 def build_deliverable_model(
-    session: TaskSession, market: Market, seller_ids: Sequence[str]
+    context: MarketContext, session: TaskSession, market: Market, seller_ids: Sequence[str]
 ) -> tuple[Architecture, FloatArray]:
     """Return the logistic surrogate, or an MLP distilled from the sellers' evidence.
 
@@ -49,12 +50,7 @@ def build_deliverable_model(
         return Architecture(dimension, 0, class_count), surrogate.weights.T.ravel()
     architecture = Architecture(dimension, task.model.hidden_units, class_count)
     rng = np.random.default_rng(0)
-    teacher_scores = [
-        *map(task.scorer.score, _predict_teachers(task, session.panel, mix, surrogate))
-    ]
-    labelled = _label_synthetic_rows(
-        task, mix, surrogate, architecture, int(np.argmax(teacher_scores)), rng
-    )
+    labelled = _label_synthetic_rows(context, session, mix, surrogate, architecture, rng)
     row_count = len(labelled.inputs)
     return architecture, train_briefly(
         initialize_parameters(architecture, rng),
@@ -77,38 +73,50 @@ def compute_model_gain(
 
 
 def _predict_teachers(
-    task: PreparedTask, panel: ExpertPanel, mix: Mix, surrogate: Surrogate
+    task: PreparedTask, panel: ExpertPanel, mix: Mix, surrogate: Surrogate, public: FloatArray
 ) -> list[FloatArray]:
     evidence = gather_evidence(task, panel, mix, surrogate, distance=0.0, is_final=False)
-    return list_teachers(evidence, compute_consensus(evidence, Calibration.load()))
+    return list_teachers(evidence, compute_consensus(evidence, Calibration.load()), public)
 
 
 def _label_synthetic_rows(
-    task: PreparedTask,
+    context: MarketContext,
+    session: TaskSession,
     mix: Mix,
     surrogate: Surrogate,
     architecture: Architecture,
-    teacher_index: int,
     rng: np.random.Generator,
 ) -> TrainingSet:
-    """Draw rows like the buyer's, where the model will be used, with the sellers' spread."""
-    buyer_inputs = get_buyer_set(task).inputs
+    """Draw rows like the buyer's, and label them by the teacher that scores best on the task."""
+    task = session.task
+    teachers = _predict_teachers(task, session.panel, mix, surrogate, task.reference_probabilities)
+    teacher_index = int(np.argmax([*map(task.scorer.score, teachers)]))
+    inputs, labels = get_buyer_set(task).inputs, task.train.labels
+    reference_inputs = context.project(context.reference_features)
+    real_inputs = np.vstack([inputs, inputs, reference_inputs])
+    if teacher_index == len(teachers) - 1:
+        inputs = np.vstack([inputs, reference_inputs])
+        labels = np.concatenate([labels, context.reference_labels])
+    # The task keeps only its models' predictions, so the one that this teacher needs is retrained.
     buyer_model = train_mlp(
         architecture,
-        buyer_inputs @ task.standardization,
-        task.train.labels,
+        inputs @ task.standardization,
+        labels,
         l2_penalty=task.model.l2_penalty,
         rng=rng,
     )
+
+    def label_rows(rows: FloatArray) -> FloatArray:
+        own = compute_softmax(
+            compute_logits(buyer_model, architecture, rows @ task.standardization)
+        )
+        panel = ExpertPanel(task, rows, own)
+        return _predict_teachers(task, panel, mix, surrogate, own)[teacher_index]
+
     seller_weight = mix.buyer_row_count / float(surrogate.moments.counts.sum())
     moments = pool_moments([task.train_moments, surrogate.moments], [1, seller_weight])
-    blocks = [_draw_rows(moments, buyer_inputs, rng) for _ in range(_BLOCK_COUNT)]
-    targets = []
-    for rows in blocks:
-        buyer_logits = compute_logits(buyer_model, architecture, rows @ task.standardization)
-        panel = ExpertPanel(task, rows, compute_softmax(buyer_logits))
-        targets.append(_predict_teachers(task, panel, mix, surrogate)[teacher_index])
-    return TrainingSet(np.vstack(blocks), np.hstack(targets))
+    blocks = [_draw_rows(moments, real_inputs, rng) for _ in range(_BLOCK_COUNT)]
+    return TrainingSet(np.vstack(blocks), np.hstack([*map(label_rows, blocks)]))
 
 
 def _draw_rows(

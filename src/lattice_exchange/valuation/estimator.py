@@ -34,6 +34,9 @@ from lattice_exchange.valuation.task import PreparedTask
 from lattice_exchange.valuation.twin import predict_with_twins
 
 _CURVE_SHARES = (0.125, 0.25, 0.5, 1.0)
+_PUBLIC_MODEL_SHARE = 0.35
+# The points that are typically lost when a teacher is distilled into the delivered MLP.
+_DISTILLATION_LOSS = 0.6
 
 
 @dataclass(frozen=True)
@@ -120,7 +123,12 @@ def assess_evidence(task: PreparedTask, evidence: Evidence) -> Assessment:
     consensus = compute_consensus(evidence, Calibration.load())
     anchor = build_anchor(scorer, evidence, consensus, baseline_score)
     surrogate_gain = scorer.score(np.exp(predictions.linear)) - baseline_score
-    teacher = max(list_teachers(evidence, consensus), key=scorer.score)
+    teacher = max(
+        list_teachers(evidence, consensus, task.reference_probabilities), key=scorer.score
+    )
+    evidence_gain = scorer.score(teacher) - baseline_score
+    if evidence.stage != "logistic":
+        evidence_gain -= _DISTILLATION_LOSS
     row_accuracies = None
     if scorer.metric == "auroc":
         row_accuracies = scorer.find_correct_rows(consensus).astype(np.float16)
@@ -130,7 +138,7 @@ def assess_evidence(task: PreparedTask, evidence: Evidence) -> Assessment:
         effective_size=predictions.effective_size,
         distance=evidence.distance,
         row_count=evidence.row_count,
-        evidence_gain=scorer.score(teacher) - baseline_score,
+        evidence_gain=evidence_gain,
         surrogate_gain=surrogate_gain,
         choices=teacher.argmax(axis=0).astype(np.uint8),
         auroc_row_accuracies=row_accuracies,
@@ -138,11 +146,18 @@ def assess_evidence(task: PreparedTask, evidence: Evidence) -> Assessment:
     )
 
 
-def list_teachers(evidence: Evidence, consensus: FloatArray) -> list[FloatArray]:
-    """Return the probabilities of the classifiers that a delivery can reproduce."""
+def list_teachers(
+    evidence: Evidence, consensus: FloatArray, public: FloatArray
+) -> list[FloatArray]:
+    """Return the probabilities of the classifiers that a delivery can reproduce.
+
+    The last averages the mixture with `public`, the buyer's model trained with the reference set.
+    That cancels part of the privacy noise of a small seller.
+    """
     if evidence.stage == "logistic":
         return [consensus]
-    return [consensus, np.exp(evidence.predictions.mixture)]
+    mixture = np.exp(evidence.predictions.mixture)
+    return [consensus, mixture, mixture + _PUBLIC_MODEL_SHARE * (public - mixture)]
 
 
 def estimate_gain(

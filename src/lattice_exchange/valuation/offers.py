@@ -12,9 +12,9 @@ from lattice_exchange.valuation.reserve import compute_reserve_gain
 from lattice_exchange.valuation.session import TaskSession
 from lattice_exchange.valuation.types import Tariff, ValuationLine
 
-# A seller is sold only if its gain alone is above this, after a share of its interval's half-width.
-_MIN_SOLO_GAIN = -0.5
-_SOLO_CAUTION = 0.3
+# A seller is sold only if its gain alone exceeds this with a probability of about 87%.
+_MIN_SOLO_GAIN = -1.0
+_LOWER_BOUND_HALF_WIDTHS = 0.7
 # Between these gains, the proxy alone cannot tell a useful seller from a harmful one.
 _UNCERTAIN_PROXY_GAINS = {"logistic_regression": (-2.0, 3.0), "mlp": (-6.0, 6.0)}
 # Sellers that harm alone, such as those with few classes, are sold if together they add this much.
@@ -56,8 +56,8 @@ def compute_shares(
 ) -> dict[str, float]:
     """Return the positive Shapley values of those `profiles` that are worth selling, by ID."""
     named = sorted(profiles, key=lambda profile: profile.seller_id)
-    harmless = [profile for profile in named if _is_harmless(session, market, profile)]
-    players = named if _are_complementary(session, market, named, harmless) else harmless
+    eligible = [profile for profile in named if _passes_solo_test(session, market, profile)]
+    players = named if _are_complementary(session, market, named, eligible) else eligible
     if len(players) < 2:
         return {profile.seller_id: 1.0 for profile in players}
     votes = [session.panel.get_votes(profile) for profile in players]
@@ -120,7 +120,7 @@ def round_figure(value: float) -> float:
     return round(float(value), 1) + 0.0
 
 
-def _is_harmless(session: TaskSession, market: Market, profile: SellerProfile) -> bool:
+def _passes_solo_test(session: TaskSession, market: Market, profile: SellerProfile) -> bool:
     """Decide on the proxy where it is far from zero, and on an estimate otherwise."""
     proxy_gain = session.get_proxy_gain(profile)
     lower, upper = _UNCERTAIN_PROXY_GAINS[session.task.model.kind]
@@ -129,13 +129,13 @@ def _is_harmless(session: TaskSession, market: Market, profile: SellerProfile) -
     if proxy_gain < lower and session.task.weighting == "pooled":
         return False
     estimate = session.estimate_mix(market, [profile]).estimate
-    return estimate.predicted_gain - _SOLO_CAUTION * estimate.half_width > _MIN_SOLO_GAIN
+    return estimate.predicted_gain - _LOWER_BOUND_HALF_WIDTHS * estimate.half_width > _MIN_SOLO_GAIN
 
 
 def _are_complementary(
-    session: TaskSession, market: Market, named: list[SellerProfile], harmless: list[SellerProfile]
+    session: TaskSession, market: Market, named: list[SellerProfile], eligible: list[SellerProfile]
 ) -> bool:
-    """Return whether all of `named` clearly beat `harmless`, by the proxy and then by estimate."""
+    """Return whether all of `named` clearly beat `eligible`, by the proxy and then by estimate."""
 
     def compute_proxy_gain(profiles: list[SellerProfile]) -> float:
         return session.score_votes(sum(map(session.panel.get_votes, profiles), session.buyer_votes))
@@ -143,7 +143,7 @@ def _are_complementary(
     def predict_gain(profiles: list[SellerProfile]) -> float:
         return session.estimate_mix(market, profiles).estimate.predicted_gain if profiles else 0.0
 
-    return len(named) > max(len(harmless), 1) and all(
-        get_gain(named) > get_gain(harmless) + _MIN_COMPLEMENT_GAIN
+    return len(named) > max(len(eligible), 1) and all(
+        get_gain(named) > get_gain(eligible) + _MIN_COMPLEMENT_GAIN
         for get_gain in (compute_proxy_gain, predict_gain)
     )

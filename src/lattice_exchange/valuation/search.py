@@ -5,35 +5,51 @@ only a few finalists get an estimate and a price.
 """
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
 
 from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.valuation.estimator import Estimate
 from lattice_exchange.valuation.market import Market
 from lattice_exchange.valuation.offers import build_offer, compute_shares
 from lattice_exchange.valuation.profile import SellerProfile
-from lattice_exchange.valuation.session import EstimatedMix, TaskSession
+from lattice_exchange.valuation.session import TaskSession
 from lattice_exchange.valuation.types import Tariff, ValuationRequest
 
 NEAREST_COUNT = 96
 _SHORTLIST_COUNT = 8
 _BEAM_WIDTH = 3
-# The proxy imitates an MLP, so it ranks logistic mixes worse; those are also cheaper to estimate.
-_FINALIST_COUNTS = {"logistic_regression": 7, "mlp": 4}
-_MAX_ATTEMPT_COUNT = 16
-# A seller must add this many points to be worth another line.
+# Finalists of several sellers. Single ones are estimated for the beam search anyway. The proxy
+# imitates an MLP, so it ranks logistic mixes worse; those are also cheaper to estimate.
+_FINALIST_COUNTS = {"logistic_regression": 5, "mlp": 3}
+_MAX_ATTEMPT_COUNT = 12
+# Proposals this many points behind the best finalist are not worth an estimate.
+_MAX_PROPOSAL_DEFICIT = 2.0
+# A line adds no reserve, but it spends a seller's privacy, so it must add this many points.
 _LINE_COST = 0.05
+# Points of objective that a proposal loses for each point by which it seems to exceed the budget.
+_OVER_BUDGET_PENALTY = 3.0
 _SPLIT_COUNT = 16
+
+_Members = tuple[int, ...]
+"""Sorted indices into the shortlist."""
 
 
 @dataclass(frozen=True)
 class SearchResult:
-    """The chosen sellers' shares, and the points by which choosing them flatters their gain."""
+    """The chosen sellers' shares, and the selection bias of their gain in points."""
 
     shares: dict[str, float]
     selection_bias: float
+
+
+@dataclass(frozen=True)
+class _Finalist:
+    shares: dict[str, float]
+    objective: float
+    row_values: FloatArray
 
 
 def search_mixes(
@@ -46,29 +62,23 @@ def search_mixes(
     """Choose among `candidates`. The shares are empty if no affordable mix gains anything."""
     budget_cents = math.inf if request.budget_cents is None else request.budget_cents
     affordable_gain = budget_cents / max(tariff.cents_per_point, 1)
-    target_gain = min(affordable_gain + max(session.task.reference_gain, 0), 100)
-    nearest = sorted(candidates, key=session.get_distance)[:NEAREST_COUNT]
-    nearest.sort(key=lambda profile: abs(target_gain - session.get_proxy_gain(profile)))
-    shortlist = nearest[: max(_SHORTLIST_COUNT, min(request.max_seller_count or 0, NEAREST_COUNT))]
-    proposals = _propose_mixes(session, market, shortlist, request.max_seller_count, target_gain)
-
-    finalists: dict[tuple[str, ...], tuple[dict[str, float], EstimatedMix]] = {}
-    for profiles in proposals[:_MAX_ATTEMPT_COUNT]:
-        shares = compute_shares(session, market, profiles)
-        offer = build_offer(session, market, shares, tariff)
-        if offer.lines and offer.price_cents <= budget_cents:
-            entry = session.estimate_mix(market, [market.profiles[key] for key in shares])
-            finalists[tuple(shares)] = shares, entry
-        if len(finalists) == _FINALIST_COUNTS[session.task.model.kind]:
-            break
+    max_gain = min(affordable_gain + max(session.task.reference_gain, 0), 100)
+    ranked = sorted(candidates, key=lambda profile: abs(max_gain - session.get_proxy_gain(profile)))
+    shortlist = ranked[: max(_SHORTLIST_COUNT, request.max_seller_count or 0)]
+    proposals = _BeamSearch(session, market, shortlist, max_gain).propose_mixes(
+        request.max_seller_count or len(shortlist)
+    )
+    finalists = _select_finalists(session, market, proposals, budget_cents, tariff)
     if not finalists:
         return SearchResult({}, 0.0)
-    best_shares, _ = max(finalists.values(), key=lambda finalist: _rate_finalist(finalist[1]))
-    row_values = np.array([entry.estimate.row_values for _, entry in finalists.values()], float)
-    return SearchResult(best_shares, estimate_optimism(row_values, session.task.scorer.row_weights))
+    row_values = np.array([finalist.row_values for finalist in finalists], float)
+    return SearchResult(
+        max(finalists, key=lambda finalist: finalist.objective).shares,
+        estimate_selection_bias(row_values, session.task.scorer.row_weights),
+    )
 
 
-def estimate_optimism(row_values: FloatArray, row_weights: FloatArray) -> float:
+def estimate_selection_bias(row_values: FloatArray, row_weights: FloatArray) -> float:
     """Estimate the points gained by choosing the best of several models on the rows that score it.
 
     The winner on a random half is rescored on the other half. The drop is noise, which on all rows
@@ -85,58 +95,89 @@ def estimate_optimism(row_values: FloatArray, row_weights: FloatArray) -> float:
     return 100 * max(0.0, float(np.mean(scores[winners] - other_scores[winners]))) / math.sqrt(2)
 
 
-def _rate_finalist(entry: EstimatedMix) -> float:
+def _compute_supported_gain(estimate: Estimate) -> float:
     """Count gain that only a projection to size supports by half, so size alone cannot win."""
-    estimate = entry.estimate
-    return (estimate.predicted_gain + estimate.confirmed_gain) / 2 - _LINE_COST * len(
-        entry.mix.profiles
-    )
+    return (estimate.predicted_gain + estimate.confirmed_gain) / 2
 
 
-def _propose_mixes(
+def _select_finalists(
     session: TaskSession,
     market: Market,
-    shortlist: Sequence[SellerProfile],
-    max_seller_count: int | None,
-    target_gain: float,
-) -> list[list[SellerProfile]]:
-    """Return the mixes that a beam search visits, nearest to `target_gain` first."""
-    votes = [session.panel.get_votes(profile) for profile in shortlist]
-    sizes = np.array([profile.row_count for profile in shortlist])
-    # Each seller's own estimate shows the proxy's error for it, and a mix inherits those errors.
-    offsets = np.array(
-        [
-            session.estimate_mix(market, [profile]).estimate.confirmed_gain
-            - session.get_proxy_gain(profile)
-            for profile in shortlist
-        ]
-    )
-
-    def compute_shortfall(members: tuple[int, ...], mix_votes: FloatArray) -> float:
-        indices = list(members)
-        gain = (
-            session.score_votes(mix_votes)
-            + offsets[indices] @ sizes[indices] / sizes[indices].sum()
-        )
-        # A mix above the target is probably over budget.
-        return float(max(target_gain - gain, 3 * (gain - target_gain)) + _LINE_COST * len(members))
-
-    def extend(
-        beam: dict[tuple[int, ...], FloatArray],
-    ) -> Iterator[tuple[tuple[int, ...], FloatArray]]:
-        for members, mix_votes in beam.items():
-            for index in set(range(len(votes))).difference(members):
-                yield tuple(sorted((*members, index))), mix_votes + votes[index]
-
-    shortfalls: dict[tuple[int, ...], float] = {}
-    beam: dict[tuple[int, ...], FloatArray] = {(): session.buyer_votes}
-    for size in range(1, min(max_seller_count or len(votes), len(votes)) + 1):
-        best_shortfall = min(shortfalls.values(), default=math.inf)
-        level = dict(extend(beam))
-        shortfalls |= {members: compute_shortfall(members, level[members]) for members in level}
-        leaders = sorted(level, key=shortfalls.__getitem__)[:_BEAM_WIDTH]
-        if size > 2 and shortfalls[leaders[0]] >= best_shortfall:
+    proposals: Sequence[tuple[float, list[SellerProfile]]],
+    budget_cents: float,
+    tariff: Tariff,
+) -> list[_Finalist]:
+    """Estimate and price the best `proposals`, and return those that are sold within the budget."""
+    finalists: dict[tuple[str, ...], _Finalist] = {}
+    attempt_count = 0
+    for proxy_objective, profiles in proposals:
+        if any(proxy_objective < x.objective - _MAX_PROPOSAL_DEFICIT for x in finalists.values()):
             break
-        beam = {members: level[members] for members in leaders}
-    ranked = sorted(shortfalls, key=shortfalls.__getitem__)
-    return [[shortlist[index] for index in members] for members in ranked]
+        if len(profiles) > 1:
+            mix_count = sum(len(seller_ids) > 1 for seller_ids in finalists)
+            is_full = mix_count == _FINALIST_COUNTS[session.task.model.kind]
+            if is_full or (attempt_count := attempt_count + 1) > _MAX_ATTEMPT_COUNT:
+                continue
+        shares = compute_shares(session, market, profiles)
+        offer = build_offer(session, market, shares, tariff)
+        if offer.lines and offer.price_cents <= budget_cents:
+            sold = [market.profiles[seller_id] for seller_id in shares]
+            estimate = session.estimate_mix(market, sold).estimate
+            objective = _compute_supported_gain(estimate) - _LINE_COST * len(shares)
+            finalists[tuple(shares)] = _Finalist(shares, objective, estimate.row_values)
+    return list(finalists.values())
+
+
+class _BeamSearch:
+    """Ranks mixes of a shortlist by the proxy, corrected by each seller's own estimate."""
+
+    def __init__(
+        self,
+        session: TaskSession,
+        market: Market,
+        shortlist: Sequence[SellerProfile],
+        max_gain: float,
+    ) -> None:
+        """Take the largest confirmed gain that the budget pays for."""
+        self._session, self._shortlist, self._max_gain = session, shortlist, max_gain
+        self._votes = [session.panel.get_votes(profile) for profile in shortlist]
+        self._sizes = np.array([profile.row_count for profile in shortlist])
+        estimates = [session.estimate_mix(market, [profile]).estimate for profile in shortlist]
+        # A mix inherits the proxy's errors for its members, in proportion to their sizes.
+        self._proxy_errors = np.array(
+            [
+                np.array([_compute_supported_gain(estimate), estimate.confirmed_gain])
+                - session.get_proxy_gain(profile)
+                for profile, estimate in zip(shortlist, estimates, strict=True)
+            ]
+        )
+
+    def propose_mixes(self, max_seller_count: int) -> list[tuple[float, list[SellerProfile]]]:
+        """Return every mix that the search visits with its objective, best first."""
+        objectives: dict[_Members, float] = {}
+        beam: dict[_Members, FloatArray] = {(): self._session.buyer_votes}
+        for size in range(1, min(max_seller_count, len(self._shortlist)) + 1):
+            best_objective = max(objectives.values(), default=-math.inf)
+            level = {
+                tuple(sorted((*members, index))): mix_votes + votes
+                for members, mix_votes in beam.items()
+                for index, votes in enumerate(self._votes)
+                if index not in members
+            }
+            objectives |= {key: self._compute_objective(key, level[key]) for key in level}
+            leaders = sorted(level, key=objectives.__getitem__, reverse=True)[:_BEAM_WIDTH]
+            if size > 2 and objectives[leaders[0]] <= best_objective:
+                break
+            beam = {members: level[members] for members in leaders}
+        return [
+            (objectives[members], [self._shortlist[index] for index in members])
+            for members in sorted(objectives, key=objectives.__getitem__, reverse=True)
+        ]
+
+    def _compute_objective(self, members: _Members, mix_votes: FloatArray) -> float:
+        sizes = self._sizes[list(members)]
+        errors = sizes @ self._proxy_errors[list(members)] / sizes.sum()
+        supported_gain, confirmed_gain = self._session.score_votes(mix_votes) + errors
+        excess_gain = max(confirmed_gain - self._max_gain, 0)
+        penalty = (1 + _OVER_BUDGET_PENALTY) * excess_gain + _LINE_COST * len(members)
+        return float(supported_gain - penalty)

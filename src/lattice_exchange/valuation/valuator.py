@@ -86,11 +86,12 @@ class Valuator:
             return self._build_empty_valuation()
         profiles = _get_profiles(market, list(result.shares))
         estimate = session.estimate_mix(market, profiles, is_final=True).estimate
-        estimate = _subtract_bias(estimate, result.selection_bias)
-        valuation = self._build_valuation(
-            market, estimate, result.shares, tariff, estimate.predicted_gain
-        )
-        return self._add_breakdown(valuation, estimate)
+        # The prediction is for the validation rows, whose luck real training shares. The buyer
+        # should neither pay for that luck nor rely on it.
+        unbiased_gain = estimate.predicted_gain - result.selection_bias
+        valuation = self._build_valuation(market, estimate, result.shares, tariff, unbiased_gain)
+        interval = round_figure(unbiased_gain - estimate.half_width), valuation.gain_interval[1]
+        return self._add_breakdown(replace(valuation, gain_interval=interval), estimate)
 
     def _build_empty_valuation(self) -> Valuation:
         task = self.session.task
@@ -129,11 +130,6 @@ class Valuator:
                 (row_count, round_figure(gain)) for row_count, gain in estimate.learning_curve
             ),
         )
-
-
-def _subtract_bias(estimate: Estimate, bias: float) -> Estimate:
-    curve = tuple((row_count, gain - bias) for row_count, gain in estimate.learning_curve)
-    return replace(estimate, predicted_gain=estimate.predicted_gain - bias, learning_curve=curve)
 
 
 def _require_listed(market: Market, seller_ids: Sequence[str]) -> None:

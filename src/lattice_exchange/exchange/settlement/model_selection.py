@@ -30,9 +30,11 @@ def select_model(
             source, compute_model_gain(session, model.architecture, parameters), model
         )
 
-    architecture, parameters = build_deliverable_model(
-        session, worker_state.load_market(files), seller_ids
+    context, market = (
+        worker_state.load_shared_object(files.context),
+        worker_state.load_market(files),
     )
+    architecture, parameters = build_deliverable_model(context, session, market, seller_ids)
     candidates = [
         score_model("surrogate", PurchasedModel(architecture, encode_parameters(parameters))),
         *(
