@@ -1,4 +1,4 @@
-"""The buyer's guide works as written. test_deployment.py runs the operator's guides."""
+"""The README and the buyer's guide work as written. test_deployment.py runs the operator's."""
 
 import csv
 import json
@@ -9,7 +9,7 @@ import pytest
 from lattice_exchange.client import load_estimator
 from tests.support.cli import run_lattice
 from tests.support.clusters import create_test_cluster, write_buyer_files
-from tests.support.guides import build_environment, run_code, run_guide
+from tests.support.guides import build_environment, read_code_blocks, run_code, run_guide
 
 
 @pytest.fixture(scope="module")
@@ -30,6 +30,14 @@ def environment(cluster, tmp_path):
 def read_statement_kinds(directory):
     with open(directory / "statement.csv", newline="") as file:
         return {row["kind"] for row in csv.DictReader(file)}
+
+
+def test_readme_example_pays_for_a_quote(cluster, environment):
+    code = "\n".join([*read_code_blocks("../README.md", "python"), "print(payment.status)"])
+
+    output = run_code(code, "python", cluster.market.root.parent, environment)
+
+    assert output.split()[-1] == "settled"
 
 
 def test_python_blocks(tmp_path, environment):

@@ -1,0 +1,54 @@
+"""Every link, test name and module that the documentation cites exists."""
+
+import re
+
+import pytest
+
+from tests.support.guides import REPOSITORY_DIRECTORY
+
+PAGES = sorted([*REPOSITORY_DIRECTORY.glob("*.md"), *REPOSITORY_DIRECTORY.glob("docs/*.md")])
+parametrize_by_page = pytest.mark.parametrize("page", PAGES, ids=lambda page: page.name)
+
+
+def list_anchors(page):
+    headings = re.findall(r"^#+ (.*)$", page.read_text(), re.MULTILINE)
+    return {re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings}
+
+
+def is_link_valid(page, link):
+    path, _, anchor = link.partition("#")
+    target = page.parent / path if path else page
+    return target.exists() and (not anchor or anchor in list_anchors(target))
+
+
+def is_path_valid(path):
+    return any(REPOSITORY_DIRECTORY.glob(path.rstrip("./")))
+
+
+@pytest.fixture(scope="module")
+def existing_test_names():
+    paths = list(REPOSITORY_DIRECTORY.glob("tests/**/test_*.py"))
+    functions = (re.findall(r"def (test_\w+)", path.read_text()) for path in paths)
+    return {path.stem for path in paths}.union(*functions)
+
+
+@parametrize_by_page
+def test_relative_links_resolve(page):
+    links = re.findall(r"\]\((?!https?:)([^)\s]+)\)", page.read_text())
+
+    assert [link for link in links if not is_link_valid(page, link)] == []
+
+
+@parametrize_by_page
+def test_cited_tests_exist(page, existing_test_names):
+    assert set(re.findall(r"\btest_\w+", page.read_text())) - existing_test_names == set()
+
+
+@parametrize_by_page
+def test_cited_files_and_benchmarks_exist(page):
+    text = page.read_text()
+    paths = re.findall(r"`((?:benchmarks|docs|journal|scripts|src|tests)/[\w./*-]+)", text)
+    modules = re.findall(r"python -m (benchmarks[\w.]*\w)", text)
+    paths += [module.replace(".", "/") + "*" for module in modules]
+
+    assert [path for path in paths if not is_path_valid(path)] == []
