@@ -29,7 +29,8 @@ class _LazyProfiles(Mapping[str, SellerProfile]):
 
     def __getitem__(self, seller_id: str) -> SellerProfile:
         path = self._paths[seller_id]
-        profile = _mapped_profiles[path] = _mapped_profiles.pop(path, None) or load_object(path)
+        profile: SellerProfile = _mapped_profiles.pop(path, None) or load_object(path)
+        _mapped_profiles[path] = profile
         if len(_mapped_profiles) > MAX_MAPPED_PROFILE_COUNT:
             _mapped_profiles.popitem(last=False)
         return profile
