@@ -132,3 +132,8 @@ def get_honest_prover() -> Prover:
 @cache
 def get_honest_answer() -> bytes:
     return get_honest_prover().prove_honestly().encoded
+
+
+def estimate_row_count(header):
+    """Return the unbiased estimate of the number of committed records."""
+    return sum(header.tested_counts) + header.count_margin * len(header.class_ids)

@@ -65,7 +65,7 @@ def test_honest_table_enrolls(class_sizes, dimension, rho):
 
     header = prover.verify_answer(prover.prove_honestly().encoded).header
 
-    assert header.estimated_row_count == pytest.approx(len(rows), rel=0.2)
+    assert harness.estimate_row_count(header) == pytest.approx(len(rows), rel=0.2)
     assert header.credited_row_count <= len(rows)
 
 

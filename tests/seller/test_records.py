@@ -18,6 +18,7 @@ from lattice_exchange.seller.ingestion import SourceFile, check_file, ingest_fil
 from lattice_exchange.seller.projection import ExactProjection
 from lattice_exchange.seller.record_store import METADATA_DTYPE, RecordStore
 from lattice_exchange.seller.unit_sampler import UnitSampler
+from tests.audit.harness import estimate_row_count
 from tests.seller.harness import (
     SCHEMA,
     WIDTH,
@@ -161,7 +162,7 @@ def test_erasure_ends_training_and_leaves_no_copy(node, gateway, commitment_id, 
 
     assert report == ErasureReport(erased_count=500, unmatched_count=0, remaining_count=2_500)
     assert gateway.enroll(2) != commitment_id
-    assert gateway.sketch.header.estimated_row_count == pytest.approx(2_500, abs=120)
+    assert estimate_row_count(gateway.sketch.header) == pytest.approx(2_500, abs=120)
     stored_bytes = read_stored_bytes(node.data_directory)
     assert not any(row.tobytes() in stored_bytes for row in ROWS[:500])
 

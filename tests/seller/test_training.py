@@ -3,10 +3,12 @@
 import math
 import threading
 
+import msgspec
 import numpy as np
 import psutil
 import pytest
 
+from lattice_exchange.models.input_map import InputMap
 from lattice_exchange.privacy.accounting import calibrate_noise_multiplier, compute_training_rho
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.seller_messages import RefusalCode
@@ -14,6 +16,7 @@ from lattice_exchange.seller.documents import Reservation
 from lattice_exchange.seller.ingestion import SourceFile, ingest_file
 from tests.seller.harness import (
     PARAMETER_COUNT,
+    WIDTH,
     build_open_request,
     build_round_request,
     write_records,
@@ -73,6 +76,22 @@ def test_reservation_excludes_other_sessions_and_is_free_until_the_first_round(
     gateway.request(messages.CloseTraining("second"))
 
     assert get_pilot_rho(node) == pytest.approx(initial_rho - opened.rho)
+
+
+def test_input_map_can_be_added_once_before_the_first_round(gateway, commitment_id):
+    reserved = {name: build_open_request(commitment_id, name) for name in ("started", "reserved")}
+    for request in reserved.values():
+        gateway.request(request)
+    gateway.request(build_round_request(0, "started"))
+    input_map = InputMap.from_center(np.zeros(WIDTH), 2 * np.eye(WIDTH)).encode()
+
+    late, in_time = (
+        gateway.request(msgspec.structs.replace(request, input_map=input_map))
+        for request in reserved.values()
+    )
+
+    assert late == gateway.request(reserved["reserved"]) == RefusalCode.CONFLICT
+    assert isinstance(in_time, messages.TrainingOpened)
 
 
 def test_expired_reservation_is_freed(node, gateway, commitment_id):

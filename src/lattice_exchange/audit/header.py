@@ -60,11 +60,6 @@ class ManifestHeader(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return parameters.compute_count_margin(self.rho)
 
     @property
-    def estimated_row_count(self) -> int:
-        """An unbiased, differentially private estimate of the number of committed records."""
-        return sum(self.tested_counts) + self.count_margin * len(self.class_ids)
-
-    @property
     def credited_row_count(self) -> int:
         """The rows that passed the duplicate test, discounted by the declared allowance."""
         discount = parameters.DEFAULT_DUPLICATE_ALLOWANCE / self.duplicate_allowance

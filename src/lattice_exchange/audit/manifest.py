@@ -2,8 +2,6 @@
 
 from dataclasses import dataclass, field
 
-from blake3 import blake3
-
 from lattice_exchange.audit.curve import POINT_SIZE
 from lattice_exchange.audit.encoding import VersionedMessage, decode_message, encode_message
 from lattice_exchange.audit.errors import build_audit_error, check_length
@@ -26,11 +24,6 @@ class Manifest:
     header: ManifestHeader
     commitments: bytes = field(repr=False)
     encoded: bytes = field(repr=False)
-
-    @property
-    def manifest_hash(self) -> str:
-        """The hexadecimal BLAKE3 hash of `encoded`."""
-        return blake3(self.encoded).hexdigest()
 
 
 def build_manifest(header: ManifestHeader, commitments: bytes) -> Manifest:

@@ -1,7 +1,7 @@
 """Parties, their keys and the market's settings.
 
 A numbered log is the source of truth: an entry holds an operator's action and its effect, and each
-node replays the entries that it has not seen. One absent key therefore proves that a node's copy is
+node replays the entries that it has not seen. One empty scan therefore proves that a node's copy is
 current, which is how a revocation takes effect at once on every node.
 """
 
@@ -230,9 +230,6 @@ class Directory:
                 await self.refresh()
 
     async def _read_log(self) -> None:
-        # Every request comes here, and reading one key takes half the round trips of a scan.
-        if await self._store.get(_build_log_key(self.version + 1)) is None:
-            return
         async for document in self._store.iterate(_LOG_PREFIX, after=_build_log_key(self.version)):
             entry = document.decode(_LogEntry)
             self.settings = entry.settings or self.settings

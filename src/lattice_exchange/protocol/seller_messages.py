@@ -305,7 +305,8 @@ class OpenTraining(Message, frozen=True):
 
     The first round charges that cost. `CloseTraining`, or a day without a first round, frees it.
     `hidden_units=0` selects logistic regression. `buyer_id` is required for purpose "training".
-    `input_map` is an encoded `InputMap`, which is applied to each row before the network.
+    `input_map` is an encoded `InputMap`, which is applied to each row before the network. It has
+    no effect on the cost, so a repeated request may add it until the first round.
     """
 
     pilot_id: Identifier

@@ -22,6 +22,7 @@ from lattice_exchange.privacy.sketch_budget import ROW_COUNT_VARIANCE, select_sk
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.files import write_private_file
 from lattice_exchange.protocol.seller_messages import (
+    OpenTraining,
     PossessionChallenge,
     TrainingRound,
     hash_manifest,
@@ -49,7 +50,7 @@ class Engine:
         # OpenSSL's generator, which the system reseeds, is several times faster than os.urandom.
         self.random_bytes = ssl.RAND_bytes
         self.sample_noise = sample_discrete_gaussian
-        self._trainers: dict[str, Trainer] = {}
+        self._trainers: dict[OpenTraining, Trainer] = {}
 
     def ingest_records(self, path: Path) -> None:
         """Store the file at `path` as a batch."""
@@ -135,9 +136,9 @@ class Engine:
 
     def train_round(self, session: TrainingSession, request: TrainingRound) -> bytes:
         """Return the encoded parameters after the round's private steps."""
-        trainer = self._trainers.pop(request.pilot_id, None)
+        trainer = self._trainers.pop(session.request, None)
         trainer = trainer or Trainer(session, self.schema, self.store, self.random_bytes)
-        self._trainers[request.pilot_id] = trainer
+        self._trainers[session.request] = trainer
         if len(self._trainers) > _MAX_CACHED_TRAINER_COUNT:
             del self._trainers[next(iter(self._trainers))]
         return trainer.run_round(request)

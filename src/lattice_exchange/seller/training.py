@@ -3,6 +3,8 @@
 import asyncio
 import time
 
+import msgspec
+
 from lattice_exchange.privacy.accounting import compute_training_curve, get_rho
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.seller_channel import Channel, RefusedError
@@ -50,8 +52,12 @@ class TrainingService:
                 self._check_policy(request)
                 self._state.put(self._reserve_session(request), request.pilot_id)
             session = self._get_open_session(request.pilot_id)
-        if session.request != request:
-            raise RefusedError(RefusalCode.CONFLICT)
+            if session.request != request:
+                unmapped_request = msgspec.structs.replace(request, input_map=b"")
+                if session.request != unmapped_request or session.next_round_index > 0:
+                    raise RefusedError(RefusalCode.CONFLICT)
+                session.request = request
+                self._state.put(session, request.pilot_id)
         return TrainingOpened(session.rho, session.unit_count, session.next_round_index)
 
     async def answer_round(self, request: TrainingRound, channel: Channel) -> TrainingUpdate:

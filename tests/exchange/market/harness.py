@@ -344,8 +344,10 @@ class ScriptedSeller:
                 proof = await self._prove(possession.prove_possession, challenge)
                 return messages.PossessionAnswer(proof)
             case messages.OpenTraining():
-                if self.opened_sessions.setdefault(request.pilot_id, request) != request:
+                reserved = msgspec.structs.replace(request, input_map=b"")
+                if self.opened_sessions.get(request.pilot_id, request) not in (request, reserved):
                     return messages.Refusal(messages.RefusalCode.CONFLICT)
+                self.opened_sessions[request.pilot_id] = request
                 latest_index, _ = self._latest_rounds.get(request.pilot_id, (-1, None))
                 return messages.TrainingOpened(0.1, 400, next_round_index=latest_index + 1)
             case messages.TrainingRound():

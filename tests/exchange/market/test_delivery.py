@@ -295,7 +295,9 @@ async def test_buyer_gets_the_better_of_the_job_and_the_surrogate(market, expect
     assert delivery.model_source == expected_source
     assert estimator.score(FEATURES, labels) > 0.65
     assert market.nodes[0].evidence.get_joint_pilot_ids() == (session.pilot_id,)
-    assert not any(seller.list_requests(messages.TrainingRound)[0].parameters)
+    # The start comes from the seller's own sketch, whichever labels the buyer's task has.
+    start = np.frombuffer(seller.list_requests(messages.TrainingRound)[0].parameters, "<f4")
+    assert start @ build_step(market, LABELS) > 0
 
 
 @run_with_market()

@@ -1,26 +1,22 @@
-"""Possession audits: proof that a seller still holds the table it committed to.
+"""Decides when a seller must prove that it still holds the table that it committed to.
 
-An audit runs at the node that holds the seller's connection. Its seed is stored before it is sent
-and deleted only with the verdict, so a seller that stalls is asked the same question by whichever
-node it meets next. One audit covers every payment that was held before its seed was drawn.
+An audit runs at the node that holds the seller's connection. One audit covers every payment that
+was held before its seed was drawn.
 """
 
 import asyncio
-import os
 import random
 import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from dataclasses import dataclass, field
 
-import msgspec
-from prometheus_client import Counter
-
-from lattice_exchange.audit.errors import INVALID_PROOF_CODES
-from lattice_exchange.audit.manifest import decode_manifest
-from lattice_exchange.audit.parameters import SEED_SIZE
-from lattice_exchange.audit.possession import PossessionChallenge, verify_possession
-from lattice_exchange.exchange.audits.reports import build_report_puts, create_audit_id
+from lattice_exchange.exchange.audits.challenges import (
+    AUDIT_FAILED_REASON,
+    Challenger,
+    has_pending_audit,
+    refresh_overdue_flag,
+)
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.node_context import NodeContext
 from lattice_exchange.exchange.sellers.relay_messages import (
@@ -29,14 +25,11 @@ from lattice_exchange.exchange.sellers.relay_messages import (
     AuditVerdict,
 )
 from lattice_exchange.exchange.sellers.router import SellerRouter
-from lattice_exchange.exchange.sellers.session import SellerSession, SellerSilentError, send_request
-from lattice_exchange.protocol import seller_messages
-from lattice_exchange.protocol.api_operator import AuditReport
-from lattice_exchange.protocol.errors import LatticeError
-from lattice_exchange.protocol.seller_channel import RefusedError
-from lattice_exchange.store.base import Store
+from lattice_exchange.exchange.sellers.session import (
+    SellerSession,
+    SellerUnresponsiveError,
+)
 
-AUDIT_FAILED_REASON = "audit_failed"
 SCHEDULE_INTERVAL_SECONDS = 1.0
 
 _VERDICT_WAIT_SECONDS = 2.0
@@ -44,12 +37,6 @@ _RETRY_DELAY_SECONDS = 0.25
 _SUSPEND_TIMEOUT_SECONDS = 10.0
 
 _random = random.SystemRandom()
-
-
-class _PendingAudit(msgspec.Struct, frozen=True):
-    challenge: PossessionChallenge
-    kind: str
-    format_version: int = 1
 
 
 @dataclass
@@ -63,21 +50,6 @@ class _Progress:
     lock: asyncio.Lock = field(default_factory=asyncio.Lock)
 
 
-async def _has_pending_audit(store: Store, seller_id: str, commitment_id: str) -> bool:
-    """Return whether a seed has been drawn for `commitment_id` and not yet answered."""
-    pending = await store.get_object(_build_pending_key(seller_id), _PendingAudit)
-    return pending is not None and pending.challenge.commitment_id == commitment_id
-
-
-async def refresh_overdue_flag(node: NodeContext, session: SellerSession) -> None:
-    """Withhold the seller from quotes exactly if its listed commitment has an unanswered seed."""
-    listing = (await node.ledger.get_catalogue()).listings.get(session.seller_id)
-    session.set_audit_overdue(
-        listing is not None
-        and await _has_pending_audit(node.store, session.seller_id, listing.commitment_id)
-    )
-
-
 class PossessionAuditor:
     """Audits sellers before each payout, and at random times."""
 
@@ -86,15 +58,10 @@ class PossessionAuditor:
         self._router = router
         self._progress: dict[str, _Progress] = {}
         self._audits: KeyedTasks[AuditOutcome] = KeyedTasks("possession audit")
-        self._verdict_counter = Counter(
-            "lattice_possession_audits",
-            "Possession audits that reached a verdict at this node.",
-            ["kind", "outcome"],
-            registry=node.metrics.registry,
-        )
+        self._challenger = Challenger(node)
 
     async def audit_for_payment(self, request: AuditRequest) -> AuditOutcome:
-        """Return `passed`, `failed`, `replaced`, or `silent` once the audit timeout has passed.
+        """Return `passed`, `failed`, `replaced`, or `unresponsive` after the audit timeout.
 
         The seller may be connected to any node, and may fail over meanwhile.
         """
@@ -106,7 +73,7 @@ class PossessionAuditor:
             outcome = await self._request_verdict(request)
             if outcome == "verifying":
                 deadline = time.monotonic() + self._node.config.market.audit_timeout_seconds
-            elif outcome != "silent" or is_last_attempt:
+            elif outcome != "unresponsive" or is_last_attempt:
                 return outcome
             await asyncio.sleep(_RETRY_DELAY_SECONDS)
 
@@ -118,7 +85,9 @@ class PossessionAuditor:
             audit = self._start_audit(request.seller_id, progress, "payment")
             await asyncio.wait([audit], timeout=_VERDICT_WAIT_SECONDS)
             if not audit.done():
-                return AuditVerdict("silent" if progress.is_waiting_for_seller else "verifying")
+                return AuditVerdict(
+                    "unresponsive" if progress.is_waiting_for_seller else "verifying"
+                )
             if audit.result() != "passed":
                 return AuditVerdict(audit.result())
         return AuditVerdict("passed")
@@ -140,17 +109,17 @@ class PossessionAuditor:
         """Wait for the running audit of a local seller, and draw no seed while the context is open.
 
         Raises:
-            SellerSilentError: A seed of `commitment_id` remains unanswered.
+            SellerUnresponsiveError: A seed of `commitment_id` remains unanswered.
         """
         lock = self._get_progress(commitment_id).lock
         try:
             async with asyncio.timeout(_SUSPEND_TIMEOUT_SECONDS):
                 await lock.acquire()
         except TimeoutError:
-            raise SellerSilentError("an audit is running") from None
+            raise SellerUnresponsiveError("an audit is running") from None
         try:
-            if await _has_pending_audit(self._node.store, seller_id, commitment_id):
-                raise SellerSilentError("an audit is overdue")
+            if await has_pending_audit(self._node.store, seller_id, commitment_id):
+                raise SellerUnresponsiveError("an audit is overdue")
             yield
         finally:
             lock.release()
@@ -168,8 +137,8 @@ class PossessionAuditor:
             reply = await self._router.request_peer(
                 peer_url, request, AuditVerdict, timeout_seconds
             )
-        except SellerSilentError:
-            return "silent"
+        except SellerUnresponsiveError:
+            return "unresponsive"
         return reply.outcome
 
     def _get_progress(self, commitment_id: str) -> _Progress:
@@ -198,97 +167,27 @@ class PossessionAuditor:
             has_failed = listing is not None and listing.delisting_reason == AUDIT_FAILED_REASON
             return "failed" if is_current and has_failed else "replaced"
         if session is None:
-            return "silent"
+            return "unresponsive"
+        return await self._challenge_seller(session, progress, kind)
 
+    async def _challenge_seller(
+        self, session: SellerSession, progress: _Progress, kind: str
+    ) -> AuditOutcome:
         hold_sequence = progress.requested_sequence
-        challenge = PossessionChallenge(
-            progress.commitment_id, create_audit_id(), os.urandom(SEED_SIZE)
-        )
-        pending, revision = await self._store_seed(seller_id, _PendingAudit(challenge, kind))
+        audit = await self._challenger.store_seed(session.seller_id, progress.commitment_id, kind)
+        progress.is_waiting_for_seller = True
         try:
-            failure = await self._check_possession(session, pending.challenge, progress)
-        except SellerSilentError:
+            answer = await self._challenger.request_proof(session, audit)
+        except SellerUnresponsiveError:
             session.set_audit_overdue(True)
-            return "silent"
-        await self._record_verdict(seller_id, pending, revision, failure)
+            return "unresponsive"
+        finally:
+            progress.is_waiting_for_seller = False
+        failure = await self._challenger.find_failure(audit, answer)
+        await self._challenger.record_verdict(audit, failure)
         session.set_audit_overdue(False)
         if failure is not None:
             return "failed"
-        if pending.challenge == challenge:  # An older seed may predate the holds.
+        if audit.is_fresh:  # An older seed may predate the holds.
             progress.covered_sequence = hold_sequence
         return "passed"
-
-    async def _store_seed(self, seller_id: str, fresh: _PendingAudit) -> tuple[_PendingAudit, str]:
-        """Return the commitment's unanswered audit and its revision, storing `fresh` if none is."""
-        store, key = self._node.store, _build_pending_key(seller_id)
-        expected_revision = None
-        while True:
-            encoded = msgspec.msgpack.encode(fresh)
-            if revision := await store.compare_and_swap(key, expected_revision, encoded):
-                return fresh, revision
-            document = await store.get(key)
-            expected_revision = None if document is None else document.revision
-            if document is not None:
-                pending = document.decode(_PendingAudit)
-                if pending.challenge.commitment_id == fresh.challenge.commitment_id:
-                    return pending, document.revision
-
-    async def _check_possession(
-        self, session: SellerSession, challenge: PossessionChallenge, progress: _Progress
-    ) -> str | None:
-        """Return why the seller failed `challenge`, or None if it passed."""
-        request = seller_messages.PossessionChallenge(
-            challenge.commitment_id, challenge.audit_id, challenge.seed
-        )
-        timeout_seconds = self._node.config.market.audit_timeout_seconds
-        progress.is_waiting_for_seller = True
-        try:
-            answer = await send_request(
-                session.channel, request, seller_messages.PossessionAnswer, timeout_seconds
-            )
-        except RefusedError as error:
-            return f"the seller refused: {error.code}"
-        finally:
-            progress.is_waiting_for_seller = False
-        manifest = await self._node.evidence.get_manifest(challenge.commitment_id)
-        return await self._node.workers.run_urgent(
-            _find_proof_error, manifest, challenge, answer.proof
-        )
-
-    async def _record_verdict(
-        self, seller_id: str, pending: _PendingAudit, revision: str, failure: str | None
-    ) -> None:
-        commitment_id = pending.challenge.commitment_id
-        if failure is not None:
-            # Delisting comes first: after a crash here, the stored seed is asked again.
-            await self._node.ledger.delist_commitment(seller_id, commitment_id, AUDIT_FAILED_REASON)
-        report = AuditReport(
-            audit_id=pending.challenge.audit_id,
-            seller_id=seller_id,
-            commitment_id=commitment_id,
-            kind=pending.kind,
-            outcome="passed" if failure is None else "failed",
-            reason=failure or "",
-            created_at=time.time(),
-        )
-        key = _build_pending_key(seller_id)
-        await self._node.store.write(
-            build_report_puts(report), [key], expected_revisions={key: revision}
-        )
-        self._verdict_counter.labels(report.kind, report.outcome).inc()
-
-
-def _find_proof_error(manifest: bytes, challenge: PossessionChallenge, proof: bytes) -> str | None:
-    """Verify `proof` in a worker process. A failure of the worker is raised, not returned."""
-    decoded_manifest = decode_manifest(manifest)
-    try:
-        verify_possession(decoded_manifest, challenge, proof)
-    except LatticeError as error:
-        if error.code not in INVALID_PROOF_CODES:
-            raise
-        return error.message
-    return None
-
-
-def _build_pending_key(seller_id: str) -> str:
-    return f"audit/pending/{seller_id}"

@@ -20,7 +20,11 @@ from lattice_exchange.audit.sketch import Sketch
 from lattice_exchange.exchange.audits import reports
 from lattice_exchange.exchange.audits.possession import PossessionAuditor
 from lattice_exchange.exchange.node_context import NodeContext
-from lattice_exchange.exchange.sellers.session import SellerSession, SellerSilentError, send_request
+from lattice_exchange.exchange.sellers.session import (
+    SellerSession,
+    SellerUnresponsiveError,
+    send_request,
+)
 from lattice_exchange.ledger.types import Listing
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.api_operator import AuditReport
@@ -178,7 +182,7 @@ class EnrollmentService:
                     [Put(key, msgspec.msgpack.encode(audited)), *_build_report_puts(audited)],
                     expected_revisions={key: document.revision},
                 )
-            except (StoreError, SellerSilentError):
+            except (StoreError, SellerUnresponsiveError):
                 await asyncio.sleep(_RETRY_DELAY_SECONDS)
             except RefusedError:
                 return  # The seller disagrees with the verdict, which stands.

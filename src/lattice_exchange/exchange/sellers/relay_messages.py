@@ -20,7 +20,7 @@ from lattice_exchange.protocol.seller_messages import (
 MAX_CONCURRENT_RELAYS = 10_000
 
 TrainingRequest = OpenTraining | TrainingRound | CloseTraining
-AuditOutcome = Literal["passed", "failed", "replaced", "silent", "verifying"]
+AuditOutcome = Literal["passed", "failed", "replaced", "unresponsive", "verifying"]
 
 
 class RelayedRequest(Message, frozen=True):
@@ -43,7 +43,7 @@ class AuditRequest(Message, frozen=True):
 
 
 class AuditVerdict(Message, frozen=True):
-    """`silent` and `verifying` are not final: the first waits for the seller, the second for us."""
+    """`unresponsive` (waiting for the seller) and `verifying` (for this node) are not final."""
 
     outcome: AuditOutcome
 

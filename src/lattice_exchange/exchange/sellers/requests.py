@@ -2,7 +2,8 @@
 
 import msgspec
 
-from lattice_exchange.exchange.audits.possession import PossessionAuditor, refresh_overdue_flag
+from lattice_exchange.exchange.audits.challenges import refresh_overdue_flag
+from lattice_exchange.exchange.audits.possession import PossessionAuditor
 from lattice_exchange.exchange.audits.reports import list_seller_reports
 from lattice_exchange.exchange.node_context import NodeContext
 from lattice_exchange.exchange.sellers.checkpoints import advance_checkpoint, get_checkpoint

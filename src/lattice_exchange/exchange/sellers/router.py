@@ -13,7 +13,11 @@ from lattice_exchange.exchange.sellers.relay_messages import (
     TrainingRequest,
     decode_relay_message,
 )
-from lattice_exchange.exchange.sellers.session import SellerSession, SellerSilentError, send_request
+from lattice_exchange.exchange.sellers.session import (
+    SellerSession,
+    SellerUnresponsiveError,
+    send_request,
+)
 from lattice_exchange.protocol.seller_channel import Channel, ReplyT
 from lattice_exchange.protocol.seller_messages import MAX_FRAME_BYTES, Message
 from lattice_exchange.protocol.tls import TlsFiles, create_client_context
@@ -46,9 +50,9 @@ class SellerRouter:
         return presence.gateway_url
 
     def get_session(self, seller_id: str) -> SellerSession:
-        """Return the local session of `seller_id`, or raise `SellerSilentError`."""
+        """Return the local session of `seller_id`, or raise `SellerUnresponsiveError`."""
         if (session := self.sessions.get(seller_id)) is None:
-            raise SellerSilentError(f"{seller_id} is not connected")
+            raise SellerUnresponsiveError(f"{seller_id} is not connected")
         return session
 
     async def request_seller(
@@ -73,7 +77,7 @@ class SellerRouter:
             pending = self._peer_channels[peer_url] = asyncio.get_running_loop().create_future()
             self._peer_tasks.start_task(peer_url, self._run_peer_connection, peer_url, pending)
         if (channel := await asyncio.shield(pending)) is None:
-            raise SellerSilentError(f"its node at {peer_url} is unreachable")
+            raise SellerUnresponsiveError(f"its node at {peer_url} is unreachable")
         return await send_request(channel, request, reply_type, timeout_seconds)
 
     async def close(self) -> None:

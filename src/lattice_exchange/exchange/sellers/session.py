@@ -24,7 +24,7 @@ _REQUESTS_PER_SECOND = 20.0
 _MAX_REQUEST_BURST = 200.0
 
 
-class SellerSilentError(LatticeError):
+class SellerUnresponsiveError(LatticeError):
     """The seller gave no final answer. The request may have taken effect, and can be repeated."""
 
     def __init__(self, cause: str) -> None:
@@ -37,16 +37,16 @@ async def send_request(
     """Return the reply to `message`, sorting every failure into silence or a final refusal.
 
     Raises:
-        SellerSilentError: After a timeout, a lost connection or a refusal that is temporary.
+        SellerUnresponsiveError: After a timeout, a lost connection or a refusal that is temporary.
         RefusedError: After a final refusal, or `INVALID_REQUEST` after a malformed reply.
     """
     try:
         return await channel.request(message, reply_type, timeout_seconds=timeout_seconds)
     except (ConnectionError, TimeoutError) as error:
-        raise SellerSilentError(type(error).__name__) from None
+        raise SellerUnresponsiveError(type(error).__name__) from None
     except RefusedError as error:
         if error.code in _RETRYABLE_REFUSALS:
-            raise SellerSilentError(error.code) from None
+            raise SellerUnresponsiveError(error.code) from None
         raise
     except LatticeError:
         raise RefusedError(RefusalCode.INVALID_REQUEST) from None

@@ -121,7 +121,7 @@ class DeliveryService:
         payment_id = payment.payment_id
         try:
             if purchase.job is not None:
-                await self._runner.run_job(purchase.job)
+                await self._runner.run_job(await self._runner.submit_job(purchase.job))
             result, model = await build_model(self._node, purchase.decode_quote())
         except Exception as error:
             if _is_outage(error, payment):

@@ -9,8 +9,9 @@ import time
 
 from prometheus_client import Counter
 
+from lattice_exchange.exchange.audits.challenges import AUDIT_FAILED_REASON
 from lattice_exchange.exchange.audits.outcome import OutcomeAuditor
-from lattice_exchange.exchange.audits.possession import AUDIT_FAILED_REASON, PossessionAuditor
+from lattice_exchange.exchange.audits.possession import PossessionAuditor
 from lattice_exchange.exchange.errors import RateLimitError
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.node_context import NodeContext
@@ -29,7 +30,7 @@ _POLL_INTERVAL_SECONDS = 0.2
 _VOID_REASONS = {
     "failed": AUDIT_FAILED_REASON,
     "replaced": "commitment_replaced",
-    "silent": "audit_timeout",
+    "unresponsive": "audit_timeout",
 }
 
 

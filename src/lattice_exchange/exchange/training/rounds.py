@@ -7,7 +7,7 @@ from contextlib import suppress
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.node_context import NodeContext
 from lattice_exchange.exchange.sellers.router import SellerRouter
-from lattice_exchange.exchange.sellers.session import SellerSilentError
+from lattice_exchange.exchange.sellers.session import SellerUnresponsiveError
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.seller_channel import RefusedError
 from lattice_exchange.valuation.pilots import Participant, PilotPlan, RoundRequest
@@ -43,10 +43,10 @@ class Federation:
         return len(self._plan.participants) - len(self.refusals) >= self._plan.quorum
 
     async def reserve_budgets(self) -> None:
-        """Have each participant that can be reached charge the pilot's whole privacy cost."""
+        """Have each participant that can be reached reserve the pilot's whole privacy cost."""
 
         async def try_open(participant: Participant) -> None:
-            with suppress(SellerSilentError, RefusedError):
+            with suppress(SellerUnresponsiveError, RefusedError):
                 await self._open_session(participant, _MIN_GRACE_SECONDS)
 
         await asyncio.gather(*map(try_open, self._plan.participants))
@@ -83,7 +83,7 @@ class Federation:
         request = messages.CloseTraining(self._plan.pilot_id)
 
         async def try_close(participant: Participant) -> None:
-            with suppress(SellerSilentError, RefusedError):
+            with suppress(SellerUnresponsiveError, RefusedError):
                 await self._router.request_seller(
                     participant.seller_id, request, messages.Acknowledgement, _CLOSE_TIMEOUT_SECONDS
                 )
@@ -108,7 +108,7 @@ class Federation:
             update = await self._router.request_seller(
                 participant.seller_id, message, messages.TrainingUpdate, timeout_seconds
             )
-        except SellerSilentError:
+        except SellerUnresponsiveError:
             return None
         except RefusedError as error:
             if error.code is messages.RefusalCode.STALE_ROUND:
@@ -119,7 +119,7 @@ class Federation:
         return update.parameters
 
     async def _open_session(self, participant: Participant, timeout_seconds: float) -> int:
-        """Have the seller charge the pilot, once; return the last round it had answered then."""
+        """Open the seller's session, once; return the last round that it had answered then."""
         if participant.seller_id in self._latest_round_indices:
             return self._latest_round_indices[participant.seller_id]
         plan = self._plan

@@ -97,6 +97,8 @@ class PilotRunner:
         store = self._node.store
         if (stored_job := await store.get_object(job.key, PilotJob)) is not None:
             return stored_job
+        if self._node.evidence.get_pilot_entry(job.plan.pilot_id) is not None:
+            return job  # It has ended.
         job = msgspec.structs.replace(job, plan=await self._initialize_plan(job.plan))
         if await store.put_if_absent(job.key, msgspec.msgpack.encode(job), fence=fence):
             return job
@@ -108,7 +110,7 @@ class PilotRunner:
         return [document.decode(PilotJob) async for document in self._node.store.iterate(prefix)]
 
     async def reserve_budgets(self, job: PilotJob) -> None:
-        """Have the participants of a stored job set its privacy cost aside before it runs."""
+        """Have the participants reserve the privacy cost of `job`, which need not be submitted."""
         await Federation(self._node, self._router, job.plan, job.buyer_id).reserve_budgets()
 
     async def count_completed_rounds(self, job: PilotJob) -> int:
