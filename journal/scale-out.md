@@ -1,0 +1,54 @@
+# Scaling out to 4,000 sellers
+
+Current figures and their method are in `docs/scaling.md`.
+
+## The problem
+
+The first run on 320 cores kept 68% of one node's throughput per core, against a floor of 70%. Its
+reference was one node of the same cluster, and its 40 s periods began with cold caches. Reading the code
+for work that grows with the market found the five items below.
+
+## Changes, each by itself
+
+CPU milliseconds at 4,000 sellers, on a machine at a load average of about 50. Old (`74c50c6`) and new
+(`dc87ffc`) ran alternately, three times each. The new side of the first four rows is
+`benchmarks.load.market_size`; the old side is the same steps on the old functions.
+
+| Change | Step | Before | After |
+| --- | --- | --- | --- |
+| Keep the pairs of copies, and test only changed tables against all | Summary after one change | 5,154; 4,968; 3,371 | 157; 147; 110 |
+| Screen a pair on both tables' largest classes | Summary at start, which now also writes the blocks | 4,432; 4,521; 5,006 | 2,835; 2,810; 2,621 |
+| Stack the embeddings in blocks of 128 | A new task's 96 nearest sellers | 105; 100; 76 | 35; 37; 33 |
+| Cache the distances by block | The same for a known task | 10.2; 8.9; 8.5 | 1.4; 1.4; 1.3 |
+| Follow presence seller by seller | A search's available sellers, on the event loop | 6.7; 14.5; 15.3 | 0.57; 0.35; 0.37 |
+| Map a profile on first use, 512 at most | Descriptors in a worker after a search | 4,407, of which 400 from an earlier market | 136 |
+| Keep the profiles across restarts | One profile at start (one run) | 18.8, and 250 KB from the store | 0.29, and nothing |
+
+The costs: at 400 sellers, a new task's nearest sellers take 9 to 15 ms instead of 7 to 11, because the
+96 profiles are now mapped then. The blocks add 87 KB a seller, and the covariances 38 KB.
+
+## Options not taken
+
+- **Random projection of the embeddings** would cut a new task's scan tenfold, but changes which sellers
+  are among the 96. The exact scan is 30 ms, once for each task and node.
+- **Blocks by hash of the seller ID** need no bookkeeping, but one change then rewrites a fixed share of
+  the market, which grows with it. Blocks of fixed size rewrite at most two.
+- **Sharing built profiles through the store** saves 19 ms a seller and node, but a profile (382 KB) is
+  larger than the evidence that it is built from, and the store's primary is the scarcer resource.
+- **Sharding profiles among nodes** makes a named mix wait for other nodes. At 1.9 GB a node it is not needed.
+
+## The clone test
+
+With 2 classes and 32 features, the means give a statistic whose standard error is 0.25. Five standard
+errors below 1 is negative, so a jittered copy (0.11) could never be significant.
+
+- **Covariances alone do not work.** Under privacy noise their ratio for true copies ranged from 0.3 to
+  above 1 in the wide families, so they add to the significance, and the means still decide similarity.
+- **A shifted copy with a jitter of 1.0 was missed in every family**, which the first benchmark had not
+  tried. Noisier rows are clipped more, and that shrinks all class means by one factor. Fitting that
+  factor took the ratio from 1.5 to 0.37 in `dermatology`, and detection from 0 to 23 of 24.
+- **Regressing on the plain average of the two tables** gave ratios as low as -108 for honest pairs of
+  unequal size, because its noise correlates with the difference. The precision-weighted average does not.
+- **Covariances are not always new evidence.** A test with independent one-hot tables produced 2 false
+  pairs of 435, since there the covariance is a function of the mean. Covariances now confirm only a
+  ratio under 0.25 instead of 0.5. No detection in the benchmark's `teacher` and `dermatology` rows was lost.
