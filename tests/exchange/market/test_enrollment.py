@@ -140,3 +140,17 @@ async def test_reissue_keeps_the_evidence_and_a_retired_commitment_stays_deliste
     await wait_until(lambda: len(seller.list_requests(messages.EnrollmentVerdict)) == 2)
     status = await market.get_status(seller)
     assert (status.state, status.reason) == ("delisted", "retired")
+
+
+@run_with_market()
+async def test_seller_sees_the_decision_of_a_review_but_not_its_note(market):
+    seller, store = await market.add_seller(), market.nodes[0].store
+    assert await seller.enroll(b"not a manifest") is None
+    (failure,) = (await reports.list_failed_reports(store, None, 10)).items
+
+    await reports.review_failure(store, failure.audit_id, AuditReview("uphold", "buyer b1 asked"))
+
+    (operator_copy,) = (await reports.list_failed_reports(store, None, 10)).items
+    (seller_copy,) = (await reports.list_seller_reports(store, seller.seller_id, None, 10)).items
+    assert operator_copy.review_note == "buyer b1 asked"
+    assert (seller_copy.review_decision, seller_copy.review_note) == ("uphold", "")

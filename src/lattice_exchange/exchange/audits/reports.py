@@ -33,11 +33,15 @@ def derive_audit_id(created_at: float, name: str) -> str:
 
 def build_report_puts(report: AuditReport, *, counts_against_seller: bool = True) -> list[Put]:
     """Return the documents that record `report`, for the write that ends its audit."""
-    encoded = msgspec.msgpack.encode(_StoredReport(report))
+    # The operator's note may name a buyer or another seller, so the seller's copy omits it.
+    seller_copy = msgspec.msgpack.encode(
+        _StoredReport(msgspec.structs.replace(report, review_note=""))
+    )
     seller_key = _build_seller_prefix(report.seller_id) + report.audit_id
     if report.outcome != "failed":
-        return [Put(seller_key, encoded, report.created_at + _PASSED_RETENTION_SECONDS)]
-    puts = [Put(seller_key, encoded), Put(_FAILURE_PREFIX + report.audit_id, encoded)]
+        return [Put(seller_key, seller_copy, report.created_at + _PASSED_RETENTION_SECONDS)]
+    operator_copy = msgspec.msgpack.encode(_StoredReport(report))
+    puts = [Put(seller_key, seller_copy), Put(_FAILURE_PREFIX + report.audit_id, operator_copy)]
     if counts_against_seller:
         puts.append(Put(_build_counted_prefix(report.seller_id) + report.audit_id, b""))
     return puts
