@@ -12,7 +12,6 @@ import pytest
 
 from lattice_exchange.exchange import market_services
 from lattice_exchange.exchange.audits import reports
-from lattice_exchange.exchange.audits.outcome import compute_least_expected_gain
 from lattice_exchange.exchange.errors import WorkerCrashError
 from lattice_exchange.exchange.settlement import delivery as delivery_module
 from lattice_exchange.exchange.settlement import model_building, purchases
@@ -356,15 +355,21 @@ async def test_outcome_audit_passes_a_consistent_seller_and_is_reused(market):
     assert audited_ids == {payment.payment_id for payment in payments[:2]}
 
 
-@pytest.mark.parametrize("fault", ["shortfall", "refusal"])
+@pytest.mark.parametrize(
+    ("fault", "expected_failure_count", "expected_state"),
+    [("both_tasks", 1, "delisted"), ("buyer_task", 0, "listed"), ("refusal", 0, "listed")],
+)
 @run_with_market(outcome_audit_share=1.0)
-async def test_failed_outcome_audit_voids_the_payment_and_leaves_no_mark(market, fault):
-    seller, task_id = await market.add_listed_seller(), await create_task(market)
-    seller.logistic_step = build_step(market)
+async def test_failed_outcome_audit_voids_the_payment_and_only_the_operator_task_marks_the_seller(
+    market, fault, expected_failure_count, expected_state
+):
+    # With inverted labels, the buyer's task prefers the pilot that the operator's task rejects.
+    labels = 1 - LABELS if fault == "buyer_task" else LABELS
+    seller, task_id = await market.add_listed_seller(), await create_task(market, labels)
+    seller.logistic_step = 30 * build_step(market, labels)
     await wait_for_solo_pilots(market, seller)
-    if fault == "shortfall":
-        seller.logistic_step = build_step(market, 1 - LABELS)
-    else:
+    seller.logistic_step = -seller.logistic_step
+    if fault == "refusal":
         refusal = messages.Refusal(messages.RefusalCode.BUDGET_EXCEEDED)
         seller.overrides[messages.OpenTraining] = reply_with(refusal)
 
@@ -374,16 +379,8 @@ async def test_failed_outcome_audit_voids_the_payment_and_leaves_no_mark(market,
     store = market.nodes[0].store
     (report,) = (await reports.list_failed_reports(store, None, 100)).items
     assert (report.kind, report.payment_id) == ("outcome", payment.payment_id)
-    assert await reports.count_failures(store, seller.seller_id) == 0
-    assert (await market.get_status(seller)).state == "listed"
-
-
-def test_expected_gain_follows_the_weakest_seller_and_allows_for_a_smaller_pilot():
-    strong, weak = [(1e4, 12.0), (4e4, 14.0)], [(1e4, 6.0), (4e4, 8.0)]
-
-    assert compute_least_expected_gain([strong, weak], 2e4) == 2.0
-    assert compute_least_expected_gain([strong, weak], 2.5e3) == -4.0
-    assert compute_least_expected_gain([], 2e4) == -np.inf
+    assert await reports.count_failures(store, seller.seller_id) == expected_failure_count
+    assert (await market.get_status(seller)).state == expected_state
 
 
 @pytest.mark.parametrize(

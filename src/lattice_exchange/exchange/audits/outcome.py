@@ -1,14 +1,14 @@
-"""Outcome audits: a fresh pilot on purchased commitments, scored before any funds move.
+"""Outcome audits: a fresh pilot on each purchased commitment, scored before any funds move.
 
 Proofs tie a sketch to a table, but nothing ties a pilot's updates to it. A seller whose solo pilots
 were better than its table cannot repeat them at will, so a random share of the payments that rely
-on pilots must see them reproduced. The audit's pilot is stored, and later purchases reuse it.
+on pilots must see them reproduced. A commitment's audit pilot is stored, and later audits reuse it.
 """
 
 import asyncio
-import math
 import random
 import time
+from enum import Enum
 
 from lattice_exchange.exchange import worker_state
 from lattice_exchange.exchange.audits.reports import build_report_puts, derive_audit_id
@@ -24,40 +24,31 @@ from lattice_exchange.exchange.training.runner import (
 from lattice_exchange.ledger.types import Payment
 from lattice_exchange.protocol.api_operator import AuditReport
 from lattice_exchange.protocol.api_quotes import Quote, QuoteLine
-from lattice_exchange.valuation.delivery import compute_model_gain
 from lattice_exchange.valuation.pilot_planning import (
     SOLO_WIDTH,
     get_pilot_width,
     plan_outcome_pilot,
 )
-from lattice_exchange.valuation.pilots import PilotPlan, PilotResult, decode_parameters
+from lattice_exchange.valuation.pilots import PilotPlan, PilotResult
+from lattice_exchange.valuation.shortfall import has_shortfall, is_informative
 
 OUTCOME_AUDIT_FAILED_REASON = "outcome_audit_failed"
-
-LearningCurve = list[tuple[float, float]]  # (effective size, gain), in order of size
 
 _MIN_GAIN_AT_RISK = 0.5
 _UNAUDITED_TABLE_FACTOR = 3.0
 _HIGH_PRICE_POINTS = 10.0
-_SHORTFALL_MARGIN_POINTS = 4.0
-_MIN_POINTS_PER_DOUBLING = 3.0
+_MAX_AUDITED_LINE_COUNT = 4
 
 _random = random.SystemRandom()
 
 
-def compute_least_expected_gain(solo_curves: list[LearningCurve], effective_size: float) -> float:
-    """Return the gain below which a pilot of `effective_size` contradicts the solo pilots.
+class _Verdict(Enum):
+    """The reason in a report. Sellers read it, so it has no figure from the buyer's task."""
 
-    A mix of honest sellers should do no worse than its weakest member did at the same size.
-    """
-    expected_gains = []
-    for curve in solo_curves:
-        (first_size, first_gain), (last_size, last_gain) = curve[0], curve[-1]
-        doubling_count = math.log2(max(first_size / effective_size, 1.0))
-        observed_slope = (last_gain - first_gain) / max(math.log2(last_size / first_size), 1.0)
-        slope = max(2 * observed_slope, _MIN_POINTS_PER_DOUBLING)
-        expected_gains.append(min(gain for _, gain in curve) - slope * doubling_count)
-    return min(expected_gains, default=-math.inf) - _SHORTFALL_MARGIN_POINTS
+    PASSED = ""
+    ABSENT = "the seller did not take part in the pilot"
+    SHORTFALL = "the pilot fell clearly short of the solo pilot on the buyer's task"
+    CONFIRMED_SHORTFALL = "the pilot fell clearly short of the solo pilot on the operator's task"
 
 
 class OutcomeAuditor:
@@ -78,33 +69,54 @@ class OutcomeAuditor:
         return _random.random() < probability
 
     async def audit_purchase(self, payment: Payment, quote: Quote) -> str | None:
-        """Return the reason to void `payment`, or None if it may proceed."""
-        if (plan := await self._plan_pilot(quote)) is None:
-            return None  # No budget remains for a pilot, and sales continue from stored evidence.
-        result = await self._run_pilot(plan)
-        trained_ids = () if result is None else result.seller_ids
-        absent_lines = [line for line in quote.lines if line.seller_id not in trained_ids]
-        if result is None or absent_lines or not result.checkpoints:
-            failure: str | None = "the seller did not take part in the pilot"
-        else:
-            failure = await self._find_shortfall(quote, result)
-        await self._record_reports(payment, absent_lines or quote.lines, failure)
-        return None if failure is None else OUTCOME_AUDIT_FAILED_REASON
+        """Audit the largest lines. Return the reason to void `payment`, or None."""
+        task = await self._node.tasks.get_task(quote.buyer_id, quote.task_id)
+        hidden_units = SOLO_WIDTH if get_pilot_width(task.model) else 0
+        await self._node.evidence.refresh()
+        lines = sorted(quote.lines, key=lambda line: -line.amount_cents)[:_MAX_AUDITED_LINE_COUNT]
+        verdicts = await asyncio.gather(
+            *(self._audit_line(payment, quote, line, hidden_units) for line in lines)
+        )
+        return None if set(verdicts) == {_Verdict.PASSED} else OUTCOME_AUDIT_FAILED_REASON
 
-    async def _plan_pilot(self, quote: Quote) -> PilotPlan | None:
+    async def _audit_line(
+        self, payment: Payment, quote: Quote, line: QuoteLine, hidden_units: int
+    ) -> _Verdict:
         node, schema = self._node, self._node.schemas.get_schema()
-        task = await node.tasks.get_task(quote.buyer_id, quote.task_id)
-        await node.evidence.refresh()
-        return await asyncio.to_thread(
+        solo = await self._get_solo_result(line, hidden_units)
+        plan = await asyncio.to_thread(
             plan_outcome_pilot,
-            [build_candidate(node, x.seller_id, x.commitment_id, "pilot") for x in quote.lines],
+            [build_candidate(node, line.seller_id, line.commitment_id, "pilot")],
             dimension=schema.dimension,
             class_count=schema.class_count,
-            hidden_units=SOLO_WIDTH if get_pilot_width(task.model) else 0,
+            hidden_units=hidden_units,
         )
+        if solo is None or plan is None:
+            return _Verdict.PASSED  # No pilot was priced, or no budget remains for another.
+        if not (node.evidence.has_outcome_pilot(line.commitment_id) or is_informative(plan)):
+            return _Verdict.PASSED
+        verdict = _Verdict.ABSENT
+        if (result := await self._run_pilot(plan)) is not None and result.checkpoints:
+            context_file = await node.market_cache.get_context_file()
+            task_file = await node.tasks.get_task_file(quote.buyer_id, quote.task_id)
+            verdict = await node.workers.run(_compare_pilots, context_file, task_file, result, solo)
+        await self._record_verdict(payment, line, verdict)
+        return verdict
+
+    async def _get_solo_result(self, line: QuoteLine, hidden_units: int) -> PilotResult | None:
+        evidence = self._node.evidence
+        pilot_ids = [
+            pilot_id
+            for pilot_id in evidence.get_solo_pilot_ids(line.commitment_id)
+            if (entry := evidence.get_pilot_entry(pilot_id)) is not None
+            and entry.hidden_units == hidden_units
+            and entry.has_checkpoints
+        ]
+        results = await evidence.get_pilot_results(pilot_ids)
+        return max(results, key=lambda x: x.checkpoints[-1].effective_size, default=None)
 
     async def _run_pilot(self, plan: PilotPlan) -> PilotResult | None:
-        """Return the stored result or a new one; None if the mix has used up its attempts."""
+        """Return the stored result or a new one; None if the seller has used up its attempts."""
         if (attempt := choose_attempt(self._node, plan)) is None:
             return None
         if self._node.evidence.get_pilot_entry(attempt.pilot_id) is None:
@@ -112,60 +124,33 @@ class OutcomeAuditor:
         (result,) = await self._node.evidence.get_pilot_results([attempt.pilot_id])
         return result
 
-    async def _find_shortfall(self, quote: Quote, result: PilotResult) -> str | None:
-        node = self._node
-        solo_pilot_ids = [
-            pilot_id
-            for line in quote.lines
-            for pilot_id in node.evidence.get_solo_pilot_ids(line.commitment_id)
-            if (entry := node.evidence.get_pilot_entry(pilot_id)) is not None
-            and entry.hidden_units == result.architecture.hidden_units
-        ]
-        solo_results = await node.evidence.get_pilot_results(solo_pilot_ids)
-        task_file = await node.tasks.get_task_file(quote.buyer_id, quote.task_id)
-        curve, *solo_curves = await node.workers.run(
-            _score_pilots, task_file, [result, *solo_results]
+    async def _record_verdict(self, payment: Payment, line: QuoteLine, verdict: _Verdict) -> None:
+        """Log the result. A buyer chose its task, so only the operator's task marks a seller."""
+        is_marked = verdict is _Verdict.CONFIRMED_SHORTFALL
+        report = AuditReport(
+            audit_id=derive_audit_id(payment.created_at, f"{payment.payment_id}/{line.seller_id}"),
+            seller_id=line.seller_id,
+            commitment_id=line.commitment_id,
+            kind="outcome",
+            outcome="passed" if verdict is _Verdict.PASSED else "failed",
+            reason=verdict.value,
+            created_at=time.time(),
+            payment_id=payment.payment_id,
         )
-        least_gain = compute_least_expected_gain(solo_curves, effective_size=curve[-1][0])
-        # Sellers read their audit reports, so the reason has no figure from the buyer's task.
-        is_short = max(gain for _, gain in curve) < least_gain
-        return "the pilot fell clearly short of the solo pilots" if is_short else None
-
-    async def _record_reports(
-        self, payment: Payment, lines: list[QuoteLine], failure: str | None
-    ) -> None:
-        """Log the result for review. A buyer chose the task, so it is no mark on a seller."""
-        reports = [
-            AuditReport(
-                audit_id=derive_audit_id(
-                    payment.created_at, f"{payment.payment_id}/{line.seller_id}"
-                ),
-                seller_id=line.seller_id,
-                commitment_id=line.commitment_id,
-                kind="outcome",
-                outcome="passed" if failure is None else "failed",
-                reason=failure or "",
-                created_at=time.time(),
-                payment_id=payment.payment_id,
+        await self._node.store.put_many(build_report_puts(report, counts_against_seller=is_marked))
+        if is_marked:
+            await self._node.ledger.delist_commitment(
+                line.seller_id, line.commitment_id, OUTCOME_AUDIT_FAILED_REASON
             )
-            for line in lines
-        ]
-        await self._node.store.put_many(
-            [put for x in reports for put in build_report_puts(x, counts_against_seller=False)]
-        )
 
 
-def _score_pilots(task_file: FilePath, results: list[PilotResult]) -> list[LearningCurve]:
-    session = worker_state.load_valuator(task_file).session
-    return [
-        [
-            (
-                checkpoint.effective_size,
-                compute_model_gain(
-                    session, result.architecture, decode_parameters(checkpoint.parameters)
-                ),
-            )
-            for checkpoint in result.checkpoints
-        ]
-        for result in results
-    ]
+def _compare_pilots(
+    context_file: FilePath, task_file: FilePath, audit: PilotResult, solo: PilotResult
+) -> _Verdict:
+    task = worker_state.load_task(task_file)
+    if not has_shortfall(task.scorer, task.validation_inputs[:, :-1], audit, solo):
+        return _Verdict.PASSED
+    operator_task = worker_state.load_shared_object(context_file).operator_task
+    inputs = operator_task.validation_inputs[:, :-1]
+    is_confirmed = has_shortfall(operator_task.scorer, inputs, audit, solo)
+    return _Verdict.CONFIRMED_SHORTFALL if is_confirmed else _Verdict.SHORTFALL

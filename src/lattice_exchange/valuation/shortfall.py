@@ -1,0 +1,49 @@
+"""The test of an outcome audit: whether a smaller, fresh pilot reproduces a seller's solo pilot."""
+
+import math
+
+import numpy as np
+
+from lattice_exchange.models.metrics import Scorer
+from lattice_exchange.models.network import compute_logits, compute_softmax
+from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.valuation.pilots import (
+    PilotPlan,
+    PilotResult,
+    compute_round_size,
+    decode_parameters,
+)
+
+# Honest pilots lose about half of this with each halving of their effective size.
+_MAX_POINTS_PER_HALVING = 1.0
+_STANDARD_ERROR_COUNT = 2.5
+# With fewer effective rows a parameter, privacy noise alone costs an honest pilot up to 9 points.
+_MIN_ROWS_PER_PARAMETER = 1.0
+
+
+def is_informative(plan: PilotPlan) -> bool:
+    """Return whether the pilot of `plan` is large enough to contradict another."""
+    effective_size = plan.round_count * compute_round_size(plan, list(plan.participants))
+    return effective_size >= _MIN_ROWS_PER_PARAMETER * plan.architecture.parameter_count
+
+
+def has_shortfall(
+    scorer: Scorer, inputs: FloatArray, audit: PilotResult, solo: PilotResult
+) -> bool:
+    """Return whether `audit` scores lower than `solo` by more than its size and chance explain.
+
+    Args:
+        inputs: The rows of `scorer`, without a bias column.
+    """
+
+    def score_rows(result: PilotResult) -> FloatArray:
+        parameters = decode_parameters(result.checkpoints[-1].parameters)
+        logits = compute_logits(parameters, result.architecture, inputs)
+        return 100 * scorer.score_rows(compute_softmax(logits))
+
+    losses = score_rows(solo) - score_rows(audit)
+    shortfall = float(losses @ scorer.row_weights)
+    standard_error = float(np.linalg.norm((losses - shortfall) * scorer.row_weights))
+    size_ratio = solo.checkpoints[-1].effective_size / audit.checkpoints[-1].effective_size
+    allowance = _MAX_POINTS_PER_HALVING * max(math.log2(size_ratio), 1.0)
+    return shortfall > allowance + _STANDARD_ERROR_COUNT * standard_error

@@ -1,0 +1,39 @@
+"""The statistical test of an outcome audit."""
+
+import numpy as np
+import pytest
+
+from lattice_exchange.models.metrics import Scorer
+from lattice_exchange.models.network import Architecture
+from lattice_exchange.valuation.pilot_planning import PilotCandidate, plan_outcome_pilot
+from lattice_exchange.valuation.pilots import Checkpoint, PilotResult, encode_parameters
+from lattice_exchange.valuation.shortfall import has_shortfall, is_informative
+
+
+def build_threshold_pilot(threshold, effective_size):
+    """Return a pilot that chooses class 1 if the only input exceeds `threshold`."""
+    checkpoint = Checkpoint(effective_size, encode_parameters(np.array([0, 1, 0, -threshold])))
+    return PilotResult("pilot", Architecture(1, 0, 2), ("s",), ("c",), (1.0,), (), (checkpoint,))
+
+
+@pytest.mark.parametrize(
+    ("lost_points", "size_ratio", "row_count", "expected"),
+    [(3, 2, 4000, True), (3, 8, 4000, False), (5, 8, 4000, True), (5, 8, 200, False)],
+)
+def test_the_allowed_loss_grows_with_a_smaller_pilot_and_fewer_rows(
+    lost_points, size_ratio, row_count, expected
+):
+    inputs = np.linspace(-50, 50, row_count, dtype=np.float32)[:, None]
+    scorer = Scorer.from_sorted_labels((inputs[:, 0] > 0).astype(int), "accuracy")
+    audit, solo = build_threshold_pilot(lost_points, 1.0), build_threshold_pilot(0, size_ratio)
+
+    assert has_shortfall(scorer, inputs, audit, solo) == expected
+
+
+@pytest.mark.parametrize(("row_count", "expected"), [(10_000, False), (200_000, True)])
+def test_a_pilot_that_is_mostly_privacy_noise_is_not_informative(row_count, expected):
+    candidate = PilotCandidate("s", "c", row_count, remaining_rho=0.15)
+
+    plan = plan_outcome_pilot([candidate], dimension=64, class_count=8, hidden_units=128)
+
+    assert is_informative(plan) == expected
