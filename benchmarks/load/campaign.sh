@@ -1,38 +1,42 @@
 #!/usr/bin/env bash
 # The single-machine scenarios of docs/performance.md: campaign.sh STEP DIRECTORY [ARGUMENTS...]
 #
-#   prepare [market options]  Generate a market and enroll it.
-#   sweep RATE...             30 s at each rate, in quotes an hour.
+#   prepare [market options]  Generate a market and enroll it. ENROLL_OPTIONS go to enroll.py.
 #   steady RATE SECONDS       One long period, and a sample against the ground truth.
-#   faults RATE               Other shares of faulty sellers, a flood, and the death of two servers.
+#   sweep RATE...             30 s at each rate, in quotes an hour.
+#   faults RATE               60 s each: no event, a flood, and the death of a node and the leader.
+#   soak RATE                 Six periods of 5 minutes. Prepare it with ENROLL_OPTIONS=--soak.
 #
-# Each step starts the cluster in DIRECTORY and stops it again. CLUSTER_OPTIONS go to `cluster up`.
+# Each step starts the cluster in DIRECTORY and stops it again. Its first period is a warm-up.
 set -euo pipefail
 step=$1 directory=$2
 shift 2
 export OPENBLAS_NUM_THREADS=1
+paths=(--market "$directory/market" --state "$directory/state")
 
 run_load() {
-    python -m benchmarks.load --market "$directory/market" --state "$directory/state" "$@"
+    python -m benchmarks.load "${paths[@]}" "$@"
 }
 
+trap 'lattice cluster down --state "$directory/state" >/dev/null' EXIT
 if [[ $step == prepare ]]; then
     lattice market generate --output "$directory/market" --sellers 400 --buyers 60 \
         --min-rows 20000 --max-rows 2000000 "$@" >/dev/null
+    echo "{\"generation_seconds\": $SECONDS}"
+    # shellcheck disable=SC2086
+    python -m benchmarks.load.enroll "${paths[@]}" ${ENROLL_OPTIONS:-}
+    exit
 fi
-trap 'lattice cluster down --state "$directory/state" >/dev/null' EXIT
-SECONDS=0
-# shellcheck disable=SC2086
-lattice cluster up --market "$directory/market" --state "$directory/state" \
-    ${CLUSTER_OPTIONS:-} >/dev/null
-echo "{\"cluster_up_seconds\": $SECONDS}"
+lattice cluster up "${paths[@]}" --no-wait-for-pilots >/dev/null
+echo "{\"restart_seconds\": $SECONDS}"
 
+warm_up_rate=300000
 case $step in
-    sweep) run_load --seconds 30 --rate "$@" ;;
-    steady) run_load --rate "$1" --seconds "$2" --truth-samples 32 ;;
+    steady) run_load --rate $warm_up_rate "$1" --seconds 20 "$2" --truth-samples 32 ;;
+    sweep) run_load --rate $warm_up_rate "$@" --seconds 20 30 ;;
     faults)
-        run_load --seconds 25 --rate "$1" --faulty-share 0
-        run_load --seconds 25 --rate "$1" --faulty-share 0.25
-        run_load --seconds 25 --rate "$1" "$1" "$1" "$1" --events none flood exchange leader
+        run_load --rate $warm_up_rate "$1" "$1" "$1" "$1" --seconds 20 60 \
+            --events none none flood exchange leader
         ;;
+    soak) run_load --rate "$1" "$1" "$1" "$1" "$1" "$1" --seconds 300 ;;
 esac

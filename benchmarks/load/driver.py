@@ -1,6 +1,7 @@
 """Sends requests at their scheduled times, whether or not earlier ones have been answered."""
 
 import asyncio
+import itertools
 import time
 from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable, Sequence
@@ -70,6 +71,7 @@ class LoadDriver:
         buyer_ids = sorted(state.buyer_api_keys)
         self._slots = [TaskSlot(key, model) for key in buyer_ids for model in workload.MODELS]
         self._slot_weights = np.empty(0)
+        self._replacement_order = itertools.cycle(self._random.permutation(len(self._slots)))
         self._healthy_sellers = [
             item for item in state.list_processes("seller") if item.id not in faults.faulty_ids
         ]
@@ -183,7 +185,7 @@ class LoadDriver:
 
     async def _replace_task(self) -> list[str]:
         """Upload a new validation set. The latency covers the upload and a first search."""
-        index = self._random.integers(len(self._slots))
+        index = next(self._replacement_order)
         slot = TaskSlot(self._slots[index].buyer_id, self._slots[index].model, "", False)
         slot.task_id = await self._upload_task(slot, self._random)
         await self._request_quote(slot, QuoteRequest(slot.task_id, max_seller_count=9))

@@ -13,6 +13,7 @@ from benchmarks.load.api_client import ApiClient
 from lattice_exchange.simulation.cluster import ClusterState, processes
 
 _MIB = 2**20
+_CHILD_NAMES = {"exchange": "worker", "replica": "replica", "seller": "seller_worker"}
 
 
 @dataclass
@@ -35,7 +36,7 @@ async def measure_resources(
     state: ClusterState, state_directory: Path, client: ApiClient
 ) -> ResourceUsage:
     """Read the counters of every live process and of the driver."""
-    usage = await asyncio.to_thread(_measure_host, state, state_directory)
+    usage = await asyncio.to_thread(measure_host, state, state_directory)
     # With several hosts, each driver measures only its own.
     if len(state.list_processes("exchange")) == len(state.api_urls):
         for api_url in state.api_urls:
@@ -46,17 +47,20 @@ async def measure_resources(
     return usage
 
 
-def _measure_host(state: ClusterState, state_directory: Path) -> ResourceUsage:
+def measure_host(state: ClusterState, state_directory: Path) -> ResourceUsage:
+    """Return the figures that the operating system reports."""
     usage = ResourceUsage()
     usage.store_mib = sum(path.stat().st_size for path in state_directory.glob("store/*")) / _MIB
     leader_pids = {record.pid for record in state.processes}
-    for role in ("exchange", "replica", "seller"):
+    for role in _CHILD_NAMES:
         for process in processes.list_live_processes(state.list_processes(role)):
             is_leader = process.pid in leader_pids
-            name = "worker" if role == "exchange" and not is_leader else role
+            name = role if is_leader else _CHILD_NAMES[role]
             with suppress(psutil.Error):
                 memory_mib = process.memory_full_info().pss / _MIB
-                usage.cpu_seconds[name] += sum(process.cpu_times()[:4])
+                times = process.cpu_times()
+                usage.cpu_seconds[name] += sum(times[:2])
+                usage.cpu_seconds[_CHILD_NAMES[role]] += sum(times[2:4])
                 usage.memory_mib[name] += memory_mib
                 if role == "seller" and is_leader:
                     usage.seller_memory_mib.append(memory_mib)

@@ -7,7 +7,7 @@ import msgspec
 
 from lattice_exchange.exchange.market_config import MarketConfig
 from lattice_exchange.protocol.api import Identifier
-from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.config_files import read_config_file
 from lattice_exchange.store.config import StoreConfig
 
 Port = Annotated[int, msgspec.Meta(ge=1, le=65_535)]
@@ -32,7 +32,7 @@ class ExchangeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
         unsold_quote_retention_seconds: Time from the expiry of an unsold quote to its purge.
     """
 
-    format_version: Annotated[int, msgspec.Meta(ge=1, le=1)] = 1
+    format_version: int = 1
     node_id: Identifier
     data_directory: str
     listen_host: str = "127.0.0.1"
@@ -67,8 +67,11 @@ class ExchangeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
 
 
 def load_config(config_file: Path) -> ExchangeConfig:
-    """Read `config_file`, or raise `LatticeError` with the code `invalid_file`."""
-    try:
-        return msgspec.toml.decode(config_file.read_bytes(), type=ExchangeConfig)
-    except (OSError, msgspec.DecodeError) as error:
-        raise LatticeError(ErrorCode.INVALID_FILE, f"{config_file}: {error}") from None
+    """Read `config_file`. Its relative `*_file` paths and `data_directory` are relative to it."""
+    config = read_config_file(config_file, ExchangeConfig)
+    paths = {
+        name: str(config_file.absolute().parent / value)
+        for name, value in msgspec.structs.asdict(config).items()
+        if name.endswith(("_file", "_directory"))
+    }
+    return msgspec.structs.replace(config, **paths)

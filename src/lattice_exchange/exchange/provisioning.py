@@ -75,6 +75,7 @@ def provision_node(
         copies = [_copy_private_file(source, store_directory / source.name) for source in sources]
         store = msgspec.structs.replace(store, tls=TlsFiles(*copies))
     fields = {
+        "format_version": 1,
         "node_id": node_id,
         "data_directory": str(directory / "data"),
         "listen_host": endpoint.listen_host,
