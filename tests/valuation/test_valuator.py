@@ -4,6 +4,7 @@ import dataclasses
 
 import numpy as np
 import pytest
+from sklearn.linear_model import LogisticRegression
 
 from lattice_exchange.datasets.transform import fit_transform, quantize_rows
 from lattice_exchange.protocol.errors import LatticeError
@@ -188,6 +189,73 @@ def test_the_mlp_reserve_includes_the_pilot_and_is_capped_at_the_median(market):
     assert max(market.get_reserve_gain(key, "mlp") for key in market.profiles) == np.median(
         mlp_gains
     )
+
+
+def value_crafted_task(market, *validation, groups=None):
+    data = TaskData(*TRAIN, *validation, LOGISTIC, validation_groups=groups)
+    return value_sellers(market, prepare_task(CONTEXT, data), "good")
+
+
+def randomize_labels(features, labels):
+    return features, np.where(np.arange(len(labels)) % 2, labels, np.roll(labels, 1))
+
+
+def select_easy_rows(features, labels):
+    model = LogisticRegression().fit(*map(np.concatenate, zip(TRAIN, REFERENCE, strict=True)))
+    pool_features, pool_labels = draw_rows(20_000, 11)
+    rows = np.argsort(model.predict_proba(pool_features).max(axis=1))[-len(labels) :]
+    return pool_features[rows], pool_labels[rows]
+
+
+@pytest.mark.parametrize(
+    ("craft_validation_set", "expected_defect", "min_price_share"),
+    [
+        (randomize_labels, "noisy_labels", 0.7),
+        (lambda features, labels: (features[:100], labels[:100]), "few_rows", 0.7),
+        (lambda *arrays: [np.repeat(array[:100], 25, axis=0) for array in arrays], "few_rows", 0.7),
+        (select_easy_rows, "easy_rows", 0.2),
+    ],
+    ids=["random_labels", "small_set", "copied_rows", "easy_rows"],
+)
+def test_a_crafted_validation_set_is_detected_and_raises_the_reserve(
+    market, craft_validation_set, expected_defect, min_price_share
+):
+    honest = value_crafted_task(market, *VALIDATION)
+
+    crafted = value_crafted_task(market, *craft_validation_set(*VALIDATION))
+
+    assert (honest.validation_defect, crafted.validation_defect) == (None, expected_defect)
+    assert crafted.lines[0].reserve_cents > min_price_share * honest.price_cents
+
+
+def test_more_lines_do_not_multiply_the_reserve(market, task):
+    valuations = [value_sellers(market, task, *ids) for ids in (["good"], ["good", "twin_site"])]
+
+    single, pair = (sum(line.reserve_cents for line in x.lines) for x in valuations)
+
+    assert len(valuations[1].lines) == 2
+    assert 0 < pair < 1.3 * single
+
+
+def test_a_subgroup_of_copies_is_withheld_even_with_one_distant_row(market):
+    copies = VALIDATION[0][:1] + np.random.default_rng(0).normal(0, 0.1, (200, 32))
+    copies[0] += 50
+    features = np.vstack([VALIDATION[0], copies], dtype=np.float32)
+    labels = np.append(VALIDATION[1], np.arange(200) % CLASS_COUNT)
+
+    valuation = value_crafted_task(market, features, labels, groups=np.arange(2700) // 2500)
+
+    assert list(valuation.group_gains) == [0]
+
+
+def test_a_search_predicts_what_a_named_quote_does_and_discounts_its_selection_bias(market, task):
+    searched = value_sellers(market, task, "good", "twin_site", max_seller_count=1)
+
+    named = value_sellers(market, task, searched.lines[0].seller_id)
+
+    assert searched.predicted_gain == named.predicted_gain
+    assert searched.gain_interval[0] < named.gain_interval[0]
+    assert searched.priced_gain <= named.priced_gain
 
 
 def test_optimized_weighting_limits_the_harm_of_a_bad_seller(market, task):

@@ -3,8 +3,8 @@
 The delivered model barely depends on the validation set, so a buyer could lower its price with
 wrong labels, few rows or easy rows. The operator therefore labels the buyer's rows itself, by the
 consensus of a panel of sellers, and measures the model's gain on those labels. That label-free gain
-errs by about 2 points, so it sets the price only if it exceeds the priced gain by more, or if the
-validation set fails a check. journal/pricing.md compares the alternatives.
+is too coarse for an honest buyer's price, so it applies in full only if the validation set fails a
+check, and less a margin otherwise. journal/pricing.md compares the alternatives.
 """
 
 from dataclasses import dataclass
@@ -17,14 +17,14 @@ from lattice_exchange.valuation.market import Market
 from lattice_exchange.valuation.repeated_rows import find_repeated_rows
 from lattice_exchange.valuation.session import EstimatedMix, TaskSession
 
-_LABEL_FREE_MARGIN_POINTS = 2.0
+_LABEL_FREE_MARGIN_POINTS = 1.5
 # The label-free gain is in accuracy. A point of it is typically worth at least this much.
 _METRIC_FACTORS: dict[Metric, float] = {"accuracy": 1.0, "balanced_accuracy": 0.5, "auroc": 0.25}
 # Multiplies the tariff's `reserve_share` if the validation set fails a check.
 _DEFECT_SHARE_FACTOR = 5.0
 _MIN_ROW_COUNT = 1_000
 # Only rows on which the consensus and the public model differ can show a gain.
-_MIN_DISPUTED_SHARE = 0.04
+_MIN_DISPUTED_SHARE = 0.07
 # The consensus may err on its most confident rows by this much more than it expects to.
 _CONFIDENT_SHARE = 0.25
 _MAX_ERROR_RATIO = 1.25
@@ -55,18 +55,24 @@ def get_repeated_rows(session: TaskSession) -> BoolArray:
 
 
 def get_consensus_labels(session: TaskSession, market: Market) -> ConsensusLabels:
-    """Return the mean prediction of the market's panel and of the public model."""
+    """Return the mean prediction of the market's panel.
+
+    For a validation set that passes the checks, the public model votes too. It knows the buyer's
+    site and agrees with itself, which lowers the label-free gain by about a third.
+    """
     task = session.task
     panel = [market.profiles[key] for key in market.summary.panel_ids[task.model.kind]]
 
     def compute_labels() -> ConsensusLabels:
-        members = [task.reference_probabilities, *map(session.panel.get_votes, panel)]
-        probabilities = np.mean([votes / votes.sum(axis=0) for votes in members], axis=0)
+        members = [votes / votes.sum(axis=0) for votes in map(session.panel.get_votes, panel)]
+        probabilities = np.mean([*members, task.reference_probabilities], axis=0)
+        defect = _find_defect(session, probabilities, has_majority=len(members) > 1)
+        if defect is not None and members:
+            probabilities = np.mean(members, axis=0)
         public_accuracy = max(
             _compute_expected_accuracy(probabilities, model.argmax(axis=0))
             for model in (task.reference_probabilities, session.panel.buyer_probabilities)
         )
-        defect = _find_defect(session, probabilities, has_majority=len(panel) > 1)
         return ConsensusLabels(probabilities.astype(np.float16), public_accuracy, defect)
 
     key = ("consensus_labels", *(profile.evidence_id for profile in panel))
