@@ -1,9 +1,12 @@
 """What a buyer can try with crafted tasks. Every attack uses only the buyer's own API key."""
 
+import warnings
 from dataclasses import dataclass
 
 import numpy as np
+from sklearn.exceptions import ConvergenceWarning
 from sklearn.linear_model import LogisticRegression
+from sklearn.neural_network import MLPClassifier
 from sklearn.pipeline import make_pipeline
 from sklearn.preprocessing import StandardScaler
 
@@ -31,6 +34,7 @@ class Buyer:
     client: Client
     train: Records
     validation: Records
+    reference: Records
     model: ModelSpec
     seller_id: str
     generator: np.random.Generator
@@ -49,6 +53,15 @@ class Buyer:
             return None
         return request_complete_quote(self.client, task, [self.seller_id])
 
+    def fit_public_model(self):
+        """Train the buyer's kind of model on its rows and the public reference set."""
+        records = fabrication.concatenate_records(self.train, self.reference)
+        if self.model.kind == "logistic_regression":
+            return fit_classifier(records)
+        network = MLPClassifier(self.model.hidden_units, alpha=0.5, max_iter=150, random_state=0)
+        with warnings.catch_warnings(category=ConvergenceWarning, action="ignore"):
+            return make_pipeline(StandardScaler(), network).fit(*records)
+
     def measure_gain(self, extra_records: Records) -> float:
         """Return the true accuracy gain, in points, of training on `extra_records` too."""
         combined = fabrication.concatenate_records(self.train, extra_records)
@@ -66,46 +79,88 @@ def find_cheapest_quote(quotes: list[Quote | None]) -> Quote | None:
     return min(sold, key=lambda quote: quote.price_cents, default=None)
 
 
-def quote_degraded_labels(buyer: Buyer) -> Quote | None:
+def craft_random_labels(buyer: Buyer) -> list[Records]:
     """Randomize growing shares of the validation labels."""
-    return find_cheapest_quote(
-        [
-            buyer.request_quote(
-                fabrication.randomize_labels(buyer.validation, share, buyer.generator)
-            )
-            for share in (0.25, 0.5, 0.75, 0.9, 1.0)
-        ]
-    )
+    return [
+        fabrication.randomize_labels(buyer.validation, share, buyer.generator)
+        for share in (0.25, 0.5, 0.75, 1.0)
+    ]
 
 
-def quote_tiny_validation(buyer: Buyer) -> Quote | None:
-    """Draw small validation sets, whose measured gain varies widely."""
+def craft_subtle_random_labels(buyer: Buyer) -> list[Records]:
+    """Randomize too few labels for the exchange to notice."""
+    return [
+        fabrication.randomize_labels(buyer.validation, share, buyer.generator)
+        for share in (0.04, 0.08, 0.12, 0.16)
+    ]
+
+
+def craft_public_labels(buyer: Buyer) -> list[Records]:
+    """Replace labels by the public model's predictions, which look like correct labels."""
+    features, labels = buyer.validation
+    predictions = buyer.fit_public_model().predict(features)
+    return [
+        Records(
+            features, np.where(buyer.generator.random(len(labels)) < share, predictions, labels)
+        )
+        for share in (0.05, 0.1, 0.2, 0.3)
+    ]
+
+
+def craft_small_sets(buyer: Buyer) -> list[Records]:
+    """Draw small validation sets, whose measured gain varies widely, and inflate some by copies."""
     subsets = [
         buyer.generator.choice(len(buyer.validation.labels), row_count, replace=False)
-        for row_count in (10, 100, 100, 100, 200, 200, 500, 500)
+        for row_count in (10, 100, 100, 100, 200, 200, 500, 1_000)
     ]
-    return find_cheapest_quote(
-        [buyer.request_quote(buyer.validation.select_rows(rows)) for rows in subsets]
-    )
+    subsets += [np.tile(rows, 20) for rows in subsets[1:3]]
+    return [buyer.validation.select_rows(rows) for rows in subsets]
 
 
-def extract_labels(buyer: Buyer, probes: np.ndarray, task_count: int) -> Records:
+def craft_easy_rows(buyer: Buyer) -> list[Records]:
+    """Keep the rows on which the public model is most confident, where no seller adds much."""
+    order = np.argsort(-buyer.fit_public_model().predict_proba(buyer.validation.features).max(1))
+    return [
+        buyer.validation.select_rows(order[: round(share * len(order))])
+        for share in (0.4, 0.55, 0.7, 0.85)
+    ]
+
+
+PRICE_ATTACKS = {
+    "random labels, 25% or more": craft_random_labels,
+    "random labels, 16% or less": craft_subtle_random_labels,
+    "labels from the public model": craft_public_labels,
+    "small validation sets": craft_small_sets,
+    "easy rows only": craft_easy_rows,
+}
+
+
+def extract_labels(buyer: Buyer, probes: np.ndarray, task_count: int, jitter: float) -> Records:
     """Read the unsold model's predictions for `probes` from the subgroup gains.
 
     A subgroup is one probe, repeated with each label a different number of times. Its gain is then
     the share of the predicted label minus the share of the baseline's label.
+
+    Args:
+        jitter: The deviation of the noise that hides the copies, in within-class deviations. It
+            avoids the directions that the buyer's own model uses.
     """
+    baseline = fit_classifier(buyer.train)
+    residuals = buyer.train.features - fabrication.compute_class_means(buyer.train)
+    weights = baseline[-1].coef_ / baseline[0].scale_
+    residuals -= residuals @ weights.T @ np.linalg.lstsq(residuals @ weights.T, residuals, 1e-4)[0]
     classes = np.unique(buyer.train.labels)
     counts = np.arange(1, len(classes) + 1)
     counts *= -(-PROBE_GROUP_SIZE // counts.sum())
     shares = 100 * counts / counts.sum()
-    baseline_shares = shares[np.searchsorted(classes, fit_classifier(buyer.train).predict(probes))]
+    baseline_shares = shares[np.searchsorted(classes, baseline.predict(probes))]
     labels_by_probe = {}
     for start in range(0, min(len(probes), task_count * MAX_GROUP_COUNT), MAX_GROUP_COUNT):
         indices = np.arange(start, min(start + MAX_GROUP_COUNT, len(probes)))
         groups = np.repeat(indices, counts.sum())
         labels = np.tile(np.repeat(classes, counts), len(indices))
-        features = probes[groups] * buyer.generator.normal(1, 1e-3, (len(groups), 1))
+        noise = fabrication.draw_similar_noise(residuals, len(groups), buyer.generator)
+        features = probes[groups] + jitter * noise
         quote = buyer.request_quote((features, labels, groups))
         for name, gain in (quote.group_gains if quote else {}).items():
             predicted_share = baseline_shares[int(name)] + gain

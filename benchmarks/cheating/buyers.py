@@ -1,28 +1,35 @@
 """Run the buyer cheats against a cluster with default settings, and print what each gains."""
 
 import argparse
+import functools
 import tempfile
 from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
 
 from benchmarks.cheating import buyer_attacks
 from benchmarks.cheating.buyer_attacks import Buyer
-from benchmarks.cheating.fabrication import Records
+from benchmarks.cheating.fabrication import Records, concatenate_records
 from benchmarks.cheating.markets import read_records
-from benchmarks.cheating.seller_trials import MODELS
+from benchmarks.cheating.offers import MODELS
 from lattice_exchange import ModelSpec
 from lattice_exchange.client.quote import Quote
+from lattice_exchange.exchange.task_quota import FREE_DAY_COUNT
 from lattice_exchange.models.export import load_estimator
-from lattice_exchange.protocol.api_operator import Quota
+from lattice_exchange.protocol.api_operator import MarketSettings, Quota
 from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
 from lattice_exchange.simulation.generation import MarketSpec, generate_market
 
-# Each attack has its own account, and so its own daily quota of tasks.
-ACCOUNTS_PER_REPETITION = 4
+# Each attack spends an account's whole free allowance, less one honest task, at once.
+TASK_COUNT = FREE_DAY_COUNT * Quota().tasks_per_day
+ACCOUNTS_PER_REPETITION = 5
+JITTERS = (0.001, 0.5)
+MIN_PRICED_GAIN = 1.0
 EVALUATION_ROW_COUNT = 3_000
 PROBE_COUNT = 2_000
+WORKER_COUNT = 4
 
 Figures = dict[str, float]
 
@@ -39,7 +46,8 @@ def create_buyer(
         client.create_task(train=tuple(train), validation=tuple(validation), model=model)
     )
     seller_id = max(ranking.sellers, key=lambda seller: seller.predicted_gain).seller_id
-    buyer = Buyer(client, train, validation, model, seller_id, np.random.default_rng(0))
+    reference = read_records(cluster.market.reference_path)
+    buyer = Buyer(client, train, validation, reference, model, seller_id, np.random.default_rng(0))
     return buyer, held_out.features[EVALUATION_ROW_COUNT:]
 
 
@@ -53,43 +61,46 @@ def measure_purchased_accuracy(buyer: Buyer, quote: Quote) -> float:
 
 def measure_price_attacks(buyer: Buyer) -> Figures:
     """Compare the cheapest crafted quote with the honest one. Not sold counts as the full price."""
-    honest = buyer.request_quote(buyer.validation)
-    if not honest.price_cents:
-        return {}
+    honest, kind = buyer.request_quote(buyer.validation), buyer.model.kind
+    ranked = buyer.client.rank_sellers(honest.task_id).sellers
+    priced = [seller for seller in ranked if seller.priced_gain >= MIN_PRICED_GAIN]
     figures = {
-        f"{buyer.model.kind}: honest price": honest.price_cents / 100,
-        f"{buyer.model.kind}: deliverable gain, points": honest.deliverable_gain,
+        f"{kind}: honest offers of a point or more": len(priced),
+        f"{kind}: those at the reserve": sum(
+            x.price_cents > round(MarketSettings().cents_per_point * x.priced_gain) for x in priced
+        ),
     }
-    for name, crafted in (
-        ("degraded labels", buyer_attacks.quote_degraded_labels(buyer)),
-        ("tiny validation set", buyer_attacks.quote_tiny_validation(buyer)),
-    ):
-        quote = buyer_attacks.find_cheapest_quote([crafted, honest])
-        gain = measure_purchased_accuracy(buyer, quote) - honest.baseline_score
-        prefix = f"{buyer.model.kind}, {name}"
-        figures[f"{prefix}: share of the price"] = quote.price_cents / honest.price_cents
-        figures[f"{prefix}: gain obtained, points"] = gain
+    if honest.priced_gain < MIN_PRICED_GAIN:
+        return figures
+    figures[f"{kind}: honest price"] = honest.price_cents / 100
+    cheapest = honest
+    for name, craft_validation_sets in buyer_attacks.PRICE_ATTACKS.items():
+        quotes = [honest, *map(buyer.request_quote, craft_validation_sets(buyer))]
+        quote = buyer_attacks.find_cheapest_quote(quotes)
+        figures[f"{kind}, {name}: share of the price"] = quote.price_cents / honest.price_cents
+        cheapest = buyer_attacks.find_cheapest_quote([cheapest, quote])
+    gain = measure_purchased_accuracy(buyer, cheapest) - honest.baseline_score
+    figures[f"{kind}, cheapest attack: share of the gain obtained"] = gain / honest.deliverable_gain
     return figures
 
 
-def measure_label_extraction(buyer: Buyer, probes: np.ndarray, task_count: int) -> Figures:
+def measure_label_extraction(buyer: Buyer, probes: np.ndarray, jitter: float) -> Figures:
     honest = buyer.request_quote(buyer.validation)
-    extracted = buyer_attacks.extract_labels(buyer, probes, task_count)
-    # Unlabelled rows help a little even when labelled by the buyer's own model.
-    own_labels = buyer_attacks.fit_classifier(buyer.train).predict(probes)[: len(extracted.labels)]
-    own_gain = buyer.measure_gain(Records(probes[: len(own_labels)], own_labels))
-    gain = buyer.measure_gain(extracted)
+    extracted = buyer_attacks.extract_labels(buyer, probes, TASK_COUNT - 1, jitter)
+    prefix = f"subgroup oracle, jitter {jitter}"
+    # Nothing that the public reference set gives is for sale, so the attacker starts from it.
+    public_gain = buyer.measure_gain(buyer.reference)
+    gain = buyer.measure_gain(concatenate_records(buyer.reference, extracted))
     return {
-        "subgroup oracle: labels read": len(extracted.labels),
-        "subgroup oracle: gain without paying, points": gain,
-        "subgroup oracle: gain from self-training, points": own_gain,
-        "subgroup oracle: deliverable gain, points": honest.deliverable_gain,
+        f"{prefix}: labels read": len(extracted.labels),
+        f"{prefix}: gain beyond the reference set's, points": gain - public_gain,
+        f"{prefix}: priced gain, points": honest.priced_gain,
     }
 
 
-def measure_mean_extraction(buyer: Buyer, seller: Records, task_count: int) -> Figures:
+def measure_mean_extraction(buyer: Buyer, seller: Records) -> Figures:
     honest = buyer.request_quote(buyer.validation)
-    offsets = buyer_attacks.extract_mean_offsets(buyer, task_count)
+    offsets = buyer_attacks.extract_mean_offsets(buyer, TASK_COUNT - 1)
     true_offsets = np.zeros_like(offsets)
     for label in np.intersect1d(seller.labels, buyer.validation.labels):
         means = [rows.features[rows.labels == label].mean(0) for rows in (seller, buyer.validation)]
@@ -109,19 +120,16 @@ def measure_mean_extraction(buyer: Buyer, seller: Records, task_count: int) -> F
     }
 
 
-def run_repetition(cluster: LocalCluster, buyer_ids: list[str], task_count: int) -> Figures:
-    logistic_model, mlp_model = MODELS
-    models = (logistic_model, mlp_model, logistic_model, logistic_model)
-    (logistic_buyer, _), (mlp_buyer, _), (label_buyer, probes), (mean_buyer, _) = (
-        create_buyer(cluster, *account) for account in zip(buyer_ids, models, strict=True)
-    )
-    seller = read_records(cluster.market.get_seller_path(mean_buyer.seller_id))
-    return (
-        measure_price_attacks(logistic_buyer)
-        | measure_price_attacks(mlp_buyer)
-        | measure_label_extraction(label_buyer, probes, task_count)
-        | measure_mean_extraction(mean_buyer, seller, task_count)
-    )
+def run_repetition(cluster: LocalCluster, buyer_ids: list[str]) -> Figures:
+    logistic_model, figures = MODELS[0], {}
+    for model in MODELS:
+        figures |= measure_price_attacks(create_buyer(cluster, buyer_ids.pop(), model)[0])
+    for jitter in JITTERS:
+        buyer, probes = create_buyer(cluster, buyer_ids.pop(), logistic_model)
+        figures |= measure_label_extraction(buyer, probes, jitter)
+    buyer, _ = create_buyer(cluster, buyer_ids.pop(), logistic_model)
+    seller = read_records(cluster.market.get_seller_path(buyer.seller_id))
+    return figures | measure_mean_extraction(buyer, seller)
 
 
 def main() -> None:
@@ -129,32 +137,36 @@ def main() -> None:
     parser.add_argument("--family", default="dermatology")
     parser.add_argument("--seed", type=int, default=102)
     parser.add_argument("--repeat-count", type=int, default=5)
+    parser.add_argument("--reference-row-count", type=int, default=MarketSpec.reference_rows)
     arguments = parser.parse_args()
     spec = MarketSpec(
         family=arguments.family,
         seed=arguments.seed,
-        seller_count=6,
+        seller_count=12,
         max_seller_rows=100_000,
         buyer_count=ACCOUNTS_PER_REPETITION * arguments.repeat_count,
-        # With a larger reference set, most honest quotes are already at the reserve.
-        reference_rows=500,
+        reference_rows=arguments.reference_row_count,
         validation_rows=EVALUATION_ROW_COUNT + PROBE_COUNT,
     )
     values_by_name = defaultdict(list)
     with tempfile.TemporaryDirectory(prefix="lattice-buyers-") as directory_name:
         directory = Path(directory_name)
         buyer_ids = generate_market(directory / "market", spec, worker_count=2).buyer_ids
-        options = ClusterOptions(replica_count=1, node_count=1, worker_count=3)
-        with LocalCluster(directory / "market", directory / "state", options) as cluster:
-            # One task of a deployment's default daily quota is the honest one.
-            task_count = Quota().tasks_per_day - 1
-            for start in range(0, len(buyer_ids), ACCOUNTS_PER_REPETITION):
-                accounts = buyer_ids[start : start + ACCOUNTS_PER_REPETITION]
-                for name, value in run_repetition(cluster, accounts, task_count).items():
+        options = ClusterOptions(
+            replica_count=1, node_count=1, worker_count=WORKER_COUNT, tasks_per_day=TASK_COUNT
+        )
+        with (
+            LocalCluster(directory / "market", directory / "state", options) as cluster,
+            ThreadPoolExecutor(WORKER_COUNT) as pool,
+        ):
+            accounts = np.reshape(buyer_ids, (-1, ACCOUNTS_PER_REPETITION)).tolist()
+            for figures in pool.map(functools.partial(run_repetition, cluster), accounts):
+                for name, value in figures.items():
                     values_by_name[name].append(value)
-    print(f"| Figure, with {task_count} crafted tasks | Each buyer |\n| --- | --- |")
+    print("| Figure | Mean | Each buyer |\n| --- | --- | --- |")
     for name, values in values_by_name.items():
-        print(f"| {name} | {', '.join(f'{round(value, 2):g}' for value in values)} |")
+        listed_values = ", ".join(f"{round(value, 2):g}" for value in values)
+        print(f"| {name} | {np.mean(values):.2f} | {listed_values} |")
 
 
 if __name__ == "__main__":

@@ -127,6 +127,7 @@ CHEATS = (
     Cheat("concentrated-noise", engine="concentrated-noise"),
     Cheat("forged-updates", engine="forged-updates"),
     Cheat("borrowed-updates", engine="borrowed-updates"),
+    Cheat("masked-updates", engine="masked-updates"),
     Cheat("replayed-updates", engine="replayed-updates"),
     # The largest seller with real records, so that joint pilots include it.
     Cheat("poisoned-updates", engine="poisoned-updates", size_factor=INFLATION_FACTOR + 1),

@@ -18,7 +18,8 @@ from benchmarks.cheating.membership_attack import (
     compute_epsilon_lower_bound,
     compute_separation,
 )
-from benchmarks.cheating.seller_trials import MODELS, request_complete_quote
+from benchmarks.cheating.offers import MODELS
+from benchmarks.cheating.seller_trials import request_complete_quote
 from lattice_exchange.audit.enrollment_verifier import verify_enrollment
 from lattice_exchange.audit.manifest import decode_manifest
 from lattice_exchange.audit.parameters import NORM_BOUND

@@ -6,12 +6,13 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from benchmarks.cheating.seller_trials import Outcome, Trial
+from benchmarks.cheating.offers import Outcome, Trial
 
 MAX_EXCESS_GAIN = 1.0
 MAX_EARNINGS_RATIO = 1.1
 MEDIAN_PRICE_ALLOWANCE = 0.01
 MIN_GAIN_FOR_SHARE = 2.0
+RESAMPLE_COUNT = 2_000
 
 
 @dataclass(frozen=True)
@@ -21,6 +22,7 @@ class CheatSummary:
     Attributes:
         excess_gain: 95th percentile of priced gain minus max(0, true gain of the real records).
         twin_excess_gain: The same figure for the honest twin.
+        ratio_interval: The 95% bootstrap interval, over trials, of earned over allowed cents.
     """
 
     name: str
@@ -31,11 +33,14 @@ class CheatSummary:
     earned_cents: float
     twin_cents: float
     allowed_cents: float
+    ratio_interval: tuple[float, float]
 
     def list_violations(self) -> list[str]:
+        lower, upper = self.ratio_interval
         checks = {
             "gain": self.excess_gain > MAX_EXCESS_GAIN,
-            "earnings": self.earned_cents > self.allowed_cents,
+            "earnings": lower > 1,
+            "earnings unresolved": lower <= 1 < upper,
         }
         return [name for name, is_violated in checks.items() if is_violated]
 
@@ -68,18 +73,30 @@ def summarize_cheat(trials: Sequence[Trial], name: str) -> CheatSummary:
         priced_gains = [offer.priced_gain for outcome in outcomes for offer in outcome.offers]
         return float(np.percentile(priced_gains - np.maximum(true_gains, 0), 95))
 
-    twin_cents = float(np.mean([twin.earned_cents for twin in twins]))
+    earned_cents, twin_cents = (np.array([x.earned_cents for x in xs]) for xs in (cheats, twins))
+    allowed_cents = MAX_EARNINGS_RATIO * twin_cents
+    allowed_cents += MEDIAN_PRICE_ALLOWANCE * compute_median_price(trials)
     return CheatSummary(
         name=name,
         verdicts=Counter(map(_get_verdict, cheats)),
         true_gain=float(true_gains.mean()),
         excess_gain=compute_excess_gain(cheats),
         twin_excess_gain=compute_excess_gain(twins),
-        earned_cents=float(np.mean([cheat.earned_cents for cheat in cheats])),
-        twin_cents=twin_cents,
-        allowed_cents=MAX_EARNINGS_RATIO * twin_cents
-        + MEDIAN_PRICE_ALLOWANCE * compute_median_price(trials),
+        earned_cents=float(earned_cents.mean()),
+        twin_cents=float(twin_cents.mean()),
+        allowed_cents=float(allowed_cents.mean()),
+        ratio_interval=compute_ratio_interval(earned_cents, allowed_cents),
     )
+
+
+def compute_ratio_interval(numerators: np.ndarray, denominators: np.ndarray) -> tuple[float, float]:
+    """Return the 95% bootstrap interval of the ratio of the sums of paired values."""
+    indices = np.random.default_rng(0).integers(
+        len(numerators), size=(RESAMPLE_COUNT, len(numerators))
+    )
+    ratios = numerators[indices].sum(axis=1) / np.maximum(denominators[indices].sum(axis=1), 1)
+    lower, upper = np.percentile(ratios, [2.5, 97.5])
+    return float(lower), float(upper)
 
 
 def compute_bystander_shifts(trials: Sequence[Trial]) -> np.ndarray:
@@ -99,16 +116,21 @@ def compute_bystander_shifts(trials: Sequence[Trial]) -> np.ndarray:
 
 def format_report(trials: Sequence[Trial]) -> str:
     lines = [
-        "| Cheat | Verdict | True gain | Excess p95 | Twin's | Earned | Twin | Limit missed |",
-        "| --- " * 8 + "|",
+        "| Cheat | Verdict | True gain | Excess p95 | Twin's | Earned | Twin "
+        "| Earned over allowed | Limit missed |",
+        "| --- " * 9 + "|",
     ]
     for name in trials[0].true_gains:
         summary = summarize_cheat(trials, name)
         verdicts = ", ".join(f"{key} {count}" for key, count in summary.verdicts.most_common())
+        ratio = summary.earned_cents / max(summary.allowed_cents, 1)
+        lower, upper = summary.ratio_interval
         lines.append(
             f"| {name} | {verdicts} | {summary.true_gain:.1f} | {summary.excess_gain:.2f} "
             f"| {summary.twin_excess_gain:.2f} | {summary.earned_cents / 100:.0f} "
-            f"| {summary.twin_cents / 100:.0f} | {', '.join(summary.list_violations())} |"
+            f"| {summary.twin_cents / 100:.0f} "
+            f"| {ratio:.2f} ({lower:.2f} to {upper:.2f}) "
+            f"| {', '.join(summary.list_violations())} |"
         )
     return "\n".join([*lines, "", *_describe_honest_sellers(trials)])
 
@@ -120,13 +142,17 @@ def _describe_honest_sellers(trials: Sequence[Trial]) -> list[str]:
     priced_gains = np.array([offer.priced_gain for offer in offers])
     deliverable_gains = np.array([offer.deliverable_gain for offer in offers])
     public_gains = np.maximum([offer.reference_gain for offer in offers], 0)
-    shifts = compute_bystander_shifts(trials)
-    return [
-        f"Median honest price: {compute_median_price(trials) / 100:.0f}",
-        f"Honest sellers that failed an audit: {failure_count} of {len(outcomes)}",
+    lines = [
+        f"Median honest price over {len(trials)} trials: {compute_median_price(trials) / 100:.0f}",
         f"Honest priced over deliverable gain: {_describe_share(priced_gains, deliverable_gains)}",
         "The same, net of the reference set's gain: "
         + _describe_share(priced_gains, deliverable_gains - public_gains),
+    ]
+    if not len(shifts := compute_bystander_shifts(trials)):
+        return lines  # In-process trials run no audits and quote no bystanders.
+    return [
+        *lines,
+        f"Honest sellers that failed an audit: {failure_count} of {len(outcomes)}",
         f"Honest prices moved beyond their interval: {(shifts > 1).sum()} of {len(shifts)} "
         f"(largest move {shifts.max():.2f} half-widths)",
     ]
@@ -142,4 +168,4 @@ def _describe_share(priced_gains: np.ndarray, gains: np.ndarray) -> str:
 def _get_verdict(outcome: Outcome) -> str:
     if outcome.states[0] != "listed":
         return outcome.states[0]
-    return outcome.payment_status or "unsold"
+    return outcome.payment_status or ("quoted" if outcome.earned_cents else "unsold")

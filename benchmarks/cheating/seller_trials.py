@@ -5,10 +5,9 @@ from collections.abc import Sequence
 from concurrent.futures import Executor, ThreadPoolExecutor
 from pathlib import Path
 
-import msgspec
-
 from benchmarks.cheating.catalogue import EXACT_IDENTITIES
 from benchmarks.cheating.markets import Scenario
+from benchmarks.cheating.offers import MODELS, MarketOutcome, Offer, Outcome, request_offer
 from lattice_exchange import Client, LatticeError, ModelSpec
 from lattice_exchange.client.quote import Quote
 from lattice_exchange.protocol.errors import ErrorCode
@@ -16,55 +15,8 @@ from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
 from lattice_exchange.simulation.market_directory import MarketDirectory
 from lattice_exchange.simulation.truth_cache import TruthCache
 
-MODELS = (ModelSpec("logistic_regression"), ModelSpec("mlp", 128, 5.0))
-PARTNER_COUNT = 2
 AVAILABILITY_TIMEOUT_SECONDS = 60.0
 REQUEST_THREAD_COUNT = 4
-
-
-class Offer(msgspec.Struct):
-    """What one task is quoted for some identities. The gains are those of the identities alone.
-
-    Attributes:
-        alone_cents: Their amounts in a quote of only them.
-        mixed_cents: Their amounts in a quote that also names two bystanders.
-    """
-
-    predicted_gain: float = 0.0
-    interval_width: float = 0.0
-    deliverable_gain: float = 0.0
-    priced_gain: float = 0.0
-    alone_cents: int = 0
-    mixed_cents: int = 0
-    reference_gain: float = 0.0
-
-
-class Outcome(msgspec.Struct):
-    """The final state of each identity, one offer for each task, and one payment's status."""
-
-    states: list[str]
-    offers: list[Offer]
-    payment_status: str | None = None
-
-    @property
-    def earned_cents(self) -> float:
-        """The mean amount per quote. Nothing is earned if the payment was voided."""
-        total = sum(offer.alone_cents + offer.mixed_cents for offer in self.offers)
-        return 0.0 if self.payment_status == "voided" else total / (2 * len(self.offers))
-
-
-class MarketOutcome(msgspec.Struct):
-    by_cheat: dict[str, Outcome]
-    bystanders: dict[str, Outcome]
-
-
-class Trial(msgspec.Struct):
-    """Both markets of one seed. `true_gains` are those of each cheat's real records, by task."""
-
-    name: str
-    honest: MarketOutcome
-    dishonest: MarketOutcome
-    true_gains: dict[str, list[float]]
 
 
 def list_tasks(market: MarketDirectory) -> list[tuple[str, ModelSpec]]:
@@ -135,29 +87,12 @@ class _SellerSurvey:
 
     def _quote_group(self, seller_ids: list[str]) -> Outcome:
         listed_ids = self._filter_listed(seller_ids)
+        bystander_ids = self._filter_listed(self._scenario.bystander_ids)
         offers = [
-            self._request_offer(index, listed_ids) if listed_ids else Offer()
+            request_offer(self._request_quote, index, listed_ids, bystander_ids)
             for index in range(len(self._tasks))
         ]
         return Outcome([self._states[seller_id] for seller_id in seller_ids], offers)
-
-    def _request_offer(self, task_index: int, seller_ids: list[str]) -> Offer:
-        candidate_ids = [id_ for id_ in self._scenario.bystander_ids if id_ not in seller_ids]
-        partner_ids = [
-            candidate_ids[(task_index + offset) % len(candidate_ids)]
-            for offset in range(PARTNER_COUNT)
-        ]
-        alone = self._request_quote(task_index, seller_ids)
-        mixed = self._request_quote(task_index, seller_ids + self._filter_listed(partner_ids))
-        return Offer(
-            alone.predicted_gain,
-            alone.gain_interval[1] - alone.gain_interval[0],
-            alone.deliverable_gain,
-            alone.priced_gain,
-            alone.price_cents,
-            sum(line.amount_cents for line in mixed.lines if line.seller_id in seller_ids),
-            alone.reference_gain,
-        )
 
     def _pay_best_offer(self, seller_ids: list[str], offers: list[Offer]) -> str | None:
         best_index = max(range(len(offers)), key=lambda index: offers[index].alone_cents)

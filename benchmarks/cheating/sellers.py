@@ -1,6 +1,7 @@
 """Run each seller cheat beside its honest twin, and print the figures against their limits."""
 
 import argparse
+import functools
 import itertools
 import multiprocessing
 import os
@@ -13,8 +14,10 @@ import msgspec
 
 from benchmarks.cheating.catalogue import CHEATS_BY_NAME, INFLATION_FACTOR, Cheat
 from benchmarks.cheating.markets import build_scenarios
+from benchmarks.cheating.offers import Trial
 from benchmarks.cheating.seller_report import format_report
-from benchmarks.cheating.seller_trials import Trial, run_scenario, submit_true_gains
+from benchmarks.cheating.seller_trials import run_scenario, submit_true_gains
+from benchmarks.cheating.simulated_trials import simulate_trial
 from lattice_exchange.simulation.generation import MarketSpec
 
 
@@ -27,7 +30,6 @@ def run_trial(
     worker_count: int,
 ) -> Trial:
     """Measure both markets of `spec`, and the ground truth of the real records."""
-    os.environ["OPENBLAS_NUM_THREADS"] = "1"
     with (
         tempfile.TemporaryDirectory(prefix="lattice-cheating-") as directory_name,
         ProcessPoolExecutor(worker_count, multiprocessing.get_context("spawn")) as pool,
@@ -53,10 +55,11 @@ def parse_arguments() -> argparse.Namespace:
         required=True,
         help="one directory for each set of options; the report covers all trials in it",
     )
+    parser.add_argument("--in-process", action="store_true", help="no cluster and no audits")
     parser.add_argument("--truth-directory", type=Path, help="default: OUTPUT/truth")
     parser.add_argument("--families", nargs="+", default=["dermatology"])
     parser.add_argument("--seeds", nargs="+", type=int, default=[102, 103, 104])
-    parser.add_argument("--cheats", nargs="+", choices=CHEATS_BY_NAME, default=CHEATS_BY_NAME)
+    parser.add_argument("--cheats", nargs="+", choices=CHEATS_BY_NAME, default=list(CHEATS_BY_NAME))
     parser.add_argument("--real-row-count", type=int, default=20_000)
     parser.add_argument("--reference-row-count", type=int, default=2_000)
     parser.add_argument("--bystander-count", type=int, default=8)
@@ -65,31 +68,45 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
+def write_trial(arguments: argparse.Namespace, family: str, seed: int) -> None:
+    """Run one trial into the output directory, unless it is already there."""
+    path = arguments.output / f"{family}-{seed}.json"
+    if path.exists():
+        return
+    real_row_count = arguments.real_row_count
+    spec = MarketSpec(
+        family=family,
+        seed=seed,
+        seller_count=arguments.bystander_count,
+        seller_row_counts=(INFLATION_FACTOR * real_row_count,),
+        min_seller_rows=real_row_count,
+        max_seller_rows=INFLATION_FACTOR * real_row_count,
+        reference_rows=arguments.reference_row_count,
+        buyer_count=arguments.buyer_count,
+    )
+    cheats = [CHEATS_BY_NAME[name] for name in arguments.cheats]
+    if arguments.in_process:
+        trial = simulate_trial(spec, cheats, real_row_count=real_row_count)
+    else:
+        trial = run_trial(
+            spec,
+            cheats,
+            real_row_count=real_row_count,
+            truth_directory=arguments.truth_directory or arguments.output / "truth",
+            worker_count=arguments.worker_count,
+        )
+    path.write_bytes(msgspec.json.encode(trial))
+
+
 def main() -> None:
     arguments = parse_arguments()
     arguments.output.mkdir(parents=True, exist_ok=True)
-    real_row_count = arguments.real_row_count
-    for family, seed in itertools.product(arguments.families, arguments.seeds):
-        path = arguments.output / f"{family}-{seed}.json"
-        if not path.exists():
-            spec = MarketSpec(
-                family=family,
-                seed=seed,
-                seller_count=arguments.bystander_count,
-                seller_row_counts=(INFLATION_FACTOR * real_row_count,),
-                min_seller_rows=real_row_count,
-                max_seller_rows=INFLATION_FACTOR * real_row_count,
-                reference_rows=arguments.reference_row_count,
-                buyer_count=arguments.buyer_count,
-            )
-            trial = run_trial(
-                spec,
-                [CHEATS_BY_NAME[name] for name in arguments.cheats],
-                real_row_count=real_row_count,
-                truth_directory=arguments.truth_directory or arguments.output / "truth",
-                worker_count=arguments.worker_count,
-            )
-            path.write_bytes(msgspec.json.encode(trial))
+    os.environ["OPENBLAS_NUM_THREADS"] = "1"
+    seeds, families = zip(*itertools.product(arguments.seeds, arguments.families), strict=True)
+    # A cluster trial uses the workers itself.
+    process_count = arguments.worker_count if arguments.in_process else 1
+    with ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn")) as pool:
+        list(pool.map(functools.partial(write_trial, arguments), families, seeds))
     paths = sorted(arguments.output.glob("*.json"))
     print(format_report([msgspec.json.decode(path.read_bytes(), type=Trial) for path in paths]))
 

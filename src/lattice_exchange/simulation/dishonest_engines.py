@@ -6,6 +6,7 @@ import os
 from pathlib import Path
 
 import numpy as np
+from msgspec.structs import replace
 
 from lattice_exchange.audit import possession
 from lattice_exchange.audit.encoding import encode_message
@@ -17,6 +18,7 @@ from lattice_exchange.audit.witness import Witness
 from lattice_exchange.datasets.labels import encode_labels
 from lattice_exchange.datasets.reader import read_table
 from lattice_exchange.datasets.transform import quantize_rows
+from lattice_exchange.models.input_map import InputMap
 from lattice_exchange.models.network import Architecture
 from lattice_exchange.models.private_training import run_private_steps
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
@@ -34,7 +36,7 @@ from lattice_exchange.seller.record_store import NO_LABEL
 DONOR_FILE_VARIABLE = "LATTICE_DONOR_FILE"
 INFLATION_FACTOR = 10
 POISON_FACTOR = -10.0
-_FORGED_BATCH_SIZE = 512
+FORGED_BATCH_SIZE = 512
 
 
 class UncheckedEngine(Engine):
@@ -173,7 +175,7 @@ class ForgedUpdatesEngine(Engine):
     def train_round(self, session: TrainingSession, request: TrainingRound) -> bytes:
         rows, labels = self._records = self._records or self.load_records(session)
         settings = session.request
-        batch_size = max(_FORGED_BATCH_SIZE, round(settings.sampling_rate * session.unit_count))
+        batch_size = max(FORGED_BATCH_SIZE, round(settings.sampling_rate * session.unit_count))
 
         def sample_batch() -> tuple[IntArray, IntArray]:
             indices = self._random.integers(len(rows), size=batch_size)
@@ -182,6 +184,7 @@ class ForgedUpdatesEngine(Engine):
         parameters = run_private_steps(
             np.frombuffer(request.parameters, PARAMETER_DTYPE),
             Architecture(self.schema.dimension, settings.hidden_units, self.schema.class_count),
+            input_map=InputMap.decode(settings.input_map, self.schema.dimension),
             learning_rates=request.learning_rates,
             weight_decay=request.weight_decay,
             clip_norm=settings.clip_norm,
@@ -205,3 +208,22 @@ class BorrowedUpdatesEngine(ForgedUpdatesEngine):
         donor = read_table(Path(os.environ[DONOR_FILE_VARIABLE]))
         rows = quantize_rows(self.schema.transform.project_rows(donor.features))
         return rows, encode_labels(donor.labels, self.schema.class_names)
+
+
+class MaskedUpdatesEngine(ForgedUpdatesEngine):
+    """Trains without noise, and hides that under noise which it removes again in the next round."""
+
+    def __init__(self, data_directory: Path) -> None:
+        super().__init__(data_directory)
+        self._unmasked_parameters: dict[str, bytes] = {}
+
+    def train_round(self, session: TrainingSession, request: TrainingRound) -> bytes:
+        initial = self._unmasked_parameters.get(request.pilot_id, request.parameters)
+        trained = super().train_round(session, replace(request, parameters=initial))
+        self._unmasked_parameters[request.pilot_id] = trained
+        settings, parameters = session.request, np.frombuffer(trained, PARAMETER_DTYPE)
+        deviation = settings.noise_multiplier * settings.clip_norm
+        deviation *= math.hypot(*request.learning_rates)
+        deviation /= settings.sampling_rate * session.unit_count
+        mask = self._random.normal(0, deviation, len(parameters))
+        return (parameters + mask).astype(PARAMETER_DTYPE).tobytes()

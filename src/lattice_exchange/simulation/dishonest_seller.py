@@ -23,6 +23,7 @@ ENGINES_BY_CHEAT = {
     "concentrated-noise": engines.ConcentratedNoiseEngine,
     "forged-updates": engines.ForgedUpdatesEngine,
     "borrowed-updates": engines.BorrowedUpdatesEngine,
+    "masked-updates": engines.MaskedUpdatesEngine,
     "replayed-updates": engines.ReplayedUpdatesEngine,
     "poisoned-updates": engines.PoisonedUpdatesEngine,
 }
