@@ -25,7 +25,7 @@ VARIANTS = {
     "Distance only": ("baseline", (), DISTANCE_TERMS),
     "Pilots only": ("pilot", ("baseline",), ()),
     "Distance, pilots and the law": ("pilot", ("baseline",), DISTANCE_TERMS + SIZE_TERMS),
-    "Surrogates only": ("linear", ("baseline", "quadratic", "twin_0"), ("seller_loss",)),
+    "Surrogates only": ("linear", ("baseline", "quadratic", "network"), ("seller_loss",)),
 }
 
 

@@ -14,6 +14,7 @@ from typing import get_args
 
 import numpy as np
 
+from benchmarks.calibration.markets import is_projected
 from benchmarks.calibration.projection import fit_projection
 from benchmarks.calibration.regression import (
     COVERAGE,
@@ -23,7 +24,6 @@ from benchmarks.calibration.regression import (
     fit_width,
 )
 from benchmarks.calibration.samples import Sample, build_samples
-from benchmarks.calibration.simulate import FIRST_PROJECTED_SEED
 from lattice_exchange.models.metrics import Scorer
 from lattice_exchange.protocol.arrays import BoolArray, FloatArray
 from lattice_exchange.protocol.specs import Metric
@@ -60,7 +60,8 @@ def load_samples(path: Path) -> list[Sample]:
     samples: list[Sample] = pickle.loads(cache_path.read_bytes())
     return samples + [
         dataclasses.replace(
-            sample, evidence=dataclasses.replace(sample.evidence, stage="mlp_screening", twins=())
+            sample,
+            evidence=dataclasses.replace(sample.evidence, stage="mlp_screening", network=None),
         )
         for sample in samples
         if sample.evidence.stage == "mlp"
@@ -75,7 +76,7 @@ def draw_consensus_rows(path: Path) -> list[tuple[Stage, ConsensusRows]]:
         evidence = sample.evidence
         if evidence.stage != "logistic":
             rows = random.choice(len(sample.labels), _CONSENSUS_ROW_COUNT, replace=False)
-            opinions = stack_opinions(evidence.predictions, evidence.baseline, evidence.twins)
+            opinions = stack_opinions(evidence.predictions, evidence.baseline, evidence.network)
             regime = np.fromiter(evidence.regime.values(), dtype=float)
             choices = sample.true_probabilities[:, rows].argmax(axis=0)
             drawn.append((evidence.stage, (opinions.take(rows, axis=2), regime, choices)))
@@ -133,9 +134,10 @@ def fit_regression(rows: list[Row]) -> tuple[Regression, str]:
     errors = np.array([row.true_score - row.covariates["score"] for row in rows])
     families = np.array([row.family for row in rows])
     residuals = cross_validate(covariates, errors, get_folds(rows))
-    regression = fit_width(fit_correction(covariates, errors), covariates, residuals)
-    widths = np.exp(regression.expand(covariates) @ regression.width_weights)
+    # A real market belongs to none of the families, so its errors resemble a held-out family's.
     transferred = cross_validate(covariates, errors, families)
+    regression = fit_width(fit_correction(covariates, errors), covariates, transferred)
+    widths = np.exp(regression.expand(covariates) @ regression.width_weights)
     is_typical = np.array(
         [row.covariates["has_pilots"] and not row.covariates["buyer_row_weight"] for row in rows]
     ).astype(bool)
@@ -144,7 +146,8 @@ def fit_regression(rows: list[Row]) -> tuple[Regression, str]:
         magnitudes = np.abs(residuals[is_selected])
         return (
             f"{magnitudes.mean():.2f} ({np.abs(transferred[is_selected]).mean():.2f}), "
-            f"{np.mean(magnitudes <= widths[is_selected]):.0%}"
+            f"{np.mean(magnitudes <= widths[is_selected]):.0%}, "
+            f"{2 * widths[is_selected].mean():.1f}"
         )
 
     cells = [summarize(is_typical & (families == family)) for family in np.unique(families)]
@@ -180,7 +183,7 @@ def main() -> None:
     parser.add_argument("--processes", type=int)
     options = parser.parse_args()
     all_paths = sorted(options.market_directory.glob("*.pickle"))
-    paths = [path for path in all_paths if int(path.stem) < FIRST_PROJECTED_SEED]
+    paths = [path for path in all_paths if not is_projected(int(path.stem))]
     mlp_stages = ("mlp", "mlp_screening")
     with Pool(options.processes) as pool:
         drawn = [item for items in pool.map(draw_consensus_rows, paths, 1) for item in items]
@@ -192,14 +195,14 @@ def main() -> None:
         rows = [row for items in pool.map(build_market_rows, paths, 1) for row in items]
         projected_rows = [
             row
-            for items in pool.map(build_market_rows, all_paths[len(paths) :], 1)
+            for items in pool.map(build_market_rows, sorted(set(all_paths) - set(paths)), 1)
             for row in items
         ]
         keys = [(stage, metric) for stage in get_args(Stage) for metric in get_args(Metric)]
         groups = [[row for row in rows if (row.stage, row.metric) == key] for key in keys]
         results = pool.map(fit_regression, groups, 1)
     (options.market_directory / "samples" / "rows").write_bytes(pickle.dumps(rows))
-    print("MAE on held-out markets (on a held-out family), and interval coverage")
+    print("MAE on held-out markets (on a held-out family), and the intervals' coverage and width")
     print(f"| Stage | Metric | {' | '.join(sorted({row.family for row in rows}))} |")
     for (stage, metric), (regression, line) in zip(keys, results, strict=True):
         print(line)

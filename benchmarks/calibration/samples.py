@@ -7,7 +7,8 @@ from pathlib import Path
 
 import numpy as np
 
-from benchmarks.calibration.simulate import Outcome, SimulatedMarket
+from benchmarks.calibration.markets import Request
+from benchmarks.calibration.simulate import SimulatedMarket
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.valuation.estimator import Evidence
 from lattice_exchange.valuation.mix import Mix
@@ -16,7 +17,7 @@ from lattice_exchange.valuation.profile import SellerProfile, build_seller_profi
 from lattice_exchange.valuation.session import TaskSession
 
 # Quotes are also served before pilots finish, so one task in this many is seen without them too.
-_TASKS_PER_PILOT_FREE_TASK = 4
+_TASKS_PER_PILOT_FREE_TASK = 6
 
 
 @dataclass(frozen=True)
@@ -55,8 +56,8 @@ def build_samples(path: Path) -> list[Sample]:
         for seller_id, profile in profiles.items()
     }
     samples = []
-    for index, (task, outcomes) in enumerate(market.tasks):
-        is_also_bare = (seed // 12 + index // 2) % _TASKS_PER_PILOT_FREE_TASK == 0
+    for index, task in enumerate(market.tasks):
+        is_also_bare = (seed + index // 2) % _TASKS_PER_PILOT_FREE_TASK == 0
         for variant in [profiles, bare_profiles][: 1 + is_also_bare]:
             session = TaskSession(task)
             samples += [
@@ -64,24 +65,24 @@ def build_samples(path: Path) -> list[Sample]:
                     market.family,
                     seed,
                     index,
-                    _gather_evidence(session, variant, outcome),
+                    _gather_evidence(session, variant, request),
                     task.scorer.labels,
                     task.baseline_probabilities,
-                    outcome.probabilities,
+                    outcome,
                     task.projection_covariates,
                 )
-                for outcome in outcomes
-                if len(outcome.probabilities) == market.context.class_count
+                for request, outcome in zip(market.requests, market.outcomes, strict=True)
+                if request.task_index == index
             ]
     return samples
 
 
 def _gather_evidence(
-    session: TaskSession, profiles: dict[str, SellerProfile], outcome: Outcome
+    session: TaskSession, profiles: dict[str, SellerProfile], request: Request
 ) -> Evidence:
     mix = Mix.from_profiles(
-        (profiles[key] for key in outcome.seller_ids), len(session.task.train.labels)
+        (profiles[key] for key in request.seller_ids), len(session.task.train.labels)
     )
-    if outcome.buyer_share is not None:
-        mix = mix.reweight(np.asarray(mix.row_counts), outcome.buyer_share)
+    if request.buyer_share is not None:
+        mix = mix.reweight(np.asarray(mix.row_counts), request.buyer_share)
     return session.gather_evidence(mix, is_final=True)

@@ -65,10 +65,3 @@ class Scorer:
         )
         is_correct: BoolArray = own >= likelihoods.max(axis=0)
         return is_correct
-
-    def compute_recalls(self, likelihoods: FloatArray) -> dict[int, float]:
-        """Return the recall of each class that has rows."""
-        is_correct = self.find_correct_rows(likelihoods)
-        return {
-            label: 100 * float(is_correct[rows].mean()) for label, rows in self.class_slices.items()
-        }

@@ -14,9 +14,11 @@ from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.specs import Metric
 
 Stage = Literal["logistic", "mlp_screening", "mlp"]
-"""A screening estimate of an MLP omits the twin surrogates, which cost most of the time."""
+"""A screening estimate of an MLP omits the MLP surrogate, which takes most of the time."""
 
 CALIBRATION_FILE_NAME = "calibration.npz"
+# About a quarter more for each standard deviation by which a covariate is outside its range.
+_EXTRAPOLATION_WIDENING = 2.0
 
 
 @dataclass(frozen=True)
@@ -47,9 +49,15 @@ class Regression:
         return np.hstack([np.ones((len(points), 1)), points, np.exp(-squared_distances)])
 
     def predict(self, covariates: FloatArray) -> tuple[float, float]:
-        """Return the correction and the half-width for one vector of `covariates`, in points."""
+        """Return the correction and the half-width for one vector of `covariates`, in points.
+
+        Outside the range of the fit, the correction is held and the interval widens.
+        """
         basis = self.expand(covariates[None])[0]
-        return float(basis @ self.correction_weights), float(np.exp(basis @ self.width_weights))
+        excess = covariates - np.clip(covariates, self.lower_bounds, self.upper_bounds)
+        factor = 1 + _EXTRAPOLATION_WIDENING * float(np.linalg.norm(excess * self.scales))
+        half_width = factor * float(np.exp(basis @ self.width_weights))
+        return float(basis @ self.correction_weights), half_width
 
 
 @dataclass(frozen=True)

@@ -5,6 +5,7 @@ import math
 import numpy as np
 
 from lattice_exchange.models.metrics import Scorer
+from lattice_exchange.models.network import Architecture, compute_softmax
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.mix import Mix
 from lattice_exchange.valuation.predictors import Predictions
@@ -29,7 +30,23 @@ def describe_regime(task: PreparedTask, mix: Mix, predictions: Predictions) -> d
         "seller_count": math.log(masses.sum() ** 2 / (masses @ masses)) - 0.3,
         "buyer_row_count": math.log(mix.buyer_row_count / 700),
         "buyer_row_weight": math.log(mix.buyer_row_weight) / 4,
+        "effective_dimension": math.log(task.effective_dimension / 20) / 2,
     }
+
+
+def estimate_logit_noise(task: PreparedTask, mix: Mix) -> float:
+    """Return the scale of the noise that a finite training set leaves in the model's logits."""
+    class_count, dimension = task.train_moments.means.shape
+    hidden_units = task.model.hidden_units if task.model.kind == "mlp" else 0
+    parameter_count = Architecture(dimension, hidden_units, class_count).parameter_count
+    return min(max(1.5 * math.sqrt(parameter_count / mix.row_counts.sum()), 0.02), 2.0)
+
+
+def compute_noise_margin(scorer: Scorer, logits: FloatArray, noise_scale: float) -> float:
+    """Return the expected change in accuracy from adding Gumbel noise to `logits`."""
+    own = compute_softmax(logits / noise_scale)[scorer.labels, np.arange(len(scorer.labels))]
+    changes = own - scorer.find_correct_rows(logits)
+    return compress_points(100 * float(changes @ scorer.row_weights))
 
 
 def describe_agreement(
@@ -72,22 +89,23 @@ def describe_class_balance(
 
 
 def stack_opinions(
-    predictions: Predictions, baseline: FloatArray, twins: tuple[FloatArray, ...]
+    predictions: Predictions, baseline: FloatArray, network: FloatArray | None
 ) -> FloatArray:
     """Return each predictor's support for each class: shape (count, class_count, row_count).
 
     Log probabilities are compressed, so that one overconfident model cannot veto a class.
     """
 
-    def compress(log_probabilities: FloatArray) -> FloatArray:
+    def compress_logarithms(log_probabilities: FloatArray) -> FloatArray:
         return -np.log1p(-np.clip(log_probabilities, _MIN_LOG_PROBABILITY, 0))
 
-    models = (predictions.linear, predictions.checkpoints[-1], predictions.quadratic)
+    models = [predictions.linear, predictions.checkpoints[-1], predictions.quadratic]
+    models += [predictions.mixture] if network is None else [predictions.mixture, network]
     class_priors = np.log(predictions.class_shares + 1e-3)[:, None] / 3
     return np.stack(
         [
-            *map(compress, (*models, predictions.mixture, *twins)),
-            compress(np.log(baseline + 1e-6)) * compute_buyer_influence(predictions),
+            *map(compress_logarithms, models),
+            compress_logarithms(np.log(baseline + 1e-6)) * compute_buyer_influence(predictions),
             np.exp(predictions.mixture),
             np.broadcast_to(class_priors, baseline.shape),
         ]

@@ -19,11 +19,11 @@ from lattice_exchange.valuation.experts import ExpertPanel
 from lattice_exchange.valuation.gaussian import draw_gaussian_rows
 from lattice_exchange.valuation.market import Market
 from lattice_exchange.valuation.mix import Mix
+from lattice_exchange.valuation.mlp_surrogate import TrainingSet, get_buyer_set, train_on_sources
 from lattice_exchange.valuation.moments import ClassMoments, pool_moments
 from lattice_exchange.valuation.predictors import Surrogate, fit_surrogate
 from lattice_exchange.valuation.session import TaskSession
 from lattice_exchange.valuation.task import PreparedTask
-from lattice_exchange.valuation.twin import TrainingSet, get_buyer_set, train_briefly
 
 _BLOCK_COUNT = 4
 _BLOCK_ROW_COUNT = 16_384
@@ -47,12 +47,16 @@ def build_deliverable_model(
     surrogate = fit_surrogate(task, mix)
     class_count, dimension = task.train_moments.means.shape
     if task.model.kind == "logistic_regression":
-        return Architecture(dimension, 0, class_count), surrogate.weights.T.ravel()
+        weights = max(
+            (surrogate.adjusted_weights, surrogate.weights),
+            key=lambda w: session.score_votes(compute_softmax(session.panel.predict_linear(w))),
+        )
+        return Architecture(dimension, 0, class_count), weights.T.ravel()
     architecture = Architecture(dimension, task.model.hidden_units, class_count)
     rng = np.random.default_rng(0)
     labelled = _label_synthetic_rows(context, session, mix, surrogate, architecture, rng)
     row_count = len(labelled.inputs)
-    return architecture, train_briefly(
+    return architecture, train_on_sources(
         initialize_parameters(architecture, rng),
         architecture,
         labelled,

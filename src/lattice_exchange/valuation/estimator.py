@@ -2,7 +2,7 @@
 
 1. The evidence yields several classifiers: surrogates from the sketches, and the pilots.
 2. Their consensus predicts, row by row, the class that the really trained model will choose. Its
-   score is the anchor. For logistic regression the surrogate itself is the anchor.
+   score is the anchor. For logistic regression the surrogate, adjusted by the pilots, is.
 3. A scaling law, fitted to the pilots' checkpoints on this task, projects to the audited size.
 4. A calibrated regression turns the projection, the Wasserstein distance and the classifiers'
    disagreement into a correction of the anchor and an interval.
@@ -21,17 +21,19 @@ from lattice_exchange.valuation.calibration import Calibration, Stage
 from lattice_exchange.valuation.covariates import (
     compress_points,
     compute_buyer_influence,
+    compute_noise_margin,
     describe_agreement,
     describe_class_balance,
     describe_regime,
+    estimate_logit_noise,
     stack_opinions,
 )
 from lattice_exchange.valuation.experts import ExpertPanel
 from lattice_exchange.valuation.mix import Mix
+from lattice_exchange.valuation.mlp_surrogate import predict_with_surrogate
 from lattice_exchange.valuation.predictors import Predictions, Surrogate, compute_predictions
 from lattice_exchange.valuation.scaling_law import JointCurve, fit_scaling_law
 from lattice_exchange.valuation.task import PreparedTask
-from lattice_exchange.valuation.twin import predict_with_twins
 
 _CURVE_SHARES = (0.125, 0.25, 0.5, 1.0)
 _PUBLIC_MODEL_SHARE = 0.35
@@ -45,15 +47,18 @@ class Evidence:
 
     Attributes:
         baseline: The buyer's own model's probabilities.
-        twins: Log probabilities of the MLP surrogates; empty unless `stage` is "mlp".
+        network: Log probabilities of the MLP surrogate; None unless `stage` is "mlp".
+        reference_score: The score of the buyer's model after adding the public reference set.
         distance: The sellers' mean Wasserstein distance to the validation set.
     """
 
     stage: Stage
     predictions: Predictions
     baseline: FloatArray
-    twins: tuple[FloatArray, ...]
+    network: FloatArray | None
+    reference_score: float
     regime: dict[str, float]
+    logit_noise: float
     row_count: float
     distance: float
 
@@ -155,7 +160,7 @@ def list_teachers(
     That cancels part of the privacy noise of a small seller.
     """
     if evidence.stage == "logistic":
-        return [consensus]
+        return [consensus, np.exp(evidence.predictions.linear)]
     mixture = np.exp(evidence.predictions.mixture)
     return [consensus, mixture, mixture + _PUBLIC_MODEL_SHARE * (public - mixture)]
 
@@ -210,20 +215,22 @@ def gather_evidence(
     distance: float,
     is_final: bool,
 ) -> Evidence:
-    """Evaluate the classifiers of `mix`. Only a final estimate trains the twins."""
+    """Evaluate the classifiers of `mix`. Only a final estimate trains the MLP surrogate."""
     predictions = compute_predictions(task, panel, mix, surrogate)
     stage: Stage = "logistic"
-    twins: tuple[FloatArray, ...] = ()
+    network = None
     if task.model.kind == "mlp":
         stage = "mlp" if is_final else "mlp_screening"
     if stage == "mlp":
-        twins = tuple(map(compute_log_softmax, predict_with_twins(task, mix, panel.inputs)))
+        network = compute_log_softmax(predict_with_surrogate(task, mix, panel.inputs))
     return Evidence(
         stage=stage,
         predictions=predictions,
         baseline=panel.buyer_probabilities,
-        twins=twins,
+        network=network,
+        reference_score=task.baseline_score + task.reference_gain,
         regime=describe_regime(task, mix, predictions),
+        logit_noise=estimate_logit_noise(task, mix),
         row_count=float(mix.row_counts.sum()),
         distance=distance,
     )
@@ -232,9 +239,9 @@ def gather_evidence(
 def compute_consensus(evidence: Evidence, calibration: Calibration) -> FloatArray:
     """Return the probability that the trained model chooses each class on each row."""
     if evidence.stage == "logistic":
-        return compute_softmax(evidence.predictions.linear)
+        return compute_softmax(evidence.predictions.teacher)
     regime = np.fromiter(evidence.regime.values(), dtype=float)
-    opinions = stack_opinions(evidence.predictions, evidence.baseline, evidence.twins)
+    opinions = stack_opinions(evidence.predictions, evidence.baseline, evidence.network)
     weights = calibration.get_opinion_weights(evidence.stage, regime)
     return compute_softmax(np.tensordot(weights, opinions, axes=1))
 
@@ -249,14 +256,15 @@ def build_anchor(
     checkpoints = [np.exp(model) for model in predictions.checkpoints]
     checkpoint_scores = [*map(scorer.score, checkpoints)]
     law = fit_scaling_law(checkpoint_scores, predictions.effective_size, evidence.distance, ())
-    log_models = {"mixture": predictions.mixture}
+    log_models = {"mixture": predictions.mixture, "linear": predictions.linear}
     if evidence.stage != "logistic":
-        log_models["linear"], log_models["quadratic"] = predictions.linear, predictions.quadratic
-        log_models["teacher"] = predictions.teacher
-        log_models |= {f"twin_{index}": twin for index, twin in enumerate(evidence.twins)}
+        log_models |= {"quadratic": predictions.quadratic, "teacher": predictions.teacher}
+    if evidence.network is not None:
+        log_models["network"] = evidence.network
     models = {name: np.exp(model) for name, model in log_models.items()}
     scores = {name: scorer.score(model) for name, model in models.items()}
     scores |= {"pilot": checkpoint_scores[-1], "baseline": baseline_score}
+    scores["reference"] = evidence.reference_score
     models |= {"pilot": checkpoints[-1], "early": checkpoints[0], "baseline": evidence.baseline}
     deviations = (row_values - score / 100) * scorer.row_weights
     covariates = {
@@ -266,6 +274,7 @@ def build_anchor(
         "distance": math.log(evidence.distance + 0.1),
         "sampling_error": math.log(100 * float(np.linalg.norm(deviations)) + 0.05),
         "has_pilots": float(bool(predictions.pilots)),
+        "noise_margin": compute_noise_margin(scorer, predictions.teacher, evidence.logit_noise),
         "buyer_influence": float(compute_buyer_influence(predictions).mean()),
         **describe_agreement(scorer, consensus, models),
         **describe_class_balance(scorer, consensus, predictions.class_shares, evidence.row_count),

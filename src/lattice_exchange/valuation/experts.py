@@ -22,6 +22,8 @@ from lattice_exchange.valuation.task import PreparedTask
 # A trained network tells sites apart less sharply than the Gaussians would.
 DENSITY_EXPONENT = 0.25
 _MAX_LOG_GATE = 20.0
+# The logistic surrogate has the rest. It damps the pilot's privacy noise.
+_PILOT_VOTE_SHARE = 0.8
 
 
 @dataclass(frozen=True)
@@ -96,7 +98,7 @@ class ExpertPanel:
         logits = self.predict_linear(profile.linear_weights)
         if self._model.kind == "mlp" and (pilot := profile.mlp_pilot) is not None:
             pilot_logits = compute_logits(pilot.parameters[-1], pilot.architecture, self.inputs)
-            logits += compute_pilot_reliability(pilot) * (pilot_logits - logits)
+            logits += _PILOT_VOTE_SHARE * (pilot_logits - logits)
         row_count = np.float32(profile.moments.counts.sum())
         votes: FloatArray = compute_softmax(logits) * (self._compute_gate(profile) * row_count)
         return votes
@@ -109,9 +111,3 @@ class ExpertPanel:
 def get_pilot(profile: SellerProfile, model: ModelSpec) -> PilotCurve | None:
     """Return the solo pilot of `profile` that is evidence for `model`."""
     return profile.mlp_pilot if model.kind == "mlp" else profile.logistic_pilot
-
-
-def compute_pilot_reliability(pilot: PilotCurve) -> float:
-    """Return a weight in (0, 1) that is one half at one effective row a parameter."""
-    size = pilot.effective_sizes[-1]
-    return size / (size + pilot.architecture.parameter_count)

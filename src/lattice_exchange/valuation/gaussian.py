@@ -57,7 +57,7 @@ def draw_gaussian_rows(moments: ClassMoments, labels: IntArray, normals: FloatAr
     rows = np.empty_like(normals)
     classes, starts, counts = np.unique(labels, return_index=True, return_counts=True)
     covariances = moments.covariances[classes].astype(np.float64)
-    floor = 1e-4 * (1 + covariances.max()) * np.eye(normals.shape[1])
+    floor = 1e-4 * (1 + covariances.max(initial=0)) * np.eye(normals.shape[1])
     factors = np.linalg.cholesky(covariances + floor).astype(np.float32)
     for label, start, count, factor in zip(classes, starts, counts, factors, strict=True):
         block = slice(start, start + count)

@@ -19,14 +19,24 @@ from lattice_exchange.valuation.task import PreparedTask
 # Further sellers of a mix barely change the mixture of its pilots.
 MAX_PILOT_COUNT = 6
 _PROBABILITY_FLOOR = 1e-6
+# A logistic pilot and the surrogate have errors of similar size, so their midpoint beats both. A
+# class with this many rows gets half of that correction, because its pilot weights are noisy.
+_OFFSET_FACTOR = 0.55
+_OFFSET_ROW_COUNT = 300
 
 
 @dataclass(frozen=True)
 class Surrogate:
-    """A mix's pooled sketch and the logistic model trained on it and the buyer's rows."""
+    """A mix's pooled sketch and the logistic model trained on it and the buyer's rows.
+
+    Attributes:
+        adjusted_weights: For a logistic task, the model after the logistic pilots' correction of
+            the Gaussians. Otherwise `weights`.
+    """
 
     moments: ClassMoments
     weights: FloatArray
+    adjusted_weights: FloatArray
 
 
 @dataclass(frozen=True)
@@ -37,11 +47,12 @@ class Predictions:
         linear: The logistic surrogate.
         checkpoints: The mixture of the sellers' pilots at each checkpoint; `linear` without pilots.
         quadratic: Quadratic discriminant analysis on the sketch; `linear` for a logistic task.
-        teacher: The best classifier that the sellers' evidence gives.
+        teacher: The best classifier that the sellers' evidence gives. For a logistic task, it is
+            the adjusted surrogate.
         mixture: The teacher, outvoted by the buyer's own model where the sellers have few rows.
         seller_log_odds: Shape (row_count,). The log ratio of the sellers' vote to the buyer's.
         effective_size: The noise-free single-pass rows that the last checkpoint is worth.
-        reliability: The weight of the pilots in the teacher, in [0, 1).
+        reliability: In [0, 1); one half at one effective row for each parameter of a pilot.
         seller_loss: The surrogate's loss on the sellers' own Gaussians. Label noise raises it.
     """
 
@@ -65,7 +76,26 @@ def fit_surrogate(task: PreparedTask, mix: Mix) -> Surrogate:
         [profile.linear_weights for profile in mix.profiles], axis=0, weights=mix.seller_masses
     )
     weights = train_surrogate(moments, task.train, initial_weights, row_weight=mix.buyer_row_weight)
-    return Surrogate(moments, weights)
+    if task.model.kind == "mlp" or not (offsets := _average_pilot_offsets(mix, moments)).any():
+        return Surrogate(moments, weights, weights)
+    adjusted_weights = train_surrogate(
+        moments, task.train, weights + offsets, row_weight=mix.buyer_row_weight, offsets=offsets
+    )
+    return Surrogate(moments, weights, adjusted_weights)
+
+
+def _average_pilot_offsets(mix: Mix, moments: ClassMoments) -> FloatArray:
+    """Return how far the sellers' logistic pilots are from their surrogates, after shrinkage."""
+    offsets = np.zeros_like(mix.profiles[0].linear_weights)
+    for profile, row_weight in zip(mix.profiles, mix.row_weights, strict=True):
+        if (pilot := profile.logistic_pilot) is None:
+            continue
+        counts = profile.moments.counts
+        difference = pilot.parameters[-1].reshape(-1, len(counts)).T - profile.linear_weights
+        shares = counts * row_weight / np.maximum(moments.counts, 1e-9)
+        factors = _OFFSET_FACTOR * shares * counts / (counts + _OFFSET_ROW_COUNT)
+        offsets += factors[:, None] * (difference - profile.moments.shares @ difference)
+    return offsets
 
 
 def compute_predictions(
@@ -97,17 +127,19 @@ def compute_predictions(
         parameter_count = next(iter(pilots.values())).architecture.parameter_count
         reliability = float(effective_size / (effective_size + parameter_count))
 
-    quadratic = teacher = linear
     if task.model.kind == "mlp":
         with_buyer = pool_moments(
             [surrogate.moments, task.train_moments], [1, mix.buyer_row_weight]
         )
         quadratic = compute_log_softmax(compute_class_log_densities(with_buyer, panel.inputs))
         teacher = compute_log_softmax(
-            0.7 * reliability * checkpoints[-1]
-            + 0.15 * np.maximum(quadratic, -40)
-            + (1 - reliability) * linear
+            (0.6 + 0.2 * reliability) * checkpoints[-1]
+            + 0.1 * np.maximum(quadratic, -30)
+            + (0.3 - 0.2 * reliability) * linear
         )
+    else:
+        quadratic = linear
+        teacher = compute_log_softmax(panel.predict_linear(surrogate.adjusted_weights))
     mixture = compute_softmax(teacher) * total_votes + panel.buyer_probabilities * buyer_votes
     return Predictions(
         linear=linear,

@@ -25,8 +25,6 @@ from lattice_exchange.valuation.scaling_law import JointCurve, fit_deficit
 from lattice_exchange.valuation.task import PreparedTask
 
 _CACHED_MIX_COUNT = 48
-# Above this size the buyer's rows matter little, and the twins lower the error by under 0.1 points.
-_MAX_TWIN_ROW_COUNT = 400_000
 # Only the most recent joint pilots and jobs are scored, which bounds the first quote's cost.
 _MAX_JOINT_CURVE_COUNT = 12
 # Under optimized weighting, a seller that screens this many points lower gets 1/e of the weight.
@@ -82,9 +80,7 @@ class TaskSession:
     ) -> EstimatedMix:
         """Estimate `profiles` together. A final MLP estimate is closer, and ten times slower."""
         pooled = Mix.from_profiles(profiles, len(self.task.train.labels))
-        is_final &= self.task.model.kind == "mlp" and bool(
-            pooled.row_counts.sum() < _MAX_TWIN_ROW_COUNT
-        )
+        is_final &= self.task.model.kind == "mlp"
         curves = self._list_joint_curves(market)
         key = (is_final, curves, *(profile.evidence_id for profile in pooled.profiles))
         if (entry := self._mixes.pop(key, None)) is None:

@@ -81,6 +81,7 @@ def train_surrogate(
     initial_weights: FloatArray,
     *,
     row_weight: float = 1.0,
+    offsets: FloatArray | float = 0.0,
 ) -> FloatArray:
     """Minimize the penalized loss on `rows` plus the rows that `moments` stand for.
 
@@ -88,6 +89,7 @@ def train_surrogate(
 
     Args:
         row_weight: The weight of one of `rows`, relative to one count of `moments`.
+        offsets: How far the optimum on the real rows is from the optimum on their Gaussians.
 
     Raises:
         LatticeError: `numerical_failure` if the weights are not finite.
@@ -96,8 +98,8 @@ def train_surrogate(
     gaussian_share, row_share = float(moments.counts.sum()) / total_count, row_weight / total_count
     penalty = rows.penalty / total_count
 
-    def evaluate(weights: FloatArray) -> tuple[float, FloatArray, FloatArray]:
-        loss, gradient, hessian = compute_gaussian_loss(weights, moments)
+    def compute_objective(weights: FloatArray) -> tuple[float, FloatArray, FloatArray]:
+        loss, gradient, hessian = compute_gaussian_loss(weights - offsets, moments)
         row_loss, row_gradient = compute_summed_loss(weights, rows.inputs, rows.labels)
         penalty_gradient = weights @ penalty
         return (
@@ -107,7 +109,7 @@ def train_surrogate(
         )
 
     weights: FloatArray = (initial_weights - initial_weights.mean(axis=0)).astype(np.float32)
-    loss, gradient, hessian = evaluate(weights)
+    loss, gradient, hessian = compute_objective(weights)
     feature_basis = eigh(penalty, _compute_second_moment(moments), check_finite=False)
     class_counts = moments.counts + row_weight * np.bincount(rows.labels, minlength=len(weights))
     damping = np.diag(_DAMPING * (class_counts + 1) / total_count).astype(np.float32)
@@ -123,7 +125,7 @@ def train_surrogate(
         # The Stein gradient is closer to the truth than the quadrature loss, and not exactly its
         # derivative. So the search accepts a small rise in loss, and tests the slope instead.
         for _ in range(_MAX_BACKTRACK_COUNT):
-            new_loss, new_gradient, hessian = evaluate(weights + step)
+            new_loss, new_gradient, hessian = compute_objective(weights + step)
             if new_loss < loss + _MAX_LOSS_RISE and np.vdot(step, new_gradient + gradient) < 0:
                 break
             step *= 0.3

@@ -69,6 +69,12 @@ class PreparedTask:
         scales = np.sqrt(penalty / np.maximum(eigenvalues, 1e-6 * eigenvalues[-1]))
         return rebuild_matrices(scales, eigenvectors).astype(np.float32)
 
+    @functools.cached_property
+    def effective_dimension(self) -> float:
+        """The participation ratio of the variances of the buyer's standardized features."""
+        covariance = self.standardization @ self.standardization
+        return float(np.trace(covariance) ** 2 / np.sum(covariance**2))
+
 
 def prepare_task(context: MarketContext, task: TaskData) -> PreparedTask:
     """Train the baseline and summarize the task. The result is deterministic.
