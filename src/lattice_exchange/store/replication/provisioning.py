@@ -13,6 +13,7 @@ from lattice_exchange.protocol.certificates import (
     CertificateAuthority,
     get_tls_files,
 )
+from lattice_exchange.protocol.config_files import read_config_file
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.files import write_private_file
 from lattice_exchange.store.config import MongoConfig
@@ -119,7 +120,7 @@ def _write_replica_config(path: Path, fields: Mapping[str, object]) -> None:
         "data_directory": "data",
         "tls": get_tls_files(Path("tls")),
     }
-    existing = msgspec.toml.decode(path.read_bytes()) if path.exists() else {}
+    existing = read_config_file(path, dict[str, object]) if path.exists() else {}
     write_private_file(path, msgspec.toml.encode({**defaults, **existing, **fields}))
 
 

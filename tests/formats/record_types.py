@@ -1,0 +1,69 @@
+"""The type as which the exchange reads each key of the store."""
+
+from fnmatch import fnmatch
+
+from lattice_exchange.audit.sketch import Sketch
+from lattice_exchange.datasets.schema import Schema
+from lattice_exchange.exchange import directory, evidence, market_cache, task_quota, valuation_jobs
+from lattice_exchange.exchange.audits import challenges, reports
+from lattice_exchange.exchange.sellers import checkpoints, presence
+from lattice_exchange.exchange.sellers.enrollment import Enrollment
+from lattice_exchange.exchange.settlement.purchases import Purchase, PurchasedModel
+from lattice_exchange.ledger import types as ledger_types
+from lattice_exchange.ledger.idempotency import Outcome
+from lattice_exchange.protocol.api import Dataset
+from lattice_exchange.protocol.api_operator import NodeStatus
+from lattice_exchange.protocol.api_quotes import Task, TaskRequest
+from lattice_exchange.protocol.signatures import SignedDocument
+from lattice_exchange.store import blobs
+from lattice_exchange.valuation.pilots import PilotResult
+
+# None marks a document whose value is empty.
+DOCUMENT_TYPES = {
+    "audit/pending/*": challenges.PendingAudit,
+    "audit/report/*": reports._StoredReport,
+    "blob/*": blobs._Manifest,
+    "directory/action/*": directory._HistoryEntry,
+    "directory/log/*": directory._LogEntry,
+    "directory/logged/*": None,
+    "enrollment/*": Enrollment,
+    "evidence/log/*": list[evidence._Entry],
+    "evidence/pilot/*": PilotResult,
+    "ledger/account/*": ledger_types.Account,
+    "ledger/buyer-history/*": list[tuple[int, str]],
+    "ledger/catalogue/*": ledger_types.Listing,
+    "ledger/head": ledger_types.LedgerHead,
+    "ledger/history/*": list[tuple[int, str]],
+    "ledger/idempotency/*": Outcome,
+    "ledger/journal/*": ledger_types.JournalEntry,
+    "ledger/listing/*": ledger_types.Listing,
+    "ledger/payment/*": ledger_types.Payment,
+    "ledger/retired/*": bool,
+    "ledger/statement/*": list[tuple[int, ledger_types.StatementLine]],
+    "market/prior-sample": market_cache._PriorSample,
+    "node/*": NodeStatus,
+    "presence/roster/*": presence._Roster,
+    "presence/seller/*": presence.Presence,
+    "purchase/*": Purchase,
+    "purchased-model/*": PurchasedModel,
+    "quote/*": SignedDocument,
+    "schema/current": Schema,
+    "seller-checkpoint/*": checkpoints._StoredCheckpoint,
+    "task-history/*": Task,
+    "task-quota/*": task_quota._QuotaUsage,
+    "task/*": Task,
+    "valuation/job/*": valuation_jobs._JobRecord,
+}
+# None marks a manifest, which the test of the enrollment proof reads.
+BLOB_TYPES = {
+    "blob/evidence/manifest/*": None,
+    "blob/evidence/sketch/*": Sketch,
+    "blob/schema/reference/*": Dataset,
+    "blob/task/*": TaskRequest,
+}
+
+
+def get_record_type(types: dict[str, object], key: str) -> object:
+    matches = [record_type for pattern, record_type in types.items() if fnmatch(key, pattern)]
+    assert len(matches) == 1, f"{key=} matches {len(matches)} patterns"
+    return matches[0]

@@ -1,0 +1,101 @@
+"""A cluster starts on the state that a release wrote, answers as before, and sells again."""
+
+import asyncio
+import shutil
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import pytest
+
+from lattice_exchange import LatticeError
+from lattice_exchange.protocol.certificates import CertificateAuthority
+from lattice_exchange.simulation.cluster import LocalCluster, processes
+from lattice_exchange.simulation.cluster.ports import reserve_port
+from lattice_exchange.simulation.cluster.state import read_state, write_state
+from lattice_exchange.store.config import SqliteConfig
+from lattice_exchange.store.replication.config import load_replica_config
+from lattice_exchange.store.replication.provisioning import (
+    initialize_replica_set,
+    provision_replica_set,
+)
+from tests.formats.fixture import BUYER_ID, SELLER_ID, assert_fields_preserved, collect_answers
+from tests.support.cli import run_lattice_json
+
+
+def renew_certificates(paths):
+    """Certify the stored keys again, because the stored certificates expire."""
+    replicas, node = paths.state / "replicas", paths.state / "exchanges" / "exchange-0"
+    for directory in (paths.state / "keys", replicas / "authority"):
+        (directory / "ca.pem").unlink()
+    authority = CertificateAuthority.load_or_create(paths.state / "keys")
+    authority.issue_files(node / "keys", "exchange", node.name)
+    authority.issue_files(paths.seller_config.with_name("keys"), "seller", SELLER_ID)
+    endpoints = load_replica_config(replicas / "replica-0" / "replica.toml").endpoints
+    provision_replica_set(replicas, endpoints)
+    for path in (replicas / "client").glob("*.pem"):
+        shutil.copy(path, node / "store-keys")
+
+
+def select_sqlite_store(cluster, paths):
+    state = cluster.state
+    config_file = Path(state.list_processes("exchange")[0].config_file)
+    fields = msgspec.toml.decode(config_file.read_bytes())
+    fields["store"] = SqliteConfig(str(paths.sqlite_store))
+    config_file.write_bytes(msgspec.toml.encode(fields))
+    state.replica_count = 1
+    state.processes = [process for process in state.processes if process.role != "replica"]
+    write_state(paths.state, state)
+
+
+def load_replicas(cluster, paths):
+    (paths.state / "replicas" / "initialized").unlink()
+    for replica in cluster.state.list_processes("replica"):
+        cluster.start_process(replica.id)
+    asyncio.run(initialize_replica_set(paths.state / "replicas"))
+    paths.load_database_dump()
+
+
+@pytest.fixture(params=[select_sqlite_store, load_replicas], ids=["sqlite", "mongodb"])
+def cluster(request, paths, expectations):
+    paths.replace_in_configs({str(port): str(reserve_port()) for port in expectations.ports})
+    renew_certificates(paths)
+    cluster = LocalCluster(paths.market, paths.state)
+    cluster.state = read_state(paths.state)
+    with processes.stop_cluster_on_crash(paths.state):
+        try:
+            request.param(cluster, paths)
+            cluster.start()
+            yield cluster
+        finally:
+            cluster.stop()
+    for replica in cluster.state.list_processes("replica"):
+        shutil.rmtree(replica.data_directory)
+
+
+def test_cluster_resumes_from_stored_state(cluster, paths, expectations):
+    verify_command = (
+        "ledger",
+        "verify",
+        "--config",
+        cluster.state.get_process("exchange-0").config_file,
+    )
+    assert run_lattice_json(*verify_command)["journal_hash"] == expectations.journal_hash
+    assert_fields_preserved(expectations.answers, collect_answers(cluster), "answers")
+
+    with cluster.create_client(BUYER_ID) as buyer:
+        (payment,) = [item for item in buyer.iterate_payments() if item.status == "settled"]
+        old_quote = buyer.get_quote(payment.quote_id)
+        probabilities = buyer.fetch_estimator(payment).predict_proba(expectations.features)
+        np.testing.assert_allclose(probabilities, expectations.probabilities, rtol=1e-5)
+        assert buyer.settle_quote(old_quote, idempotency_key="new") == payment
+        with pytest.raises(LatticeError, match="idempotency_conflict"):
+            buyer.settle_quote(old_quote, idempotency_key="refused")
+
+        # This values the stored task on the stored evidence, and audits the stored table.
+        quote = buyer.request_quote(old_quote.task_id, seller_ids=[SELLER_ID])
+        new_payment = buyer.settle_quote(quote, idempotency_key="after the upgrade")
+        assert new_payment.status == "settled"
+        assert buyer.wait_for_delivery(new_payment).realized_gain > 0
+
+    assert run_lattice_json(*verify_command)["payment_count"] == 3

@@ -1,0 +1,118 @@
+"""Every record and file that a release wrote is read without loss."""
+
+import asyncio
+import contextlib
+import secrets
+import sqlite3
+
+import msgspec
+import numpy as np
+
+from lattice_exchange.audit.enrollment_verifier import verify_enrollment
+from lattice_exchange.audit.manifest import decode_manifest
+from lattice_exchange.audit.sketch import Sketch
+from lattice_exchange.client import load_estimator, verify_quote, verify_receipt
+from lattice_exchange.exchange.sellers.enrollment import Enrollment
+from lattice_exchange.ledger.backup import read_backup
+from lattice_exchange.protocol.api_payments import Payment
+from lattice_exchange.protocol.formats import decode_record
+from lattice_exchange.protocol.seller_messages import Checkpoint
+from lattice_exchange.protocol.signatures import SignedDocument
+from lattice_exchange.seller import commitments, documents
+from lattice_exchange.seller.state import SellerState
+from lattice_exchange.store.blobs import get_blob
+from lattice_exchange.store.sqlite import SqliteStore
+from tests.formats.fixture import SELLER_ID, assert_fields_preserved
+from tests.formats.record_types import BLOB_TYPES, DOCUMENT_TYPES, get_record_type
+from tests.support.cli import run_lattice_json
+
+
+def assert_record_preserved(encoded, record_type, location):
+    reencoded = msgspec.msgpack.encode(decode_record(encoded, record_type))
+    assert_fields_preserved(*map(msgspec.msgpack.decode, (encoded, reencoded)), location)
+
+
+def read_sqlite_store(paths):
+    """Return the documents, and the content of the blobs, by key."""
+
+    async def read_store():
+        store = await SqliteStore.open(paths.sqlite_store)
+        stored = {document.key: document async for document in store.iterate_snapshot("")}
+        blob_keys = [key for key in stored if key.startswith("blob/")]
+        contents = {key: await get_blob(store, key.removeprefix("blob/")) for key in blob_keys}
+        await store.close()
+        return stored, contents
+
+    return asyncio.run(read_store())
+
+
+def test_every_record_of_the_exchange_decodes_without_loss(paths):
+    stored, contents = read_sqlite_store(paths)
+
+    for key, document in stored.items():
+        if (record_type := get_record_type(DOCUMENT_TYPES, key)) is None:
+            assert document.value == b""
+        else:
+            assert_record_preserved(document.value, record_type, key)
+    for key, content in contents.items():
+        if (record_type := get_record_type(BLOB_TYPES, key)) is not None:
+            assert_record_preserved(content, record_type, key)
+    assert len(stored) > len(DOCUMENT_TYPES)
+
+
+def test_backup_verifies_and_holds_the_same_records(paths, expectations):
+    async def read_values():
+        return {document.key: document.value async for document in read_backup(paths.backup)}
+
+    report = run_lattice_json("ledger", "verify-backup", paths.backup)
+
+    assert (report["journal_hash"], report["problems"]) == (expectations.journal_hash, [])
+    stored, _ = read_sqlite_store(paths)
+    assert asyncio.run(read_values()) == {key: document.value for key, document in stored.items()}
+
+
+def test_every_record_of_the_seller_decodes_without_loss(paths, expectations):
+    with contextlib.closing(sqlite3.connect(paths.seller_data / "state.sqlite")) as database:
+        rows = database.execute("SELECT kind, value FROM documents").fetchall()
+        rows += database.execute("SELECT 'SentMessage', value FROM sent_messages").fetchall()
+    record_types = {**vars(documents), "Checkpoint": Checkpoint}
+
+    for kind, value in rows:
+        assert_record_preserved(value, record_types[kind], kind)
+
+    assert {"Batch", "Commitment", "SentMessage", "TrainingSession"} <= {kind for kind, _ in rows}
+    spent_budget = run_lattice_json("seller", "budget", "--config", paths.seller_config)
+    assert_fields_preserved(expectations.spent_budget, spent_budget, "budget", tolerance=1e-9)
+
+
+def test_enrollment_proof_verifies_and_gives_the_stored_sketch(paths):
+    stored, contents = read_sqlite_store(paths)
+    enrollment = stored[f"enrollment/{SELLER_ID}"].decode(Enrollment)
+    with contextlib.closing(SellerState(paths.seller_data)) as state:
+        directory = state.get_commitment_directory(enrollment.sequence_number)
+    manifest = decode_manifest(contents[f"blob/evidence/manifest/{enrollment.commitment_id}"])
+    answer = (directory / commitments.ANSWER_FILE).read_bytes()
+
+    sketch = verify_enrollment(manifest, enrollment.seed, answer, random_bytes=secrets.token_bytes)
+
+    encoded_sketch = contents[f"blob/evidence/sketch/{enrollment.commitment_id}"]
+    assert sketch == decode_record(encoded_sketch, Sketch)
+
+
+def test_quote_and_receipt_verify_offline(paths, expectations):
+    signed = msgspec.json.decode(paths.quote.read_bytes(), type=dict[str, SignedDocument])["signed"]
+    payment = decode_record(paths.payment.read_bytes(), Payment, msgspec.json.decode)
+
+    quote = verify_quote(signed, expectations.public_key)
+    receipt = verify_receipt(payment.receipt, expectations.public_key)
+
+    assert (receipt.quote_id, receipt.amount_cents) == (quote.quote_id, quote.price_cents)
+    for payload, record in [(signed.payload, quote), (payment.receipt.payload, receipt)]:
+        current = msgspec.json.decode(msgspec.json.encode(record))
+        assert_fields_preserved(msgspec.json.decode(payload), current, type(record).__name__)
+
+
+def test_delivered_model_predicts_as_before(paths, expectations):
+    probabilities = load_estimator(paths.model).predict_proba(expectations.features)
+
+    np.testing.assert_allclose(probabilities, expectations.probabilities, rtol=1e-5)

@@ -1,0 +1,150 @@
+"""Runs a small market through its main operations, and saves everything that it stored."""
+
+import argparse
+import re
+import shutil
+import tempfile
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import pytest
+
+from lattice_exchange import LatticeError, ModelSpec, __version__
+from lattice_exchange.client import load_estimator
+from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
+from lattice_exchange.simulation.cluster.state import write_state
+from lattice_exchange.simulation.market_directory import MarketDirectory, write_table
+from lattice_exchange.store.config import SqliteConfig
+from lattice_exchange.store.mongodb_client import DATABASE_NAME
+from tests.formats.fixture import (
+    BUYER_ID,
+    FIXTURE_DIRECTORY,
+    SELLER_ID,
+    Expectations,
+    FixturePaths,
+    collect_answers,
+    pack_fixture,
+)
+from tests.support.cli import run_lattice, run_lattice_json
+from tests.support.clusters import create_buyer_task, reissue_commitment
+from tests.support.waiting import wait_until
+
+WIDTH = 28
+LABEL_SHIFT = 3.0
+PUBLIC_SITE, SELLER_SITE = 0, 1
+
+
+def write_market(market: MarketDirectory) -> None:
+    """Write tables in which only the seller has the site that the validation set has."""
+    random = np.random.default_rng(0)
+    for path, row_count, site in [
+        (market.reference_path, 300, PUBLIC_SITE),
+        (market.get_seller_path(SELLER_ID), 1_500, SELLER_SITE),
+        (market.get_buyer_path(BUYER_ID, "train"), 100, PUBLIC_SITE),
+        (market.get_buyer_path(BUYER_ID, "validation"), 1_000, SELLER_SITE),
+    ]:
+        labels = random.integers(2, size=row_count)
+        # Integer features compress well.
+        features = random.standard_normal((row_count, WIDTH)).round()
+        features[:, site] += LABEL_SHIFT * (2 * labels - 1)
+        write_table(path, [(features, labels)], shape=features.shape, dtype="float16")
+
+
+def record_purchases(cluster: LocalCluster, paths: FixturePaths) -> None:
+    """Leave a delivered payment, a voided one, a stored refusal, an unsold quote and a job."""
+    with cluster.create_client(BUYER_ID) as buyer, cluster.create_operator_client() as operator:
+        task = create_buyer_task(cluster, buyer, model=ModelSpec(kind="logistic_regression"))
+        sold, voided, unsold = [buyer.request_quote(task, seller_ids=[SELLER_ID]) for _ in range(3)]
+        buyer.wait_for_job(buyer.submit_quote(task, max_seller_count=1))
+        payment = buyer.settle_quote(sold, idempotency_key="sold")
+        buyer.wait_for_delivery(payment)
+        buyer.download_model(payment, paths.model)
+        paths.quote.write_bytes(msgspec.json.encode({"signed": sold.signed}))
+        paths.payment.write_bytes(msgspec.json.encode(payment))
+        wait_until(lambda: operator.get_account(SELLER_ID).available_cents, "credits are released")
+        operator.record_withdrawal(SELLER_ID, 1, idempotency_key="payout")
+
+        cluster.stop_process(SELLER_ID)
+        held = buyer.submit_payment(voided, idempotency_key="voided")
+        for status in ("suspended", "active"):
+            operator.update_party(BUYER_ID, status=status)
+        wait_until(lambda: buyer.get_payment(held).status == "voided", "the payment is voided")
+        cluster.start()
+        reissue_commitment(cluster, SELLER_ID)
+        with pytest.raises(LatticeError, match="commitment_replaced"):
+            buyer.settle_quote(unsold, idempotency_key="refused")
+
+
+def save_stores(cluster: LocalCluster, paths: FixturePaths) -> str:
+    """Save the replicas' content in each of its three forms, and return the journal's hash."""
+    node = cluster.state.list_processes("exchange")[0]
+    for process_id in (SELLER_ID, node.id):
+        cluster.stop_process(process_id)
+    with paths.connect_to_replicas() as client:
+        # Only the same code reads a prepared task, so it is no stored format.
+        client[DATABASE_NAME].documents.delete_many({"_id": re.compile("^prepared/")})
+    paths.dump_database(DATABASE_NAME)
+    run_lattice("ledger", "backup", "--config", node.config_file, "--output", paths.backup)
+    with tempfile.NamedTemporaryFile(suffix=".toml") as config_file:
+        Path(config_file.name).write_bytes(
+            msgspec.toml.encode(SqliteConfig(str(paths.sqlite_store)))
+        )
+        report = run_lattice_json("ledger", "restore", paths.backup, "--config", config_file.name)
+    return report["journal_hash"]
+
+
+def remove_transient_files(cluster: LocalCluster, paths: FixturePaths) -> None:
+    for process in cluster.state.processes:
+        process.pid = None
+        if process.role != "seller":
+            shutil.rmtree(process.data_directory)
+    write_state(paths.state, cluster.state)
+    shutil.rmtree(paths.market / "sellers")
+    for path in [*paths.root.rglob("*.log"), *paths.root.rglob("*.lock")]:
+        path.unlink()
+
+
+def list_ports(paths: FixturePaths) -> list[int]:
+    text = "".join(path.read_text() for path in paths.list_config_files())
+    return sorted({int(port) for port in re.findall(r"_port = (\d+)", text)})
+
+
+def write_fixture(paths: FixturePaths) -> None:
+    write_market(MarketDirectory(paths.market))
+    options = ClusterOptions(node_count=1, worker_count=1, replica_count=3)
+    with LocalCluster(paths.market, paths.state, options) as cluster:
+        record_purchases(cluster, paths)
+        answers = collect_answers(cluster)
+        with cluster.create_client(BUYER_ID) as buyer:
+            public_key = buyer.get_public_key()
+        journal_hash = save_stores(cluster, paths)
+    features = np.random.default_rng(1).standard_normal((4, WIDTH)).round(2)
+    expectations = Expectations(
+        ports=list_ports(paths),
+        public_key=public_key,
+        journal_hash=journal_hash,
+        answers=answers,
+        spent_budget=run_lattice_json("seller", "budget", "--config", paths.seller_config),
+        features=features.tolist(),
+        probabilities=load_estimator(paths.model).predict_proba(features).tolist(),
+    )
+    paths.expectations.write_bytes(msgspec.json.format(msgspec.json.encode(expectations)))
+    remove_transient_files(cluster, paths)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--replace", action="store_true", help="only before the release")
+    archive_path = FIXTURE_DIRECTORY / f"{__version__}.tar.xz"
+    if not parser.parse_args().replace and archive_path.exists():
+        parser.error(f"{archive_path} exists, and the fixture of a release must never change")
+    with tempfile.TemporaryDirectory() as directory:
+        paths = FixturePaths(Path(directory).resolve())
+        write_fixture(paths)
+        pack_fixture(paths, archive_path)
+    print(f"{archive_path}: {archive_path.stat().st_size} bytes")
+
+
+if __name__ == "__main__":
+    main()
