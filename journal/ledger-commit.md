@@ -57,7 +57,8 @@ property tests run the real batch code on a dictionary, and fail a rule that rea
 A version counter would make every node reload all listings after each change, and an append-only
 log would make start-up time grow with history. We keep one row for each seller, keyed by the journal
 sequence of its last change. One scan from the last known sequence is then the version check, the
-delta and the initial load.
+delta and the initial load. The head row later got that sequence too, which makes the check a
+read of one document.
 
 ## Clocks
 
@@ -72,9 +73,9 @@ Both of these appeared only in the full system on Python 3.11, and both come fro
 inside PyMongo. We had assumed that the driver is safe to cancel.
 
 - A cancellation that coincided with a reply was dropped. A lease's renewal loop then never ended,
-  and 21 of 800 pilots hung. `limit_driver_calls` now raises the lost cancellation.
+  and 21 of 800 pilots hung.
 - A second cancellation during server selection left the driver's topology lock held by no task, and
-  the node hung for ever after an outage. The driver now gets Python 3.12's `wait_for`.
+  the node hung for ever after an outage.
 
-After both fixes, about 5,800 operations with random cancellations through a loss of majority left no hung
-call and no leaked connection. Each bug has a regression test.
+The first fixes raised the lost cancellation and patched the driver. Now no driver call is ever
+cancelled ([store-assumptions.md](store-assumptions.md)). Each bug has a regression test.

@@ -27,8 +27,27 @@ Each row includes the changes above it, except the second.
 3. The first commit still came up to 0.5 s after the secondary had switched. Its progress reporter
    was blocked on the old primary too, so its position reached the new one only in heartbeats.
 
-A shorter election timeout would gain at most 0.25 s here, since the fetcher sets the pace, and would
-cause elections on a machine that is merely busy.
+## A second round
+
+On separate machines, whole purchases still resumed after up to 5.4 s, and the fetcher's 3 s set the
+pace. The third row above had changed two things at once: with heartbeats that fail after 1 s, the
+shorter fetch timeout had never been tried. Paused primary, at a load average of 35 to 60:
+
+| Change | 10 payments a second | One write after about 1 s without any |
+| --- | --- | --- |
+| None | 3.3 to 3.6 s in 8 | Not run |
+| Fetcher gives up after 1 s; the driver's connect timeout is 1.5 s, not 2 | 2.5 to 3.0 s in 8 | 2.2 to 2.5 s in 5, **over 12 s in 5** |
+| The primary appends a no-op entry when its log has been idle for 200 ms | See `docs/replication.md` | 2.3 to 2.9 s in 30 |
+
+The two timeouts changed together, because each alone would have left the other as the limit. Under
+load the second row looked finished. But the fetch timeout runs from the last reply, which on an idle
+set can be 1 s old, so it fired before the heartbeats had failed, and the secondary chose the silent
+primary again. The idle test pauses the primary at that worst moment. With keepalive entries the
+margin is about 0.35 s on an idle set and 0.85 s on a busy one. A secondary that is itself stalled for
+that long at the moment of the fault can still take the slow path, which costs time only.
+
+The election timeout of 2 s is now the limit. A shorter one would cause elections on a machine that is
+merely busy, and was not tried.
 
 ## Not explained
 
