@@ -50,11 +50,13 @@ def list_honest_outcomes(trials: Sequence[Trial]) -> list[Outcome]:
     outcomes = []
     for trial in trials:
         outcomes += [*trial.honest.bystanders.values(), *trial.dishonest.bystanders.values()]
-        outcomes += [
+        twins = [
             outcome
             for name, outcome in trial.honest.by_cheat.items()
             if outcome.states and not name.startswith("repeated-record")
         ]
+        # In-process cheats share one twin.
+        outcomes += twins if trial.honest.bystanders else twins[:1]
     return outcomes
 
 
