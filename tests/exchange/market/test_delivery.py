@@ -80,6 +80,19 @@ def build_errors(monkeypatch):
     return error_codes
 
 
+def block_deliveries(market):
+    """Drop every delivery until the returned event is set. Then only the sweep can find them."""
+    event, deliveries = asyncio.Event(), market.services[0].deliveries
+    queue_delivery = deliveries._queue_delivery
+
+    async def queue_if_allowed(*arguments):
+        if event.is_set():
+            await queue_delivery(*arguments)
+
+    deliveries._queue_delivery = queue_if_allowed
+    return event
+
+
 async def wait_for_release(market, payment):
     async def get_released_payment():
         current = await market.ledger.get_payment(payment.payment_id)
@@ -103,8 +116,7 @@ async def wait_for_solo_pilots(market, seller):
 @run_with_market()
 async def test_model_is_delivered_after_its_seller_has_retired_and_left(market):
     seller, task_id = await market.add_listed_seller(), await create_task(market)
-    deliveries = market.services[0].deliveries
-    start_delivery, deliveries.start_delivery = deliveries.start_delivery, lambda _: None
+    build_allowed = block_deliveries(market)
     payment = await market.pay([seller], task_id=task_id, **NOTHING_AT_RISK)
     account_id = build_seller_account_id(seller.seller_id)
     with pytest.raises(LatticeError, match="insufficient_funds"):
@@ -114,7 +126,7 @@ async def test_model_is_delivered_after_its_seller_has_retired_and_left(market):
     await seller.request(messages.Retire(seller.commitment_id))
     await seller.disconnect()
 
-    deliveries.start_delivery = start_delivery  # The recovery sweep finds the payment.
+    build_allowed.set()
     delivery, estimator = await wait_for_delivery(market, payment)
 
     assert (delivery.model_source, delivery.refunded_cents) == ("surrogate", 0)
@@ -228,7 +240,7 @@ async def test_full_backlog_refuses_new_payments_but_not_repeated_ones(market):
     update = PartyUpdate(quota=Quota(pending_valuation_count=1))
     await market.nodes[0].directory.update_party(BUYER_ID, update)
     payments, deliveries = market.services[0].payments, market.services[0].deliveries
-    start_delivery, deliveries.start_delivery = deliveries.start_delivery, lambda _: None
+    build_allowed = block_deliveries(market)
     first, second = [
         market.build_payment_request([seller], task_id=task_id, **NOTHING_AT_RISK) for _ in range(2)
     ]
@@ -239,9 +251,35 @@ async def test_full_backlog_refuses_new_payments_but_not_repeated_ones(market):
         await payments.create_payment(BUYER_ID, second)
     assert await payments.create_payment(BUYER_ID, first) == payment
 
-    deliveries.start_delivery = start_delivery
+    build_allowed.set()
     await wait_until(lambda: not deliveries._undelivered_counts)
     assert (await payments.create_payment(BUYER_ID, second)).status == "held"
+
+
+@run_with_market()
+async def test_stalled_delivery_overtakes_the_newer_ones_of_its_buyer(market, monkeypatch):
+    seller, deliveries = await market.add_listed_seller(), market.services[0].deliveries
+    deliveries._build_slots, quote_ids = FairSemaphore(1), []
+    build_allowed = block_deliveries(market)
+
+    async def record_build(_node, quote):
+        quote_ids.append(quote.quote_id)
+        raise LatticeError(ErrorCode.UNAVAILABLE, "injected outage")
+
+    monkeypatch.setattr(delivery_module, "build_model", record_build)
+    async with deliveries._build_slots.hold_slot("another buyer"):
+        find_stalled = deliveries._stall_detector.find_stalled
+        deliveries._stall_detector.find_stalled = lambda _: []
+        stalled = await market.pay([seller])
+        build_allowed.set()
+        await asyncio.gather(*[market.pay([seller]) for _ in range(5)])
+        deliveries._stall_detector.find_stalled = find_stalled
+        await wait_until(
+            lambda: deliveries._build_slots._flow_locks[f"{BUYER_ID}/stalled"].locked()
+        )
+
+    await wait_until(lambda: stalled.quote_id in quote_ids)
+    assert quote_ids.index(stalled.quote_id) == 1
 
 
 def test_backlog_of_one_buyer_delays_another_by_one_turn():

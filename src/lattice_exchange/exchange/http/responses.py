@@ -47,6 +47,9 @@ def _may_have_written(request: Request[Any, Any, Any]) -> bool:
 def _convert_exception(request: Request[Any, Any, Any], exception: Exception) -> LatticeError:
     if isinstance(exception, LatticeError):
         return exception
+    if isinstance(exception, OSError):  # Such as a full disk. Another node can serve the request.
+        _logger.error("request_failed", path=request.scope["path"], exc_info=exception)
+        return LatticeError(ErrorCode.UNAVAILABLE, "this node has an I/O error; see its log")
     if isinstance(exception, HTTPException) and exception.detail == _DISCONNECTED_DETAIL:
         return LatticeError(ErrorCode.INVALID_REQUEST, exception.detail)
     if not isinstance(exception, HTTPException) or exception.status_code >= 500:

@@ -73,7 +73,9 @@ class DeliveryService:
 
     def start_delivery(self, payment: Payment) -> None:
         """Deliver the settled `payment` in the background, unless this node already does."""
-        self._deliveries.start_task(payment.payment_id, self._queue_delivery, payment)
+        self._deliveries.start_task(
+            payment.payment_id, self._queue_delivery, payment, payment.buyer_id
+        )
 
     async def sweep_deliveries(self) -> None:
         """Take over waiting deliveries. Call it every `SWEEP_INTERVAL_SECONDS` on every node."""
@@ -81,22 +83,27 @@ class DeliveryService:
         self._undelivered_counts = Counter(payment.buyer_id for payment in undelivered)
         stalled = self._stall_detector.find_stalled(undelivered)
         candidates = [payment for payment in stalled if payment.payment_id not in self._deliveries]
-        # A random order keeps nodes from choosing alike. A saturated node still takes one, so
-        # that the deliveries of a dead node do not wait for the end of the load.
-        random.shuffle(candidates)
-        for payment in candidates[: max(1, self._build_slots.free_slot_count)]:
-            self.start_delivery(payment)
+        if not candidates:
+            return
+        # The oldest are likeliest, and the draw keeps nodes from choosing alike. A saturated node
+        # still takes one, so that a dead node's deliveries do not wait for the end of the load.
+        weights = [1 / rank for rank in range(1, len(candidates) + 1)]
+        draw_count = max(1, self._build_slots.free_slot_count)
+        for payment in random.choices(candidates, weights, k=draw_count):
+            # It has waited already, so it does not queue behind the buyer's newer purchases.
+            flow_id = f"{payment.buyer_id}/stalled"
+            self._deliveries.start_task(payment.payment_id, self._queue_delivery, payment, flow_id)
 
     async def close(self) -> None:
         """Stop delivering, which another node resumes."""
         await self._deliveries.close()
 
-    async def _queue_delivery(self, payment: Payment) -> None:
+    async def _queue_delivery(self, payment: Payment, flow_id: str) -> None:
         purchase = await self._purchases.get_purchase(payment.payment_id)
         slots = self._build_slots if purchase.job is None else self._job_slots
         try:
             # The lease is taken only with a slot, so that a queued delivery is free for any node.
-            async with slots.hold_slot(payment.buyer_id):
+            async with slots.hold_slot(flow_id):
                 await self._node.leases.run_exclusively(
                     f"delivery/{payment.payment_id}",
                     lambda _: self._complete_purchase(payment),
