@@ -104,11 +104,11 @@ def release_before_delivery() -> None:
     """Half of the payments unlock their credits `BUILD_DELAY_SECONDS` before their model."""
     queue_delivery = DeliveryService._queue_delivery
 
-    async def release_then_deliver(service: DeliveryService, payment) -> None:
+    async def release_then_deliver(service: DeliveryService, payment, flow_id) -> None:
         if payment.payment_id[-1] < "8":
             await service._node.ledger.release_credits(payment.payment_id)
             await asyncio.sleep(BUILD_DELAY_SECONDS)
-        await queue_delivery(service, payment)
+        await queue_delivery(service, payment, flow_id)
 
     patch.object(DeliveryService, "_queue_delivery", release_then_deliver).start()
 

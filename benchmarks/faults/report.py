@@ -2,6 +2,7 @@
 
 import math
 from collections import Counter
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -18,6 +19,7 @@ LEADER_LOSS_KINDS = (
 )
 # A pause of settlement this close to a loss of the leader may lengthen the gap.
 PAUSE_MARGIN_SECONDS = 6.0
+REPORTED_GAP_COUNT = 5
 
 
 class _Settlement(NamedTuple):
@@ -45,6 +47,7 @@ def summarize_history(history: History) -> dict:
         "quotes": Counter(quote.status for quote in quotes),
         "fault_count": len(fault_kinds),
         "faults": dict(sorted(Counter(fault_kinds.values()).items())),
+        "longest_write_gaps": _list_longest_write_gaps(history),
         "failover_seconds": measure_failovers(history),
     }
 
@@ -69,9 +72,9 @@ def measure_failovers(history: History) -> list[dict]:
         submission_times.setdefault(call.subject, call.start)
 
     def measure_failover(fault: FaultRecord) -> dict:
-        previous = [x.latest_time for x in settlements if x.latest_time < fault.start]
-        later = [x for x in settlements if x.earliest_time > fault.start]
-        new = [x for x in later if submission_times[x.quote_id] > fault.start]
+        previous = [item.latest_time for item in settlements if item.latest_time < fault.start]
+        later = [item for item in settlements if item.earliest_time > fault.start]
+        new = [item for item in later if submission_times[item.quote_id] > fault.start]
         start = max(previous, default=fault.start)
         return {
             "kind": fault.kind,
@@ -80,8 +83,12 @@ def measure_failovers(history: History) -> list[dict]:
                 and call.start < start + PAUSE_MARGIN_SECONDS
                 for call in history.list_calls("pause_settlement")
             ),
-            "any_payment": round(min((x.latest_time for x in later), default=math.inf) - start, 2),
-            "new_payment": round(min((x.latest_time for x in new), default=math.inf) - start, 2),
+            "any_payment": round(
+                min((item.latest_time for item in later), default=math.inf) - start, 2
+            ),
+            "new_payment": round(
+                min((item.latest_time for item in new), default=math.inf) - start, 2
+            ),
         }
 
     return [
@@ -106,6 +113,25 @@ def _measure_deliveries(history: History) -> dict:
                 end_times.setdefault(call.subject, call.end)
     seconds = [end_times.get(key, history.idle_time) - start for key, start in start_times.items()]
     return {f"p{rank}": round(float(np.nanpercentile(seconds, rank)), 1) for rank in (50, 99, 100)}
+
+
+def _list_longest_write_gaps(history: History) -> list[dict]:
+    """Return the longest periods without a confirmed deposit, and the faults that overlap each."""
+    calls = history.list_calls("deposit", outcome="success")
+    times = sorted(call.end for call in calls if call.start < history.load_end_time)
+    load_start_time = min(call.start for call in history.list_calls("pay"))
+    gaps = sorted(
+        pairwise(time for time in times if time > load_start_time), key=lambda gap: gap[0] - gap[1]
+    )
+    return [
+        {
+            "seconds": round(end - start, 1),
+            "faults": sorted(
+                {fault.kind for fault in history.faults if fault.start < end and start < fault.end}
+            ),
+        }
+        for start, end in gaps[:REPORTED_GAP_COUNT]
+    ]
 
 
 def _hits_leader(history: History, fault: FaultRecord) -> bool:

@@ -53,6 +53,11 @@ REPLICA_FAULTS: dict[str, list[Step]] = {
     "full_disk": [Step("full_disk", "replica", 0, 20)],
     "clock_ahead_replica": [Step("clock_ahead", "leader", 0, 4)],
     "clock_behind_replica": [Step("clock_behind", "leader", 0, 4)],
+    # The server schedules by its wall clock, and must still abort the transactions of dead nodes.
+    "clock_step_then_dead_nodes": [
+        Step("clock_ahead", "leader", 0, 4),
+        Step("kill", "all_nodes", 12, 13),
+    ],
     # Whatever the leader acknowledges alone is lost with its disk. The exchange nodes restart
     # too, so that none remembers those writes.
     "leader_alone_then_empty_disk": [

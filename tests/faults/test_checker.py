@@ -75,6 +75,8 @@ def extend_history(calls):
     """Return the example with `calls`, and with their entries in the action log."""
     history = build_history()
     history.calls += calls
+    if any(call.kind == "issue_key" for call in calls):
+        history.parties.append(Party("t", "buyer", "", "active", 0.0))
     history.actions += [
         OperatorAction(0.0, "update_party", call.party_id, {})
         for call in calls
@@ -399,6 +401,12 @@ def test_refund_that_differs_from_shortfall_is_reported(realized_gain):
     history.calls[7] = build_delivery_call(50, realized_gain)
 
     assert list_broken_promises(history) == {"refund"}
+
+
+def test_lost_admission_is_reported():
+    history = replace(extend_history(TWO_KEYS), parties=[])
+
+    assert list_broken_promises(history) == {"durability"}
 
 
 def test_failed_delivery_is_reported():

@@ -133,6 +133,10 @@ class OperatorActionChecker:
         """A change of unknown outcome has applied to both the key and the funds, or to neither."""
         calls = sorted(self._history.list_calls("withdrawal"), key=attrgetter("start"))
         last_calls = {call.party_id: call for call in calls if call.start > self._history.idle_time}
+        admissions = self._history.list_calls("issue_key", outcome="success")
+        final_ids = {party.party_id for party in self._history.parties}
+        for party_id in {call.party_id for call in admissions} - final_ids:
+            yield Violation("durability", f"the admission of {party_id} is lost")
         for party in self._history.parties:
             if party.status not in self._statuses.list_values(party.party_id, *[math.inf] * 2):
                 yield Violation("durability", f"{party.party_id} ends {party.status}")

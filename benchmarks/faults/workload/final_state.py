@@ -33,7 +33,7 @@ async def read_final_state(context: TrafficContext, transient_buyer_ids: list[st
     submissions = history.list_calls("submit_job", outcome="success")
     await poll_all(_is_job_final, {(call.party_id, call.job.job_id) for call in submissions})
     await poll_all(_does_ledger_follow_status, transient_buyer_ids)
-    await asyncio.to_thread(_read_lists, context, trading_ids + transient_buyer_ids)
+    await asyncio.to_thread(_read_lists, context)
     await _call_for_each(lambda key: retry_call(recorder.get_account, key), trading_ids)
     settled = [payment for payment in history.payments if payment.status == "settled"]
     await _call_for_each(lambda item: _read_purchase(context, *item), enumerate(settled))
@@ -78,11 +78,14 @@ async def _read_purchase(context: TrafficContext, index: int, payment: Payment) 
         await retry_call(recorder.get_model, buyer_id, payment.payment_id)
 
 
-def _read_lists(context: TrafficContext, party_ids: list[str]) -> None:
+def _read_lists(context: TrafficContext) -> None:
     history, roles = context.history, context.roles
     with context.cluster.create_operator_client() as operator:
-        history.statements = {key: list(operator.iterate_statement(key)) for key in party_ids}
         history.parties = operator.list_parties()
+        history.statements = {
+            party.party_id: list(operator.iterate_statement(party.party_id))
+            for party in history.parties
+        }
         history.failed_audits = list(operator.iterate_failed_audits())
         history.actions = list(operator.iterate_actions())
         history.payments = [
