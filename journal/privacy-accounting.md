@@ -58,3 +58,5 @@ A node cannot tell from its own disk that the disk is old. Options:
 
 Merging by maximum was not enough by itself. A restored disk shows sessions as paid for and unanswered
 that the lost history had answered, so any merge that adds spending also closes every session.
+
+A later [review](privacy-review.md) made the file the default, and moved the rounding to each step.

@@ -56,7 +56,7 @@ timed out, and restarted the upload for ever. The node now aborts after 6 to 8 s
 byte, and the gateway sends pongs while an upload arrives.
 
 An idle node uses 0.14% of a core with one heartbeat a second and a ping every two. That is 0.6 cores
-for 400 nodes, and was not optimized.
+for 400 nodes. [privacy-review.md](privacy-review.md#cpu-time-of-sellers) has the later reduction.
 
 ## The log of sent messages
 

@@ -1,0 +1,124 @@
+# Review of the proofs and of everything that a seller releases
+
+The review was made by a model that did not write the code. It is not an outside review. Figures are
+from a shared 32-core AMD EPYC machine with a load average of 30 to 80.
+
+## Method
+
+- Every file of `audit/` was read against the protocol's design: each length check, the order of the
+  transcript, the three claimed sums, and the bounds that keep float products exact.
+- Each message that a node sends was traced back to its charge. So were its refusals, its log, its
+  timing and each value that the exchange chooses: schema, seed, weights, input map and checkpoint.
+- The gateway, `exchange/training`, the API, the console and the metrics were read for data that
+  crosses roles.
+- Nine of the fixes were reverted one at a time, and the new test failed each time.
+
+## The proofs
+
+No fault of soundness or of zero knowledge was found. The differences from the design are those in
+[audit-protocol.md](audit-protocol.md). Two statements in the docs were too strong: the commitments
+were called perfectly hiding, and said to survive a break of BLAKE3, but their blinding factors come
+from keyed BLAKE3.
+
+## Releases that exceeded their charge
+
+| Fault | Evidence | Fix |
+| --- | --- | --- |
+| Ingestion projected a block with one BLAS product, under a transform that the exchange chooses | With a mean of 1e8 that the projection cancels, removing one of 1,000 records changed up to 172 other rows, and moved their sum by 7.7 times the norm bound at width 64 and 10.3 times at 1,024. That is up to 100 times the charged rho | Exact integer products in `seller/projection.py` |
+| A round's duration depended on the values and on the table's size, and rounds with a huge noise multiplier are almost free | Weights scaled by 1e-20 made a step 7.8% slower (median of 300, in random order). The exchange can arrange that for one record only | Subnormals are flushed: 0.1% faster, which is noise. Units are padded to a public count |
+| A backup from the middle of a session let a dishonest exchange run paid rounds again, even with `checkpoint_file`. By default there was no such file, so it could also return all spent budget | Test | The file is on by default, and counts answered rounds |
+| A round that waited for the lock could be released before its session's checkpoint was stored | Reading | The confirmation comes after the computation |
+| A restore brought back erased records, and the node then enrolled them by itself | Test | The file counts decisions, and the node pauses |
+| A lost batch that was added again as two files gave the second a new budget | Test | Later batches inherit the lost spending |
+| An unknown commitment ID in `Welcome` made a retired clinic enroll again | Test | Only a node that was listed or enrolling does so |
+| The checkpoint left out an empty batch, which disclosed that it was empty | Test | Only a batch that is erased as a whole is left out |
+| A node without records accepted any number of schemas, and each shows whether `initial_data_file` has a label that it lacks | Reading | One schema for ever |
+| Only a round's final parameters were rounded, so later steps could magnify the low bits of earlier ones | Reading | Each step's noisy sum is rounded. The rule against a large weight decay was then unnecessary |
+
+The first fault is the one that an earlier review fixed in the network's forward pass. That fix
+covered the instance, and not the other product on records.
+
+### Options for the projection
+
+| Option | Outcome |
+| --- | --- |
+| One matrix-vector product for each record, as in the network | Reads all weights for each record: 6 MB at width 6,144. Not built |
+| Plain float64 | No changed row at a mean of 1e8 in the one case tried, but the exchange can choose 1e16 |
+| Refuse an ill-conditioned transform | Needs a threshold, and still leaves rare changes of one unit. Not built |
+| Round both operands to 20 to 26 bits, so that float64 is exact | Chosen. Under 0.1% of entries differ from the float result, each by 1. Adding 2,000,000 NPZ rows took 9.3 s against 7.4 s (single runs, at different loads) |
+
+### Options for timing
+
+| Option | Outcome |
+| --- | --- |
+| Release on a schedule that doubles when it is missed | The exchange can tune a round to the boundary, and a busy machine stays slow for good. Not built |
+| Add Gaussian noise to the time, as one more coordinate of the mechanism | It has a proof, but needs a bound on one record's time, and adds an estimated 70 ms to a round at a noise multiplier of 2. Not built |
+| Pad every batch to its largest likely size | An estimated 10 to 20% more work. Not built |
+| Pad the population, and sample the padding like records | Chosen: 425 more units for one batch, or 2% of the smallest full-size seller |
+
+With the per-step rounding and a float64 sum, a row's step went from 1.89 to 1.95 µs for the MLP, and
+from 0.67 to 0.80 µs for logistic regression (medians of seven alternating runs).
+
+### Options for a restore during a session
+
+Ending all sessions at every start needs no trust, but a crash would then forfeit a pilot that took
+most of the lifetime budget. Deriving the noise from a stored key does not help, because the exchange
+can send other parameters the second time. A checkpoint at the exchange for each round trusts the party
+that it defends against, and adds a replicated write to each round.
+
+## Reserving budget at the hold
+
+Opening a session used to charge it, so a hold that was later voided would have spent a seller's
+training budget for nothing. A refund cannot be combined with checkpoints that merge by maximum. So a
+reservation is a separate document that is in no checkpoint, and the first update charges it.
+
+## The gateway and keys
+
+- Heartbeats, replies that nobody had asked for, and pings bypassed the rate limit, at up to 33 MiB a
+  frame. Dropping excess frames would still decrypt them, so the gateway now stops reading instead.
+- A policy could name 10,000 buyers of 200 characters, and every node read each change of it. The
+  limits are now 2,000 and 64.
+- A re-admitted seller's old key worked until the new token was redeemed. Worse, `join` sent the same
+  key again, so a stolen key was never replaced.
+- Sellers could read the operator's note on a failed audit.
+- A purchase's training job was run without being submitted, so it got no input map and no warm start.
+
+No route, page, error or metric gave a sketch, a pilot model or a buyer's data to another role.
+
+## Libraries
+
+| Library | Assumption | Result |
+| --- | --- | --- |
+| websockets 17.4 | A node dials only `gateway_urls` | False: `connect` follows redirects to any `wss` host. Now refused |
+| | `max_queue` bounds what a client can cost | False for pings, which are answered without backpressure. Now limited |
+| | The size limit can be raised after the handshake, and covers a fragmented message | True |
+| coincurve 21 | The version is pinned, since its private binding is used | It was `>=21`. Now pinned |
+| | A failed operation leaves a zero point | True, and tested |
+| OpenDP 0.16 | `make_gaussian` on `i64` is the discrete Gaussian of the given scale, for any length | The variance matches at the largest scale in use, and an empty vector works |
+| SQLite 3.40 | Three processes can share a WAL database | Before 3.51.3 a checkpoint that races with a commit can lose writes, here the accountant's. Writers now hold a file lock |
+
+## CPU time of sellers
+
+A load run showed 20 core-milliseconds a quote for 400 sellers, or 2.5 cores. Idling is 0.5 cores of
+that. The figure also counts the workers that served that run's 71 payments: a process start for each
+audit, and the training of outcome audits and jobs. That run did not record the two parts separately.
+
+| Change | Before | After | Method |
+| --- | --- | --- | --- |
+| Heartbeat, ping and silence timers share one wake-up | 0.126, 0.119, 0.119% of a core | 0.089, 0.081, 0.081% | `python -m benchmarks.seller.idle`, alternating |
+| A worker loads OpenDP only for a sketch | 0.33 s a start | 0.28 s | Median of 21, alternating |
+
+Having the gateway send pings, and the seller only changes, would save one more wake-up. It was not
+built, because on a slow link the pings wait behind a round's download, and the seller would be
+reported unresponsive.
+
+## Left open
+
+- A restore of the whole machine, with the default `checkpoint_file`, relies on an honest exchange, and
+  loses the clinic's later decisions.
+- The duplicate test's verdict is within delta only for well-spread tables, and the exchange's
+  transform can make a table clustered. It is one bit, at most 16 times.
+- Floating-point training has no proof, and nothing is constant-time in the strict sense.
+- A seller that answers rounds slowly can hold one of a node's 16 solo-pilot slots for hours.
+- A join token does not expire.
+- No one outside the project has reviewed any of this.
