@@ -171,6 +171,14 @@ def test_optional_columns_are_not_features(tmp_path):
     assert set(table.sites) == {"1"}
 
 
+@pytest.mark.parametrize("name", ["MRN", "Subject ID", "participant_id"])
+def test_other_usual_patient_columns_are_recognized(name):
+    table = read_table(FRAME.assign(**{name: np.arange(40) // 2}))
+
+    assert_expected_rows(table)
+    assert table.patients[:3].tolist() == [0, 0, 1]
+
+
 @pytest.mark.parametrize("format_name", ["npz", "column-major", "csv", "utf-16", "parquet"])
 def test_large_table_streams_in_ordered_blocks(tmp_path, format_name):
     features = np.random.default_rng(0).normal(size=(70_000, 12)).astype(np.float32)

@@ -9,7 +9,10 @@ from lattice_exchange.datasets.table import ColumnNames, Role, build_file_error
 _USUAL_NAMES: dict[Role, tuple[tuple[str, ...], ...]] = {
     "label": (("label", "labels"), ("class", "target", "diagnosis", "dx"), ("y",)),
     "group": (("group", "groups", "subgroup"),),
-    "patient": (("patient", "patients", "patient_id", "patient_ids", "patientid"),),
+    "patient": (
+        ("patient", "patients", "patient_id", "patient_ids", "patientid"),
+        ("subject", "subject_id", "mrn", "person_id", "participant_id"),
+    ),
     "site": (("site", "sites", "site_id"),),
 }
 _FEATURE_ARRAY_NAMES = ("features", "x", "embeddings", "embedding", "data")
