@@ -26,6 +26,7 @@ class SyntheticBenchmark(NamedTuple):
 SYNTHETIC_MARKETS = {
     "dermatology": SyntheticBenchmark(101, 300_000, (2_000_000, 1_000_000, 600_000), 7, 6),
     "histogram": SyntheticBenchmark(105, 100_000, (600_000,), 5, 5),
+    "imaging": SyntheticBenchmark(106, 120_000, (700_000,), 5, 6),
     "spherical": SyntheticBenchmark(102, 80_000, (200_000,), 5, 5),
     "teacher": SyntheticBenchmark(103, 200_000, (2_000_000, 700_000), 6, 4),
 }

@@ -62,6 +62,7 @@ def test_invalid_spec_names_the_parameter(changes):
 @pytest.mark.parametrize(
     ("family", "has_property"),
     [
+        ("imaging", lambda rows: rows.dtype == np.float32 and (rows >= 0).all()),
         ("spherical", lambda rows: np.allclose(np.linalg.norm(rows, axis=1), 1, atol=1e-5)),
         ("teacher", lambda rows: (rows >= 0).all()),
     ],
@@ -101,6 +102,39 @@ def test_default_family_rewards_an_mlp_for_more_rows():
     small_accuracy = measure_accuracy("mlp", 20_000)
     assert measure_accuracy("mlp", 200_000) > small_accuracy + 3
     assert small_accuracy > measure_accuracy("logistic_regression", 20_000) + 5
+
+
+def test_imaging_site_shift_increases_with_shift_scale():
+    family = FAMILIES["imaging"](np.random.default_rng(0))
+    labels = np.arange(1_000) % len(family.class_prior)
+
+    def measure_site_variance(shift_scale):
+        samplers = [
+            family.create_sampler(np.random.default_rng(seed), shift_scale) for seed in range(6)
+        ]
+        means = [sampler(labels, np.random.default_rng(9)).mean(axis=0) for sampler in samplers]
+        return np.var(means, axis=0).sum()
+
+    assert measure_site_variance(0.0) == pytest.approx(0, abs=1e-9)
+    assert measure_site_variance(2.0) > 2 * measure_site_variance(1.0) > 1e-3
+
+
+def test_imaging_seller_improves_an_mlp_more_than_logistic_regression():
+    random = np.random.default_rng(0)
+    family = FAMILIES["imaging"](random)
+    buyer = sites.draw_buyer_site(family, random)
+    train, validation = buyer.sample_rows(500, random), buyer.sample_rows(3_000, random)
+    seller_rows = sites.draw_buyer_site(family, random).sample_rows(50_000, random)
+
+    def measure_accuracy(kind, sellers):
+        return measure_scores(train, validation, sellers, ModelSpec(kind), seeds=(0,)).accuracy
+
+    baselines = {kind: measure_accuracy(kind, []) for kind in ("mlp", "logistic_regression")}
+    gains = {kind: measure_accuracy(kind, [seller_rows]) - baselines[kind] for kind in baselines}
+
+    majority_accuracy = 100 * np.bincount(validation[1]).max() / len(validation[1])
+    assert baselines["mlp"] > majority_accuracy + 10
+    assert gains["mlp"] > max(3, gains["logistic_regression"])
 
 
 def create_numbered_rows(row_count=3_000):

@@ -1,4 +1,4 @@
-"""Sparse counts of visual words from a topic model. It is held out from estimator tuning."""
+"""Sparse counts of visual words from a topic model."""
 
 import numpy as np
 
