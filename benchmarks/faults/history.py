@@ -36,6 +36,7 @@ CallKind = Literal[
     "set_status",
     "pause_seller",
     "pause_settlement",
+    "get_directory_version",
     "issue_key",
     "use_key",
     "reissue",

@@ -36,7 +36,7 @@ RATE_LIMIT_DELAY_SECONDS = 1.0
 STATEMENT_PAGE_SIZE = 5
 REISSUE_TIMEOUT_SECONDS = 30
 UNKNOWN_CODES = ("no_response", "outcome_unknown", "internal_error")
-RETRYABLE_CODES = (*UNKNOWN_CODES, NOT_SENT, "unavailable", "rate_limited")
+RETRYABLE_CODES = (*UNKNOWN_CODES, NOT_SENT, "unavailable", "rate_limited", "version_conflict")
 TRANSFER_ROUTES = {"deposit": api_routes.RECORD_DEPOSIT, "withdrawal": api_routes.RECORD_WITHDRAWAL}
 
 
@@ -91,10 +91,10 @@ class Recorder:
         call, is_paused = Call(kind=kind, party_id=party_id, subject=value), value == "paused"
         if kind == "pause_settlement":
             update = SettingsUpdate(settlement_paused=is_paused)
-            await self._send_request(call, None, api_routes.UPDATE_SETTINGS, update)
+            await self._send_change(call, api_routes.UPDATE_SETTINGS, update)
         else:
             update = PartyUpdate(value) if kind == "set_status" else PartyUpdate(paused=is_paused)
-            await self._send_request(call, None, api_routes.UPDATE_PARTY, update, party_id=party_id)
+            await self._send_change(call, api_routes.UPDATE_PARTY, update, party_id=party_id)
         return call
 
     async def issue_key(self, buyer_id: str) -> Call:
@@ -103,7 +103,7 @@ class Recorder:
             Call(kind="issue_key", party_id=buyer_id),
             AdmissionRequest(buyer_id, "buyer"),
         )
-        if admission := await self._send_request(call, None, api_routes.ADMIT_PARTY, request):
+        if admission := await self._send_change(call, api_routes.ADMIT_PARTY, request):
             call.api_key = self.api_keys[buyer_id] = admission.api_key
         return call
 
@@ -238,6 +238,16 @@ class Recorder:
             call.outcome, call.code = "success", None
             call.value = msgspec.json.decode(output)["commitment_id"]
         return call
+
+    async def _send_change(self, call: Call, route: Route, body, **path):
+        """Make an operator's change under a precondition, as the SDK does."""
+        directory = None
+        while directory is None:
+            read = Call(kind="get_directory_version", party_id="operator")
+            directory = await self._send_request(read, None, api_routes.GET_DIRECTORY_VERSION)
+            await asyncio.sleep(RETRY_DELAY_SECONDS * (directory is None))
+        query = {"directory_version": directory.version}
+        return await self._send_request(call, None, route, body, query, **path)
 
     async def _send_request(
         self, call: Call, api_key: str | None, route: Route, body=None, query=None, **path

@@ -19,6 +19,7 @@ from lattice_exchange.client import (
     connections,
     transport,
 )
+from lattice_exchange.protocol.api_operator import SettingsUpdate
 from lattice_exchange.protocol.api_payments import Delivery, Payment
 from lattice_exchange.protocol.signatures import SignedDocument
 
@@ -170,11 +171,10 @@ def test_slow_request_stays_at_a_node_that_answers_probes():
     ("client_type", "send_request"),
     [
         (Client, lambda client: client.create_task(train=ROWS, validation=ROWS)),
-        (OperatorClient, lambda client: client.update_party("b", status="suspended")),
-        (OperatorClient, lambda client: client.admit_party("b", "buyer")),
+        (OperatorClient, lambda client: client.review_audit("a", "uphold")),
     ],
 )
-def test_upload_or_operator_change_is_sent_only_to_a_node_that_answered_a_probe(
+def test_upload_or_audit_review_is_sent_only_to_a_node_that_answered_a_probe(
     network, client_type, send_request
 ):
     outcomes = (httpx.ReadTimeout("paused"), httpx.Response(200), build_refusal(400, "wrong_width"))
@@ -186,6 +186,19 @@ def test_upload_or_operator_change_is_sent_only_to_a_node_that_answered_a_probe(
     assert (failed_probe.url.path, answered_probe.url.path) == ("/health", "/health")
     assert failed_probe.url.port != answered_probe.url.port == request.url.port
     assert request.extensions["timeout"]["read"] == 99
+
+
+def test_operator_change_whose_response_was_lost_is_repeated_under_a_new_version(network):
+    versions = [httpx.Response(200, json={"version": version}) for version in (7, 8)]
+    outcomes = [versions[0], RESPONSE_LOST, build_refusal(409, "version_conflict"), versions[1]]
+    client = network.create_client(
+        *outcomes, httpx.Response(200, json={}), client_type=OperatorClient
+    )
+
+    client.update_settings(SettingsUpdate(settlement_paused=True))
+
+    changes = [request for request in network.requests if request.method == "PATCH"]
+    assert [request.url.params["directory_version"] for request in changes] == ["7", "7", "8"]
 
 
 def test_lost_response_is_retried_with_the_same_generated_key(network):

@@ -169,7 +169,6 @@ LEGAL_CALLS = {
     ],
     "unknown suspension applies late": [
         build_status_call(2, "b", "suspended", **UNKNOWN),
-        build_status_call(4, "b", "active"),
         build_pay_call(90, "q3", "k3", code="account_suspended"),
     ],
 }
@@ -252,6 +251,14 @@ ILLEGAL_CALLS = {
         [build_statement_call(5, replace(DEPOSIT_LINE, reference="d0"))],
     ),
     "replaced key works": ("api_key", [*TWO_KEYS, build_key_call("use_key", 6, "old")]),
+    "unknown replacement outlives its retry": (
+        "refusal",
+        [
+            build_key_call("issue_key", 0, None, **UNKNOWN),
+            *TWO_KEYS,
+            build_key_call("use_key", 6, "new", code="unauthenticated"),
+        ],
+    ),
     "current key is refused": (
         "refusal",
         [*TWO_KEYS, build_key_call("use_key", 6, "new", code="unauthenticated")],
@@ -265,10 +272,10 @@ ILLEGAL_CALLS = {
         [build_status_call(85, "s", "revoked"), build_quote_call(90, "q4")],
     ),
     "active seller is omitted as revoked": ("quote", [build_omission_call(90, "revoked")]),
-    "unknown reactivation excuses a much later payment": (
+    "unknown reactivation undoes a later suspension": (
         "suspension",
         [
-            build_status_call(-100, "b", "active", **UNKNOWN),
+            build_status_call(62, "b", "active", **UNKNOWN),
             build_status_call(65, "b", "suspended"),
         ],
     ),

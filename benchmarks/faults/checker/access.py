@@ -30,7 +30,8 @@ EXPECTED_CODES = {
     "withdrawal": ("insufficient_funds", "idempotency_conflict"),
     "get_model": ("not_found",),
     "access_foreign": ("not_found",),
-    "set_status": ("invalid_request",),
+    "set_status": ("invalid_request", "version_conflict"),
+    **dict.fromkeys(["pause_seller", "pause_settlement", "issue_key"], ("version_conflict",)),
 }
 
 

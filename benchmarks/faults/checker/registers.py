@@ -1,4 +1,7 @@
-"""The values that a setting may have had in a period, from the calls that wrote it."""
+"""The values that a setting may have had in a period, from the calls that wrote it.
+
+A write of unknown outcome may apply at any later time, but not after a later write was confirmed.
+"""
 
 import math
 from collections import defaultdict
@@ -7,9 +10,6 @@ from typing import NamedTuple
 
 from benchmarks.faults.history import Call
 
-# A write of unknown outcome is assumed to apply within this time, or never. Without a bound, one
-# timeout would excuse its value for the rest of the run. No fault or request lasts half as long.
-UNKNOWN_WRITE_SECONDS = 60.0
 FINAL_VALUE = "revoked"
 
 
@@ -46,13 +46,12 @@ def _list_writes(calls: list[tuple[str | None, Call]]) -> list[_Write]:
         (call.end for value, call in confirmed if value == FINAL_VALUE), default=math.inf
     )
 
-    def find_overwrite_time(applied_by: float) -> float:
-        return min([final_time, *(call.end for _, call in confirmed if call.start > applied_by)])
+    def find_overwrite_time(write_end: float) -> float:
+        return min([final_time, *(call.end for _, call in confirmed if call.start > write_end)])
 
     writes = [_Write("active", -math.inf, find_overwrite_time(-math.inf))]
     for value, call in calls:
-        applied_by = call.end + UNKNOWN_WRITE_SECONDS * (call.outcome == "unknown")
-        end = math.inf if value == FINAL_VALUE else find_overwrite_time(applied_by)
+        end = math.inf if value == FINAL_VALUE else find_overwrite_time(call.end)
         if call.start <= end:
             writes.append(_Write(value, call.start, end))
     return writes

@@ -10,7 +10,7 @@ from lattice_exchange.client.errors import classify_errors
 from lattice_exchange.datasets.labels import infer_class_names
 from lattice_exchange.datasets.uploads import DataSource, read_reference_dataset
 from lattice_exchange.protocol import api_routes
-from lattice_exchange.protocol.api import SchemaInfo
+from lattice_exchange.protocol.api import RequestBody, SchemaInfo
 from lattice_exchange.protocol.api_operator import (
     Admission,
     AdmissionRequest,
@@ -28,6 +28,8 @@ from lattice_exchange.protocol.api_operator import (
     TransferRequest,
 )
 from lattice_exchange.protocol.api_payments import Account, Payment, StatementEntry
+from lattice_exchange.protocol.api_routes import ResponseT, Route
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 
 class OperatorClient(BaseClient):
@@ -62,7 +64,7 @@ class OperatorClient(BaseClient):
         A repeat also disconnects a seller until it joins again, unless `keeps_seller_key` is set.
         """
         request = AdmissionRequest(party_id, role, display_name, keeps_seller_key)
-        return self.transport.call(api_routes.ADMIT_PARTY, request)
+        return self._apply_change(api_routes.ADMIT_PARTY, request)
 
     def update_party(
         self,
@@ -74,7 +76,7 @@ class OperatorClient(BaseClient):
     ) -> Party:
         """Suspend, reactivate or revoke a party, pause a seller, or set a buyer's quota."""
         update = PartyUpdate(status, paused, quota)
-        return self.transport.call(api_routes.UPDATE_PARTY, update, party_id=party_id)
+        return self._apply_change(api_routes.UPDATE_PARTY, update, party_id=party_id)
 
     def list_parties(self) -> list[Party]:
         """Return every admitted buyer and seller."""
@@ -110,7 +112,7 @@ class OperatorClient(BaseClient):
 
     def update_settings(self, update: SettingsUpdate) -> MarketSettings:
         """Change the settings that `update` sets."""
-        return self.transport.call(api_routes.UPDATE_SETTINGS, update)
+        return self._apply_change(api_routes.UPDATE_SETTINGS, update)
 
     def iterate_failed_audits(self) -> Iterator[AuditReport]:
         """Yield the failed audits, reviewed or not."""
@@ -130,3 +132,15 @@ class OperatorClient(BaseClient):
     def get_cluster_status(self) -> ClusterStatus:
         """Return the state of every node, replica and seller."""
         return self.transport.call(api_routes.GET_CLUSTER_STATUS)
+
+    def _apply_change(self, route: Route[ResponseT], body: RequestBody, **path: str) -> ResponseT:
+        """Send `body` with a precondition, so that an attempt that timed out cannot apply later."""
+        while True:
+            version = self.transport.call(api_routes.GET_DIRECTORY_VERSION).version
+            try:
+                return self.transport.call(
+                    route, body, query={"directory_version": version}, **path
+                )
+            except LatticeError as error:
+                if error.code is not ErrorCode.VERSION_CONFLICT:
+                    raise

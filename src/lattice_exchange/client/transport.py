@@ -42,13 +42,10 @@ MAX_BACKOFF_SECONDS = 2.0
 PAGE_SIZE = 500
 
 # These are never abandoned early. Another node would repeat the minutes that an upload can take,
-# and a node that resumes could apply an operator's abandoned change over a later one.
+# and a node that resumes could apply an operator's abandoned review over a later one.
 _UNMONITORED_ROUTES = (
     api_routes.CREATE_TASK,
     api_routes.PUBLISH_SCHEMA,
-    api_routes.ADMIT_PARTY,
-    api_routes.UPDATE_PARTY,
-    api_routes.UPDATE_SETTINGS,
     api_routes.REVIEW_AUDIT,
 )
 _FUND_MOVING_ROUTES = (

@@ -59,6 +59,10 @@ class _LogEntry(msgspec.Struct, frozen=True):
     settings: MarketSettings | None = None
     format_version: int = 1
 
+    @property
+    def party_id(self) -> str | None:
+        return None if self.record is None else self.record.party.party_id
+
 
 class _HistoryEntry(msgspec.Struct, frozen=True):
     action: OperatorAction
@@ -77,6 +81,7 @@ class Directory:
         self._operator_key_hash = operator_key_hash
         self._records: dict[str, _PartyRecord] = {}
         self._party_ids_by_key_hash: dict[str, str] = {}
+        self._change_versions: dict[str | None, int] = {}  # By party ID; None for the settings.
         self._shared_read = CoalescedCall(self._read_log)
         self._append_lock = asyncio.Lock()
         self.version = 0
@@ -123,7 +128,7 @@ class Directory:
             raise LatticeError(ErrorCode.FORBIDDEN, f"{party.role} {party.party_id} is suspended")
         return Identity(party.role, party.party_id)
 
-    async def admit_party(self, request: AdmissionRequest) -> Admission:
+    async def admit_party(self, request: AdmissionRequest, version: int | None = None) -> Admission:
         """Create a party, or replace an existing one's secrets and revoke its seller key."""
         api_key = generate_secret("lxk")
         join_token = generate_secret("lxj") if request.role == "seller" else None
@@ -147,10 +152,12 @@ class Directory:
             )
             return _LogEntry(_build_action("admit_party", party.party_id, role=party.role), record)
 
-        await self._append_entry(build_entry)
+        await self._append_entry(build_entry, version)
         return Admission(self.require_party(request.party_id), api_key, join_token)
 
-    async def update_party(self, party_id: str, update: PartyUpdate) -> Party:
+    async def update_party(
+        self, party_id: str, update: PartyUpdate, version: int | None = None
+    ) -> Party:
         """Apply `update`. A revoked party cannot be reactivated."""
         changes = _get_changed_fields(update)
 
@@ -161,15 +168,17 @@ class Directory:
             record = replace(self._records[party_id], party=replace(party, **changes))
             return _LogEntry(_build_action("update_party", party_id, **changes), record)
 
-        await self._append_entry(build_entry)
+        await self._append_entry(build_entry, version)
         return self.require_party(party_id)
 
-    async def update_settings(self, update: SettingsUpdate) -> MarketSettings:
+    async def update_settings(
+        self, update: SettingsUpdate, version: int | None = None
+    ) -> MarketSettings:
         """Apply `update` and return the resulting settings."""
         changes = _get_changed_fields(update)
         action = _build_action("update_settings", "market", **changes)
         await self._append_entry(
-            lambda: _LogEntry(action, settings=replace(self.settings, **changes))
+            lambda: _LogEntry(action, settings=replace(self.settings, **changes)), version
         )
         return self.settings
 
@@ -217,14 +226,23 @@ class Directory:
         page = await scan_page(self._store, _HISTORY_PREFIX, _HistoryEntry, cursor, limit)
         return Page([entry.action for entry in page.items], page.next_cursor)
 
-    async def _append_entry(self, build_entry: Callable[[], _LogEntry]) -> None:
-        """Claim the next entry number, and rebuild the entry if another node claimed it first."""
+    async def _append_entry(
+        self, build_entry: Callable[[], _LogEntry], version: int | None = None
+    ) -> None:
+        """Claim the next entry number, and rebuild the entry if another node claimed it first.
+
+        The entry is refused if its target has changed since `version`, the directory's version
+        when the operator decided. A delayed request therefore cannot undo a later one.
+        """
         # Without a majority, all callers fail here together instead of one by one under the lock.
         await self.refresh()
         async with self._append_lock:
             is_stored = False
             while not is_stored:
                 key, entry = _build_log_key(self.version + 1), build_entry()
+                if version is not None and self._change_versions.get(entry.party_id, 0) > version:
+                    message = f"{entry.action.target} has changed since directory_version={version}"
+                    raise LatticeError(ErrorCode.VERSION_CONFLICT, message)
                 puts = [Put(key, msgspec.msgpack.encode(entry)), _build_history_put(entry.action)]
                 is_stored = bool(await self._store.write(puts, expected_revisions={key: None}))
                 await self.refresh()
@@ -240,6 +258,7 @@ class Directory:
                 self._records[party_id] = entry.record
                 self._party_ids_by_key_hash[entry.record.api_key_hash] = party_id
             self.version += 1
+            self._change_versions[entry.party_id] = self.version
 
 
 def _get_changed_fields(update: msgspec.Struct) -> dict[str, object]:

@@ -105,6 +105,12 @@ class SettingsUpdate(RequestBody, frozen=True):
     settlement_paused: bool | None = None
 
 
+class DirectoryVersion(msgspec.Struct, frozen=True):
+    """The number of changes to the parties and settings so far."""
+
+    version: int
+
+
 class OperatorAction(msgspec.Struct, frozen=True):
     """One entry of the action log. `parameters` never holds a secret."""
 

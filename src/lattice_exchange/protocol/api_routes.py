@@ -88,6 +88,11 @@ LIST_SELLER_AUDITS = Route("GET", "/v1/seller/audits", SELLER, Page[api_operator
 PUBLISH_SCHEMA = Route(
     "POST", "/v1/operator/schema", OPERATOR, api.SchemaInfo, api_operator.SchemaRequest, True
 )
+# ADMIT_PARTY, UPDATE_PARTY and UPDATE_SETTINGS take this version as the query parameter
+# `directory_version`, and are refused if their target has changed since.
+GET_DIRECTORY_VERSION = Route(
+    "GET", "/v1/operator/directory-version", OPERATOR, api_operator.DirectoryVersion
+)
 ADMIT_PARTY = Route(
     "POST", "/v1/operator/parties", OPERATOR, api_operator.Admission, api_operator.AdmissionRequest
 )

@@ -21,6 +21,7 @@ class ErrorCode(StrEnum):
     FORBIDDEN = "forbidden"
     NOT_FOUND = "not_found"
     RATE_LIMITED = "rate_limited"
+    VERSION_CONFLICT = "version_conflict"
     # Valuation
     UNKNOWN_SELLER = "unknown_seller"
     SELLER_UNAVAILABLE = "seller_unavailable"

@@ -48,6 +48,28 @@ def test_suspension_revocation_and_key_replacement_apply_at_once_on_another_node
     run_scenario(change_party)
 
 
+def test_delayed_change_cannot_undo_a_later_one_of_the_same_target(run_scenario):
+    async def apply_late(_, first, second):
+        await first.admit_party(AdmissionRequest("b", "buyer"))
+        old_version = first.version
+        api_key = (await first.admit_party(AdmissionRequest("b", "buyer"), old_version)).api_key
+        await first.update_settings(SettingsUpdate(settlement_paused=True), old_version)
+
+        for delayed_change in (
+            second.admit_party(AdmissionRequest("b", "buyer"), old_version),
+            second.update_party("b", PartyUpdate(status="suspended"), old_version),
+            second.update_settings(SettingsUpdate(settlement_paused=False), old_version),
+        ):
+            with pytest.raises(LatticeError, match=r"^version_conflict"):
+                await delayed_change
+
+        await second.admit_party(AdmissionRequest("another", "buyer"), old_version)
+        assert (await second.authenticate(api_key)).party_id == "b"
+        assert second.settings.settlement_paused
+
+    run_scenario(apply_late)
+
+
 def test_concurrent_updates_on_two_nodes_both_apply_and_are_logged(run_scenario):
     async def update_concurrently(_, first, second):
         await asyncio.gather(

@@ -2,7 +2,9 @@
 
 from collections.abc import Awaitable, Callable
 from functools import partial
+from typing import Annotated
 
+from litestar.params import Parameter
 from msgspec.structs import replace
 from prometheus_client import generate_latest
 
@@ -24,6 +26,7 @@ from lattice_exchange.protocol.api_operator import (
     Admission,
     AdmissionRequest,
     ClusterStatus,
+    DirectoryVersion,
     MarketSettings,
     OperatorAction,
     Party,
@@ -35,6 +38,11 @@ from lattice_exchange.protocol.api_operator import (
 )
 from lattice_exchange.protocol.api_payments import Account, StatementEntry
 
+Precondition = Annotated[
+    int | None,
+    Parameter(ge=0, description="Refuse if the target has changed since this directory version."),
+]
+
 
 @implement_route(api_routes.PUBLISH_SCHEMA)
 async def publish_schema(call: ApiCall, data: Upload[SchemaRequest]) -> SchemaInfo:
@@ -44,10 +52,19 @@ async def publish_schema(call: ApiCall, data: Upload[SchemaRequest]) -> SchemaIn
     return schema
 
 
+@implement_route(api_routes.GET_DIRECTORY_VERSION)
+async def get_directory_version(call: ApiCall) -> DirectoryVersion:
+    """Return the version to send with a change, so that it cannot apply after a later one."""
+    await call.node.directory.refresh()
+    return DirectoryVersion(call.node.directory.version)
+
+
 @implement_route(api_routes.ADMIT_PARTY)
-async def admit_party(call: ApiCall, data: AdmissionRequest) -> Admission:
+async def admit_party(
+    call: ApiCall, data: AdmissionRequest, directory_version: Precondition = None
+) -> Admission:
     """Admit a buyer or seller, or replace its secrets. The secrets are shown only here."""
-    return await call.node.directory.admit_party(data)
+    return await call.node.directory.admit_party(data, directory_version)
 
 
 @implement_route(api_routes.LIST_PARTIES)
@@ -59,9 +76,11 @@ async def list_parties(call: ApiCall, cursor: Cursor = None, limit: PageSize = 1
 
 
 @implement_route(api_routes.UPDATE_PARTY)
-async def update_party(call: ApiCall, party_id: str, data: PartyUpdate) -> Party:
+async def update_party(
+    call: ApiCall, party_id: str, data: PartyUpdate, directory_version: Precondition = None
+) -> Party:
     """Suspend, reactivate, revoke or pause a party, or set its quota, on every node at once."""
-    party = await call.node.directory.update_party(party_id, data)
+    party = await call.node.directory.update_party(party_id, data, directory_version)
     await apply_party_status(call.node, call.market.payments, party_id)
     return party
 
@@ -110,9 +129,11 @@ async def get_settings(call: ApiCall) -> MarketSettings:
 
 
 @implement_route(api_routes.UPDATE_SETTINGS)
-async def update_settings(call: ApiCall, data: SettingsUpdate) -> MarketSettings:
+async def update_settings(
+    call: ApiCall, data: SettingsUpdate, directory_version: Precondition = None
+) -> MarketSettings:
     """Change the tariff or the default quota, or pause settlement. Issued quotes stay valid."""
-    settings = await call.node.directory.update_settings(data)
+    settings = await call.node.directory.update_settings(data, directory_version)
     if data.settlement_paused is not None:
         await call.node.ledger.set_settlement_paused(data.settlement_paused)
     return replace(settings, settlement_paused=(await call.node.ledger.get_head()).is_paused)
@@ -167,6 +188,7 @@ async def _record_transfer(
 
 ENDPOINTS = [
     publish_schema,
+    get_directory_version,
     admit_party,
     list_parties,
     update_party,
