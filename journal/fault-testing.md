@@ -80,4 +80,34 @@ held, and `lattice ledger verify` passed on 29,073 entries. After 8 losses of th
 settled in 2.9 to 5.0 s and a new one in 3.9 to 6.7 s. Quote accuracy was not measured.
 
 The history was written about 4 minutes after the load stopped, against about 1 minute in the second
-run. The cause was not investigated.
+run. The cause was [a backlog of deliveries](settlement.md#the-delivery-queue).
+
+## The second review
+
+A second model, which had written neither the product nor the checker, listed the promises again and
+compared them with what a history could show.
+
+| Gap in the check | Now |
+| --- | --- |
+| A status write of unknown outcome stayed possible for ever, so after the first timeouts the suspension check could not fail | A later confirmed write ends it |
+| The two revocations came 5 s into a run, before any fault, and hit parties that never traded | Parties are revoked in the middle of their trades, and a new buyer is admitted, rekeyed and suspended or revoked every second |
+| The third run downloaded 14 models and compared only their digests | Each downloaded model is scored on its buyer's validation set |
+| Every seller was honest, so nothing showed that an audit gates a payout | Two sellers answer from another table, and a stopped seller must not be paid |
+| The refund's bound guessed the reserve from the cheapest line seen | The quote states the reserve |
+| No pauses, jobs, statement pages, action log or requests for another buyer's objects | Recorded and checked |
+| Only replicas had a full disk, and no seller a wrong clock | Every role has both |
+
+The fourth run, of `72efdaf`, had 5,633 payments and 44 faults, and **no violation**. It still exposed
+four faults, all seen in its timeline and error counts, not by the checker.
+
+| Finding | How it showed | Fix |
+| --- | --- | --- |
+| The ledger took no write for 84 s, with three healthy replicas | Reads succeeded throughout. The primary's clock had been set ahead and back 40 s before a node was killed, and the stall ended when the schedule killed that primary | A supervisor restarts its server after a backward step of the clock. The report now lists the longest gaps between writes |
+| 4 of 566 new buyers ended with a dead API key | The final reads waited for them until their timeout. An admission that had timed out applied after its retry | Changes carry the directory's version as a precondition, and the checker no longer excuses a late write |
+| The slowest deliveries took 9 minutes | The new latency figure | [Takeovers favour the oldest](settlement.md#the-delivery-queue) |
+| A full disk on an exchange node raised a bare `OSError` | One line in a log; no client saw it | It is `unavailable` |
+
+Reading the code found more: a [suspension that was not atomic](settlement.md#suspensions), a revoked
+party's balance that could never be withdrawn, a statement that nobody could read after a revocation,
+refunds that followed the tariff at delivery instead of the quote's, and a build that killed its
+worker and was retried for ever.

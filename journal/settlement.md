@@ -2,7 +2,7 @@
 
 ## Problem
 
-A payment has seven steps on up to 64 sellers, and its node may die between any two. It must finish
+A payment has eight steps on up to 64 sellers, and its node may die between any two. It must finish
 within seconds on another node, without a master, and a popular seller must not prove possession
 once for every payment.
 
@@ -38,8 +38,10 @@ own verification queue does not count. Otherwise a frozen or overloaded node wou
 
 ## Delivery
 
-- **The training budget is reserved after the audits**, while the payment is still held. A seller
-  never gets spent privacy back, so reserving at the hold would let voided payments drain it.
+- **The hold reserves the training budget.** At first a reservation was a charge, so it came after
+  the audits. That still burned a seller's budget if the ledger then voided the payment, and only
+  one of the void paths closed the session. A seller now charges at the first round, and every void
+  cancels the job.
 - **Jobs start from public parameters.** A warm start from the deliverable model would converge
   sooner, but would send sellers a function of the buyer's rows and of other sellers' sketches. The
   cold start has a second benefit, noticed later: a job depends on no buyer, so one job serves every
@@ -54,6 +56,35 @@ own verification queue does not count. Otherwise a frozen or overloaded node wou
   and 22 of 25 MLP purchases were refunded 19% of their price in all. Logistic models matched their
   quotes. Refunds kept the buyer whole, but the fault was in the estimate. With the second
   estimator and shared jobs, on another market, 4 of 88 MLP purchases were refunded.
+
+## The delivery queue
+
+A fault run needed four minutes to go idle after its load. The statements showed why. Payments
+settled at 11 a second and MLP models were built at 9, so 1,440 deliveries were waiting. Each node
+then drained its own queue, but only the holder of the sweep's lease took work from others, and the
+last 160 went at 2 a second. The queue was also first in, first out, so buyers waited for each other.
+
+| Change | Result on the same five exchange nodes |
+| --- | --- |
+| None | Backlog 1,440 and growing; idle 195 s after the load |
+| Every node takes over, buyers take turns, and 64 undelivered purchases refuse a buyer's next | Idle after 29 s. But the slowest 1% of MLP deliveries took over 510 s |
+| Takeovers favour the oldest, and have their own turn | See [guarantees](../docs/guarantees.md#measured-on-separate-machines) |
+
+The three parts of the second row were not measured apart, and the estimator changed in between. Its
+tail came from the deliveries of dead nodes: a saturated node drew one a second, uniformly from 600,
+and queued it last.
+
+Not built: a cache of models by task and mix. The fault workload repeats about 200 mixes, so it would
+have emptied the queue there, but real buyers do not buy one model twice.
+
+## Suspensions
+
+A status is written to the directory, which authenticates, and then to the ledger, which moves money.
+Reading that code showed two faults. A node that died between the writes left a revoked seller
+payable until the operator repeated the call, although the list of parties showed it revoked. And a
+delayed second write could undo a later one. One transaction over both was rejected, because the
+directory does not take the ledger's lock. The ledger's write now carries the directory's version, a
+sweep compares the two every 2 s, and a payment checks the directory before its payout.
 
 ## Outcome audits
 
