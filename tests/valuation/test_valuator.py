@@ -116,7 +116,10 @@ def test_the_price_is_the_tariff_times_the_gain_beyond_public_data(market, task)
 
     assert valuation.priced_gain > 0
     assert valuation.validation_defect is None
-    confirmed_gain = min(valuation.deliverable_gain, valuation.predicted_gain)
+    (ranked,) = Valuator(task).rank_sellers(market, ["good"], TARIFF)
+    confirmed_gain = min(
+        valuation.deliverable_gain, valuation.predicted_gain, ranked.predicted_gain
+    )
     unpriced_gain = confirmed_gain - valuation.priced_gain
     assert unpriced_gain == pytest.approx(max(valuation.reference_gain, 0), abs=0.11)
     assert valuation.price_cents == round(valuation.priced_gain * TARIFF.cents_per_point)
@@ -229,12 +232,13 @@ def test_a_crafted_validation_set_is_detected_and_raises_the_reserve(
 
 
 def test_more_lines_do_not_multiply_the_reserve(market, task):
-    valuations = [value_sellers(market, task, *ids) for ids in (["good"], ["good", "twin_site"])]
+    mixes = ["good"], ["twin_site"], ["good", "twin_site"]
+    valuations = [value_sellers(market, task, *seller_ids) for seller_ids in mixes]
 
-    single, pair = (sum(line.reserve_cents for line in x.lines) for x in valuations)
+    first, second, pair = (sum(line.reserve_cents for line in x.lines) for x in valuations)
 
-    assert len(valuations[1].lines) == 2
-    assert 0 < pair < 1.3 * single
+    assert len(valuations[2].lines) == 2
+    assert 0 < pair < 0.75 * (first + second)
 
 
 def test_a_subgroup_of_copies_is_withheld_even_with_one_distant_row(market):

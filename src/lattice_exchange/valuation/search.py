@@ -24,13 +24,16 @@ _BEAM_WIDTH = 3
 # Finalists of several sellers. Single ones are estimated for the beam search anyway. The proxy
 # imitates an MLP, so it ranks logistic mixes worse; those are also cheaper to estimate.
 _FINALIST_COUNTS = {"logistic_regression": 5, "mlp": 3}
-_MAX_ATTEMPT_COUNT = 12
+_MAX_ATTEMPT_COUNT = 8
 # Proposals this many points behind the best finalist are not worth an estimate.
 _MAX_PROPOSAL_DEFICIT = 2.0
 # A line adds no reserve, but it spends a seller's privacy, so it must add this many points.
 _LINE_COST = 0.05
 # Points of objective that a proposal loses for each point by which it seems to exceed the budget.
 _OVER_BUDGET_PENALTY = 3.0
+# A quote's price is capped by the final estimate, which can be this much below the screening one.
+_MAX_REPRICING_POINTS = {"logistic_regression": 0.0, "mlp": 2.0}
+_MAX_REPRICING_COUNT = 2
 _SPLIT_COUNT = 16
 
 _Members = tuple[int, ...]
@@ -62,13 +65,16 @@ def search_mixes(
     """Choose among `candidates`. The shares are empty if no affordable mix gains anything."""
     budget_cents = math.inf if request.budget_cents is None else request.budget_cents
     affordable_gain = budget_cents / max(tariff.cents_per_point, 1)
+    affordable_gain += _MAX_REPRICING_POINTS[session.task.model.kind] / 2
     max_gain = min(affordable_gain + max(session.task.reference_gain, 0), 100)
     ranked = sorted(candidates, key=lambda profile: abs(max_gain - session.get_proxy_gain(profile)))
     shortlist = ranked[: max(_SHORTLIST_COUNT, request.max_seller_count or 0)]
     proposals = _BeamSearch(session, market, shortlist, max_gain).propose_mixes(
         request.max_seller_count or len(shortlist)
     )
-    finalists = _select_finalists(session, market, proposals, budget_cents, tariff)
+    finalists = _FinalistSelection(session, market, budget_cents, tariff).select_finalists(
+        proposals
+    )
     if not finalists:
         return SearchResult({}, 0.0)
     row_values = np.array([finalist.row_values for finalist in finalists], float)
@@ -100,32 +106,61 @@ def _compute_supported_gain(estimate: Estimate) -> float:
     return (estimate.predicted_gain + estimate.confirmed_gain) / 2
 
 
-def _select_finalists(
-    session: TaskSession,
-    market: Market,
-    proposals: Sequence[tuple[float, list[SellerProfile]]],
-    budget_cents: float,
-    tariff: Tariff,
-) -> list[_Finalist]:
-    """Estimate and price the best `proposals`, and return those that are sold within the budget."""
-    finalists: dict[tuple[str, ...], _Finalist] = {}
-    attempt_count = 0
-    for proxy_objective, profiles in proposals:
-        if any(proxy_objective < x.objective - _MAX_PROPOSAL_DEFICIT for x in finalists.values()):
-            break
-        if len(profiles) > 1:
-            mix_count = sum(len(seller_ids) > 1 for seller_ids in finalists)
-            is_full = mix_count == _FINALIST_COUNTS[session.task.model.kind]
-            if is_full or (attempt_count := attempt_count + 1) > _MAX_ATTEMPT_COUNT:
-                continue
-        shares = compute_shares(session, market, profiles)
-        offer = build_offer(session, market, shares, tariff)
-        if offer.lines and offer.price_cents <= budget_cents:
-            sold = [market.profiles[seller_id] for seller_id in shares]
-            estimate = session.estimate_mix(market, sold).estimate
-            objective = _compute_supported_gain(estimate) - _LINE_COST * len(shares)
-            finalists[tuple(shares)] = _Finalist(shares, objective, estimate.row_values)
-    return list(finalists.values())
+class _FinalistSelection:
+    """Estimates and prices the best proposals, and keeps those that are sold within the budget."""
+
+    def __init__(
+        self, session: TaskSession, market: Market, budget_cents: float, tariff: Tariff
+    ) -> None:
+        self._session, self._market, self._tariff = session, market, tariff
+        self._budget_cents = budget_cents
+        self._finalists: dict[tuple[str, ...], _Finalist] = {}
+        self._best_objective = -math.inf
+        self._repricing_count = 0
+
+    def select_finalists(
+        self, proposals: Sequence[tuple[float, list[SellerProfile]]]
+    ) -> list[_Finalist]:
+        """Take `proposals` with their objectives by the proxy, best first."""
+        max_mix_count, attempt_count = _FINALIST_COUNTS[self._session.task.model.kind], 0
+        for proxy_objective, profiles in proposals:
+            if proxy_objective < self._best_objective - _MAX_PROPOSAL_DEFICIT:
+                break
+            attempt_count += len(profiles) > 1
+            mix_count = sum(len(seller_ids) > 1 for seller_ids in self._finalists)
+            if len(profiles) == 1 or (
+                mix_count < max_mix_count and attempt_count <= _MAX_ATTEMPT_COUNT
+            ):
+                self._add_finalist(compute_shares(self._session, self._market, profiles))
+        return list(self._finalists.values())
+
+    def _add_finalist(self, shares: dict[str, float]) -> None:
+        offer = build_offer(self._session, self._market, shares, self._tariff)
+        if not offer.lines:
+            return
+        profiles = [self._market.profiles[seller_id] for seller_id in shares]
+        estimate = self._session.estimate_mix(self._market, profiles).estimate
+        objective = _compute_supported_gain(estimate) - _LINE_COST * len(shares)
+        if self._is_worth_repricing(offer.price_cents, objective):
+            self._repricing_count += 1
+            final = self._session.estimate_mix(self._market, profiles, is_final=True).estimate
+            offer = build_offer(
+                self._session, self._market, shares, self._tariff, final.predicted_gain
+            )
+        if offer.lines and offer.price_cents <= self._budget_cents:
+            self._finalists[tuple(shares)] = _Finalist(shares, objective, estimate.row_values)
+            self._best_objective = max(self._best_objective, objective)
+
+    def _is_worth_repricing(self, price_cents: int, objective: float) -> bool:
+        """Return whether the final estimate could bring a new best mix within the budget."""
+        max_excess_cents = (
+            _MAX_REPRICING_POINTS[self._session.task.model.kind] * self._tariff.cents_per_point
+        )
+        return (
+            0 < price_cents - self._budget_cents <= max_excess_cents
+            and objective > self._best_objective
+            and self._repricing_count < _MAX_REPRICING_COUNT
+        )
 
 
 class _BeamSearch:
