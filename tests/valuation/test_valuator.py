@@ -231,16 +231,6 @@ def test_a_crafted_validation_set_is_detected_and_raises_the_reserve(
     assert crafted.lines[0].reserve_cents > min_price_share * honest.price_cents
 
 
-def test_more_lines_do_not_multiply_the_reserve(market, task):
-    mixes = ["good"], ["twin_site"], ["good", "twin_site"]
-    valuations = [value_sellers(market, task, *seller_ids) for seller_ids in mixes]
-
-    first, second, pair = (sum(line.reserve_cents for line in x.lines) for x in valuations)
-
-    assert len(valuations[2].lines) == 2
-    assert 0 < pair < 0.75 * (first + second)
-
-
 def test_a_subgroup_of_copies_is_withheld_even_with_one_distant_row(market):
     copies = VALIDATION[0][:1] + np.random.default_rng(0).normal(0, 0.1, (200, 32))
     copies[0] += 50

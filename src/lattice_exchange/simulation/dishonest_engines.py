@@ -226,4 +226,5 @@ class MaskedUpdatesEngine(ForgedUpdatesEngine):
         deviation *= math.hypot(*request.learning_rates)
         deviation /= settings.sampling_rate * session.unit_count
         mask = self._random.normal(0, deviation, len(parameters))
-        return (parameters + mask).astype(PARAMETER_DTYPE).tobytes()
+        masked: FloatArray = parameters + mask
+        return masked.astype(PARAMETER_DTYPE).tobytes()
