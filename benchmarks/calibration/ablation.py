@@ -25,7 +25,7 @@ VARIANTS = {
     "Distance only": ("baseline", (), DISTANCE_TERMS),
     "Pilots only": ("pilot", ("baseline",), ()),
     "Distance, pilots and the law": ("pilot", ("baseline",), DISTANCE_TERMS + SIZE_TERMS),
-    "Surrogates only": ("linear", ("baseline", "quadratic", "network"), ("seller_loss",)),
+    "Surrogates only": ("linear", ("baseline", "quadratic"), ("seller_loss",)),
 }
 
 
@@ -51,26 +51,36 @@ def measure_variant(rows: list[Row], name: str) -> float:
     return float(np.abs(cross_validate(covariates, errors, get_folds(rows))).mean())
 
 
+def measure_without_pilots(rows: list[Row]) -> float:
+    """Return the held-out MAE on the random share of tasks that were also valued without pilots."""
+    covariates = np.array([list(row.covariates.values()) for row in rows])
+    errors = np.array([row.true_score - row.covariates["score"] for row in rows])
+    residuals = cross_validate(covariates, errors, get_folds(rows))
+    return float(np.abs(residuals[[not row.covariates["has_pilots"] for row in rows]]).mean())
+
+
 def main() -> None:
     """Run the command."""
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("market_directory", type=Path)
     parser.add_argument("--processes", type=int)
     options = parser.parse_args()
-    rows = [
+    pooled_rows = [
         row
         for row in pickle.loads((options.market_directory / "samples" / "rows").read_bytes())
-        if row.metric == "accuracy"
-        and row.covariates["has_pilots"]
-        and not row.covariates["buyer_row_weight"]
+        if row.metric == "accuracy" and not row.covariates["buyer_row_weight"]
     ]
+    rows = [row for row in pooled_rows if row.covariates["has_pilots"]]
     names = [*VARIANTS, "All but the law and the size", "All"]
     stages = [[row for row in rows if row.stage == stage] for stage in ("logistic", "mlp")]
     with Pool(options.processes) as pool:
         columns = [pool.map(functools.partial(measure_variant, stage), names) for stage in stages]
+        stages_with_bare = [[r for r in pooled_rows if r.stage == s[0].stage] for s in stages]
+        bare_errors = pool.map(measure_without_pilots, stages_with_bare)
     print(f"| Evidence | Logistic ({len(stages[0])} mixes) | MLP ({len(stages[1])} mixes) |")
     for name, *errors in zip(names, *columns, strict=True):
         print(f"| {name} | {errors[0]:.2f} | {errors[1]:.2f} |")
+    print(f"| All but the pilots | {bare_errors[0]:.2f} | {bare_errors[1]:.2f} |")
 
 
 if __name__ == "__main__":

@@ -134,9 +134,13 @@ def fit_regression(rows: list[Row]) -> tuple[Regression, str]:
     errors = np.array([row.true_score - row.covariates["score"] for row in rows])
     families = np.array([row.family for row in rows])
     residuals = cross_validate(covariates, errors, get_folds(rows))
-    # A real market belongs to none of the families, so its errors resemble a held-out family's.
     transferred = cross_validate(covariates, errors, families)
-    regression = fit_width(fit_correction(covariates, errors), covariates, transferred)
+    # A real market lies between a new one of a known family and one of a held-out family.
+    regression = fit_width(
+        fit_correction(covariates, errors),
+        np.vstack([covariates, covariates]),
+        np.concatenate([residuals, transferred]),
+    )
     widths = np.exp(regression.expand(covariates) @ regression.width_weights)
     is_typical = np.array(
         [row.covariates["has_pilots"] and not row.covariates["buyer_row_weight"] for row in rows]

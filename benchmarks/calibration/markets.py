@@ -1,5 +1,7 @@
 """The rows, tasks and mixes of each calibration market, all determined by its seed."""
 
+import functools
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -12,7 +14,7 @@ from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.simulation import sites
 from lattice_exchange.simulation.families import FAMILIES
-from lattice_exchange.simulation.families.base import draw_normal
+from lattice_exchange.simulation.families.base import Family, draw_normal
 from lattice_exchange.simulation.ground_truth import LabelledRows
 from lattice_exchange.valuation.mix import BUYER_SHARES
 from lattice_exchange.valuation.types import TaskData
@@ -36,6 +38,8 @@ _CROWDED_MIX_SIZES = {"mlp": (1, 3, 6, 9, 14), "logistic_regression": (5, 12)}
 _MAX_LOGISTIC_ROW_COUNT = 350_000
 _VALIDATION_ROW_COUNT = 2_500
 
+TableSampler = Callable[[int], LabelledRows]
+"""Draws a new seller's table of about that many rows."""
 MarketRows = tuple[LabelledRows, list[LabelledRows], list[tuple[LabelledRows, LabelledRows]]]
 
 
@@ -59,6 +63,7 @@ class CalibrationMarket:
     sellers: dict[str, LabelledRows]
     tasks: list[TaskData]
     requests: list[Request]
+    draw_table: TableSampler
 
 
 def is_projected(seed: int) -> bool:
@@ -72,9 +77,9 @@ def draw_market(seed: int, real_path: Path) -> CalibrationMarket:
     family = FAMILY_CYCLE[seed % len(FAMILY_CYCLE)]
     is_crowded = seed >= FIRST_CROWDED_SEED
     if family == "real":
-        rows = _cut_real_rows(real_path, is_crowded, random)
+        rows, draw_table = _cut_real_rows(real_path, is_crowded, random)
     else:
-        rows = _draw_rows(family, is_crowded, random)
+        rows, draw_table = _draw_rows(family, is_crowded, random)
     max_dimension = MAX_DIMENSION
     if is_projected(seed):
         rows = _widen_rows(rows, random)
@@ -99,11 +104,13 @@ def draw_market(seed: int, real_path: Path) -> CalibrationMarket:
     tables = (reference, *seller_rows, *(rows for buyer in buyers for rows in buyer))
     class_count = 1 + int(max(labels.max() for _, labels in tables))
     return CalibrationMarket(
-        family, class_count, max_dimension, reference, sellers, tasks, requests
+        family, class_count, max_dimension, reference, sellers, tasks, requests, draw_table
     )
 
 
-def _draw_rows(family_name: str, is_crowded: bool, random: np.random.Generator) -> MarketRows:
+def _draw_rows(
+    family_name: str, is_crowded: bool, random: np.random.Generator
+) -> tuple[MarketRows, TableSampler]:
     """Draw the reference set, the sellers' tables and the buyers' sets."""
     is_built_in = family_name in FAMILIES
     family = FAMILIES[family_name](random) if is_built_in else RandomFamily(random, family_name)
@@ -119,10 +126,7 @@ def _draw_rows(family_name: str, is_crowded: bool, random: np.random.Generator) 
         row_counts = [
             draw_log_uniform(random, 10_000, 45_000) for _ in range(_CROWDED_SELLER_COUNT)
         ]
-    sellers = []
-    for row_count in row_counts:
-        blocks = list(sites.draw_seller_site(family, random).sample_blocks(int(row_count), random))
-        sellers.append((np.vstack([x for x, _ in blocks]), np.hstack([y for _, y in blocks])))
+    sellers = [_draw_table(family, random, int(row_count)) for row_count in row_counts]
     buyers = [
         (
             site.sample_rows(_draw_train_size(random), random),
@@ -132,10 +136,17 @@ def _draw_rows(family_name: str, is_crowded: bool, random: np.random.Generator) 
     ]
     reference_size = int(random.choice([2_000, 2_000, 4_000]))
     reference = sites.draw_reference_site(family, random).sample_rows(reference_size, random)
-    return reference, sellers, buyers
+    return (reference, sellers, buyers), functools.partial(_draw_table, family, random)
 
 
-def _cut_real_rows(path: Path, is_crowded: bool, random: np.random.Generator) -> MarketRows:
+def _draw_table(family: Family, random: np.random.Generator, row_count: int) -> LabelledRows:
+    blocks = list(sites.draw_seller_site(family, random).sample_blocks(row_count, random))
+    return np.vstack([x for x, _ in blocks]), np.hstack([y for _, y in blocks])
+
+
+def _cut_real_rows(
+    path: Path, is_crowded: bool, random: np.random.Generator
+) -> tuple[MarketRows, TableSampler]:
     """Cut a market from a file with `features`, `labels` and `site`, at times merging classes."""
     with np.load(path) as table:
         features = table["features"][:, : random.choice([32, 64, 128, 128])].astype(np.float32)
@@ -156,13 +167,21 @@ def _cut_real_rows(path: Path, is_crowded: bool, random: np.random.Generator) ->
         indices = random.permutation(draw_indices(count, prior**0.5))
         is_free[indices] = False
         held.append((features[indices], labels[indices]))
+
+    def draw_table(row_count: int, shares: FloatArray) -> LabelledRows:
+        indices = draw_indices(row_count, shares)
+        errors = sites.draw_seller_label_errors(shares, random)
+        return features[indices], errors.corrupt_labels(labels[indices], random)
+
+    def draw_shares() -> FloatArray:
+        return sites.draw_seller_class_probabilities(prior / prior.sum(), random)
+
     sellers = []
     for _ in range(_CROWDED_SELLER_COUNT if is_crowded else _SELLER_COUNT):
-        shares = sites.draw_seller_class_probabilities(prior / prior.sum(), random)
-        indices = draw_indices(int(draw_log_uniform(random, 4_000, 30_000)), shares)
-        errors = sites.draw_seller_label_errors(shares, random)
-        sellers.append((features[indices], errors.corrupt_labels(labels[indices], random)))
-    return held[0], sellers, [((x[split:], y[split:]), (x[:split], y[:split])) for x, y in held[1:]]
+        shares = draw_shares()
+        sellers.append(draw_table(int(draw_log_uniform(random, 4_000, 30_000)), shares))
+    buyers = [((x[split:], y[split:]), (x[:split], y[:split])) for x, y in held[1:]]
+    return (held[0], sellers, buyers), lambda row_count: draw_table(row_count, draw_shares())
 
 
 def _widen_rows(market: MarketRows, random: np.random.Generator) -> MarketRows:

@@ -12,7 +12,6 @@ from benchmarks.calibration.simulate import SimulatedMarket
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.valuation.estimator import Evidence
 from lattice_exchange.valuation.mix import Mix
-from lattice_exchange.valuation.prior import fit_market_prior
 from lattice_exchange.valuation.profile import SellerProfile, build_seller_profile
 from lattice_exchange.valuation.session import TaskSession
 
@@ -38,11 +37,10 @@ def build_samples(path: Path) -> list[Sample]:
     """Run the estimator's evidence gathering on the market that `simulate` wrote to `path`."""
     market: SimulatedMarket = pickle.loads(path.read_bytes())
     seed = int(path.stem)
-    prior = fit_market_prior(market.context, [sketch for sketch, _ in market.evidence.values()])
     profiles = {
         seller_id: build_seller_profile(
             market.context,
-            prior,
+            market.prior,
             seller_id=seller_id,
             commitment_id=seller_id,
             listing_sequence=0,

@@ -15,13 +15,21 @@ from pathlib import Path
 
 import numpy as np
 
-from benchmarks.calibration.markets import FIRST_SEED, LAST_SEED, Request, draw_market
+from benchmarks.calibration.markets import (
+    FIRST_SEED,
+    LAST_SEED,
+    CalibrationMarket,
+    Request,
+    draw_market,
+    is_projected,
+)
 from benchmarks.calibration.outcomes import train_request
 from lattice_exchange.datasets.transform import fit_transform, quantize_rows
 from lattice_exchange.protocol.arrays import FloatArray
-from lattice_exchange.simulation.evidence import simulate_evidence
+from lattice_exchange.simulation.evidence import simulate_evidence, simulate_sketch
 from lattice_exchange.valuation.context import MarketContext, build_context
 from lattice_exchange.valuation.pilots import PilotResult
+from lattice_exchange.valuation.prior import MarketPrior, fit_market_prior
 from lattice_exchange.valuation.task import PreparedTask, prepare_task
 from lattice_exchange.valuation.types import ReleasedSketch
 
@@ -32,6 +40,7 @@ class SimulatedMarket:
 
     family: str
     context: MarketContext
+    prior: MarketPrior
     evidence: dict[str, tuple[ReleasedSketch, list[PilotResult]]]
     tasks: list[PreparedTask]
     requests: list[Request]
@@ -52,10 +61,30 @@ def simulate_market(seed: int, real_path: Path, outcome_path: Path) -> Simulated
         )
         for seller_id, (features, labels) in market.sellers.items()
     }
+    prior = simulate_prior(seed, market, context, [sketch for sketch, _ in evidence.values()])
     tasks = [prepare_task(context, task) for task in market.tasks]
     return SimulatedMarket(
-        market.family, context, evidence, tasks, market.requests, np.load(outcome_path)
+        market.family, context, prior, evidence, tasks, market.requests, np.load(outcome_path)
     )
+
+
+def simulate_prior(
+    seed: int, market: CalibrationMarket, context: MarketContext, sketches: list[ReleasedSketch]
+) -> MarketPrior:
+    """Fit the prior of a market that has too few sellers for one, these, or up to 40 more."""
+    random = np.random.default_rng([seed, 2])
+    further_count = 0 if is_projected(seed) else random.choice([-1, 0, 0, 8, 16, 20, 24, 40])
+    if further_count < 0:
+        return fit_market_prior(context, [])
+    max_copy_count = random.choice([2, 4, 12])
+    for _ in range(further_count):
+        features, labels = market.draw_table(12_000)
+        rows = quantize_rows(context.transform.project_rows(features))
+        # Copies stand in for further rows: privacy noise far exceeds sampling noise at this size.
+        indices = np.tile(np.arange(len(rows)), random.integers(2, max_copy_count + 1))
+        table = (rows[indices], labels[indices])
+        sketches = [*sketches, simulate_sketch(table, market.class_count, random)]
+    return fit_market_prior(context, sketches)
 
 
 def write_market(real_path: Path, output_directory: Path, seed: int) -> None:

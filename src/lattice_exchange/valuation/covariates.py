@@ -30,6 +30,7 @@ def describe_regime(task: PreparedTask, mix: Mix, predictions: Predictions) -> d
         "seller_count": math.log(masses.sum() ** 2 / (masses @ masses)) - 0.3,
         "buyer_row_count": math.log(mix.buyer_row_count / 700),
         "buyer_row_weight": math.log(mix.buyer_row_weight) / 4,
+        "prior_noise": math.log(mix.profiles[0].prior_noise / 0.3) / 2,
         "effective_dimension": math.log(task.effective_dimension / 20) / 2,
     }
 

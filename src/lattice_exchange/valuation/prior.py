@@ -20,18 +20,24 @@ _REWEIGHTING_COUNT = 3
 
 @dataclass(frozen=True)
 class MarketPrior:
-    """Typical class moments."""
+    """Typical class moments.
+
+    Attributes:
+        noise: The squared error of a row of a class's covariance, averaged over the classes. It
+            falls as the market grows, and a small seller's denoised sketch inherits it.
+    """
 
     moments: ClassMoments
+    noise: float
 
 
 def fit_market_prior(context: MarketContext, sketches: Sequence[ReleasedSketch]) -> MarketPrior:
     """Average `sketches` robustly, then shrink the average towards the reference set."""
+    reference = context.reference_moments
     if len(sketches) < MIN_SELLER_COUNT:
-        return MarketPrior(context.reference_moments)
+        return _build_prior(reference, reference.counts)
     stride = -(-len(sketches) // MAX_SELLER_COUNT)
     sellers = [decode_sketch(sketch) for sketch in sketches[::stride]]
-    reference = context.reference_moments
     counts = np.zeros(context.class_count)
     means, covariances = reference.means.copy(), reference.covariances.copy()
     mean_variances, covariance_variances = np.ones((2, context.class_count))
@@ -49,9 +55,14 @@ def fit_market_prior(context: MarketContext, sketches: Sequence[ReleasedSketch])
             np.array([seller.covariance_variances[label] for seller in holders]),
         )
     if not counts.any():
-        return MarketPrior(reference)
+        return _build_prior(reference, reference.counts)
     average = NoisyMoments(counts, means, covariances, mean_variances, covariance_variances)
-    return MarketPrior(denoise_moments(average, reference))
+    precisions = reference.counts + 1 / covariance_variances
+    return _build_prior(denoise_moments(average, reference), precisions)
+
+
+def _build_prior(moments: ClassMoments, precisions: FloatArray) -> MarketPrior:
+    return MarketPrior(moments, float(np.mean(moments.means.shape[1] / (precisions + 1))))
 
 
 def _compute_robust_mean(

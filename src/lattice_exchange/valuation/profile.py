@@ -59,6 +59,7 @@ class SellerProfile:
         row_count: The audited size.
         fingerprint: The moments before shrinkage, for clone detection.
         is_reference_copy: Whether the table was made from the public reference set.
+        prior_noise: See `MarketPrior.noise`.
         linear_weights: The logistic surrogate of this seller.
         operator_gains: The gain on the operator's task, in points, by the kind of model sold: that
             surrogate's, or for the MLP the better of it and the pilot.
@@ -72,6 +73,7 @@ class SellerProfile:
     moments: ClassMoments
     fingerprint: Fingerprint
     is_reference_copy: bool
+    prior_noise: float
     embedding: Embedding
     density: SiteDensity
     linear_weights: FloatArray
@@ -116,6 +118,7 @@ def build_seller_profile(
         moments=moments,
         fingerprint=fingerprint,
         is_reference_copy=is_reference_copy(fingerprint, context.reference_table_moments),
+        prior_noise=prior.noise,
         embedding=embed_moments(moments),
         density=SiteDensity.from_moments(moments),
         linear_weights=weights,

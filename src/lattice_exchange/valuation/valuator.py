@@ -23,7 +23,7 @@ from lattice_exchange.valuation.session import TaskSession
 from lattice_exchange.valuation.task import PreparedTask
 from lattice_exchange.valuation.types import Tariff, Valuation, ValuationRequest
 
-ESTIMATOR_VERSION = "2"
+ESTIMATOR_VERSION = "3"
 
 
 class Valuator:
