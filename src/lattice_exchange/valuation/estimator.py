@@ -39,6 +39,9 @@ _CURVE_SHARES = (0.125, 0.25, 0.5, 1.0)
 _PUBLIC_MODEL_SHARE = 0.35
 # The points that are typically lost when a teacher is distilled into the delivered MLP.
 _DISTILLATION_LOSS = 0.6
+# A student with fewer hidden units a class than this also loses part of the non-linear gain.
+_SUFFICIENT_UNITS_PER_CLASS = 12
+_LOST_SHARE_PER_HALVING = 0.09
 
 
 @dataclass(frozen=True)
@@ -133,7 +136,7 @@ def assess_evidence(task: PreparedTask, evidence: Evidence) -> Assessment:
     )
     evidence_gain = scorer.score(teacher) - baseline_score
     if evidence.stage != "logistic":
-        evidence_gain -= _DISTILLATION_LOSS
+        evidence_gain -= _estimate_distillation_loss(task, evidence_gain - surrogate_gain)
     row_accuracies = None
     if scorer.metric == "auroc":
         row_accuracies = scorer.find_correct_rows(consensus).astype(np.float16)
@@ -149,6 +152,12 @@ def assess_evidence(task: PreparedTask, evidence: Evidence) -> Assessment:
         auroc_row_accuracies=row_accuracies,
         pilot_ids=tuple(pilot.pilot_id for pilot in predictions.pilots),
     )
+
+
+def _estimate_distillation_loss(task: PreparedTask, non_linear_gain: float) -> float:
+    sufficient_count = _SUFFICIENT_UNITS_PER_CLASS * len(task.train_moments.counts)
+    halving_count = max(math.log2(sufficient_count / task.model.hidden_units), 0)
+    return _DISTILLATION_LOSS + _LOST_SHARE_PER_HALVING * halving_count * max(non_linear_gain, 0)
 
 
 def list_teachers(
