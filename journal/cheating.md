@@ -37,13 +37,4 @@ problems, and seeds 102 to 104 only to report.
 - **A prefilter for the clone test**, on the difference between a table's two largest classes. It pays
   for the second test, but 4,000 sellers take 3.2 s against 2.6 s before, so it is no speedup.
 
-## Not tried
-
-- **Voiding a pilot whose updates are smaller than the noise they must contain.** It would catch the
-  benchmark's forger, but not one that adds noise which cancels in the averaged checkpoint.
-- **Bounding the real size from the sketch's sampling error.** Rows from a generator are an honest
-  sample of that generator, and its estimation error cannot be told from a site's shift.
-- **Dropping a line that adds less than its reserve.** It would stop identities from multiplying the
-  reserve, split tables included, but also drop honest, similar sellers from a named mix.
-- **A floor on the price from a label-free estimate of the gain.** It would blunt degraded labels, but
-  the price would no longer be the tariff times the priced gain.
+The later work on the reserve, on padded tables and on leakage is in [pricing.md](pricing.md).

@@ -1,0 +1,124 @@
+# Pricing and search
+
+Current figures are in docs/cheating.md and docs/accuracy.md. Unless stated, the figures here are in
+process, on the tuning markets (seeds 1 and 2), in accuracy points. "Net gain" is the gain beyond
+the public reference set's.
+
+## The reserve
+
+The first reserve was a quarter of each seller's gain on the operator's task, for each line. It set
+the price of most honest quotes, extra identities multiplied it, and randomized labels still bought
+an MLP for 5 to 40% of its price.
+
+The delivered model hardly depends on the validation set, so only a measure that the buyer cannot
+steer can protect the price. I scored a mix against the labels of a panel of sellers, on several
+kinds of rows. The table gives the error of that label-free gain against the labelled net gain, as
+ranges over four markets and both models.
+
+| Panel and rows | Bias | Deviation | Outcome |
+| --- | --- | --- | --- |
+| The 6 nearest sellers, validation rows | -0.7 to 2.2 | 1.0 to 2.5 | Distance uses the labels, so the buyer picks the panel |
+| The 6 that agree most with the buyer's model | -0.2 to 2.1 | 0.8 to 2.7 | Likewise |
+| The 6 best on the operator's task | -0.7 to 2.0 | 0.8 to 1.7 | **Kept**, with 8 |
+| The same, geometric mean | 0.2 to 2.4 | 0.8 to 2.9 | One confident member dominates |
+| Reference rows, moved to the buyer's site | -8.7 to 1.1 | 0.8 to 3.1 | Immune to the validation set, but sees nothing on `spherical` |
+| Sums of two validation rows | -2.9 to 4.1 | 0.9 to 3.3 | Meant to make easy rows hard. It overcharged every Fashion buyer, and protected 0 to 30% elsewhere |
+
+An error of 2 points is large beside net gains of 2 to 8, and it bounds every rule: a cheat can pose
+as the honest buyer with the least gain.
+
+| Rule | Honest offers of a point or more at the reserve | Share of the price that the floor keeps |
+| --- | --- | --- |
+| Half of the label-free gain | 0 to 60% | 23 to 79% |
+| The whole of it | 0 to 100% | 45 to 100% |
+| Less 1 point, with the public model on the panel | 14% | about half |
+| Less 2 points, likewise | 2% | 0 to 48% |
+
+So the margin (1.5) applies only to a validation set that passes three checks, and the others pay the
+whole label-free gain of the panel alone. That took randomized labels from 63 to 80% of an MLP's
+price. In the unit test's market, with a panel of three, the public model's vote had cut the floor
+from 79 to 27%.
+
+Labels copied from the public model pass every check. They describe a world in which that model is
+right, and on `dermatology` an honest logistic buyer lives in such a world.
+
+## What quotes leak
+
+| Option | Effect |
+| --- | --- |
+| Leaving rows with more than 4 near copies out of class and subgroup gains | The plain attack reads 0 labels. No honest row of four markets is affected. With a jitter of 0.5 that avoids the buyer's own weights, it reads all 8 a task again |
+| Checking that a subgroup's labels are plausible | Not built: honest filler rows pass it, and a verdict that depends on the panel is one more oracle |
+| Noise on subgroup gains | Not built: quotes of one task are unlimited, so it can be averaged away |
+| A total allowance of tasks, raised by purchases | **Kept.** All 60 free tasks read 472 labels, worth 0.3 points beyond the reference set |
+
+## Sellers that evade privacy noise
+
+The old reserve had hidden this cheat, by adding the same amount to cheat and twin. Each row is a
+paired comparison on six sets of 20,000 `dermatology` records, as the cheat's priced gain over its
+twin's, without any reserve.
+
+| State | No noise in updates | 2 copies | Jitter 0.3, tenfold | Fitted mixture | Interpolation |
+| --- | --- | --- | --- | --- | --- |
+| Cold pilots | 1.85 | 1.55 | 2.52 | 2.26 | 2.07 |
+| Pilots that start from the sketch (journal/pilots.md) | 1.10 | 1.33 | 1.71 | 1.44 | 1.61 |
+| And the teacher blended with the public model (MLP only) | 1.07 | 1.16 | 1.43 | 1.23 | 1.31 |
+
+Both gains come from helping the honest small seller. Every attempt to hold the cheat down failed:
+
+- **Bounding the real size from the sketch.** The difference of two class covariances has a bulk of
+  sampling error, which the density of its central eigenvalues measures without a prior. Relative to
+  the claimed size it reads 7 to 13 for honest `dermatology` sellers of about 200,000 rows and 21 to
+  28 for padded ones. On `teacher` it reads 42 to 85 against 53 to 65, because classes really differ
+  in every direction. Subtracting the market prior, or keeping the directions in which classes agree,
+  did no better. A cheat could also smooth its covariances.
+- **A discount by claimed size.** A padded table's pilot is as good as that of an honest seller of
+  the claimed size (9.2 against 7.9). Removing the cheat's advantage would take about 40% of every
+  large honest seller's price.
+- **Testing that updates contain their noise.** An honest MLP round has at least 1.03 times the
+  noise's energy, and a forged one typically 0.01 to 0.16. A forger that adds noise and removes it in
+  the next round passes, but shows a lag-1 autocorrelation of -0.5 against -0.02. The tests work, yet
+  both forgers now stay within the limit without them, and a round that is resent after a crash
+  looks noise-free. Not shipped.
+
+## Priced and delivered gain
+
+- The reference set's gain is not inflated. It is real training with one seed, and with 2,000 rows
+  against a buyer's 300 to 1,000 it is up to three quarters of the best mix's gain. A gross ratio of
+  0.7 needs it below 0.3. Charging for it unless the seller's table is traceable to the reference set
+  would meet the ratio, but would sell buyers what is free, so the ratio is reported both ways.
+- The deliverable gain was up to 7 points low only because it was capped at the predicted gain. A
+  mixture that defers to the buyer's model beats pooled training on a mislabelling seller. The cap
+  now applies to the priced gain alone.
+- Averaging the mixture with the public model gains 2.2 points for a `dermatology` seller of 20,000
+  rows, 1.9 for large ones, 0.5 to 1.1 on `teacher` and nothing on Fashion. The same average would
+  improve logistic models by 1.5 to 4 points. It is not used there, because all of that lies above
+  the predicted gain and would go unpaid.
+- Distilling only the best teacher, on half the rows, cut a delivery from about 3.6 to 1.6
+  core-seconds. Doubling rows and steps again recovers 0 to 0.2 points; sharper targets and mixed
+  real rows, nothing; reference rows as anchors, 0.1 to 0.2 (kept).
+- I first set the distillation loss to zero, from the old pilots. With better pilots, 73% of MLP
+  purchases in a fault run were refunded. It is 0.3 to 1.4 points, and 3.4 for 16 hidden units.
+
+## Search
+
+| Change | Effect |
+| --- | --- |
+| No correction of the predicted gain | Against real training on the same rows, the winner's error minus the other mixes' is -0.15 ± 0.2: there is no winner's curse, because real training shares the rows' luck. The selection bias (0.2) now lowers the priced gain and the interval's lower end |
+| Proposals corrected by predicted instead of confirmed gain | Predicted gain lost by the proposals: 0.14 to 0 (`dermatology` MLP), 0.37 to 0.14 (`spherical` MLP) |
+| Proxies without the buyer's vote, without the gate, with a weaker gate, or in log space | All worse: up to 1.6 lost against 0.24 |
+| Single sellers as free finalists, and an early stop | 4 to 12% fewer estimates |
+| Repricing a mix near the budget by its final estimate | Budgeted MLP regret: 0.91 to 0 (`dermatology`), 1.64 to 0.62 (`spherical`). Such a search costs about 40% more |
+| A fourth MLP finalist | Nothing |
+
+The rest of the regret is the estimate's error, and the rule against harmful sellers: the best pair
+sometimes includes a seller that loses 3 points alone. That rule now asks for a lower bound above -1
+at 0.7 half-widths instead of above -0.5 at 0.3, which is stricter wherever the interval is wide.
+
+## Outcome audits
+
+A pilot on the whole mix could not say which seller failed, and its allowance came to about 8 points
+below the solo pilot. A pilot on one seller has a seventh of the solo pilot's effective size. On 18
+honest sellers and 5 tasks it fell short by about 1.6 points, and by 4.0 at worst, as long as it had
+one effective row a parameter. Below that it fell short by up to 8.8, so such sellers are not
+audited. A seller that leaves the starting model unchanged falls short by 4 to 12 points wherever its
+pilot added that much. No audit catches a forger that can repeat its forgery.
