@@ -16,11 +16,19 @@ SQLite 3.40. Each row was a fault.
 | Every driver error means that there is no majority | An expired certificate and an outdated snapshot do too | The message names these causes |
 | `sqlite3` raises `OperationalError` | A damaged file raises its base class | Both become `StoreError` |
 
+One more came from a fault run on separate machines, where ledger writes stalled for 80 s with three
+healthy replicas. We had assumed that `transactionLifetimeLimitSeconds` bounds a dead node's lock. But
+`mongod` schedules that check by the wall clock, which the run had set 70 minutes ahead and back. With
+libfaketime, an abandoned transaction blocked the ledger for the whole 25 s of the test in 2 of 2 runs.
+The supervisor now restarts its server after such a step, and the same test commits after 3.8 and 3.9 s.
+
 Found in the same reading:
 
 - A backup of an emptied or inconsistent store replaced the previous backup at that path.
 - Queries answered from a partly restored ledger, and quotes from the catalogue of a store that had
   gone back.
+- `lattice exchange init` without `--store` pointed a node of a replicated market at a new, empty
+  SQLite file.
 - `verify` did not compare the catalogue rows or the suspension flags with the journal.
 
 ## What went wrong during the fixes

@@ -81,7 +81,7 @@ other_commands = st.one_of(
     commitment_ids.map(lambda item: PublishCommitment(item[0], item, None)),
     commitment_ids.map(lambda item: DelistCommitment(item[0], item, "audit_failed")),
     st.builds(SetAccountSuspended, account_ids, st.booleans(), st.integers(0, 3)),
-    st.builds(SetSettlementPaused, st.booleans()),
+    st.builds(SetSettlementPaused, st.booleans(), st.integers(0, 3)),
 )
 command_lists = st.lists(payment_commands | other_commands, min_size=1, max_size=8)
 
@@ -92,7 +92,7 @@ class EscrowModel:
     def __init__(self):
         self.available, self.held, self.locked = Counter(), Counter(), Counter()
         self.current, self.seen, self.delisted, self.suspended = {}, set(), set(), set()
-        self.is_paused, self.suspension_versions = False, Counter()
+        self.is_paused, self.pause_version, self.suspension_versions = False, 0, Counter()
         self.outcomes, self.holds, self.statuses, self.released = {}, {}, {}, set()
 
     def apply(self, command):
@@ -110,7 +110,8 @@ class EscrowModel:
 
     def set_flag(self, command):
         if isinstance(command, SetSettlementPaused):
-            self.is_paused = command.is_paused
+            if command.version >= self.pause_version:
+                self.is_paused, self.pause_version = command.is_paused, command.version
         elif isinstance(command, SetAccountSuspended):
             if command.version >= self.suspension_versions[command.account_id]:
                 self.suspension_versions[command.account_id] = command.version

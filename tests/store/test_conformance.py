@@ -299,8 +299,6 @@ async def test_paused_lock_holder_neither_blocks_nor_overwrites_others(
         return await write_rows(*arguments, **options)
 
     monkeypatch.setattr(store._collection, "bulk_write", pause_before_writing)
-    for client in (store, other_store):
-        monkeypatch.setattr(client, "_timeout_seconds", 300.0)
     paused_transaction = asyncio.create_task(store.run_transaction(IncrementProgram()))
     await has_lock.wait()
 

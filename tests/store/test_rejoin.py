@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+import signal
 
 import msgspec
 import pytest
@@ -21,6 +22,15 @@ from lattice_exchange.store.replication.provisioning import provision_replica_se
 from lattice_exchange.store.replication.transport import SupervisorClient
 from tests.support.replica_set import create_loopback_endpoints, run_replica_set
 from tests.support.waiting import wait_until
+
+# A supervisor whose wall clock steps back by an hour at each SIGUSR1.
+STEPPING_CLOCK_SUPERVISOR = """
+import runpy, signal, time
+get_time, steps = time.time, []
+signal.signal(signal.SIGUSR1, lambda *_: steps.append(3600))
+time.time = lambda: get_time() - sum(steps)
+runpy.run_module("lattice_exchange.store.replication", run_name="__main__")
+"""
 
 
 @pytest.fixture(scope="module")
@@ -55,6 +65,23 @@ def test_idle_primary_appends_keepalive_entries(replica_set):
     initial_count = replica_set.count_keepalive_entries()
 
     wait_until(lambda: replica_set.count_keepalive_entries() > initial_count + 2, "entries appear")
+
+
+def test_server_is_restarted_after_the_wall_clock_steps_back(replica_set):
+    """Otherwise it would not release a dead node's transaction for the size of the step."""
+    index = replica_set.find_follower()
+    replica_set.kill(index)
+    replica_set.start(index, arguments=("-c", STEPPING_CLOCK_SUPERVISOR))
+    assert_replica_is_complete(replica_set, index)
+    (server,) = replica_set.list_servers(index)
+
+    server.parent().send_signal(signal.SIGUSR1)
+
+    wait_until(lambda: not server.is_running(), "the server has ended")
+    replica_set.write_documents()
+    assert_replica_is_complete(replica_set, index)
+    log_text = (replica_set.directory / f"supervisor-{index}.log").read_text()
+    assert log_text.count("the wall clock stepped back") == 1
 
 
 def test_damaged_disk_is_quarantined_and_rebuilt(replica_set):

@@ -5,7 +5,7 @@ import contextlib
 import shutil
 import subprocess
 import sys
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import psutil
@@ -30,6 +30,7 @@ from lattice_exchange.store.replication.transport import SupervisorClient
 from tests.support.waiting import wait_until
 
 REPLICA_INDEXES = (0, 1, 2)
+SUPERVISOR_ARGUMENTS = ("-m", "lattice_exchange.store.replication")
 
 
 def create_loopback_endpoints(count: int) -> list[ReplicaEndpoint]:
@@ -48,10 +49,10 @@ class ReplicaSet:
         self.acknowledged_keys: set[str] = set()
         self._processes: dict[int, subprocess.Popen[bytes]] = {}
 
-    def start(self, *indexes: int) -> None:
+    def start(self, *indexes: int, arguments: Sequence[str] = SUPERVISOR_ARGUMENTS) -> None:
+        """Start supervisors. The configuration file follows the interpreter's `arguments`."""
         for index in indexes:
-            module_name = "lattice_exchange.store.replication"
-            command = [sys.executable, "-m", module_name, self.files.replica_config_files[index]]
+            command = [sys.executable, *arguments, self.files.replica_config_files[index]]
             with (self.directory / f"supervisor-{index}.log").open("ab") as log_file:
                 self._processes[index] = subprocess.Popen(command, stdout=log_file, stderr=log_file)
 

@@ -1,5 +1,6 @@
 """Fixtures that run an asynchronous test against each store engine."""
 
+import msgspec
 import pytest
 
 from lattice_exchange.store.config import SqliteConfig, open_store
@@ -10,6 +11,9 @@ from lattice_exchange.store.mongodb_client import (
     create_client,
 )
 from tests.support.replica_set import run_replica_set
+
+# No test of the contract depends on the speed of the machine.
+STORE_TIMEOUT_SECONDS = 120.0
 
 
 @pytest.fixture
@@ -26,8 +30,9 @@ def replica_set(tmp_path_factory):
 @pytest.fixture(params=["sqlite", "mongodb"])
 def store_config(request, tmp_path):
     if request.param == "sqlite":
-        return SqliteConfig(str(tmp_path / "store.sqlite3"))
-    return request.getfixturevalue("replica_set").store_config
+        return SqliteConfig(str(tmp_path / "store.sqlite3"), STORE_TIMEOUT_SECONDS)
+    config = request.getfixturevalue("replica_set").store_config
+    return msgspec.structs.replace(config, timeout_seconds=STORE_TIMEOUT_SECONDS)
 
 
 @pytest.fixture

@@ -8,8 +8,15 @@ import typer
 from lattice_exchange.cli.output import JsonOption, print_result
 from lattice_exchange.exchange.config import load_config
 from lattice_exchange.exchange.main import run_node
-from lattice_exchange.exchange.provisioning import MarketKeys, NodeEndpoint, provision_node
-from lattice_exchange.store.config import SqliteConfig, load_store_config
+from lattice_exchange.exchange.provisioning import (
+    CONFIG_FILE_NAME,
+    MarketKeys,
+    NodeEndpoint,
+    provision_node,
+)
+from lattice_exchange.protocol.config_files import read_config_file
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.store.config import SqliteConfig, StoreConfig, load_store_config
 
 app = typer.Typer()
 
@@ -31,10 +38,15 @@ def initialize_node(
     ] = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Write a node's configuration and keys. The first call also creates the market's keys."""
+    """Write a node's configuration and keys. The first call also creates the market's keys.
+
+    For an existing node, it renews the certificates and keeps the configuration.
+    """
     directory = directory.resolve()
     embedded_store = SqliteConfig(str(directory / "lattice.sqlite3"))
     store = load_store_config(store_file) if store_file else embedded_store
+    _require_same_store(directory / "nodes", store)
+    settings = _read_settings(directory / "nodes" / node_id / CONFIG_FILE_NAME, host)
     keys = MarketKeys.load_or_create(directory / "keys")
     endpoint = NodeEndpoint(host, api_port, gateway_port, listen_host or host)
     config_file = provision_node(
@@ -43,7 +55,7 @@ def initialize_node(
         endpoint,
         keys,
         store,
-        {"worker_count": worker_count},
+        {"worker_count": worker_count, **settings},
     )
     config = load_config(config_file)
     summary = {
@@ -60,3 +72,31 @@ def initialize_node(
 def run_exchange(config_file: Annotated[Path, typer.Option("--config")]) -> None:
     """Run a node until SIGTERM or SIGINT."""
     run_node(load_config(config_file))
+
+
+def _require_same_store(nodes_directory: Path, store: StoreConfig) -> None:
+    """Keep a forgotten or wrong `--store` from giving one market a second ledger."""
+    for config_file in nodes_directory.glob(f"*/{CONFIG_FILE_NAME}"):
+        other = load_store_config(config_file)
+        if isinstance(store, SqliteConfig):
+            is_same = isinstance(other, SqliteConfig) and other.path == store.path
+        else:  # One replica may have been replaced since.
+            is_same = not isinstance(other, SqliteConfig) and bool(
+                {*other.addresses} & {*store.addresses}
+            )
+        if not is_same:
+            raise LatticeError(
+                ErrorCode.INVALID_REQUEST,
+                f"{config_file} uses another store; pass that one with --store, or edit the file",
+            )
+
+
+def _read_settings(config_file: Path, host: str) -> dict[str, object]:
+    """Return the settings of an existing node, whose new certificate must be for its own host."""
+    if not config_file.exists():
+        return {}
+    if (advertised_host := load_config(config_file).advertised_host) != host:
+        raise LatticeError(
+            ErrorCode.INVALID_REQUEST, f"{config_file} has {advertised_host=}, got --host {host}"
+        )
+    return read_config_file(config_file, dict[str, object])

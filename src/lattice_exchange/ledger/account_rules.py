@@ -123,14 +123,25 @@ class SetAccountSuspended(msgspec.Struct, frozen=True):
 
 
 class SetSettlementPaused(msgspec.Struct, frozen=True):
-    """Stop or resume all holds and payouts. Voids, releases and transfers continue."""
+    """Stop or resume all holds and payouts. Voids, releases and transfers continue.
+
+    A command with a lower `version` than the head's is a delayed one, and has no effect.
+    """
 
     is_paused: bool
+    version: int
+
+    def __post_init__(self) -> None:
+        validate_integer("version", self.version, minimum=0)
 
     def list_required_keys(self, rows: Mapping[str, bytes | None]) -> list[str]:
         return []
 
     def apply(self, state: LedgerState) -> None:
+        if self.version < state.head.pause_version:
+            return
+        state.head.pause_version = self.version
+        state.put(keys.HEAD_KEY, state.head)
         if state.head.is_paused != self.is_paused:
             state.head.is_paused = self.is_paused
             details = {"state": "paused" if self.is_paused else "active"}

@@ -165,9 +165,9 @@ class Ledger(LedgerReader):
         """Return the commitments listed at one instant of this call. Callers share one read."""
         return await self._catalogue_reader.get_catalogue()
 
-    async def set_settlement_paused(self, is_paused: bool) -> None:
-        """Stop or resume all holds and payouts."""
-        await self._committer.submit(SetSettlementPaused(is_paused))
+    async def set_settlement_paused(self, is_paused: bool, *, version: int) -> None:
+        """Stop or resume all holds and payouts, unless a higher `version` has applied."""
+        await self._committer.submit(SetSettlementPaused(is_paused, version))
 
     async def set_account_suspended(
         self, account_id: str, is_suspended: bool, *, version: int

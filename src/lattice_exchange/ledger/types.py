@@ -204,6 +204,7 @@ class LedgerHead(msgspec.Struct):
         format_version: The version of every ledger row.
         is_restoring: Whether the restore of a backup that ends at `journal_hash` is incomplete.
         catalogue_version: Journal sequence of the latest listing or delisting.
+        pause_version: The version of the latest command that set `is_paused`.
     """
 
     format_version: int = LEDGER_FORMAT_VERSION
@@ -212,6 +213,7 @@ class LedgerHead(msgspec.Struct):
     journal_hash: str = GENESIS_HASH
     catalogue_version: int = 0
     is_paused: bool = False
+    pause_version: int = 0
     deposited_cents: int = 0
     withdrawn_cents: int = 0
     settled_cents: int = 0

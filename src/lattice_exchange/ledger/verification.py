@@ -103,6 +103,7 @@ class _Verifier:
             self._stored_head = decode_head(document.value)
 
     def build_report(self) -> VerificationReport:
+        self._head.pause_version = self._stored_head.pause_version  # The journal omits it.
         if self._head != self._stored_head:
             self.report_problem(f"head is {self._stored_head}, but the journal gives {self._head}")
         self._check_balances()

@@ -64,12 +64,13 @@ _RETRY_DELAY_RANGE_SECONDS = (0.002, 0.012)
 _STATUS_TIMEOUT_SECONDS = 2.0
 _PURGE_BATCH_SIZE = 1000
 _ROLES = {"RSPrimary": "primary", "RSSecondary": "secondary"}
-# By MongoDB's error code.
-_PERMANENT_FAILURES = {
+_SNAPSHOT_TOO_OLD = 239
+# By MongoDB's error code. A replica that is copying the data also knows no certificate.
+_FAILURE_CAUSES = {
     11: "the replicas do not know the client certificate in `tls`",
     13: "the replicas do not authorize the client certificate in `tls`",
     18: "the replicas rejected the client certificate in `tls`",
-    239: "the read outlasted the replicas' snapshot_window_seconds",
+    _SNAPSHOT_TOO_OLD: "the read outlasted the replicas' snapshot_window_seconds",
 }
 
 
@@ -359,14 +360,14 @@ async def _commit_until_decided(session: AsyncClientSession, deadline: float) ->
 
 
 def _is_permanent(error: PyMongoError) -> bool:
-    return isinstance(error, OperationFailure) and error.code in _PERMANENT_FAILURES
+    return isinstance(error, OperationFailure) and error.code == _SNAPSHOT_TOO_OLD
 
 
 def _convert_error(error: PyMongoError, code: ErrorCode) -> StoreError:
     # The driver's message lists internal addresses, so it stays in the exception's cause.
     cause = f"no majority of store replicas answered ({type(error).__name__})"
     if isinstance(error, OperationFailure):
-        cause = _PERMANENT_FAILURES.get(error.code or 0, cause)
+        cause = _FAILURE_CAUSES.get(error.code or 0, cause)
     elif "CERTIFICATE" in str(error):  # The driver keeps only the text of a handshake's failure.
         cause = "TLS failed: a certificate has expired, or is not of the authority in `tls`"
     return StoreError(code, cause)

@@ -225,12 +225,12 @@ async def test_payment_held_during_a_pause_settles_after_it(market):
     seller = await market.add_listed_seller()
     answer_allowed = seller.block_requests(Challenge)
     payment = await market.hold_payment([seller])
-    await market.ledger.set_settlement_paused(True)
+    await market.ledger.set_settlement_paused(True, version=1)
     answer_allowed.set()
     payments = market.services[0].payments
     assert (await payments.wait_until_final(payment, wait_seconds=1.0)).status == "held"
 
-    await market.ledger.set_settlement_paused(False)
+    await market.ledger.set_settlement_paused(False, version=2)
 
     assert (await market.wait_for_payment(payment)).status == "settled"
 

@@ -135,7 +135,10 @@ async def update_settings(
     """Change the tariff or the default quota, or pause settlement. Issued quotes stay valid."""
     settings = await call.node.directory.update_settings(data, directory_version)
     if data.settlement_paused is not None:
-        await call.node.ledger.set_settlement_paused(data.settlement_paused)
+        directory = call.node.directory
+        await call.node.ledger.set_settlement_paused(
+            directory.settings.settlement_paused, version=directory.version
+        )
     return replace(settings, settlement_paused=(await call.node.ledger.get_head()).is_paused)
 
 

@@ -33,11 +33,13 @@ from lattice_exchange.store.replication.messages import (
     RoundId,
     SupervisorStatus,
 )
+from lattice_exchange.store.replication.planning import ALL_INDEXES
 from lattice_exchange.store.replication.recovery import RecoveryCoordinator
 from lattice_exchange.store.replication.server import MongodServer
 from lattice_exchange.store.replication.set_creation import apply_plan
 from lattice_exchange.store.replication.transport import SupervisorClient, start_listener
 from lattice_exchange.store.replication.upkeep import Upkeep
+from lattice_exchange.store.replication.wall_clock import WallClockMonitor
 
 _STEP_INTERVAL_SECONDS = 0.25
 _COORDINATION_INTERVAL_SECONDS = 0.5
@@ -70,6 +72,7 @@ class Supervisor:
         self._server = MongodServer(config, binary, self._directory)
         self._membership = Membership(config)
         self._peers = SupervisorClient(config)
+        self._wall_clock = WallClockMonitor()
         self._phase = Phase.STOPPED
         self._round: _Round | None = None
         self._upkeep: Upkeep | None = None
@@ -85,6 +88,7 @@ class Supervisor:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._drive_server())
                 tasks.create_task(self._coordinate_recovery())
+                tasks.create_task(self._wall_clock.sample_clock())
         finally:
             listener.close()
             await self._membership.close()
@@ -249,13 +253,23 @@ class Supervisor:
             self._server.crash_count = 0
         self._is_too_stale = False
         _logger.info("server_starting", is_voter=is_voter)
+        self._wall_clock.reset_maximum()
         await self._server.start()
         self._start_time = time.monotonic()
         self._upkeep = Upkeep(
             self._config, self._server, self._membership, self._peers, is_voter=is_voter
         )
 
+    async def _can_restart_server(self, upkeep: Upkeep) -> bool:
+        """Return whether every replica that a recovery round could need is running."""
+        statuses = await self._peers.collect_statuses()
+        return ALL_INDEXES - statuses.keys() <= {upkeep.excluded_index}
+
     async def _run_upkeep(self, upkeep: Upkeep) -> None:
+        if self._wall_clock.has_delayed_timers and await self._can_restart_server(upkeep):
+            _logger.warning("server_restarting", cause="the wall clock stepped back")
+            await self._stop_server()
+            return
         if time.monotonic() - self._start_time > _STABLE_UPTIME_SECONDS:
             self._server.crash_count = 0
         try:

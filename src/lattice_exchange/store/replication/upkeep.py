@@ -86,7 +86,7 @@ class Upkeep:
 
         If this server goes silent, those timeouts must end after the heartbeats have failed.
         """
-        if status["date"] - status["optimes"]["lastAppliedWallTime"] > _MAX_LOG_IDLE_TIME:
+        if abs(status["date"] - status["optimes"]["lastAppliedWallTime"]) > _MAX_LOG_IDLE_TIME:
             note = {"msg": "keepalive"}
             await self._server.run_command("appendOplogNote", data=note, writeConcern={"w": 1})
 

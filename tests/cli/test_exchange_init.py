@@ -1,0 +1,46 @@
+"""A second `lattice exchange init` renews a node's certificates, and changes nothing else."""
+
+from pathlib import Path
+
+import pytest
+
+from lattice_exchange.exchange.config import load_config
+from tests.support.cli import run_lattice
+
+
+@pytest.fixture
+def initialize_node(tmp_path):
+    run_lattice("replica", "provision", "--directory", tmp_path / "store", "db0", "db1", "db2")
+
+    def run_command(node_id, *options, host="node0"):
+        arguments = ("exchange", "init", node_id, "--directory", tmp_path, "--host", host)
+        return run_lattice(*arguments, *options, check=False)
+
+    store_option = ("--store", tmp_path / "store" / "client" / "store.toml")
+    assert run_command("node-0", *store_option, "--api-port", "9443").returncode == 0
+    return run_command
+
+
+def test_repeated_init_renews_the_certificate_and_keeps_edits(initialize_node, tmp_path):
+    config_file = tmp_path / "nodes" / "node-0" / "config.toml"
+    config_file.write_text(f"{config_file.read_text()}\n[market]\nhold_seconds = 5.0\n")
+    expected_config = load_config(config_file)
+    old_certificate = Path(expected_config.certificate_file).read_bytes()
+
+    result = initialize_node("node-0", "--store", tmp_path / "store" / "client" / "store.toml")
+
+    assert result.returncode == 0
+    assert load_config(config_file) == expected_config
+    assert Path(expected_config.certificate_file).read_bytes() != old_certificate
+
+
+@pytest.mark.parametrize("node_id", ["node-0", "node-1"])
+def test_forgotten_store_option_is_refused(initialize_node, tmp_path, node_id):
+    assert "uses another store" in initialize_node(node_id).stderr
+    assert [path.name for path in (tmp_path / "nodes").iterdir()] == ["node-0"]
+
+
+def test_certificate_for_another_host_is_refused(initialize_node, tmp_path):
+    store_option = ("--store", tmp_path / "store" / "client" / "store.toml")
+
+    assert "advertised_host" in initialize_node("node-0", *store_option, host="other").stderr
