@@ -63,7 +63,12 @@ twin's, without any reserve.
 | Pilots that start from the sketch (journal/pilots.md) | 1.10 | 1.33 | 1.71 | 1.44 | 1.61 |
 | And the teacher blended with the public model (MLP only) | 1.07 | 1.16 | 1.43 | 1.23 | 1.31 |
 
-Both gains come from helping the honest small seller. Every attempt to hold the cheat down failed:
+In mixes the ratios were higher still, because the Shapley game scored the unblended mixture. Scoring
+the blend took them from 1.22, 1.66, 1.37 and 1.46 to 1.14, 1.49, 1.25 and 1.31. Giving every seller
+an equal vote made them worse, so size was not the cause. A split in proportion to each seller's gain
+alone gives 1.09 to 1.29, but pays a redundant seller as much as an indispensable one.
+
+All these gains come from helping the honest small seller. Every attempt to hold the cheat down failed:
 
 - **Bounding the real size from the sketch.** The difference of two class covariances has a bulk of
   sampling error, which the density of its central eigenvalues measures without a prior. Relative to

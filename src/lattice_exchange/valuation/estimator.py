@@ -17,7 +17,7 @@ import numpy as np
 from lattice_exchange.models.metrics import Scorer
 from lattice_exchange.models.network import compute_log_softmax, compute_softmax
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
-from lattice_exchange.valuation.calibration import Calibration, Stage
+from lattice_exchange.valuation.calibration import Calibration, Stage, build_projection_terms
 from lattice_exchange.valuation.covariates import (
     compress_points,
     compute_buyer_influence,
@@ -160,6 +160,11 @@ def _estimate_distillation_loss(task: PreparedTask, non_linear_gain: float) -> f
     return _DISTILLATION_LOSS + _LOST_SHARE_PER_HALVING * halving_count * max(non_linear_gain, 0)
 
 
+def blend_public_model(probabilities: FloatArray, public: FloatArray) -> FloatArray:
+    """Return the weighted mean of `probabilities` and the public model's."""
+    return probabilities + _PUBLIC_MODEL_SHARE * (public - probabilities)
+
+
 def list_teachers(
     evidence: Evidence, consensus: FloatArray, public: FloatArray
 ) -> list[FloatArray]:
@@ -171,7 +176,7 @@ def list_teachers(
     if evidence.stage == "logistic":
         return [consensus, np.exp(evidence.predictions.linear)]
     mixture = np.exp(evidence.predictions.mixture)
-    return [consensus, mixture, mixture + _PUBLIC_MODEL_SHARE * (public - mixture)]
+    return [consensus, mixture, blend_public_model(mixture, public)]
 
 
 def estimate_gain(
@@ -185,9 +190,14 @@ def estimate_gain(
     projected_gain = law.project_gain(assessment.row_count)
     covariates = anchor.covariates | {"law_projection": compress_points(projected_gain)}
     regression = calibration.get_regression(assessment.stage, scorer.metric)
-    correction, half_width = regression.predict(np.fromiter(covariates.values(), float))
+    values = np.fromiter(covariates.values(), float)
+    correction, half_width = regression.predict(values)
     projection_model = calibration.get_projection_model(assessment.stage, scorer.metric)
-    hidden_gain, hidden_width = projection_model.predict(task.projection_covariates)
+    hidden_gain, hidden_width = projection_model.predict(
+        build_projection_terms(
+            task.projection_covariates, regression.standardize_covariates(values)
+        )
+    )
     correction, half_width = correction + float(hidden_gain), math.hypot(half_width, hidden_width)
     predicted_gain = min(max(anchor.score + correction, 0.0), 100.0) - task.baseline_score
     row_values = _spread_correction(anchor.row_values, scorer, correction)

@@ -4,7 +4,9 @@ import math
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
+from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.valuation.estimator import blend_public_model
 from lattice_exchange.valuation.market import Market
 from lattice_exchange.valuation.pricing import compute_line_amounts, compute_shapley_values
 from lattice_exchange.valuation.profile import SellerProfile
@@ -19,6 +21,7 @@ _LOWER_BOUND_HALF_WIDTHS = 0.7
 _UNCERTAIN_PROXY_GAINS = {"logistic_regression": (-2.0, 3.0), "mlp": (-6.0, 6.0)}
 # Sellers that harm alone, such as those with few classes, are sold if together they add this much.
 _MIN_COMPLEMENT_GAIN = 1.5
+_MIN_SHARE = 0.01
 
 
 @dataclass(frozen=True)
@@ -65,6 +68,31 @@ def compute_shares(
     rounded = {p.seller_id: round(float(v), 2) for p, v in zip(players, values, strict=True)}
     positive = {seller_id: value for seller_id, value in rounded.items() if value > 0}
     return positive or {players[int(values.argmax())].seller_id: 1.0}
+
+
+def compute_delivery_shares(
+    session: TaskSession, market: Market, shares: Mapping[str, float]
+) -> Mapping[str, float]:
+    """Return the Shapley values of the sellers in `shares` for the model that is delivered.
+
+    A delivered MLP is blended with the public model, which helps noisy sellers most. The plain
+    proxy would move part of their share to a seller that evades its privacy noise.
+    """
+    if session.task.model.kind != "mlp" or len(shares) < 2:
+        return shares
+
+    def score_coalition(votes: FloatArray) -> float:
+        if votes is session.buyer_votes:
+            return 0.0
+        public = session.task.reference_probabilities
+        return session.score_votes(blend_public_model(votes / votes.sum(axis=0), public))
+
+    votes = [session.panel.get_votes(market.profiles[seller_id]) for seller_id in shares]
+    values = compute_shapley_values(session.buyer_votes, votes, score_coalition)
+    return {
+        seller_id: max(round(float(value), 2), _MIN_SHARE)
+        for seller_id, value in zip(shares, values, strict=True)
+    }
 
 
 def build_offer(

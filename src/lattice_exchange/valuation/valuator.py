@@ -11,6 +11,7 @@ from lattice_exchange.valuation.market import Market
 from lattice_exchange.valuation.nearest import select_nearest_ids
 from lattice_exchange.valuation.offers import (
     build_offer,
+    compute_delivery_shares,
     compute_shares,
     remove_copies,
     round_figure,
@@ -106,6 +107,7 @@ class Valuator:
         max_gain: float,
     ) -> Valuation:
         gain, half_width = estimate.predicted_gain, estimate.half_width
+        shares = compute_delivery_shares(self.session, market, shares)
         offer = build_offer(self.session, market, shares, tariff, max_gain)
         return replace(
             self._build_empty_valuation(),
