@@ -59,6 +59,13 @@ def count_outcome_audits(cluster: LocalCluster) -> int:
     return len(payment_ids)
 
 
+def format_priced_share(priced_gains: np.ndarray, gains: np.ndarray) -> str:
+    is_large = gains >= MIN_GAIN_FOR_RATIO
+    if not is_large.any():
+        return ""
+    return f"{np.median(priced_gains[is_large] / gains[is_large]):.2f} of {is_large.sum()}"
+
+
 def summarize_group(records: list[PurchaseRecord]) -> dict[str, str]:
     columns = {
         field.name: np.array([getattr(record, field.name) for record in records])
@@ -66,8 +73,7 @@ def summarize_group(records: list[PurchaseRecord]) -> dict[str, str]:
     }
     realized = columns["realized_gain"]
     surplus = realized - columns["deliverable_gain"]
-    is_large = realized >= MIN_GAIN_FOR_RATIO
-    priced_shares = columns["priced_gain"][is_large] / realized[is_large]
+    net_realized = realized - np.maximum(columns["reference_gain"], 0)
     return {
         "purchases": str(len(records)),
         "predicted": f"{columns['predicted_gain'].mean():.1f}",
@@ -75,7 +81,8 @@ def summarize_group(records: list[PurchaseRecord]) -> dict[str, str]:
         "priced": f"{columns['priced_gain'].mean():.1f}",
         "realized": f"{realized.mean():.1f}",
         "realized - deliverable: min, max": f"{surplus.min():+.1f}, {surplus.max():+.1f}",
-        "priced / realized, median": f"{np.median(priced_shares):.2f}" if is_large.any() else "",
+        "priced / realized, median": format_priced_share(columns["priced_gain"], realized),
+        "net of the reference set": format_priced_share(columns["priced_gain"], net_realized),
         "refunded (share of price)": f"{(columns['refunded_cents'] > 0).sum()} "
         f"({columns['refunded_cents'].sum() / max(columns['price_cents'].sum(), 1):.1%})",
         "from a job": str(columns["is_from_job"].sum()),
@@ -102,6 +109,7 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=201)
     parser.add_argument("--seller-count", type=int, default=12)
     parser.add_argument("--max-seller-rows", type=int, default=400_000)
+    parser.add_argument("--reference-row-count", type=int, default=MarketSpec.reference_rows)
     parser.add_argument("--purchase-count", type=int, default=120)
     parser.add_argument("--loss-interval", type=int, default=15, help="purchases per lost seller")
     parser.add_argument("--outcome-audit-share", type=float, default=0.05)
@@ -112,6 +120,7 @@ def main() -> None:
         seed=arguments.seed,
         seller_count=arguments.seller_count,
         max_seller_rows=arguments.max_seller_rows,
+        reference_rows=arguments.reference_row_count,
     )
     settings = {"market": {"outcome_audit_share": arguments.outcome_audit_share}}
     options = ClusterOptions(node_count=2, worker_count=1, exchange_settings=settings)
