@@ -27,7 +27,12 @@ from benchmarks.calibration.samples import Sample, build_samples
 from lattice_exchange.models.metrics import Scorer
 from lattice_exchange.protocol.arrays import BoolArray, FloatArray
 from lattice_exchange.protocol.specs import Metric
-from lattice_exchange.valuation.calibration import Calibration, Regression, Stage
+from lattice_exchange.valuation.calibration import (
+    Calibration,
+    Regression,
+    Stage,
+    build_projection_terms,
+)
 from lattice_exchange.valuation.covariates import stack_opinions
 from lattice_exchange.valuation.estimator import build_anchor, compute_consensus
 
@@ -160,11 +165,16 @@ def fit_regression(rows: list[Row]) -> tuple[Regression, str]:
 
 def fit_projected_rows(regression: Regression, rows: list[Row]) -> FloatArray:
     """Fit what `regression` misses on projected markets, and print the held-out errors."""
-    basis = regression.expand(np.array([list(row.covariates.values()) for row in rows]))
+    values = np.array([list(row.covariates.values()) for row in rows])
+    basis = regression.expand(values)
     errors = np.array([row.true_score - row.covariates["score"] for row in rows])
     errors -= basis @ regression.correction_weights
     widths = np.exp(basis @ regression.width_weights)
-    covariates, folds = np.array([row.projection_covariates for row in rows]), get_folds(rows)
+    covariates = build_projection_terms(
+        np.array([row.projection_covariates for row in rows]),
+        regression.standardize_covariates(values),
+    )
+    folds = get_folds(rows)
     corrections, further_widths = np.empty((2, len(rows)))
     for is_held in (folds == fold for fold in np.unique(folds)):
         model = fit_projection(covariates[~is_held], errors[~is_held], widths[~is_held], COVERAGE)

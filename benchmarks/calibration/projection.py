@@ -5,7 +5,7 @@ import numpy as np
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.calibration import ProjectionModel
 
-_PENALTY = 3.0
+_PENALTY = 1.5
 _REWEIGHTING_COUNT = 20
 
 

@@ -19,6 +19,8 @@ Stage = Literal["logistic", "mlp_screening", "mlp"]
 CALIBRATION_FILE_NAME = "calibration.npz"
 # About a quarter more for each standard deviation by which a covariate is outside its range.
 _EXTRAPOLATION_WIDENING = 2.0
+_PROJECTION_COVARIATE_COUNT = 3
+_MAX_LOG_WIDTH_RATIO = 1.4  # The largest in the calibration markets.
 
 
 @dataclass(frozen=True)
@@ -37,10 +39,14 @@ class Regression:
     correction_weights: FloatArray
     width_weights: FloatArray
 
+    def standardize_covariates(self, covariates: FloatArray) -> FloatArray:
+        """Return `covariates` in the units of the kernel."""
+        clipped = np.clip(covariates, self.lower_bounds, self.upper_bounds)
+        return np.asarray((clipped - self.offsets) * self.scales)
+
     def expand(self, covariates: FloatArray) -> FloatArray:
         """Return the basis functions of each row of `covariates`."""
-        clipped = np.clip(covariates, self.lower_bounds, self.upper_bounds)
-        points = (clipped - self.offsets) * self.scales
+        points = self.standardize_covariates(covariates)
         squared_distances = (
             np.vecdot(points, points)[:, None]
             - 2 * points @ self.centers.T
@@ -67,10 +73,21 @@ class ProjectionModel:
     weights: FloatArray
     width_factor: float
 
-    def predict(self, covariates: FloatArray) -> tuple[FloatArray, FloatArray]:
-        """Return the correction and a further half-width, in points. Zeros give zeros."""
-        half_width = self.width_factor * (np.abs(covariates) @ np.abs(self.weights))
-        return covariates @ self.weights, half_width
+    def predict(self, terms: FloatArray) -> tuple[FloatArray, FloatArray]:
+        """Return the correction and a further half-width for `build_projection_terms`."""
+        magnitudes = np.abs(terms * self.weights)[..., :_PROJECTION_COVARIATE_COUNT]
+        return terms @ self.weights, self.width_factor * magnitudes.sum(axis=-1)
+
+
+def build_projection_terms(projection_covariates: FloatArray, points: FloatArray) -> FloatArray:
+    """Return terms that are all zero when the transform drops nothing.
+
+    Args:
+        projection_covariates: See `describe_projection`.
+        points: The estimate's own covariates, from `Regression.standardize_covariates`.
+    """
+    width_ratio = np.minimum(projection_covariates[..., 1:2], _MAX_LOG_WIDTH_RATIO)
+    return np.concatenate([projection_covariates, width_ratio * points], axis=-1)
 
 
 @dataclass(frozen=True)
