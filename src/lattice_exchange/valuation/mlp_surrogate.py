@@ -9,20 +9,18 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from lattice_exchange.models.logistic import append_bias_column
 from lattice_exchange.models.mlp import BATCH_SIZE, train_on_batches
 from lattice_exchange.models.network import (
     Architecture,
-    compute_activations,
     compute_logits,
     compute_softmax,
     initialize_parameters,
     split_layers,
 )
+from lattice_exchange.models.pruning import prune_network
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.gaussian import draw_gaussian_rows
 from lattice_exchange.valuation.mix import Mix
-from lattice_exchange.valuation.profile import PilotCurve
 from lattice_exchange.valuation.task import PreparedTask
 
 _MAX_SAMPLE_COUNT = 12_288
@@ -63,7 +61,9 @@ def predict_with_surrogate(task: PreparedTask, mix: Mix, inputs: FloatArray) -> 
         parameters = initialize_parameters(architecture, rng)
     else:
         rows = sellers.inputs[:: max(1, len(sellers.inputs) // _PRUNING_ROW_COUNT)]
-        architecture, parameters = _prune_pilot(pilot, task.model.hidden_units, rows)
+        architecture, parameters = prune_network(
+            pilot.parameters[-1], pilot.architecture, task.model.hidden_units, rows
+        )
         weights, biases = split_layers(parameters, architecture)[0]
         biases += center @ weights
         weights[:] = np.linalg.solve(matrix, weights)
@@ -125,28 +125,6 @@ def train_on_sources(
         weight_decay=l2_penalty / sum(masses),
         row_weights=row_weights,
     )
-
-
-def _prune_pilot(
-    pilot: PilotCurve, hidden_units: int, inputs: FloatArray
-) -> tuple[Architecture, FloatArray]:
-    """Keep the units that move the logits on `inputs` most, and refit the output layer to them."""
-    original = pilot.architecture
-    if hidden_units >= original.hidden_units:
-        return original, pilot.parameters[-1].copy()
-    layers = split_layers(pilot.parameters[-1], original)
-    (weights, biases), (output_weights, output_biases) = layers
-    hidden = compute_activations(layers, inputs)[-1]
-    importances = hidden.std(axis=0) * output_weights.std(axis=1)
-    kept = np.argsort(-importances, kind="stable")[:hidden_units]
-    design = append_bias_column(hidden[:, kept])
-    output_layer = np.linalg.solve(
-        design.T @ design + np.eye(hidden_units + 1),
-        design.T @ (hidden @ output_weights + output_biases),
-    )
-    parameters = np.concatenate([weights[:, kept], biases[kept], output_layer], axis=None)
-    architecture = Architecture(original.dimension, hidden_units, original.class_count)
-    return architecture, parameters.astype(np.float32)
 
 
 @functools.cache
