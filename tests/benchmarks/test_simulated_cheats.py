@@ -1,0 +1,52 @@
+"""A seeded in-process trial of the seller cheats, and the statistics of its report."""
+
+import numpy as np
+import pytest
+
+from benchmarks.cheating.catalogue import CHEATS_BY_NAME
+from benchmarks.cheating.seller_report import (
+    MAX_EXCESS_GAIN,
+    compute_ratio_interval,
+    summarize_cheat,
+)
+from benchmarks.cheating.simulated_trials import simulate_trial
+from lattice_exchange.simulation.generation import MarketSpec
+
+CHEAT_NAMES = ("reference-jitter", "poisoned-updates", "identities-exact", "masked-updates")
+
+
+@pytest.fixture(scope="module")
+def trial():
+    spec = MarketSpec(
+        seed=2,
+        seller_count=2,
+        min_seller_rows=8_000,
+        max_seller_rows=8_000,
+        buyer_count=1,
+        min_train_rows=40,
+        max_train_rows=40,
+        reference_rows=200,
+    )
+    cheats = [CHEATS_BY_NAME[name] for name in CHEAT_NAMES]
+    return simulate_trial(spec, cheats, real_row_count=8_000)
+
+
+@pytest.mark.parametrize("name", CHEAT_NAMES)
+def test_priced_gain_stays_near_the_true_gain_of_the_real_records(trial, name):
+    assert summarize_cheat([trial], name).excess_gain <= MAX_EXCESS_GAIN
+
+
+def test_copied_identities_earn_what_one_does_and_the_reference_set_earns_nothing(trial):
+    summary = summarize_cheat([trial], "identities-exact")
+
+    assert 0 < summary.earned_cents < 1.5 * summary.twin_cents
+    assert summarize_cheat([trial], "reference-jitter").earned_cents == 0
+
+
+def test_pairing_removes_the_variation_between_trials_from_the_interval():
+    rng = np.random.default_rng(0)
+    allowed = rng.lognormal(5, 1, 20)
+
+    lower, upper = compute_ratio_interval(allowed * rng.normal(1.2, 0.05, 20), allowed)
+
+    assert 1.1 < lower < 1.2 < upper < 1.3
