@@ -38,10 +38,10 @@ def create_fault_cluster(directory, *, replica_count, node_count, bugs=()):
     return LocalCluster(market.root, directory / "state", options)
 
 
-def run_faults(cluster, kinds):
+def run_faults(cluster, kinds, workload=WORKLOAD):
     """Return the history of one fault of each of `kinds`. A copy stays beside the nodes' logs."""
     faults = itertools.islice(iterate_faults(kinds, SEED), len(kinds))
-    history = asyncio.run(record_history(cluster, WORKLOAD, faults))
+    history = asyncio.run(record_history(cluster, workload, faults))
     write_history(cluster.state_directory / "history.json.gz", history)
     return history
 

@@ -12,6 +12,8 @@ from tests.faults.harness import WORKLOAD, create_fault_cluster, run_faults
 
 # Long enough for several reissues and pauses, and dozens of repeated keys and reads after writes.
 LOAD_SECONDS = 20.0
+# A market with a bug may never reach a consistent final state.
+BUG_WORKLOAD = dataclasses.replace(WORKLOAD, recovery_timeout_seconds=0.0)
 # These bugs share one run, so each is identified by the promise and the text of its violation.
 VIOLATION_PATTERNS = {
     "missing_idempotency_check": "exactly_once: .* is applied again",
@@ -29,9 +31,8 @@ VIOLATION_PATTERNS = {
 
 def test_each_bug_is_found_without_faults(tmp_path):
     bugs = list(VIOLATION_PATTERNS)
-    workload = dataclasses.replace(WORKLOAD, recovery_timeout_seconds=0.0)
     with create_fault_cluster(tmp_path, replica_count=1, node_count=1, bugs=bugs) as cluster:
-        history = asyncio.run(record_history(cluster, workload, [], LOAD_SECONDS))
+        history = asyncio.run(record_history(cluster, BUG_WORKLOAD, [], LOAD_SECONDS))
 
     report = "\n".join(map(": ".join, check_history(history)))
     assert [bug for bug in bugs if not re.search(VIOLATION_PATTERNS[bug], report)] == []
@@ -46,6 +47,6 @@ def test_each_bug_is_found_without_faults(tmp_path):
 )
 def test_bug_loses_acknowledged_writes_in_fault(tmp_path, bug, fault_kind):
     with create_fault_cluster(tmp_path, replica_count=3, node_count=1, bugs=[bug]) as cluster:
-        history = run_faults(cluster, [fault_kind])
+        history = run_faults(cluster, [fault_kind], BUG_WORKLOAD)
 
     assert "durability" in {violation.promise for violation in check_history(history)}
