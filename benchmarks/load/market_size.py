@@ -18,10 +18,10 @@ import psutil
 
 from benchmarks.cheating.clones import Population
 from lattice_exchange.datasets.transform import quantize_rows
-from lattice_exchange.exchange.cache_files import CacheDirectory, save_object
-from lattice_exchange.exchange.market_snapshots import MarketSnapshot, SnapshotBuilder
-from lattice_exchange.exchange.profile_cache import CachedProfile, Prior, ProfileInputs
-from lattice_exchange.exchange.worker_state import load_market
+from lattice_exchange.exchange.market.market_snapshots import MarketSnapshot, SnapshotBuilder
+from lattice_exchange.exchange.market.profile_cache import CachedProfile, Prior, ProfileInputs
+from lattice_exchange.exchange.workers.cache_files import CacheDirectory, save_object
+from lattice_exchange.exchange.workers.worker_state import load_market
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.simulation.evidence import simulate_sketch
 from lattice_exchange.valuation.distance import Embedding

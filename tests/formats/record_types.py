@@ -4,11 +4,14 @@ from fnmatch import fnmatch
 
 from lattice_exchange.audit.sketch import Sketch
 from lattice_exchange.datasets.schema import Schema
-from lattice_exchange.exchange import directory, evidence, market_cache, task_quota, valuation_jobs
+from lattice_exchange.exchange import directory
 from lattice_exchange.exchange.audits import challenges, reports
+from lattice_exchange.exchange.market import evidence, market_cache
+from lattice_exchange.exchange.quotes import valuation_jobs
 from lattice_exchange.exchange.sellers import checkpoints, presence
 from lattice_exchange.exchange.sellers.enrollment import Enrollment
 from lattice_exchange.exchange.settlement.purchases import Purchase, PurchasedModel
+from lattice_exchange.exchange.tasks import task_quota
 from lattice_exchange.ledger import types as ledger_types
 from lattice_exchange.ledger.idempotency import Outcome
 from lattice_exchange.protocol.api import Dataset

@@ -73,8 +73,8 @@ async def open_market_services(node: NodeContext) -> AsyncIterator[MarketService
             stack.push_async_callback(close)
         loops = run_in_background(
             run_periodically(gateway.monitor_sessions, MONITOR_INTERVAL_SECONDS),
-            run_periodically(node.presence.publish, presence.POLL_INTERVAL_SECONDS),
-            run_periodically(node.presence.poll, presence.POLL_INTERVAL_SECONDS),
+            run_periodically(node.presence.publish_roster, presence.POLL_INTERVAL_SECONDS),
+            run_periodically(node.presence.poll_rosters, presence.POLL_INTERVAL_SECONDS),
             run_periodically(auditor.schedule_audits, possession.SCHEDULE_INTERVAL_SECONDS),
             run_periodically(solo.schedule_pilots, solo_pilots.SCHEDULE_INTERVAL_SECONDS),
             _run_on_one_node(

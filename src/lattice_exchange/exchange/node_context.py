@@ -5,27 +5,27 @@ from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager
 from pathlib import Path
 
-from lattice_exchange.exchange import worker_jobs
 from lattice_exchange.exchange.background import run_in_background, run_periodically
-from lattice_exchange.exchange.cache_files import CacheDirectory
 from lattice_exchange.exchange.config import ExchangeConfig
 from lattice_exchange.exchange.directory import Directory
-from lattice_exchange.exchange.evidence import EvidenceStore
-from lattice_exchange.exchange.market_cache import MarketCache
-from lattice_exchange.exchange.market_snapshots import SnapshotBuilder
+from lattice_exchange.exchange.market.evidence import EvidenceStore
+from lattice_exchange.exchange.market.market_cache import MarketCache
+from lattice_exchange.exchange.market.market_snapshots import SnapshotBuilder
+from lattice_exchange.exchange.market.profile_cache import ProfileCache
+from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.metrics import NodeMetrics
-from lattice_exchange.exchange.prepared_tasks import PreparedTaskStore
-from lattice_exchange.exchange.profile_cache import ProfileCache
-from lattice_exchange.exchange.quote_store import QuoteStore
-from lattice_exchange.exchange.quotes import QuoteService
-from lattice_exchange.exchange.schemas import SchemaRegistry
-from lattice_exchange.exchange.seller_selection import SellerSelector
+from lattice_exchange.exchange.quotes.quote_service import QuoteService
+from lattice_exchange.exchange.quotes.quote_store import QuoteStore
+from lattice_exchange.exchange.quotes.seller_selection import SellerSelector
+from lattice_exchange.exchange.quotes.valuation_jobs import ValuationJobService
 from lattice_exchange.exchange.sellers.presence import PresenceView
-from lattice_exchange.exchange.shared_cache import create_cache_memory
-from lattice_exchange.exchange.tasks import TaskService
-from lattice_exchange.exchange.valuation_jobs import ValuationJobService
-from lattice_exchange.exchange.worker_pool import WorkerPool
-from lattice_exchange.exchange.worker_process import WorkerSetup
+from lattice_exchange.exchange.tasks.prepared_tasks import PreparedTaskStore
+from lattice_exchange.exchange.tasks.task_service import TaskService
+from lattice_exchange.exchange.workers import worker_jobs
+from lattice_exchange.exchange.workers.cache_files import CacheDirectory
+from lattice_exchange.exchange.workers.shared_cache import create_cache_memory
+from lattice_exchange.exchange.workers.worker_pool import WorkerPool
+from lattice_exchange.exchange.workers.worker_process import WorkerSetup
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.protocol.api_operator import NodeStatus
 from lattice_exchange.protocol.signatures import load_signer
@@ -113,7 +113,7 @@ class NodeContext:
     async def refresh_market_cache(self) -> None:
         """Follow the ledger and the evidence log, once a schema is published."""
         if await self.schemas.find_schema() is not None:
-            snapshot = await self.market_cache.refresh()
+            snapshot = await self.market_cache.refresh_snapshot()
             self.metrics.cached_profiles.set(len(snapshot.profiles))
 
     async def purge_expired_documents(self) -> None:

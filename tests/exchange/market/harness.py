@@ -128,7 +128,7 @@ class TestMarket:
         node.workers.run_for_buyer = lambda _buyer, _key, *call: asyncio.to_thread(*call)
         node.tasks.retain_task = functools.partial(_retain_stored_task, node.tasks.retain_task)
         stack.push_async_callback(node.ledger.close)
-        refreshes = (node.directory.refresh, node.evidence.refresh, node.schemas.find_schema)
+        refreshes = (node.directory.refresh, node.evidence.refresh_index, node.schemas.find_schema)
         await stack.enter_async_context(
             run_in_background(*(run_periodically(refresh, 0.1) for refresh in refreshes))
         )

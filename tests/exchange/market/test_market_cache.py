@@ -33,14 +33,14 @@ async def restart_cache(node):
     restarted = NodeContext(node.config, node.store)
     counts = count_jobs(restarted)
     await restarted.schemas.find_schema()
-    await restarted.market_cache.refresh()
+    await restarted.market_cache.refresh_snapshot()
     return restarted, counts
 
 
 async def wait_for_selection(node, expected_reasons):
     async def has_expected_reasons():
         await node.directory.refresh()
-        await node.market_cache.refresh()
+        await node.market_cache.refresh_snapshot()
         selection = await node.selector.select_sellers(BUYER_ID, None)
         reasons = {seller.seller_id: seller.reason for seller in selection.omitted}
         return reasons | dict.fromkeys(selection.available_ids) == expected_reasons
@@ -53,7 +53,7 @@ async def test_a_restart_rebuilds_only_a_damaged_profile_and_deletes_foreign_fil
     for _ in range(3):
         await market.add_listed_seller()
     node = market.nodes[0]
-    profiles = (await node.market_cache.refresh()).profiles
+    profiles = (await node.market_cache.refresh_snapshot()).profiles
     damaged_path = Path(profiles["seller-1"].file)
     os.truncate(damaged_path, 4_096)
     (damaged_path.parent / "other-code-version").write_bytes(b"")
@@ -71,11 +71,11 @@ async def test_a_restart_rebuilds_only_a_damaged_profile_and_deletes_foreign_fil
 async def test_a_replaced_commitment_rebuilds_one_profile_and_deletes_the_old_file(market):
     sellers = [await market.add_listed_seller() for _ in range(2)]
     node = market.nodes[0]
-    old_path = Path((await node.market_cache.refresh()).profiles["seller-0"].file)
+    old_path = Path((await node.market_cache.refresh_snapshot()).profiles["seller-0"].file)
     counts = count_jobs(node)
 
     commitment_id = await sellers[0].enroll()
-    snapshot = await node.market_cache.refresh()
+    snapshot = await node.market_cache.refresh_snapshot()
     gc.collect()
 
     assert counts["write_profile"] == 1
@@ -85,11 +85,13 @@ async def test_a_replaced_commitment_rebuilds_one_profile_and_deletes_the_old_fi
 
 @run_with_market()
 async def test_a_profile_that_crashes_workers_is_omitted_and_retried(market, monkeypatch):
-    monkeypatch.setattr("lattice_exchange.exchange.profile_cache._CRASH_RETRY_DELAY_SECONDS", 0)
+    monkeypatch.setattr(
+        "lattice_exchange.exchange.market.profile_cache._CRASH_RETRY_DELAY_SECONDS", 0
+    )
     node = market.nodes[0]
     # A fifth seller is too little growth to refit the prior, which would rebuild every profile.
     expected = dict.fromkeys([(await market.add_listed_seller()).seller_id for _ in range(4)])
-    await node.market_cache.refresh()
+    await node.market_cache.refresh_snapshot()
     count_jobs(node, crashing_name="write_profile")
     await market.add_listed_seller()
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from lattice_exchange.exchange import task_quota
+from lattice_exchange.exchange.tasks import task_quota
 from lattice_exchange.protocol.api_operator import PartyUpdate, Quota, SettingsUpdate
 from lattice_exchange.protocol.errors import LatticeError
 from tests.exchange.market.harness import BUYER_ID, LINE_CENTS, run_with_market

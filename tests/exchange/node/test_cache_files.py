@@ -5,7 +5,7 @@ from pathlib import Path
 
 import numpy as np
 
-from lattice_exchange.exchange.cache_files import CacheDirectory, load_object, save_object
+from lattice_exchange.exchange.workers.cache_files import CacheDirectory, load_object, save_object
 
 
 def test_arrays_of_every_layout_round_trip_and_contiguous_ones_are_mapped(tmp_path):

@@ -8,8 +8,8 @@ import pytest
 
 from benchmarks.cheating.clones import Population
 from benchmarks.load.market_size import SyntheticCache
-from lattice_exchange.exchange import mapped_market
-from lattice_exchange.exchange.worker_state import load_market
+from lattice_exchange.exchange.market import mapped_market
+from lattice_exchange.exchange.workers.worker_state import load_market
 from lattice_exchange.valuation.market import build_market
 from lattice_exchange.valuation.nearest import select_nearest_ids
 from lattice_exchange.valuation.offers import remove_copies

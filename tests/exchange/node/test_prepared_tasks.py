@@ -6,8 +6,8 @@ from pathlib import Path
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from lattice_exchange.exchange.cache_files import CacheDirectory
-from lattice_exchange.exchange.prepared_tasks import PreparedTaskStore
+from lattice_exchange.exchange.tasks.prepared_tasks import PreparedTaskStore
+from lattice_exchange.exchange.workers.cache_files import CacheDirectory
 from lattice_exchange.protocol.signatures import DocumentSigner
 from lattice_exchange.store.config import SqliteConfig, open_store
 

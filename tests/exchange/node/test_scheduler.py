@@ -1,6 +1,6 @@
 """Fairness and affinity of the scheduler, on a simulated clock."""
 
-from lattice_exchange.exchange.scheduler import (
+from lattice_exchange.exchange.workers.scheduler import (
     AFFINITY_CACHE_SIZE,
     RESERVATION_SECONDS,
     Job,

@@ -7,7 +7,7 @@ import random
 
 import pytest
 
-from lattice_exchange.exchange.shared_cache import (
+from lattice_exchange.exchange.workers.shared_cache import (
     MAX_SMALL_ENTRY_BYTES,
     RingBuffer,
     SharedCache,

@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from lattice_exchange.exchange.task_store import TaskStore
+from lattice_exchange.exchange.tasks.task_store import TaskStore
 from lattice_exchange.protocol.api_quotes import Task
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.specs import ModelSpec

@@ -13,14 +13,14 @@ import pytest
 
 from lattice_exchange.exchange.errors import RateLimitError, WorkerCrashError
 from lattice_exchange.exchange.metrics import NodeMetrics
-from lattice_exchange.exchange.worker_pool import WorkerPool
+from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.specs import ModelSpec
 from tests.support.waiting import wait_until
 
 BUSY_NODE_PROGRAM = """
 import asyncio, os, time
-from lattice_exchange.exchange.worker_process import WorkerProcess
+from lattice_exchange.exchange.workers.worker_process import WorkerProcess
 
 async def start_long_call():
     worker = await WorkerProcess.start()

@@ -10,9 +10,7 @@ import random
 import time
 from enum import Enum
 
-from lattice_exchange.exchange import worker_state
 from lattice_exchange.exchange.audits.reports import build_report_puts, derive_audit_id
-from lattice_exchange.exchange.cache_files import FilePath
 from lattice_exchange.exchange.node_context import NodeContext
 from lattice_exchange.exchange.settlement.refunds import compute_paid_gain
 from lattice_exchange.exchange.training.runner import (
@@ -21,6 +19,8 @@ from lattice_exchange.exchange.training.runner import (
     build_candidate,
     choose_attempt,
 )
+from lattice_exchange.exchange.workers import worker_state
+from lattice_exchange.exchange.workers.cache_files import FilePath
 from lattice_exchange.ledger.types import Payment
 from lattice_exchange.protocol.api_operator import AuditReport
 from lattice_exchange.protocol.api_quotes import Quote, QuoteLine
@@ -72,7 +72,7 @@ class OutcomeAuditor:
         """Audit the largest lines. Return the reason to void `payment`, or None."""
         task = await self._node.tasks.get_task(quote.buyer_id, quote.task_id)
         hidden_units = SOLO_WIDTH if get_pilot_width(task.model) else 0
-        await self._node.evidence.refresh()
+        await self._node.evidence.refresh_index()
         lines = sorted(quote.lines, key=lambda line: -line.amount_cents)[:_MAX_AUDITED_LINE_COUNT]
         verdicts = await asyncio.gather(
             *(self._audit_line(payment, quote, line, hidden_units) for line in lines)

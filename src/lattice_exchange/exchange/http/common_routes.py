@@ -3,9 +3,9 @@
 from lattice_exchange import __version__
 from lattice_exchange.exchange.accounts import build_account_id, describe_account, describe_line
 from lattice_exchange.exchange.endpoints import ApiCall, Cursor, PageSize, implement_route
+from lattice_exchange.exchange.market.schemas import describe_schema
 from lattice_exchange.exchange.node_context import NodeContext
 from lattice_exchange.exchange.paging import slice_page
-from lattice_exchange.exchange.schemas import describe_schema
 from lattice_exchange.ledger.types import Listing
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import (
@@ -59,7 +59,7 @@ async def list_sellers(
 ) -> Page[CatalogueEntry]:
     """List the sellers that have a current commitment, in order of their IDs."""
     listings = (await call.node.ledger.get_catalogue()).listings
-    await call.node.evidence.refresh()
+    await call.node.evidence.refresh_index()
     page = slice_page(sorted(listings), str, cursor, limit)
     buyer_id = call.identity.party_id if call.identity.role == "buyer" else None
     entries = [_describe_listing(call.node, listings[key], buyer_id) for key in page.items]

@@ -16,8 +16,8 @@ from lattice_exchange.exchange.endpoints import (
     Upload,
     implement_route,
 )
+from lattice_exchange.exchange.market.schemas import describe_schema
 from lattice_exchange.exchange.paging import slice_page
-from lattice_exchange.exchange.schemas import describe_schema
 from lattice_exchange.exchange.settlement.suspensions import apply_party_status
 from lattice_exchange.ledger.types import Transfer
 from lattice_exchange.protocol import api_routes

@@ -132,7 +132,7 @@ class PresenceView:
             self._local[seller_id] = presence
         self._merge_seller(seller_id)
 
-    async def publish(self) -> None:
+    async def publish_roster(self) -> None:
         """Write this node's changes, and its roster if there are any or it is due."""
         change_number = time.time_ns()
         current = {
@@ -156,7 +156,7 @@ class PresenceView:
         await self._store.put_object(_ROSTER_PREFIX + self._node_id, roster)
         self._published, self.published_at = current, time.monotonic()
 
-    async def poll(self) -> None:
+    async def poll_rosters(self) -> None:
         """Read the other nodes' rosters. Call it every `POLL_INTERVAL_SECONDS`."""
         for document in await self._store.scan(_ROSTER_PREFIX, allow_stale=True):
             node_id = document.key.removeprefix(_ROSTER_PREFIX)

@@ -6,7 +6,7 @@ the purchase has a training job, the buyer gets whichever model scores higher on
 
 import asyncio
 
-from lattice_exchange.exchange.evidence import PilotEntry
+from lattice_exchange.exchange.market.evidence import PilotEntry
 from lattice_exchange.exchange.node_context import NodeContext
 from lattice_exchange.exchange.settlement.model_selection import select_model
 from lattice_exchange.exchange.settlement.purchases import DeliveryResult, PurchasedModel
@@ -66,6 +66,6 @@ async def _list_finished_jobs(node: NodeContext, quote: Quote) -> tuple[int, lis
     """
     task = await node.tasks.get_task(quote.buyer_id, quote.task_id)
     hidden_units = get_pilot_width(task.model)
-    await node.evidence.refresh()
+    await node.evidence.refresh_index()
     jobs = node.evidence.list_training_jobs(line.commitment_id for line in quote.lines)
     return hidden_units, [job for job in jobs if job.hidden_units == hidden_units]

@@ -118,7 +118,7 @@ class JointPilotScheduler:
     async def _list_candidates(self) -> list[PilotCandidate]:
         node = self._node
         listings = (await node.ledger.get_catalogue()).listings
-        await node.evidence.refresh()
+        await node.evidence.refresh_index()
         return [
             build_candidate(node, seller_id, listing.commitment_id, "pilot")
             for seller_id, listing in listings.items()

@@ -12,11 +12,11 @@ from functools import partial
 import msgspec
 import structlog
 
-from lattice_exchange.exchange.evidence import PilotEntry, PilotKind
+from lattice_exchange.exchange.market.evidence import PilotEntry, PilotKind
 from lattice_exchange.exchange.node_context import NodeContext
 from lattice_exchange.exchange.sellers.router import SellerRouter
 from lattice_exchange.exchange.training.rounds import Federation
-from lattice_exchange.exchange.worker_jobs import initialize_pilot
+from lattice_exchange.exchange.workers.worker_jobs import initialize_pilot
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.seller_messages import TrainingPurpose
 from lattice_exchange.store.base import Fence, StoreError
@@ -131,7 +131,7 @@ class PilotRunner:
                 await self._node.leases.run_exclusively(
                     f"pilot/{pilot_id}", partial(self._run_under_lease, job), _LEASE_SECONDS
                 )
-                await self._node.evidence.refresh()
+                await self._node.evidence.refresh_index()
                 if (entry := self._node.evidence.get_pilot_entry(pilot_id)) is not None:
                     return entry
             except StoreError as error:
@@ -149,7 +149,7 @@ class PilotRunner:
         store, evidence, plan = self._node.store, self._node.evidence, job.plan
         state_key = _build_state_key(plan.pilot_id)
         federation = Federation(self._node, self._router, plan, job.buyer_id)
-        await evidence.refresh()
+        await evidence.refresh_index()
         if evidence.get_pilot_entry(plan.pilot_id) is None:
             state = await store.get_object(state_key, pilots.PilotState) or pilots.start_pilot(plan)
             try:

@@ -42,7 +42,7 @@ class SoloPilotScheduler:
 
     async def _run_pilots(self, session: SellerSession, commitment_id: str) -> None:
         evidence, schema = self._node.evidence, self._node.schemas.get_schema()
-        await evidence.refresh()
+        await evidence.refresh_index()
         candidate = build_candidate(self._node, session.seller_id, commitment_id, "pilot")
         plans = await asyncio.to_thread(
             plan_solo_pilots, candidate, dimension=schema.dimension, class_count=schema.class_count

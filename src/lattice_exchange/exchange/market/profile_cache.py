@@ -10,11 +10,11 @@ from typing import NamedTuple
 
 import structlog
 
-from lattice_exchange.exchange import market_jobs
-from lattice_exchange.exchange.cache_files import CacheFile, PersistentCacheDirectory
 from lattice_exchange.exchange.errors import WorkerCrashError
-from lattice_exchange.exchange.evidence import EvidenceStore
-from lattice_exchange.exchange.worker_pool import WorkerPool
+from lattice_exchange.exchange.market import market_jobs
+from lattice_exchange.exchange.market.evidence import EvidenceStore
+from lattice_exchange.exchange.workers.cache_files import CacheFile, PersistentCacheDirectory
+from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.ledger.types import Listing
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 

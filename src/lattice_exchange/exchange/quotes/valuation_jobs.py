@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from lattice_exchange.exchange.errors import RateLimitError
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
-from lattice_exchange.exchange.quotes import QuoteService, validate_quote_request
+from lattice_exchange.exchange.quotes.quote_service import QuoteService, validate_quote_request
 from lattice_exchange.protocol.api import ErrorResponse
 from lattice_exchange.protocol.api_quotes import ValuationJob, ValuationJobRequest
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError

@@ -7,8 +7,8 @@ from dataclasses import dataclass
 from itertools import filterfalse
 
 from lattice_exchange.exchange.directory import Directory
-from lattice_exchange.exchange.market_cache import MarketCache
-from lattice_exchange.exchange.market_snapshots import MarketSnapshot
+from lattice_exchange.exchange.market.market_cache import MarketCache
+from lattice_exchange.exchange.market.market_snapshots import MarketSnapshot
 from lattice_exchange.exchange.sellers.presence import PresenceView
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.types import Catalogue, Listing
@@ -68,14 +68,14 @@ class SellerSelector:
         Raises:
             LatticeError: `unknown_seller`, or `seller_unavailable` if none is available.
         """
-        snapshot = self._market_cache.snapshot or await self._market_cache.refresh()
+        snapshot = self._market_cache.snapshot or await self._market_cache.refresh_snapshot()
         catalogue = await self._ledger.get_catalogue()
         selection = self._split_sellers(buyer_id, seller_ids, excluded_ids, catalogue, snapshot)
         is_pending = any(seller.reason == _EVIDENCE_PENDING for seller in selection.omitted)
         if is_pending and (seller_ids is not None or not selection.available_ids):
             with suppress(TimeoutError):
                 async with asyncio.timeout(_EVIDENCE_TIMEOUT_SECONDS):
-                    snapshot = await self._market_cache.refresh()
+                    snapshot = await self._market_cache.refresh_snapshot()
             catalogue = await self._ledger.get_catalogue()
             selection = self._split_sellers(buyer_id, seller_ids, excluded_ids, catalogue, snapshot)
         if not selection.available_ids:

@@ -7,22 +7,22 @@ from dataclasses import dataclass
 
 import msgspec
 
-from lattice_exchange.exchange import worker_jobs
-from lattice_exchange.exchange.cache_files import CacheDirectory, CacheFile
 from lattice_exchange.exchange.config import ExchangeConfig
 from lattice_exchange.exchange.directory import Directory
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
-from lattice_exchange.exchange.market_cache import MarketCache
-from lattice_exchange.exchange.prepared_tasks import PreparedTaskStore
-from lattice_exchange.exchange.schemas import SchemaRegistry
-from lattice_exchange.exchange.task_quota import TaskQuota
-from lattice_exchange.exchange.task_store import (
+from lattice_exchange.exchange.market.market_cache import MarketCache
+from lattice_exchange.exchange.market.schemas import SchemaRegistry
+from lattice_exchange.exchange.tasks.prepared_tasks import PreparedTaskStore
+from lattice_exchange.exchange.tasks.task_quota import TaskQuota
+from lattice_exchange.exchange.tasks.task_store import (
     TaskStore,
     build_not_found_error,
     build_task_key,
     is_expired,
 )
-from lattice_exchange.exchange.worker_pool import WorkerPool
+from lattice_exchange.exchange.workers import worker_jobs
+from lattice_exchange.exchange.workers.cache_files import CacheDirectory, CacheFile
+from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.ledger.reader import LedgerReader
 from lattice_exchange.protocol.api import Page
 from lattice_exchange.protocol.api_quotes import Task, TaskRequest, derive_task_id

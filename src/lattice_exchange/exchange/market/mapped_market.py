@@ -4,7 +4,7 @@ from collections import OrderedDict
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 
-from lattice_exchange.exchange.cache_files import load_object
+from lattice_exchange.exchange.workers.cache_files import load_object
 from lattice_exchange.valuation.profile import SellerProfile
 from lattice_exchange.valuation.profile_blocks import ProfileBlock
 

@@ -60,7 +60,7 @@ _RECORD_DECODER = msgspec.msgpack.Decoder(list[_Entry])
 
 
 class EvidenceStore:
-    """Reads and writes evidence. The synchronous methods answer as of the latest `refresh`.
+    """Reads and writes evidence. The synchronous methods answer as of the latest `refresh_index`.
 
     Attributes:
         version: The number of log records read. It rises whenever any result changes.
@@ -82,7 +82,7 @@ class EvidenceStore:
             self._append_record, max_batch_size=_MAX_RECORD_ENTRY_COUNT
         )
 
-    async def refresh(self) -> int:
+    async def refresh_index(self) -> int:
         """Read the entries committed before this call, and return `version`."""
         return await self._shared_read()
 
@@ -151,7 +151,7 @@ class EvidenceStore:
 
     async def record_reissue(self, commitment_id: str, reissued_id: str) -> None:
         """Make the evidence of `commitment_id` apply to `reissued_id`, before that is listed."""
-        await self.refresh()
+        await self.refresh_index()
         entry = ReissueEntry(self.get_original_id(commitment_id), reissued_id)
         await self._appends.submit(entry)
 
@@ -171,7 +171,7 @@ class EvidenceStore:
 
     async def _get_blob(self, kind: str, commitment_id: str) -> bytes:
         if self.get_original_id(commitment_id) not in self._row_counts:
-            await self.refresh()
+            await self.refresh_index()
         key = _build_blob_key(kind, self.get_original_id(commitment_id))
         if (data := await get_blob(self._store, key, allow_stale=True)) is None:
             raise LatticeError(ErrorCode.NOT_FOUND, f"no {kind} is stored for {commitment_id=}")
@@ -180,13 +180,13 @@ class EvidenceStore:
     async def _append_record(self, entries: list[_Entry]) -> list[None]:
         """Claim the next record number for the new `entries`, backing off from other nodes."""
         backoff_seconds, max_backoff_seconds = _BACKOFF_SECONDS
-        await self.refresh()
+        await self.refresh_index()
         while new_entries := [x for x in dict.fromkeys(entries) if not self._is_indexed(x)]:
             key = _build_log_key(self.version + 1)
             if not await self._store.put_if_absent(key, msgspec.msgpack.encode(new_entries)):
                 await asyncio.sleep(random.uniform(0, backoff_seconds))
                 backoff_seconds = min(2 * backoff_seconds, max_backoff_seconds)
-            await self.refresh()
+            await self.refresh_index()
         return [None] * len(entries)
 
     async def _read_log(self) -> int:

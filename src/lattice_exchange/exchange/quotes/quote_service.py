@@ -5,14 +5,14 @@ import os
 import time
 from dataclasses import dataclass
 
-from lattice_exchange.exchange import worker_jobs
 from lattice_exchange.exchange.directory import Directory
+from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.metrics import NodeMetrics
-from lattice_exchange.exchange.quote_store import QuoteStore, generate_quote_id
-from lattice_exchange.exchange.schemas import SchemaRegistry
-from lattice_exchange.exchange.seller_selection import SellerSelector
-from lattice_exchange.exchange.tasks import TaskService
-from lattice_exchange.exchange.worker_pool import WorkerPool
+from lattice_exchange.exchange.quotes.quote_store import QuoteStore, generate_quote_id
+from lattice_exchange.exchange.quotes.seller_selection import SellerSelector
+from lattice_exchange.exchange.tasks.task_service import TaskService
+from lattice_exchange.exchange.workers import worker_jobs
+from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.protocol.api_quotes import (
     MAX_MIX_SIZE,
     OmittedSeller,

@@ -5,10 +5,10 @@ from dataclasses import dataclass
 from functools import lru_cache
 from typing import Any, cast
 
-from lattice_exchange.exchange.cache_files import FilePath, load_object
-from lattice_exchange.exchange.mapped_market import map_market_files
-from lattice_exchange.exchange.scheduler import AFFINITY_CACHE_SIZE
-from lattice_exchange.exchange.shared_cache import SharedCache, TaskResultCache
+from lattice_exchange.exchange.market.mapped_market import map_market_files
+from lattice_exchange.exchange.workers.cache_files import FilePath, load_object
+from lattice_exchange.exchange.workers.scheduler import AFFINITY_CACHE_SIZE
+from lattice_exchange.exchange.workers.shared_cache import SharedCache, TaskResultCache
 from lattice_exchange.valuation.market import Market
 from lattice_exchange.valuation.task import PreparedTask
 from lattice_exchange.valuation.valuator import Valuator

@@ -5,10 +5,15 @@ from collections.abc import Sequence, Set
 from lattice_exchange.audit.release import build_released_sketch
 from lattice_exchange.audit.sketch import Sketch
 from lattice_exchange.datasets.schema import Schema
-from lattice_exchange.exchange.cache_files import FilePath, is_file_intact, load_object, save_object
-from lattice_exchange.exchange.mapped_market import MarketPaths, map_market_files
-from lattice_exchange.exchange.task_validation import decode_dataset
-from lattice_exchange.exchange.worker_state import load_shared_object
+from lattice_exchange.exchange.market.mapped_market import MarketPaths, map_market_files
+from lattice_exchange.exchange.tasks.task_validation import decode_dataset
+from lattice_exchange.exchange.workers.cache_files import (
+    FilePath,
+    is_file_intact,
+    load_object,
+    save_object,
+)
+from lattice_exchange.exchange.workers.worker_state import load_shared_object
 from lattice_exchange.ledger.types import Listing
 from lattice_exchange.protocol.api import Dataset
 from lattice_exchange.valuation.context import build_context

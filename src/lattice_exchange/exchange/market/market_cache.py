@@ -12,17 +12,17 @@ from collections.abc import Mapping
 
 import msgspec
 
-from lattice_exchange.exchange import market_jobs
 from lattice_exchange.exchange.background import CoalescedCall
-from lattice_exchange.exchange.cache_files import CacheFile
-from lattice_exchange.exchange.evidence import EvidenceStore
-from lattice_exchange.exchange.market_snapshots import (
+from lattice_exchange.exchange.market import market_jobs
+from lattice_exchange.exchange.market.evidence import EvidenceStore
+from lattice_exchange.exchange.market.market_snapshots import (
     MAX_URGENT_CHANGE_COUNT,
     MarketSnapshot,
     SnapshotBuilder,
 )
-from lattice_exchange.exchange.profile_cache import CachedProfile, Prior, ProfileCache
-from lattice_exchange.exchange.schemas import SchemaRegistry
+from lattice_exchange.exchange.market.profile_cache import CachedProfile, Prior, ProfileCache
+from lattice_exchange.exchange.market.schemas import SchemaRegistry
+from lattice_exchange.exchange.workers.cache_files import CacheFile
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.types import Catalogue, Listing
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
@@ -46,7 +46,7 @@ class MarketCache:
     """Rebuilds only the profiles whose commitment, pilots or prior changed.
 
     Attributes:
-        snapshot: The latest version, or None until the first `refresh` has finished.
+        snapshot: The latest version, or None until the first `refresh_snapshot` has finished.
     """
 
     def __init__(
@@ -76,7 +76,7 @@ class MarketCache:
         self._shared_rebuild = CoalescedCall(self._rebuild_snapshot)
         self.snapshot: MarketSnapshot | None = None
 
-    async def refresh(self) -> MarketSnapshot:
+    async def refresh_snapshot(self) -> MarketSnapshot:
         """Return a snapshot with all listings and evidence committed before this call."""
         return await self._shared_rebuild()
 
@@ -98,7 +98,7 @@ class MarketCache:
 
     async def get_purchase_snapshot(self, commitment_ids: Mapping[str, str]) -> MarketSnapshot:
         """Return a market with the given commitments by seller ID, even if they are not listed."""
-        snapshot = await self.refresh()
+        snapshot = await self.refresh_snapshot()
         profiles = dict(snapshot.profiles)
         for seller_id, commitment_id in commitment_ids.items():
             cached = profiles.get(seller_id)
@@ -116,7 +116,7 @@ class MarketCache:
 
     async def _rebuild_snapshot(self) -> MarketSnapshot:
         catalogue = await self._ledger.get_catalogue()
-        versions = (catalogue.version, await self._evidence.refresh())
+        versions = (catalogue.version, await self._evidence.refresh_index())
         is_outdated = versions != self._source_versions or self._retry_at <= time.monotonic()
         if self.snapshot is None or is_outdated:
             prior = await self._update_prior(catalogue)

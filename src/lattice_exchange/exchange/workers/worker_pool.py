@@ -13,8 +13,12 @@ import structlog
 from lattice_exchange.exchange.background import run_in_background
 from lattice_exchange.exchange.errors import RateLimitError, WorkerCrashError
 from lattice_exchange.exchange.metrics import NodeMetrics
-from lattice_exchange.exchange.scheduler import Job, JobKind, Scheduler
-from lattice_exchange.exchange.worker_process import WorkerExitedError, WorkerProcess, WorkerSetup
+from lattice_exchange.exchange.workers.scheduler import Job, JobKind, Scheduler
+from lattice_exchange.exchange.workers.worker_process import (
+    WorkerExitedError,
+    WorkerProcess,
+    WorkerSetup,
+)
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 ArgumentsT = TypeVarTuple("ArgumentsT")

@@ -6,9 +6,9 @@ import msgspec
 
 from lattice_exchange.audit.release import build_released_sketch
 from lattice_exchange.audit.sketch import Sketch
-from lattice_exchange.exchange.cache_files import FilePath, save_object
-from lattice_exchange.exchange.task_validation import decode_task
-from lattice_exchange.exchange.worker_state import (
+from lattice_exchange.exchange.tasks.task_validation import decode_task
+from lattice_exchange.exchange.workers.cache_files import FilePath, save_object
+from lattice_exchange.exchange.workers.worker_state import (
     MarketFiles,
     attach_shared_cache,
     load_market,

@@ -5,12 +5,12 @@ import os
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
-from lattice_exchange.exchange import market_jobs
-from lattice_exchange.exchange.cache_files import CacheDirectory, CacheFile
-from lattice_exchange.exchange.mapped_market import MarketPaths
-from lattice_exchange.exchange.profile_cache import CachedProfile, Prior
-from lattice_exchange.exchange.worker_pool import WorkerPool
-from lattice_exchange.exchange.worker_state import MarketFiles
+from lattice_exchange.exchange.market import market_jobs
+from lattice_exchange.exchange.market.mapped_market import MarketPaths
+from lattice_exchange.exchange.market.profile_cache import CachedProfile, Prior
+from lattice_exchange.exchange.workers.cache_files import CacheDirectory, CacheFile
+from lattice_exchange.exchange.workers.worker_pool import WorkerPool
+from lattice_exchange.exchange.workers.worker_state import MarketFiles
 from lattice_exchange.valuation.market import CopyPairs
 from lattice_exchange.valuation.pilots import PilotResult
 from lattice_exchange.valuation.profile_blocks import BLOCK_SIZE, split_into_blocks

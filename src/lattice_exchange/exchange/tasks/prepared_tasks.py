@@ -12,7 +12,7 @@ from pathlib import Path
 
 import msgspec
 
-from lattice_exchange.exchange.cache_files import CacheFile, compute_code_fingerprint
+from lattice_exchange.exchange.workers.cache_files import CacheFile, compute_code_fingerprint
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.signatures import DocumentSigner, SignedDocument, verify_document
 from lattice_exchange.store.base import MAX_VALUE_BYTES, Store, StoreError

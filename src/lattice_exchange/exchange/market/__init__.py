@@ -1,0 +1,1 @@
+"""The schema and the sellers' evidence, and each node's cache of the profiles built from them."""

@@ -1,0 +1,1 @@
+"""The main job: from a valuation request to a signed quote. Start at `quote_service`."""

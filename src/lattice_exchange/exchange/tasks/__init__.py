@@ -1,0 +1,1 @@
+"""Buyers' tasks: validation, quota, storage and preparation."""
