@@ -7,7 +7,7 @@ import sys
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from pathlib import PurePath
-from typing import Annotated, Any
+from typing import TYPE_CHECKING, Annotated, Any
 
 import msgspec
 import typer
@@ -15,9 +15,11 @@ from rich.console import Console
 from rich.progress import BarColumn, Progress, TaskProgressColumn, TextColumn, TimeElapsedColumn
 from rich.table import Table
 
-from lattice_exchange.protocol.api_payments import StatementEntry
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.formatting import format_time, write_statement_csv
+
+if TYPE_CHECKING:  # The wire types import NumPy, which would slow the start of every command.
+    from lattice_exchange.protocol.api_payments import StatementEntry
 
 JsonOption = Annotated[bool, typer.Option("--json", help="Print the result as JSON.")]
 
@@ -128,7 +130,7 @@ def _format_value(value: object) -> str:
     return str(value)
 
 
-def print_statement(entries: Iterable[StatementEntry], *, as_json: bool) -> None:
+def print_statement(entries: Iterable["StatementEntry"], *, as_json: bool) -> None:
     """Print `entries` as CSV, or as a JSON array."""
     if as_json:
         print_result(list(entries), as_json=True)
