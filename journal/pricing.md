@@ -49,7 +49,12 @@ right, and on `dermatology` an honest logistic buyer lives in such a world.
 | Leaving rows with more than 4 near copies out of class and subgroup gains | The plain attack reads 0 labels. No honest row of four markets is affected. With a jitter of 0.5 that avoids the buyer's own weights, it reads all 8 a task again |
 | Checking that a subgroup's labels are plausible | Not built: honest filler rows pass it, and a verdict that depends on the panel is one more oracle |
 | Noise on subgroup gains | Not built: quotes of one task are unlimited, so it can be averaged away |
-| A total allowance of tasks, raised by purchases | **Kept.** All 60 free tasks read 472 labels, worth 0.3 points beyond the reference set |
+| A total allowance of tasks, raised by purchases | **Kept.** All 60 free tasks read 472 labels |
+| A wider radius for near copies | Not kept: twice the squared radius drops 2.5% of honest Fashion rows, three times 11 to 20% |
+
+Those 472 labels seemed worth 1.3 points of a priced 1.9, until I restored the control. On six
+buyers, the same rows labelled by the buyer's own model gain 1.32 points. The attack gains 1.73
+without the test for copies, 0.95 with a jitter of 0.5, and -0.08 with a jitter of 1.
 
 ## Sellers that evade privacy noise
 

@@ -21,6 +21,7 @@ from lattice_exchange.models.export import load_estimator
 from lattice_exchange.protocol.api_operator import MarketSettings, Quota
 from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
 from lattice_exchange.simulation.generation import MarketSpec, generate_market
+from lattice_exchange.valuation.breakdown import MAX_GROUP_COUNT
 
 # Each attack spends an account's whole free allowance, less one honest task, at once.
 TASK_COUNT = FREE_DAY_COUNT * Quota().tasks_per_day
@@ -91,8 +92,13 @@ def measure_label_extraction(buyer: Buyer, probes: np.ndarray, jitter: float) ->
     # Nothing that the public reference set gives is for sale, so the attacker starts from it.
     public_gain = buyer.measure_gain(buyer.reference)
     gain = buyer.measure_gain(concatenate_records(buyer.reference, extracted))
+    # The control: rows of the buyer's site help even with labels from its own model.
+    probes = probes[: (TASK_COUNT - 1) * MAX_GROUP_COUNT]
+    self_labelled = Records(probes, buyer_attacks.fit_classifier(buyer.train).predict(probes))
+    control_gain = buyer.measure_gain(concatenate_records(buyer.reference, self_labelled))
     return {
         f"{prefix}: labels read": len(extracted.labels),
+        f"{prefix}: self-training control, points": control_gain - public_gain,
         f"{prefix}: gain beyond the reference set's, points": gain - public_gain,
         f"{prefix}: priced gain, points": honest.priced_gain,
     }
