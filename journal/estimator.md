@@ -1,5 +1,7 @@
 # The estimator
 
+Sections up to "Version 3" describe version 2, whose MLP surrogates were called twins.
+
 ## Problem
 
 On sellers with site shift and mislabelling, no single source of evidence predicted the MLP. Mean
@@ -78,8 +80,55 @@ were harmful). Finalists are now priced as their quotes are, the threshold is 6,
 also pass the full estimate. On the tuning markets, budgeted regret is then at most 1.8, and 7 of 412
 lines are harmful, all for one buyer.
 
-## Next
+## Version 3
 
-The unseen family's MLP error is mostly bias that grows with the seller's size. Pilots run 1,024
-steps whatever the size, and few calibration mixes pass 500,000 rows. Longer pilots for large sellers,
-which cost them almost no privacy, and larger calibration markets are the first things to try.
+Version 2 missed by 4.0 points on the first unseen family. The largest cause was the pilots themselves
+([pilots](pilots.md)). With better pilots I rebuilt the calibration on ten families, five of them with
+randomly drawn structure. These markets are harder than version 2's: they include 16 hidden units and
+distant sites. MLP errors on held-out markets, from the first 300:
+
+| Attempt | MAE |
+| --- | --- |
+| No MLP surrogate | 1.93 |
+| The warm surrogate, on the pilot's labels alone and in the buyer's coordinates | 1.69 |
+| That, pruned to the buyer's width (kept) | 1.57 |
+| Plus a cold surrogate / plus three more | 1.56 / 1.54. Dropped: one surrogate costs a third of version 2's two |
+| The effective dimension of the buyer's features as a covariate (kept) | -0.02 |
+| The seller's confusion matrix under its pilot, which would need a new release | 0.00 |
+| The market's best pilots on this task, to adapt to the market | +0.01 |
+| A neural consensus instead of the linear one | -0.01 |
+| Boosted trees or small networks instead of the kernel; averaged with it | +0.01 to +0.10; -0.04 |
+
+The surrogate did not improve with real validation rows as its inputs (they resist the buyer's rows,
++0.3), wider Gaussians, hard labels, or more than 150 steps on small mixes. Half of the errors are under
+1.05 points. The rest come from distant or mislabelling sellers, where the buyer's few rows decide.
+
+**The law still adds nothing, and now it is clear why.** It projects from a pilot's size to the audited
+size, and a solo pilot already trains on the whole table. What separates it from real training is the
+buyer's rows, the width and the seed, none of which depends on size.
+
+**The prior's quality was a hidden variable.** Calibration markets had five sellers, and real ones have
+dozens. A sharper prior raises the logistic surrogate on wide features by over a point, which was
+version 2's bias on the spherical family. Calibration markets now have up to 45 sketches, and the
+prior's noise is a covariate.
+
+**256 features and 24 classes resist.** Residual MAE of the logistic surrogate there, after a small
+regression, on 153 single sellers:
+
+| Moments | MAE |
+| --- | --- |
+| As released | 2.04 |
+| With the pilots' adjustment (kept) | 1.80 |
+| With sampled rows for rare classes | 1.92 |
+| Exact means / exact covariances, shrunk | 2.01 / 1.50 |
+| Both exact, with no privacy at all | 1.16 |
+
+Even exact moments miss 1.0, so no division of the budget reaches it. Real training has 6,000 weights
+for 20,000 rows, and overfits in a way that only the rows determine.
+
+**A huge noisy seller beside a small clean one** was up to 17 points too low on the report markets. Real
+training takes enough steps to tell the two sites apart, and the surrogate does not. Giving small
+sources more of the surrogate's rows made it worse on average (3.3 to 3.6 and 4.5), as did softening a
+pilot's labels by its confusion matrix (5.2). A sharper gate between sellers explained none of the
+residual. Twice the steps helped (3.0) but doubles the cost of most quotes. I added 133 calibration
+markets of that shape instead. The report markets prompted this, so only `imaging` is untouched by it.

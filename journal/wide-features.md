@@ -37,3 +37,6 @@ through the origin, so markets that drop nothing are unchanged. On 48 held-out p
 On the 768-wide check, both changes took the logistic error from 7.7 to 1.4, with intervals of 8 to 9 points on
 either side. The intervals are honest and wide; a second, cheaper sketch of the dropped columns' class
 means would be the way to narrow them.
+
+With version 3 of the estimator and 76 projected markets, letting the correction depend on the
+estimate's own covariates took the logistic error from 1.66 to 1.48, and the MLP's from 2.69 to 2.41.

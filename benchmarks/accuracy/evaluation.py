@@ -107,6 +107,18 @@ class MarketEvaluation:
             if seller_id in self.tasks[quote.task_index].candidate_ids
         ]
 
+    def list_marginal_gains(self, run: RunRecord) -> list[float]:
+        """Return what each line adds to the other, in named mixes that sold one or two sellers."""
+        return [
+            self.get_true_gain(quote.task_index, sold_ids, quote.metric)
+            - self.get_true_gain(quote.task_index, tuple(set(sold_ids) - {key}), quote.metric)
+            for quote in run.quotes
+            if (quote.request, quote.metric) == ("mix", "accuracy")
+            and len(sold_ids := tuple(sorted(quote.sold_weights))) <= SEARCH_SELLER_LIMIT
+            and set(sold_ids) <= set(self.tasks[quote.task_index].candidate_ids)
+            for key in sold_ids
+        ]
+
     def list_regrets(self, run: RunRecord, metric: Metric) -> list[SearchRegret]:
         """Compare each search for `metric` with the simple strategies."""
         quotes = [quote for quote in run.quotes if quote.metric == metric]

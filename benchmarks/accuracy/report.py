@@ -130,12 +130,12 @@ def _format_regrets(results: Sequence[MarketResult]) -> str:
 def _format_harmful_sales(results: Sequence[MarketResult]) -> str:
     rows = []
     for result in results:
-        row = [result.name]
-        for request in ("search", "mix"):
-            gains = result.evaluation.list_sold_gains(result.run, request)
-            row.append(f"{sum(gain < HARMFUL_GAIN for gain in gains)} of {len(gains)}")
-        rows.append(row)
-    return _format_table(["Market", "In searches", "In named mixes"], rows)
+        columns = [result.evaluation.list_sold_gains(result.run, x) for x in ("search", "mix")]
+        columns.append(result.evaluation.list_marginal_gains(result.run))
+        counts = [f"{sum(gain < HARMFUL_GAIN for gain in x)} of {len(x)}" for x in columns]
+        rows.append([result.name, *counts])
+    names = ["In searches", "In named mixes", "In named mixes, by marginal gain"]
+    return _format_table(["Market", *names], rows)
 
 
 def _format_purchases(results: Sequence[MarketResult]) -> str:

@@ -27,20 +27,32 @@ FAMILY_CYCLE = (
     *("factors", "boundary", "dermatology"),
 )
 FIRST_SEED = 20_000
-# From this seed on, a market has many small sellers, and its mixes hold up to all of them.
-FIRST_CROWDED_SEED = 20_760
-LAST_SEED = 20_835
-_SELLER_COUNT = 5
-_CROWDED_SELLER_COUNT = 14
+LAST_SEED = 20_968
 _BUYER_COUNT = 2
-_MIX_SIZES = {"mlp": (1, 1, 1, 1, 2, 2, 4), "logistic_regression": (1, 1, 1, 3)}
-_CROWDED_MIX_SIZES = {"mlp": (1, 3, 6, 9, 14), "logistic_regression": (5, 12)}
+_SKEWED_MISLABELLING_PROBABILITY = 0.3
 _MAX_LOGISTIC_ROW_COUNT = 350_000
 _VALIDATION_ROW_COUNT = 2_500
 
 TableSampler = Callable[[int], LabelledRows]
 """Draws a new seller's table of about that many rows."""
 MarketRows = tuple[LabelledRows, list[LabelledRows], list[tuple[LabelledRows, LabelledRows]]]
+
+
+@dataclass(frozen=True)
+class _Layout:
+    """The number of sellers of the markets from `first_seed` on, and their mixes' sizes."""
+
+    first_seed: int
+    seller_count: int
+    mlp_mix_sizes: tuple[int, ...]
+    logistic_mix_sizes: tuple[int, ...]
+
+
+_PLAIN = _Layout(FIRST_SEED, 5, (1, 1, 1, 1, 2, 2, 4), (1, 1, 1, 3))
+# Many small sellers.
+_CROWDED = _Layout(20_760, 14, (1, 3, 6, 9, 14), (5, 12))
+# Every mix has the first seller, which is far larger than the others.
+_SKEWED = _Layout(20_836, 4, (2, 2, 3), ())
 
 
 @dataclass(frozen=True)
@@ -75,11 +87,11 @@ def draw_market(seed: int, real_path: Path) -> CalibrationMarket:
     """Draw the market of `seed`. One task in seven up-weights the buyer's rows."""
     random = np.random.default_rng(seed)
     family = FAMILY_CYCLE[seed % len(FAMILY_CYCLE)]
-    is_crowded = seed >= FIRST_CROWDED_SEED
+    layout = next(x for x in (_SKEWED, _CROWDED, _PLAIN) if seed >= x.first_seed)
     if family == "real":
-        rows, draw_table = _cut_real_rows(real_path, is_crowded, random)
+        rows, draw_table = _cut_real_rows(real_path, layout, random)
     else:
-        rows, draw_table = _draw_rows(family, is_crowded, random)
+        rows, draw_table = _draw_rows(family, layout, random)
     max_dimension = MAX_DIMENSION
     if is_projected(seed):
         rows = _widen_rows(rows, random)
@@ -94,8 +106,11 @@ def draw_market(seed: int, real_path: Path) -> CalibrationMarket:
             model = ModelSpec(kind, hidden_units, draw_log_uniform(random, 0.2, 30))
             is_weighted = random.random() < 1 / 7 and not is_projected(seed)
             seller_ids = random.permutation(sorted(sellers))
-            for index, size in enumerate((_CROWDED_MIX_SIZES if is_crowded else _MIX_SIZES)[kind]):
+            sizes = layout.mlp_mix_sizes if kind == "mlp" else layout.logistic_mix_sizes
+            for index, size in enumerate(sizes):
                 mix = tuple(np.roll(seller_ids, -index)[:size].tolist())
+                if layout is _SKEWED:
+                    mix = ("s0", *np.roll(seller_ids[seller_ids != "s0"], -index).tolist())[:size]
                 buyer_share = float(random.choice(BUYER_SHARES)) if is_weighted else None
                 row_count = sum(len(sellers[seller_id][1]) for seller_id in mix)
                 if kind == "mlp" or row_count < _MAX_LOGISTIC_ROW_COUNT:
@@ -109,7 +124,7 @@ def draw_market(seed: int, real_path: Path) -> CalibrationMarket:
 
 
 def _draw_rows(
-    family_name: str, is_crowded: bool, random: np.random.Generator
+    family_name: str, layout: _Layout, random: np.random.Generator
 ) -> tuple[MarketRows, TableSampler]:
     """Draw the reference set, the sellers' tables and the buyers' sets."""
     is_built_in = family_name in FAMILIES
@@ -118,15 +133,20 @@ def _draw_rows(
     min_row_count = random.choice([3_000, 14_000, 14_000, 14_000])
     row_counts = [
         draw_log_uniform(random, min_row_count, 25_000 + 200_000 * scale)
-        for _ in range(_SELLER_COUNT)
+        for _ in range(min(layout.seller_count, _PLAIN.seller_count))
     ]
     if random.random() < 0.2:
         row_counts[0] = draw_log_uniform(random, 300_000, 2_000_000) * min(1, 48 / family.width)
-    if is_crowded:
-        row_counts = [
-            draw_log_uniform(random, 10_000, 45_000) for _ in range(_CROWDED_SELLER_COUNT)
-        ]
+    if layout is _SKEWED:
+        row_counts[0] = draw_log_uniform(random, 400_000, 2_000_000) * min(1, 64 / family.width)
+    if layout is _CROWDED:
+        row_counts = [draw_log_uniform(random, 10_000, 45_000) for _ in range(layout.seller_count)]
     sellers = [_draw_table(family, random, int(row_count)) for row_count in row_counts]
+    if layout is _SKEWED and random.random() < _SKEWED_MISLABELLING_PROBABILITY:
+        features, labels = sellers[0]
+        is_swapped = random.random(len(labels)) < random.uniform(0.3, 0.8)
+        swapped_labels = random.permutation(len(family.class_prior))[labels]
+        sellers[0] = features, np.where(is_swapped, swapped_labels, labels)
     buyers = [
         (
             site.sample_rows(_draw_train_size(random), random),
@@ -145,7 +165,7 @@ def _draw_table(family: Family, random: np.random.Generator, row_count: int) -> 
 
 
 def _cut_real_rows(
-    path: Path, is_crowded: bool, random: np.random.Generator
+    path: Path, layout: _Layout, random: np.random.Generator
 ) -> tuple[MarketRows, TableSampler]:
     """Cut a market from a file with `features`, `labels` and `site`, at times merging classes."""
     with np.load(path) as table:
@@ -177,7 +197,7 @@ def _cut_real_rows(
         return sites.draw_seller_class_probabilities(prior / prior.sum(), random)
 
     sellers = []
-    for _ in range(_CROWDED_SELLER_COUNT if is_crowded else _SELLER_COUNT):
+    for _ in range(layout.seller_count):
         shares = draw_shares()
         sellers.append(draw_table(int(draw_log_uniform(random, 4_000, 30_000)), shares))
     buyers = [((x[split:], y[split:]), (x[:split], y[:split])) for x, y in held[1:]]
