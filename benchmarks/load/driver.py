@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import re
 import time
 from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable, Sequence
@@ -150,7 +151,7 @@ class LoadDriver:
             try:
                 labels = await send()
             except LatticeError as error:
-                observations.misses[f"{name}:{error.code}"] += 1
+                observations.misses[":".join([name, *_describe_error(error)])] += 1
                 return
             for label in labels:
                 observations.latencies[label].append(time.monotonic() - scheduled_at)
@@ -229,3 +230,10 @@ class LoadDriver:
             self._payable = (slot.buyer_id, signed, quote)
         if slot.has_original_validation and len(self.samples) < _MAX_SAMPLE_COUNT:
             self.samples.append((slot, request, quote))
+
+
+def _describe_error(error: LatticeError) -> list[str]:
+    """Return the code of `error`, and the reasons that it gives for unavailable sellers."""
+    is_seller_error = error.code is ErrorCode.SELLER_UNAVAILABLE
+    reasons = re.findall(r"\((\w+)\)", error.message) if is_seller_error else []
+    return [error.code, *sorted(set(reasons))]

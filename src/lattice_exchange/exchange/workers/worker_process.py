@@ -21,6 +21,8 @@ from typing import Any, Self
 
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
+# With more workers than cores, the node's event loop must not wait for a core.
+_NICE_INCREMENT = 5
 _LENGTH_PREFIX = struct.Struct("<Q")
 _SINGLE_THREAD_ENVIRONMENT = dict.fromkeys(
     ["OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS"], "1"
@@ -117,6 +119,7 @@ def _execute_request(request: bytes) -> bytes:
 
 def _serve_calls(socket_descriptor: int) -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)
+    os.nice(_NICE_INCREMENT)
     threading.Thread(target=_exit_with_node, daemon=True).start()
     with socket.socket(fileno=socket_descriptor) as connection, connection.makefile("rb") as stream:
         while prefix := stream.read(_LENGTH_PREFIX.size):
