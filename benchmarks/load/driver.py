@@ -7,6 +7,7 @@ import time
 from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
+from itertools import cycle
 
 import numpy as np
 
@@ -76,6 +77,7 @@ class LoadDriver:
         self._healthy_sellers = [
             item for item in state.list_processes("seller") if item.id not in faults.faulty_ids
         ]
+        self._reissue_indices = cycle(self._random.permutation(len(self._healthy_sellers)))
         self._public_key = b""
         self._payable: tuple[str, SignedDocument, Quote] | None = None
         self._reissue_lock = asyncio.Lock()
@@ -194,7 +196,8 @@ class LoadDriver:
         return ["new_task"]
 
     async def _reissue(self) -> list[str]:
-        seller = self._healthy_sellers[self._random.integers(len(self._healthy_sellers))]
+        # Sellers take turns: another host's checker cannot see a commitment that is soon replaced.
+        seller = self._healthy_sellers[next(self._reissue_indices)]
         if not await reissue_commitment(seller):
             raise LatticeError(ErrorCode.UNAVAILABLE, f"{seller.id} did not reissue")
         await self.observe_catalogue()
