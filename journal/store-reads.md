@@ -41,6 +41,8 @@ We expected B to win, and built it first. It shares a round only within one node
 secondaries batch the entries of all nodes, and each read also waits for the round in progress. That
 latency would apply to every step of a payment. A with 10 ms was chosen. Its price is in the ledger:
 with 256 payments in flight, three alternating runs gave 821 to 862 a second, against 834 to 990.
+With four nodes at 500 a second, three alternating runs showed no difference (p99 1.9 to 2.0 s against
+1.4 to 2.8 s).
 
 The catalogue's version is now in the head row, so an unchanged catalogue costs one read of one
 document. Its gain was not measured separately.
