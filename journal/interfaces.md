@@ -14,7 +14,8 @@ Node choice, in the order tried:
 
 1. Stay with one random node until it fails. Every node then prepares and caches every task.
 2. Rendezvous hashing on the task ID. A hot task then loads a single node.
-3. Rendezvous hashing that spills to the next node above two outstanding requests. Kept.
+3. Rendezvous hashing that spills to the next node above a few outstanding requests. Kept;
+   [scale-out](scale-out.md) has the choice of that number.
 
 A paused node keeps its connections open, and one short timeout would also cut off a slow first
 quote. Tried:

@@ -18,7 +18,6 @@ import uvloop
 from benchmarks.load.api_client import ApiClient
 from benchmarks.load.driver import LoadDriver, Rates
 from benchmarks.load.faults import SellerFaults, kill_server
-from benchmarks.load.priority import lower_seller_priority
 from benchmarks.load.report import summarize_period
 from benchmarks.load.resources import measure_resources
 from benchmarks.load.workload import compute_zipf_weights
@@ -135,7 +134,6 @@ def main() -> int:
     _, max_descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_descriptor_count, max_descriptor_count))
     state = read_state(arguments.state)
-    lower_seller_priority(state)
     driver = uvloop.run(run_periods(arguments, state))
     driver.checker.check_commitments()
     result = {"violations": dict(driver.checker.violations)}

@@ -32,7 +32,7 @@ def start_cluster(
     state_directory: StateOption,
     node_count: Annotated[
         int | None,
-        typer.Option("--nodes", min=1, help="Exchange nodes. Default: one for every 8 workers."),
+        typer.Option("--nodes", min=1, help="Exchange nodes. Default: one for every 16 workers."),
     ] = None,
     replica_count: Annotated[
         int | None,
@@ -40,7 +40,7 @@ def start_cluster(
     ] = None,
     worker_count: Annotated[
         int | None,
-        typer.Option("--workers", min=1, help="Workers in each node. Default: up to one a core."),
+        typer.Option("--workers", min=1, help="Workers in each node. Default: by core count."),
     ] = None,
     deposit_cents: Annotated[
         int, typer.Option(min=0, help="The one-time deposit of each buyer.")

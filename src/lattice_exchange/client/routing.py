@@ -9,7 +9,7 @@ from contextlib import contextmanager
 # How long a node that failed is tried only after the others.
 FAILURE_PENALTY_SECONDS = 30.0
 # Concurrent requests to one node above which the client prefers the next node.
-SPILL_REQUEST_COUNT = 2
+SPILL_REQUEST_COUNT = 6
 
 
 class NodeRouter:

@@ -11,7 +11,7 @@ DEFAULT_DEPOSIT_CENTS = 1_000_000_000
 # holds every seller's file, so its default leaves room for experiments.
 LOCAL_TASKS_PER_DAY = 1_000
 # One event loop keeps about this many workers busy.
-WORKERS_PER_NODE = 8
+WORKERS_PER_NODE = 16
 MIN_WORKER_COUNT = 4
 
 
@@ -20,7 +20,7 @@ class ClusterOptions:
     """How to build a cluster. Settings apply only when a process is first configured.
 
     Attributes:
-        node_count: Exchange nodes. Defaults to the existing nodes, or to one for every 8 workers.
+        node_count: Exchange nodes. Defaults to the existing nodes, or to one for every 16 workers.
         replica_count: 3 for MongoDB, or 1 for SQLite. Defaults to the existing store, or to 3.
         worker_count: Valuation processes in each node. By default the nodes share the cores.
         deposit_cents: The one-time deposit of each buyer.
@@ -55,5 +55,5 @@ def get_core_count() -> int:
 
 
 def compute_total_worker_count(seller_count: int) -> int:
-    """Return one worker for each core, or fewer for a market too small to occupy them."""
-    return min(get_core_count(), max(MIN_WORKER_COUNT, seller_count))
+    """Return five workers for every four cores, or fewer for a market too small to occupy them."""
+    return min(get_core_count() * 5 // 4, max(MIN_WORKER_COUNT, seller_count))

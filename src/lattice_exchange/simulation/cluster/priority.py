@@ -4,9 +4,12 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-from lattice_exchange.simulation.cluster import ClusterState, processes
+from lattice_exchange.simulation.cluster import processes
+from lattice_exchange.simulation.cluster.state import ClusterState
 
 SELLER_SESSION_NICE_VALUE = 15
+# Fewer sellers cannot displace the exchange for long, and their audits should not wait.
+MIN_SELLER_COUNT = 32
 _RETRY_DELAY_SECONDS = 0.1
 
 
@@ -16,8 +19,11 @@ def lower_seller_priority(state: ClusterState) -> None:
     Linux autogrouping ignores a process's nice value outside its session, so one training seller
     would get as much CPU time as a node with all of its workers.
     """
-    for record in filter(processes.is_running, state.list_processes("seller")):
-        with suppress(FileNotFoundError):
+    sellers = state.list_processes("seller")
+    if len(sellers) < MIN_SELLER_COUNT:
+        return
+    for record in filter(processes.is_running, sellers):
+        with suppress(OSError):
             _set_session_nice_value(record.pid)
 
 
