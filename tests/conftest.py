@@ -1,0 +1,39 @@
+"""Assigns the tests to pytest-xdist's workers. The tests of one file always share a worker."""
+
+import os
+from pathlib import Path
+
+import pytest
+
+TESTS_DIRECTORY = Path(__file__).parent
+# An idle replica set uses half a core, so two of them on a small machine starve each other.
+REPLICATED_PATHS = (
+    "faults/",
+    "formats/",
+    "ledger/",
+    "store/",
+    "system/test_cluster_command.py",
+    "system/test_deployment.py",
+)
+MAX_WORKER_COUNT_FOR_ONE_REPLICA_SET = 2
+
+
+def get_relative_path(item):
+    return item.path.relative_to(TESTS_DIRECTORY).as_posix()
+
+
+def get_start_rank(item):
+    """Return a lower rank for slower tests, so that no worker starts a long file at the end."""
+    path = get_relative_path(item)
+    return not path.startswith(REPLICATED_PATHS), not path.startswith("system/")
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items):
+    worker_count = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 1))
+    is_small_machine = worker_count <= MAX_WORKER_COUNT_FOR_ONE_REPLICA_SET
+    items.sort(key=get_start_rank)
+    for item in items:
+        path = get_relative_path(item)
+        is_serial = is_small_machine and path.startswith(REPLICATED_PATHS)
+        item.add_marker(pytest.mark.xdist_group("replicated" if is_serial else path))
