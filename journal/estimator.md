@@ -131,4 +131,7 @@ training takes enough steps to tell the two sites apart, and the surrogate does 
 sources more of the surrogate's rows made it worse on average (3.3 to 3.6 and 4.5), as did softening a
 pilot's labels by its confusion matrix (5.2). A sharper gate between sellers explained none of the
 residual. Twice the steps helped (3.0) but doubles the cost of most quotes. I added 133 calibration
-markets of that shape instead. The report markets prompted this, so only `imaging` is untouched by it.
+markets of that shape instead. On them the earlier fit had an MAE of 2.5 and no bias, and the refit has
+2.6 on held-out markets, so the error is variance and more data did not lower it. They stay, so that the
+intervals are fitted on that shape too. The report markets prompted this work, and `imaging` was written
+during it by someone who had not seen the calibration. No quote on it was requested before the last fit.
