@@ -25,6 +25,9 @@ _BEAM_WIDTH = 3
 # imitates an MLP, so it ranks logistic mixes worse; those are also cheaper to estimate.
 _FINALIST_COUNTS = {"logistic_regression": 5, "mlp": 3}
 _MAX_ATTEMPT_COUNT = 8
+# Under a tight budget the first proposals may all cost too much. The search goes on while the next
+# one is well ahead of every finalist.
+_MAX_PROMISING_ATTEMPT_COUNT = 28
 # Proposals this many points behind the best finalist are not worth an estimate.
 _MAX_PROPOSAL_DEFICIT = 2.0
 # A line adds no reserve, but it spends a seller's privacy, so it must add this many points.
@@ -128,8 +131,11 @@ class _FinalistSelection:
                 break
             attempt_count += len(profiles) > 1
             mix_count = sum(len(seller_ids) > 1 for seller_ids in self._finalists)
+            is_promising = proxy_objective > self._best_objective + _MAX_PROPOSAL_DEFICIT
             if len(profiles) == 1 or (
-                mix_count < max_mix_count and attempt_count <= _MAX_ATTEMPT_COUNT
+                attempt_count <= _MAX_PROMISING_ATTEMPT_COUNT
+                if is_promising
+                else mix_count < max_mix_count and attempt_count <= _MAX_ATTEMPT_COUNT
             ):
                 self._add_finalist(compute_shares(self._session, self._market, profiles))
         return list(self._finalists.values())
