@@ -90,6 +90,18 @@ All these gains come from helping the honest small seller. Every attempt to hold
   both forgers now stay within the limit without them, and a round that is resent after a crash
   looks noise-free. Not shipped.
 
+## Borrowed pilots
+
+With enough trials, pilots answered from a colluder's table of 200,000 rows showed a priced gain 1.9
+points above the true gain of the committed records (95th percentile, seeds 102 to 121). Four cluster
+seeds had shown none. Testing for noise would not help, since the gain comes from the other site.
+
+On rows drawn from a seller's own sketch, its pilot's accuracy did not separate the cases: the honest
+range differs by family. Its predicted class shares do. On 775 sellers of ten calibration families,
+a total variation above 0.12, and above 2.5 times the market's, flags 87% of borrowed logistic pilots
+and 82% of borrowed MLPs, against 0.3% and 2.2% of honest ones. With two classes it flags only half.
+That is too many honest sellers for an audit, so a flagged pilot is only left out of the price.
+
 ## Priced and delivered gain
 
 - The reference set's gain is not inflated. It is real training with one seed, and with 2,000 rows

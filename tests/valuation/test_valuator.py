@@ -14,6 +14,7 @@ from lattice_exchange.simulation.ground_truth import measure_true_gain
 from lattice_exchange.valuation.context import build_context
 from lattice_exchange.valuation.delivery import build_deliverable_model, compute_model_gain
 from lattice_exchange.valuation.market import build_market
+from lattice_exchange.valuation.pilot_consistency import compute_share_error
 from lattice_exchange.valuation.prior import fit_market_prior
 from lattice_exchange.valuation.profile import build_seller_profile
 from lattice_exchange.valuation.task import prepare_task
@@ -229,6 +230,20 @@ def test_a_crafted_validation_set_is_detected_and_raises_the_reserve(
 
     assert (honest.validation_defect, crafted.validation_defect) == (None, expected_defect)
     assert crafted.lines[0].reserve_cents > min_price_share * honest.price_cents
+
+
+def test_a_pilot_from_a_table_with_other_class_shares_is_not_priced(market):
+    good, task = market.profiles["good"], prepare_task(CONTEXT, TaskData(*TRAIN, *VALIDATION, MLP))
+    pilot = market.profiles["low_classes"].mlp_pilot
+    error = compute_share_error(good.moments, pilot.architecture, pilot.parameters[-1])
+    flagged = dataclasses.replace(good, pilot_share_errors={"mlp": error})
+    flagged_market = dataclasses.replace(market, profiles={**market.profiles, "good": flagged})
+
+    honest, discounted = (value_sellers(x, task, "good") for x in (market, flagged_market))
+
+    assert good.pilot_share_errors["mlp"] < 0.05 < 0.4 < error
+    assert discounted.predicted_gain == honest.predicted_gain
+    assert discounted.priced_gain < honest.priced_gain - 1
 
 
 def test_a_subgroup_of_copies_is_withheld_even_with_one_distant_row(market):

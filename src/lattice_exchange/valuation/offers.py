@@ -1,8 +1,9 @@
 """Which sellers of a mix are sold, and for how much."""
 
 import math
+import statistics
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
@@ -22,6 +23,9 @@ _UNCERTAIN_PROXY_GAINS = {"logistic_regression": (-2.0, 3.0), "mlp": (-6.0, 6.0)
 # Sellers that harm alone, such as those with few classes, are sold if together they add this much.
 _MIN_COMPLEMENT_GAIN = 1.5
 _MIN_SHARE = 0.01
+# A pilot is not priced if its share error exceeds both this and a multiple of the panel's median.
+_MAX_SHARE_ERROR = 0.12
+_MAX_SHARE_ERROR_RATIO = 2.5
 
 
 @dataclass(frozen=True)
@@ -87,7 +91,7 @@ def compute_delivery_shares(
         public = session.task.reference_probabilities
         return session.score_votes(blend_public_model(votes / votes.sum(axis=0), public))
 
-    votes = [session.panel.get_votes(market.profiles[seller_id]) for seller_id in shares]
+    votes = [session.panel.get_votes(_get_priced_profile(session, market, key)) for key in shares]
     values = compute_shapley_values(session.buyer_votes, votes, score_coalition)
     return {
         seller_id: max(round(float(value), 2), _MIN_SHARE)
@@ -112,7 +116,11 @@ def build_offer(
         return Offer()
     entry = session.estimate_mix(market, [market.profiles[seller_id] for seller_id in shares])
     mix, estimate = entry.mix, entry.estimate
-    confirmed_gain = round_figure(min(estimate.confirmed_gain, max_gain))
+    priced_profiles = [_get_priced_profile(session, market, seller_id) for seller_id in shares]
+    priced_estimate = session.estimate_mix(market, priced_profiles).estimate
+    confirmed_gain = round_figure(
+        min(estimate.confirmed_gain, priced_estimate.confirmed_gain, max_gain)
+    )
     if confirmed_gain <= 0:
         return Offer()
     reference_gain = max(round_figure(session.task.reference_gain), 0)
@@ -146,6 +154,22 @@ def round_figure(value: float) -> float:
     if not math.isfinite(value):
         raise LatticeError(ErrorCode.NUMERICAL_FAILURE, "the estimate is not finite")
     return round(float(value), 1) + 0.0
+
+
+def _get_priced_profile(session: TaskSession, market: Market, seller_id: str) -> SellerProfile:
+    """Return the seller's profile, without its pilots if they do not fit its audited sketch."""
+    kind, profile = session.task.model.kind, market.profiles[seller_id]
+    if (error := profile.pilot_share_errors.get(kind, 0.0)) <= _MAX_SHARE_ERROR:
+        return profile
+    panel_errors = [
+        market.profiles[key].pilot_share_errors.get(kind, 0.0)
+        for key in market.summary.panel_ids[kind]
+        if key != seller_id
+    ]
+    if error <= _MAX_SHARE_ERROR_RATIO * statistics.median(panel_errors or [error]):
+        return profile
+    evidence_id = f"{profile.evidence_id}-sketch"
+    return replace(profile, evidence_id=evidence_id, logistic_pilot=None, mlp_pilot=None)
 
 
 def _passes_solo_test(session: TaskSession, market: Market, profile: SellerProfile) -> bool:

@@ -17,6 +17,7 @@ from lattice_exchange.valuation.fingerprints import Fingerprint, build_fingerpri
 from lattice_exchange.valuation.gaussian import SiteDensity
 from lattice_exchange.valuation.moments import ClassMoments
 from lattice_exchange.valuation.operator_task import OperatorTask
+from lattice_exchange.valuation.pilot_consistency import compute_share_error
 from lattice_exchange.valuation.pilots import PilotResult, decode_parameters
 from lattice_exchange.valuation.prior import MarketPrior
 from lattice_exchange.valuation.sketch import decode_sketch, denoise_moments
@@ -63,6 +64,7 @@ class SellerProfile:
         linear_weights: The logistic surrogate of this seller.
         operator_gains: The gain on the operator's task, in points, by the kind of model sold: that
             surrogate's, or for the MLP the better of it and the pilot.
+        pilot_share_errors: The result of `compute_share_error` for each kind that has a pilot.
     """
 
     seller_id: str
@@ -78,6 +80,7 @@ class SellerProfile:
     density: SiteDensity
     linear_weights: FloatArray
     operator_gains: dict[ModelKind, float]
+    pilot_share_errors: dict[ModelKind, float]
     logistic_pilot: PilotCurve | None
     mlp_pilot: PilotCurve | None
 
@@ -123,6 +126,12 @@ def build_seller_profile(
         density=SiteDensity.from_moments(moments),
         linear_weights=weights,
         operator_gains=_measure_operator_gains(operator_task, weights, curves.get(True)),
+        pilot_share_errors={
+            ("mlp" if is_mlp else "logistic_regression"): compute_share_error(
+                moments, curve.architecture, curve.parameters[-1]
+            )
+            for is_mlp, curve in curves.items()
+        },
         logistic_pilot=curves.get(False),
         mlp_pilot=curves.get(True),
     )
