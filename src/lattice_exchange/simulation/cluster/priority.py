@@ -22,9 +22,10 @@ def lower_seller_priority(state: ClusterState) -> None:
     sellers = state.list_processes("seller")
     if len(sellers) < MIN_SELLER_COUNT:
         return
-    for record in filter(processes.is_running, sellers):
-        with suppress(OSError):
-            _set_session_nice_value(record.pid)
+    for record in sellers:
+        if record.pid is not None and processes.is_running(record):
+            with suppress(OSError):
+                _set_session_nice_value(record.pid)
 
 
 def _set_session_nice_value(pid: int) -> None:
