@@ -1,1 +1,1 @@
-"""Helpers shared by the tests."""
+"""Fixtures and utilities that the tests share."""

@@ -1,4 +1,4 @@
-"""Concurrency helpers for the event loop of an exchange node."""
+"""Concurrency primitives for the event loop of an exchange node."""
 
 import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
