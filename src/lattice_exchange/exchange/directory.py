@@ -5,7 +5,6 @@ node replays the entries that it has not seen. One empty scan therefore proves t
 current, which is how a revocation takes effect at once on every node.
 """
 
-import asyncio
 import hmac
 import secrets
 import time
@@ -30,6 +29,7 @@ from lattice_exchange.protocol.api_operator import (
 )
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.base import Put, Store
+from lattice_exchange.store.batching import Batcher
 
 OPERATOR_IDENTITY = Identity(role="operator", party_id="operator")
 
@@ -83,7 +83,7 @@ class Directory:
         self._party_ids_by_key_hash: dict[str, str] = {}
         self._change_versions: dict[str | None, int] = {}  # By party ID; None for the settings.
         self._shared_read = CoalescedCall(self._read_log)
-        self._append_lock = asyncio.Lock()
+        self._batcher = Batcher(self._append_batch, max_batch_size=256)
         self.version = 0
         self.settings = MarketSettings()
 
@@ -229,23 +229,54 @@ class Directory:
     async def _append_entry(
         self, build_entry: Callable[[], _LogEntry], version: int | None = None
     ) -> None:
-        """Claim the next entry number, and rebuild the entry if another node claimed it first.
+        """Append the entry, which is built again whenever another one precedes it.
 
         The entry is refused if its target has changed since `version`, the directory's version
         when the operator decided. A delayed request therefore cannot undo a later one.
         """
-        # Without a majority, all callers fail here together instead of one by one under the lock.
+
+        def build_unless_changed() -> _LogEntry:
+            entry = build_entry()
+            if version is not None and self._change_versions.get(entry.party_id, 0) > version:
+                message = f"{entry.action.target} has changed since directory_version={version}"
+                raise LatticeError(ErrorCode.VERSION_CONFLICT, message)
+            return entry
+
+        if (refusal := await self._batcher.submit(build_unless_changed)) is not None:
+            raise refusal
+
+    async def _append_batch(
+        self, builders: list[Callable[[], _LogEntry]]
+    ) -> list[LatticeError | None]:
+        """Store the entries in few writes, and return the refusal, if any, of each builder."""
+        outcomes: dict[int, LatticeError | None] = {}
         await self.refresh()
-        async with self._append_lock:
-            is_stored = False
-            while not is_stored:
-                key, entry = _build_log_key(self.version + 1), build_entry()
-                if version is not None and self._change_versions.get(entry.party_id, 0) > version:
-                    message = f"{entry.action.target} has changed since directory_version={version}"
-                    raise LatticeError(ErrorCode.VERSION_CONFLICT, message)
-                puts = [Put(key, msgspec.msgpack.encode(entry)), _build_history_put(entry.action)]
-                is_stored = bool(await self._store.write(puts, expected_revisions={key: None}))
-                await self.refresh()
+        while len(outcomes) < len(builders):
+            # An entry depends on its target's state, so one write holds one entry for each target.
+            entries: dict[str | None, tuple[int, _LogEntry]] = {}
+            for index, build_entry in enumerate(builders):
+                if index not in outcomes:
+                    try:
+                        entry = build_entry()
+                        entries.setdefault(entry.party_id, (index, entry))
+                    except LatticeError as refusal:
+                        outcomes[index] = refusal
+            if entries and await self._write_entries([entry for _, entry in entries.values()]):
+                outcomes |= {index: None for index, _ in entries.values()}
+        return [outcomes[index] for index in range(len(builders))]
+
+    async def _write_entries(self, entries: list[_LogEntry]) -> bool:
+        """Claim the next entry numbers and refresh. Return False if another node has them."""
+        first_number = self.version + 1
+        puts = [_build_history_put(entry.action) for entry in entries] + [
+            Put(_build_log_key(number), msgspec.msgpack.encode(entry))
+            for number, entry in enumerate(entries, first_number)
+        ]
+        revision = await self._store.write(
+            puts, expected_revisions={_build_log_key(first_number): None}
+        )
+        await self.refresh()
+        return revision is not None
 
     async def _read_log(self) -> None:
         async for document in self._store.iterate(_LOG_PREFIX, after=_build_log_key(self.version)):

@@ -1,6 +1,7 @@
 """Two nodes' directories on one store."""
 
 import asyncio
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -68,6 +69,29 @@ def test_delayed_change_cannot_undo_a_later_one_of_the_same_target(run_scenario)
         assert second.settings.settlement_paused
 
     run_scenario(apply_late)
+
+
+def test_backlog_of_admissions_shares_writes_and_keeps_each_partys_order(run_scenario):
+    async def admit_concurrently(store, first, second):
+        await first.admit_party(AdmissionRequest("b", "buyer"))
+        store.write = AsyncMock(wraps=store.write)
+
+        *admissions, _, _, refusal = await asyncio.gather(
+            *[first.admit_party(AdmissionRequest(f"b{index}", "buyer")) for index in range(200)],
+            first.update_party("b", PartyUpdate(status="revoked")),
+            first.update_party("b", PartyUpdate(paused=True)),
+            first.update_party("b", PartyUpdate(status="active")),
+            return_exceptions=True,
+        )
+
+        assert store.write.await_count == 2
+        assert refusal.code == "invalid_request"
+        for admission in admissions:
+            identity = await second.authenticate(admission.api_key)
+            assert identity.party_id == admission.party.party_id
+        assert (second.get_party("b").status, second.get_party("b").paused) == ("revoked", True)
+
+    run_scenario(admit_concurrently)
 
 
 def test_concurrent_updates_on_two_nodes_both_apply_and_are_logged(run_scenario):
