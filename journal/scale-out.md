@@ -52,3 +52,40 @@ errors below 1 is negative, so a jittered copy (0.11) could never be significant
 - **Covariances are not always new evidence.** A test with independent one-hot tables produced 2 false
   pairs of 435, since there the covariance is a function of the mean. Covariances now confirm only a
   ratio under 0.25 instead of 0.5. No detection in the benchmark's `teacher` and `dermatology` rows was lost.
+
+## The cluster runs
+
+Commit `197a290`, on the machines of `docs/scaling.md`.
+
+**Routing.** A client moves to a task's next node when it has a number of requests outstanding at one.
+One run each, in this order, each with new tasks:
+
+| Outstanding requests | Offered 5.1 million: served; p99 | Offered 8.3 million: served | Worker ms a quote |
+| ---: | --- | --- | --- |
+| 2 | 4,948,000; 3.6 s | 6,013,000 | 146; 146 |
+| 6, kept | 5,028,000; 1.9 s | 6,583,000 | 132; 133 |
+
+The first run had two further periods between these: 3.8 million at a p99 of 1.2 s, and 6.4 million,
+of which it served 6.0. One driver of the second began 5 s late in its first period.
+
+**The reference decides the ratio.** The same 20,600 a core is 91%, 73% or 64% of three references. An
+earlier run on each of the two 400-seller machines, with five periods, gave 21,400 and 18,500 a core at
+26,000; the documented ones are the higher runs, whose periods match the cluster's.
+
+**A false alarm.** The first run reported 15 unknown commitments. The evidence log showed 7 sellers that
+were reissued twice, one of them popular, and a driver reads the catalogue only after its own reissues, so
+it misses the commitment in between. The 15 were not matched one by one. The driver now reissues sellers
+in turns, and no later run reported one.
+
+**Wrong guess: the store would limit quotes at 37 nodes.** Its primary was 71 to 75% busy at every load
+from 3.8 to 8.3 million, because each node batches whatever waits behind its previous call.
+
+## Reconnection storms
+
+Going from 4 nodes to 2 restarted all sellers at once, and the market never came back: 374 of 4,000 were
+connected after 80 s. The accept queue was full at 4,096, and took longer to drain than a seller's 5 s
+open timeout, so nearly every handshake was spent on a connection that had been abandoned. With the queue
+limited to 128, all 4,000 were back 88 s after a restart of both nodes.
+
+One node then reached 3,380 sellers in two minutes. Restarted with 2 s heartbeats, it did worse: the
+sellers' greetings exhausted the store's connection pool, and connections kept being dropped.
