@@ -70,6 +70,18 @@ def test_metrics_match_scikit_learn_with_an_absent_class(metric):
     assert Scorer.from_sorted_labels(labels, metric).score(likelihoods) == pytest.approx(expected)
 
 
+@pytest.mark.parametrize("metric", ["accuracy", "balanced_accuracy", "auroc"])
+@pytest.mark.parametrize("level_count", [1, 3], ids=["constant", "some_ties"])
+def test_metrics_break_ties_as_scikit_learn_does(metric, level_count):
+    rng = np.random.default_rng(0)
+    labels = np.sort(rng.integers(4, size=500))
+    likelihoods = 2.0 ** rng.integers(level_count, size=(4, 500))
+    probabilities = (likelihoods / likelihoods.sum(axis=0)).T
+    expected = score_probabilities(probabilities, np.arange(4), labels).get_score(metric)
+
+    assert Scorer.from_sorted_labels(labels, metric).score(likelihoods) == pytest.approx(expected)
+
+
 @pytest.mark.parametrize("hidden_units", [0, 6])
 def test_gradient_matches_finite_differences(hidden_units):
     features, labels = draw_rows(20, 3, 1)

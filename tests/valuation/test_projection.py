@@ -26,3 +26,12 @@ def test_the_signal_is_the_label_variance_that_dropped_columns_explain(separatio
 
     assert signal == pytest.approx(expected_signal, abs=2)
     assert (np.exp(log_ratio), dropped_share) == pytest.approx((4, 0.75), rel=0.03)
+
+
+@pytest.mark.parametrize("row_count", [54, 57, 60])
+def test_barely_more_rows_than_columns_show_little_signal_in_noise(row_count):
+    samples = np.split(np.arange(20 * row_count), 20)
+
+    signals = [describe_projection(NOISE[i], NOISE[i, :50], LABELS[i])[0] for i in samples]
+
+    assert np.abs(signals).max() < 12

@@ -59,9 +59,14 @@ class Scorer:
         return placements
 
     def find_correct_rows(self, likelihoods: FloatArray) -> BoolArray:
-        """Return whether each row's label has the largest likelihood."""
-        own = np.concatenate(
-            [likelihoods[label, rows] for label, rows in self.class_slices.items()]
+        """Return whether each row's label has the largest likelihood. The lowest class wins a tie.
+
+        Counting every tied class as correct would give a constant model a perfect score.
+        """
+        is_largest = likelihoods == likelihoods.max(axis=0)
+        # `argmax` along the leading axis is several times slower, and ties are rare.
+        if np.count_nonzero(is_largest) != len(self.labels):
+            return np.asarray(likelihoods.argmax(axis=0) == self.labels)
+        return np.concatenate(
+            [is_largest[label, rows] for label, rows in self.class_slices.items()]
         )
-        is_correct: BoolArray = own >= likelihoods.max(axis=0)
-        return is_correct

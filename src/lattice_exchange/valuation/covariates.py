@@ -45,8 +45,9 @@ def estimate_logit_noise(task: PreparedTask, mix: Mix) -> float:
 
 def compute_noise_margin(scorer: Scorer, logits: FloatArray, noise_scale: float) -> float:
     """Return the expected change in accuracy from adding Gumbel noise to `logits`."""
-    own = compute_softmax(logits / noise_scale)[scorer.labels, np.arange(len(scorer.labels))]
-    changes = own - scorer.find_correct_rows(logits)
+    rows = np.arange(len(scorer.labels))
+    label_probabilities = compute_softmax(logits / noise_scale)[scorer.labels, rows]
+    changes = label_probabilities - scorer.find_correct_rows(logits)
     return compress_points(100 * float(changes @ scorer.row_weights))
 
 
@@ -56,15 +57,16 @@ def describe_agreement(
     """Return how often each of `models` contradicts the consensus, and how overconfident it is."""
     choices, rows = consensus.argmax(axis=0), np.arange(len(scorer.labels))
     is_correct = choices == scorer.labels
-    own = consensus[scorer.labels, rows]
+    label_probabilities = consensus[scorer.labels, rows]
+    soft_margin = 100 * float((label_probabilities - is_correct) @ scorer.row_weights)
     covariates = {
-        "soft_margin": compress_points(100 * float((own - is_correct) @ scorer.row_weights)),
-        "ambiguity": float((own * (1 - own)) @ scorer.row_weights),
+        "soft_margin": compress_points(soft_margin),
+        "ambiguity": float((label_probabilities * (1 - label_probabilities)) @ scorer.row_weights),
     }
     for name, probabilities in models.items():
         confidences = probabilities.max(axis=0)
         disagreement = np.mean(probabilities[choices, rows] < confidences)
-        accuracy = np.mean(probabilities[scorer.labels, rows] >= confidences)
+        accuracy = np.mean(scorer.find_correct_rows(probabilities))
         covariates[f"{name}_disagreement"] = math.log(disagreement + 0.01)
         covariates[f"{name}_overconfidence"] = float(confidences.mean() - accuracy)
     return covariates

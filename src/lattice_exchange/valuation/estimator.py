@@ -3,7 +3,7 @@
 1. The evidence yields several classifiers: surrogates from the sketches, and the pilots.
 2. Their consensus predicts, row by row, the class that the really trained model will choose. Its
    score is the anchor. For logistic regression the surrogate, adjusted by the pilots, is.
-3. A scaling law, fitted to the pilots' checkpoints on this task, projects to the audited size.
+3. A scaling law, fitted to the pilots' checkpoints on this task, projects to the sketches' size.
 4. A calibrated regression turns the projection, the Wasserstein distance and the classifiers'
    disagreement into a correction of the anchor and an interval.
 """
@@ -220,9 +220,9 @@ def estimate_gain(
 
 def _spread_correction(row_values: FloatArray, scorer: Scorer, correction: float) -> FloatArray:
     """Move each row towards 1, or towards 0, so that the score changes by `correction` points."""
-    room = 1 - row_values if correction > 0 else row_values
-    share = np.clip(correction / 100 / max(float(room @ scorer.row_weights), 1e-6), -1, 1)
-    return np.asarray(row_values + share * room, dtype=np.float16)
+    max_changes = 1 - row_values if correction > 0 else row_values
+    share = np.clip(correction / 100 / max(float(max_changes @ scorer.row_weights), 1e-6), -1, 1)
+    return np.asarray(row_values + share * max_changes, dtype=np.float16)
 
 
 def gather_evidence(
@@ -268,7 +268,10 @@ def compute_consensus(evidence: Evidence, calibration: Calibration) -> FloatArra
 def build_anchor(
     scorer: Scorer, evidence: Evidence, consensus: FloatArray, baseline_score: float
 ) -> Anchor:
-    """Score every classifier, fit the scaling law, and collect the covariates."""
+    """Score every classifier and collect the covariates, in the order that `Calibration` expects.
+
+    `law_projection` omits the joint pilots here. `estimate_gain` replaces it.
+    """
     predictions = evidence.predictions
     row_values = scorer.score_rows(consensus)
     score = 100 * float(row_values @ scorer.row_weights)

@@ -7,6 +7,7 @@ from typing import Self
 import numpy as np
 
 from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.valuation.profile import SellerProfile
 
 # The buyer's shares of the loss among which `optimized` weighting chooses, besides the pooled one.
@@ -24,8 +25,14 @@ class Mix:
 
     @classmethod
     def from_profiles(cls, profiles: Iterable[SellerProfile], buyer_row_count: int) -> Self:
-        """Build the pooled mix, in which all rows count equally."""
+        """Build the pooled mix, in which all rows count equally.
+
+        Raises:
+            LatticeError: `invalid_request` if `profiles` is empty.
+        """
         ordered = tuple(sorted(profiles, key=lambda profile: profile.seller_id))
+        if not ordered:
+            raise LatticeError(ErrorCode.INVALID_REQUEST, "a mix must have at least 1 seller")
         return cls(ordered, (1.0,) * len(ordered), buyer_row_count)
 
     @property

@@ -1,7 +1,7 @@
 """Everything known about one commitment, in the form that valuations read."""
 
 import hashlib
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from typing import Self
 
@@ -56,7 +56,8 @@ class SellerProfile:
     """One commitment's evidence. It depends on other sellers only through the market prior.
 
     Attributes:
-        evidence_id: Changes whenever any other field does.
+        evidence_id: A cache key for the commitment, its denoised moments, the prior's noise and its
+            pilots. It does not cover `listing_sequence`.
         row_count: The audited size.
         fingerprint: The moments before shrinkage, for clone detection.
         is_reference_copy: Whether the table was made from the public reference set.
@@ -110,13 +111,11 @@ def build_seller_profile(
         key=lambda result: (result.checkpoints[-1].effective_size, result.pilot_id),
     )
     curves = {bool(r.architecture.hidden_units): PilotCurve.from_result(r) for r in solo_results}
-    digest = hashlib.sha256(moments.means.tobytes())
-    digest.update(repr([(c.pilot_id, c.effective_sizes) for c in curves.values()]).encode())
     return SellerProfile(
         seller_id=seller_id,
         commitment_id=commitment_id,
         listing_sequence=listing_sequence,
-        evidence_id=f"{commitment_id}-{digest.hexdigest()[:16]}",
+        evidence_id=f"{commitment_id}-{_hash_evidence(moments, prior, curves.values())}",
         row_count=sketch.credited_row_count,
         moments=moments,
         fingerprint=fingerprint,
@@ -135,6 +134,13 @@ def build_seller_profile(
         logistic_pilot=curves.get(False),
         mlp_pilot=curves.get(True),
     )
+
+
+def _hash_evidence(moments: ClassMoments, prior: MarketPrior, curves: Iterable[PilotCurve]) -> str:
+    digest = hashlib.sha256(moments.means.tobytes())
+    digest.update(moments.covariances.tobytes())
+    digest.update(repr((prior.noise, [(c.pilot_id, c.effective_sizes) for c in curves])).encode())
+    return digest.hexdigest()[:16]
 
 
 def _measure_operator_gains(

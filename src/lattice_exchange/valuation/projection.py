@@ -39,6 +39,8 @@ def describe_projection(features: FloatArray, inputs: FloatArray, labels: IntArr
     targets -= targets.mean(axis=0)
     both = np.hstack([kept, _build_basis(dropped)])
     signal = _compute_unexplained_share(kept, targets) - _compute_unexplained_share(both, targets)
+    # The variance of the estimate grows as the inverse square of the residual degrees of freedom.
+    signal *= min(len(rows) / max(kept.shape[1], 1) - 1, 1) ** 2
     return np.array([100 * signal, math.log(features.shape[1] / inputs.shape[1]), dropped_share])
 
 

@@ -72,6 +72,6 @@ def fit_scaling_law(
 
 def fit_deficit(scores: Sequence[float]) -> float:
     """Fit the law to the `scores` of checkpoints at doubling sizes, by least squares."""
-    shortfalls = 2.0 ** (EXPONENT * np.arange(len(scores))[::-1])
-    centered = shortfalls - shortfalls.mean()
+    deficit_factors = 2.0 ** (EXPONENT * np.arange(len(scores))[::-1])
+    centered = deficit_factors - deficit_factors.mean()
     return float(-(centered @ scores) / (centered @ centered))

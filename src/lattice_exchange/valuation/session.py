@@ -117,8 +117,8 @@ class TaskSession:
         seller_shares = [pooled.row_counts]
         if len(pooled.profiles) > 1:
             gains = np.array([self.get_proxy_gain(profile) for profile in pooled.profiles])
-            merits = np.exp((gains - gains.max()) / _WEIGHT_TEMPERATURE) + 1e-3
-            seller_shares.append(np.sqrt(pooled.row_counts) * merits)
+            gain_weights = np.exp((gains - gains.max()) / _WEIGHT_TEMPERATURE) + 1e-3
+            seller_shares.append(np.sqrt(pooled.row_counts) * gain_weights)
         pooled_share = 1 - float(pooled.loss_shares.sum())
         buyer_shares = [pooled_share, *(share for share in BUYER_SHARES if share > pooled_share)]
         return [

@@ -5,6 +5,7 @@ whatever the dimension. Stein's lemma turns the same quadrature into the gradien
 """
 
 import functools
+from collections.abc import Callable
 from dataclasses import dataclass
 
 import numpy as np
@@ -108,11 +109,30 @@ def train_surrogate(
             hessian,
         )
 
-    weights: FloatArray = (initial_weights - initial_weights.mean(axis=0)).astype(np.float32)
+    row_counts = np.bincount(rows.labels, minlength=len(initial_weights))
+    class_counts = moments.counts + row_weight * row_counts
+    return _minimize_objective(
+        compute_objective,
+        (initial_weights - initial_weights.mean(axis=0)).astype(np.float32),
+        feature_basis=eigh(penalty, _compute_second_moment(moments), check_finite=False),
+        damping=np.diag(_DAMPING * (class_counts + 1) / total_count).astype(np.float32),
+    )
+
+
+def _minimize_objective(
+    compute_objective: Callable[[FloatArray], tuple[float, FloatArray, FloatArray]],
+    weights: FloatArray,
+    *,
+    feature_basis: Eigenbasis,
+    damping: FloatArray,
+) -> FloatArray:
+    """Run L-BFGS from `weights`, keeping their mean over the classes at zero.
+
+    Args:
+        compute_objective: Returns the loss, its gradient, and its Hessian in the logits.
+        damping: Added to that Hessian, which is singular.
+    """
     loss, gradient, hessian = compute_objective(weights)
-    feature_basis = eigh(penalty, _compute_second_moment(moments), check_finite=False)
-    class_counts = moments.counts + row_weight * np.bincount(rows.labels, minlength=len(weights))
-    damping = np.diag(_DAMPING * (class_counts + 1) / total_count).astype(np.float32)
     history: list[tuple[FloatArray, FloatArray]] = []
     for _ in range(_MAX_ITERATION_COUNT):
         step = -_apply_inverse_hessian(
