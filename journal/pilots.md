@@ -96,5 +96,20 @@ With warm starts, the logistic pilot agrees with real training on more rows than
 (93% against 90%). Adding the difference between a pilot and its seller's surrogate to the mix's weights
 still failed: 1.20 became 1.07 at a quarter of it and 3.13 at all of it, because the buyer's rows no
 longer corrected what the sellers lack. Moving the Gaussians' loss by that difference, and solving again,
-is bounded and lets them: 0.99 at 0.4 of it, and 1.25 at all of it with rare classes shrunk. The kept
-factor is 0.55.
+is bounded and lets them: 0.99 at 0.4 of it, and 1.25 at all of it with rare classes shrunk. A factor of 0.55 was
+shipped first.
+
+The report's Fashion market then got worse than version 2 (1.11 against 0.77), all of it in pairs with a
+mislabelling seller. Clipping makes a pilot overconfident, which is harmless alone and lets that seller
+outvote the others in a mix. On calibration markets:
+
+| Adjustment | Real, single | Real, mixes | Synthetic, single | Synthetic, mixes |
+| --- | --- | --- | --- | --- |
+| None | 0.90 | 0.74 | 1.12 | 0.99 |
+| 0.55 of the difference | 0.93 | 1.01 | 0.91 | 1.07 |
+| That, shrunk for mixes | 0.93 | 0.74 | 0.91 | 0.96 |
+| That, at an equal variance of the logits instead | 0.82 | 0.76 | 0.81 | 0.91 |
+| Both, with a factor of 0.7 (kept) | 0.82 | 0.73 | 0.79 | 0.88 |
+
+The `imaging` results had been seen once by then. The change affects only logistic tasks, and was chosen
+on the markets above.

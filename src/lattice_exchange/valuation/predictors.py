@@ -12,16 +12,16 @@ from lattice_exchange.valuation.gaussian import compute_class_log_densities
 from lattice_exchange.valuation.mix import Mix
 from lattice_exchange.valuation.moments import ClassMoments, pool_moments
 from lattice_exchange.valuation.pilots import CHECKPOINT_COUNT
-from lattice_exchange.valuation.profile import PilotCurve
+from lattice_exchange.valuation.profile import PilotCurve, SellerProfile
 from lattice_exchange.valuation.surrogate import compute_gaussian_loss, train_surrogate
 from lattice_exchange.valuation.task import PreparedTask
 
 # Further sellers of a mix barely change the mixture of its pilots.
 MAX_PILOT_COUNT = 6
 _PROBABILITY_FLOOR = 1e-6
-# A logistic pilot and the surrogate have errors of similar size, so their midpoint beats both. A
-# class with this many rows gets half of that correction, because its pilot weights are noisy.
-_OFFSET_FACTOR = 0.55
+# A logistic pilot and the surrogate have errors of similar size, so a point between them beats
+# both. A class with this many rows gets half of that correction, because its weights are noisy.
+_OFFSET_FACTOR = 0.7
 _OFFSET_ROW_COUNT = 300
 
 
@@ -87,15 +87,31 @@ def fit_surrogate(task: PreparedTask, mix: Mix) -> Surrogate:
 def _average_pilot_offsets(mix: Mix, moments: ClassMoments) -> FloatArray:
     """Return how far the sellers' logistic pilots are from their surrogates, after shrinkage."""
     offsets = np.zeros_like(mix.profiles[0].linear_weights)
+    # A mix's optimum differs from each member's, so their offsets say less about it.
+    factor = _OFFSET_FACTOR * np.linalg.norm(mix.seller_masses) / mix.seller_masses.sum()
     for profile, row_weight in zip(mix.profiles, mix.row_weights, strict=True):
         if (pilot := profile.logistic_pilot) is None:
             continue
         counts = profile.moments.counts
-        difference = pilot.parameters[-1].reshape(-1, len(counts)).T - profile.linear_weights
         shares = counts * row_weight / np.maximum(moments.counts, 1e-9)
-        factors = _OFFSET_FACTOR * shares * counts / (counts + _OFFSET_ROW_COUNT)
-        offsets += factors[:, None] * (difference - profile.moments.shares @ difference)
+        class_factors = factor * shares * counts / (counts + _OFFSET_ROW_COUNT)
+        offsets += class_factors[:, None] * _compute_pilot_offset(profile, pilot)
     return offsets
+
+
+def _compute_pilot_offset(profile: SellerProfile, pilot: PilotCurve) -> FloatArray:
+    """Return the pilot's weights minus the surrogate's, at an equal variance of the logits.
+
+    Clipping makes a pilot overconfident, most of all on wrong labels, which is no evidence about
+    the real optimum.
+    """
+    shares, (_, covariance) = profile.moments.shares, profile.moments.compute_total_moments()
+    pair = np.stack([pilot.parameters[-1].reshape(-1, len(shares)).T, profile.linear_weights])
+    pair -= (shares @ pair)[:, None]
+    slopes = pair[:, :, :-1]
+    pilot_variance, surrogate_variance = np.vecdot(slopes @ covariance, slopes) @ shares
+    offset: FloatArray = pair[0] * math.sqrt(surrogate_variance / max(pilot_variance, 1e-9))
+    return offset - pair[1]
 
 
 def compute_predictions(
