@@ -58,6 +58,27 @@ from a single seller, and with two sellers in the market nothing was sold. In th
 tests use, each seller also holds the buyer's site: a single seller gains 18 to 19 points and a pair
 30, for both models.
 
+## Input as users pass it
+
+About 100 forms of input and arguments went through the SDK, and 118 variants of two CSV files through
+the reader. Four were misread without a message: the same named columns in another order, a data
+frame of features with its numbered columns sorted as text, points as thousands separators between
+semicolons, and a NaN budget, which JSON encodes as null and so as no budget. `numpy.savetxt` labels,
+gzip and vectors in one cell were refused. Numbered columns are now sorted everywhere; other
+differing orders are refused, because nothing says which order is the encoder's. A schema has no
+column names, so two tables that share a wrong order still pass.
+
+Creating an MLP task 6,144 wide took 91 to 115 s when it trained three baselines. It now trains one,
+and two attempts to time that were stopped on a saturated machine.
+
+## The test suite on two cores
+
+One worker took 30 minutes and used 29 of the 60 CPU-minutes. Three workers with the slowest files
+first were worse: 18% of the tests in 18 minutes, and a store timeout. An idle cluster with three
+replicas uses 63% of a core, so overlapping fault tests lengthen each other and then use more CPU.
+With Linux autogrouping, each cluster process also gets as large a share as all of pytest. Kept: two
+workers, one of which runs every test that starts MongoDB.
+
 ## The demo's ground truth
 
 With 8 BLAS threads on a saturated machine, the demo's logistic regression on 330,000 rows had used
