@@ -80,6 +80,9 @@ reservation is a separate document that is in no checkpoint, and the first updat
   limits are now 2,000 and 64.
 - A re-admitted seller's old key worked until the new token was redeemed. Worse, `join` sent the same
   key again, so a stolen key was never replaced.
+- With 4,000 sellers on two nodes, a mass reconnection never ended: the accept queue of 4,096 held
+  only connections that were past the seller's 5 s timeout, and 374 sellers were back after 100 s. With
+  a queue of 128 all returned. A seller also reset its backoff after such a timeout.
 - Sellers could read the operator's note on a failed audit.
 - A purchase's training job was run without being submitted, so it got no input map and no warm start.
 

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import logging
+import math
 import os
 import random
 import signal
@@ -70,6 +71,7 @@ class SellerNode:
         self.training = TrainingService(state, self.replicator, self._request_worker)
         self._changes = ChangeSignal()
         self._channel: Channel | None = None
+        self._session_start_time = math.inf
 
     async def run(self) -> None:
         """Serve until cancelled."""
@@ -122,12 +124,13 @@ class SellerNode:
         urls = random.sample(self.config.gateway_urls, len(self.config.gateway_urls))
         delay_seconds = _MIN_RETRY_SECONDS
         for url in itertools.cycle(urls):
-            start_time = time.monotonic()
+            self._session_start_time = math.inf
             try:
                 await self._run_connection(url)
             except* Exception as errors:
                 _log_failure(f"connection to {url}", errors.exceptions[0])
-            if time.monotonic() - start_time > _MAX_RECONNECT_SECONDS:
+            # An attempt that timed out also took long, and must not reset the delay.
+            if time.monotonic() - self._session_start_time > _MAX_RECONNECT_SECONDS:
                 delay_seconds = _MIN_RETRY_SECONDS
             await asyncio.sleep(random.uniform(0.5, 1) * delay_seconds / len(urls))
             delay_seconds = min(_MAX_RECONNECT_SECONDS, delay_seconds * 2 ** (1 / len(urls)))
@@ -158,7 +161,7 @@ class SellerNode:
         self.replicator.recover_spending(welcome.checkpoint)
         await self.listing.reconcile_listing(welcome.commitment_id, channel)
         is_recovered.set()
-        self._channel = channel
+        self._channel, self._session_start_time = channel, time.monotonic()
         try:
             await self._send_heartbeats(channel, welcome.heartbeat_interval_seconds)
         finally:

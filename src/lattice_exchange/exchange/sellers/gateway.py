@@ -45,7 +45,9 @@ _JOIN_TIMEOUT_SECONDS = 30.0
 _DISCONNECT_SILENCE_SECONDS = 60.0
 # Longer than an election of the store, and well below the default audit timeout.
 _MAX_ISOLATION_SECONDS = 10.0
-_LISTEN_BACKLOG = 4_096
+# A queued connection must be accepted within the seller's open timeout. With a longer queue, a mass
+# reconnection fills it with abandoned connections and never ends.
+_LISTEN_BACKLOG = 128
 _REFUSAL_CODES = {
     ErrorCode.INVALID_REQUEST: RefusalCode.INVALID_REQUEST,
     ErrorCode.UNAUTHENTICATED: RefusalCode.UNAUTHENTICATED,
