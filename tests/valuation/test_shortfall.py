@@ -18,14 +18,20 @@ def build_threshold_pilot(threshold, effective_size):
 
 @pytest.mark.parametrize(
     ("lost_points", "size_ratio", "row_count", "expected"),
-    [(3, 2, 4000, True), (3, 8, 4000, False), (5, 8, 4000, True), (5, 8, 200, False)],
+    [
+        (3, 2, 4000, True),
+        (3, 8, 4000, False),
+        (5, 8, 4000, True),
+        (5, 8, 200, False),
+        (20, 32, 4000, False),
+    ],
 )
 def test_the_allowed_loss_grows_with_a_smaller_pilot_and_fewer_rows(
     lost_points, size_ratio, row_count, expected
 ):
     inputs = np.linspace(-50, 50, row_count, dtype=np.float32)[:, None]
     scorer = Scorer.from_sorted_labels((inputs[:, 0] > 0).astype(int), "accuracy")
-    audit, solo = build_threshold_pilot(lost_points, 1.0), build_threshold_pilot(0, size_ratio)
+    audit, solo = build_threshold_pilot(lost_points, 64 / size_ratio), build_threshold_pilot(0, 64)
 
     assert has_shortfall(scorer, inputs, audit, solo) == expected
 

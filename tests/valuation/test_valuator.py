@@ -246,6 +246,15 @@ def test_a_pilot_from_a_table_with_other_class_shares_is_not_priced(market):
     assert discounted.priced_gain < honest.priced_gain - 1
 
 
+@pytest.mark.parametrize("panel_ids", [("flipped",), ("low_classes", "low_classes", "good")])
+def test_errors_of_the_panel_are_not_a_defect_of_the_validation_set(market, panel_ids):
+    summary = dataclasses.replace(market.summary, panel_ids={"logistic_regression": panel_ids})
+
+    valuation = value_crafted_task(dataclasses.replace(market, summary=summary), *VALIDATION)
+
+    assert valuation.validation_defect is None
+
+
 def test_a_subgroup_of_copies_is_withheld_even_with_one_distant_row(market):
     copies = VALIDATION[0][:1] + np.random.default_rng(0).normal(0, 0.1, (200, 32))
     copies[0] += 50

@@ -7,6 +7,7 @@ is too coarse for an honest buyer's price, so it applies in full only if the val
 check, and less a margin otherwise. journal/pricing.md compares the alternatives.
 """
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -14,6 +15,7 @@ import numpy as np
 from lattice_exchange.protocol.arrays import BoolArray, FloatArray, IntArray
 from lattice_exchange.protocol.specs import Metric, ValidationDefect
 from lattice_exchange.valuation.market import Market
+from lattice_exchange.valuation.profile import SellerProfile
 from lattice_exchange.valuation.repeated_rows import find_repeated_rows
 from lattice_exchange.valuation.session import EstimatedMix, TaskSession
 
@@ -66,7 +68,7 @@ def get_consensus_labels(session: TaskSession, market: Market) -> ConsensusLabel
     def compute_labels() -> ConsensusLabels:
         members = [votes / votes.sum(axis=0) for votes in map(session.panel.get_votes, panel)]
         probabilities = np.mean([*members, task.reference_probabilities], axis=0)
-        defect = _find_defect(session, probabilities, has_majority=len(members) > 1)
+        defect = _find_defect(session, probabilities, panel)
         if defect is not None and members:
             probabilities = np.mean(members, axis=0)
         public_accuracy = max(
@@ -102,15 +104,20 @@ def _compute_expected_accuracy(probabilities: FloatArray, choices: IntArray) -> 
 
 
 def _find_defect(
-    session: TaskSession, probabilities: FloatArray, *, has_majority: bool
+    session: TaskSession, probabilities: FloatArray, panel: Sequence[SellerProfile]
 ) -> ValidationDefect | None:
     task, is_distinct = session.task, ~get_repeated_rows(session)
     if np.count_nonzero(is_distinct) < max(_MIN_ROW_COUNT, len(is_distinct) / 2):
         return "few_rows"
+    if len(panel) < 2:
+        return None  # One seller's errors cannot be told from the buyer's.
     choices, confidences = probabilities.argmax(axis=0), probabilities.max(axis=0)
     is_confident = confidences >= np.quantile(confidences, 1 - _CONFIDENT_SHARE)
-    error = np.mean((choices != task.scorer.labels)[is_confident])
+    # A label of a class that half of the panel lacks says nothing about the buyer.
+    is_known_class = np.mean([profile.moments.counts > 0 for profile in panel], axis=0) > 0.5
+    labels = task.scorer.labels
+    error = np.mean(((choices != labels) & is_known_class[labels])[is_confident])
     if error > _MAX_ERROR_RATIO * (1 - confidences[is_confident].mean()) + _MAX_EXCESS_ERROR:
         return "noisy_labels"
     disputed_share = np.mean(choices != task.reference_probabilities.argmax(axis=0))
-    return "easy_rows" if has_majority and disputed_share < _MIN_DISPUTED_SHARE else None
+    return "easy_rows" if disputed_share < _MIN_DISPUTED_SHARE else None

@@ -36,6 +36,10 @@ def has_shortfall(
         inputs: The rows of `scorer`, without a bias column.
     """
 
+    audit_size = audit.checkpoints[-1].effective_size
+    if audit_size < _MIN_ROWS_PER_PARAMETER * audit.architecture.parameter_count:
+        return False  # A repeated attempt has less budget than `is_informative` was asked about.
+
     def score_rows(result: PilotResult) -> FloatArray:
         parameters = decode_parameters(result.checkpoints[-1].parameters)
         logits = compute_logits(parameters, result.architecture, inputs)
@@ -44,6 +48,6 @@ def has_shortfall(
     losses = score_rows(solo) - score_rows(audit)
     shortfall = float(losses @ scorer.row_weights)
     standard_error = float(np.linalg.norm((losses - shortfall) * scorer.row_weights))
-    size_ratio = solo.checkpoints[-1].effective_size / audit.checkpoints[-1].effective_size
+    size_ratio = solo.checkpoints[-1].effective_size / audit_size
     allowance = _MAX_POINTS_PER_HALVING * max(math.log2(size_ratio), 1.0)
     return shortfall > allowance + _STANDARD_ERROR_COUNT * standard_error

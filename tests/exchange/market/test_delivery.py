@@ -393,6 +393,26 @@ async def test_outcome_audit_passes_a_consistent_seller_and_is_reused(market):
     assert audited_ids == {payment.payment_id for payment in payments[:2]}
 
 
+@run_with_market(outcome_audit_share=1.0)
+async def test_truncated_outcome_pilot_leaves_no_mark_and_is_not_reused(market):
+    seller, task_id = await market.add_listed_seller(), await create_task(market)
+    seller.logistic_step = step = 30 * build_step(market)
+    await wait_for_solo_pilots(market, seller)
+
+    async def refuse_late_rounds(request):
+        is_late = request.round_index >= 5
+        return messages.Refusal(messages.RefusalCode.BUDGET_EXCEEDED) if is_late else None
+
+    seller.logistic_step, seller.overrides[messages.TrainingRound] = -step, refuse_late_rounds
+    truncated = await market.pay([seller], task_id=task_id, **RELIES_ON_PILOTS)
+    seller.logistic_step, seller.overrides = step, {}
+    repeated = await market.pay([seller], task_id=task_id, **RELIES_ON_PILOTS)
+
+    assert (truncated.status, repeated.status) == ("voided", "settled")
+    assert len(seller.opened_sessions) == 4
+    assert await reports.count_failures(market.nodes[0].store, seller.seller_id) == 0
+
+
 @pytest.mark.parametrize(
     ("fault", "expected_failure_count", "expected_state"),
     [("both_tasks", 1, "delisted"), ("buyer_task", 0, "listed"), ("refusal", 0, "listed")],

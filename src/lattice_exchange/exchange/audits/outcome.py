@@ -29,7 +29,7 @@ from lattice_exchange.valuation.pilot_planning import (
     get_pilot_width,
     plan_outcome_pilot,
 )
-from lattice_exchange.valuation.pilots import PilotPlan, PilotResult
+from lattice_exchange.valuation.pilots import CHECKPOINT_COUNT, PilotPlan, PilotResult
 from lattice_exchange.valuation.shortfall import has_shortfall, is_informative
 
 OUTCOME_AUDIT_FAILED_REASON = "outcome_audit_failed"
@@ -96,7 +96,7 @@ class OutcomeAuditor:
         if not (node.evidence.has_outcome_pilot(line.commitment_id) or is_informative(plan)):
             return _Verdict.PASSED
         verdict = _Verdict.ABSENT
-        if (result := await self._run_pilot(plan)) is not None and result.checkpoints:
+        if (result := await self._run_pilot(plan)) is not None:
             context_file = await node.market_cache.get_context_file()
             task_file = await node.tasks.get_task_file(quote.buyer_id, quote.task_id)
             verdict = await node.workers.run(_compare_pilots, context_file, task_file, result, solo)
@@ -116,13 +116,23 @@ class OutcomeAuditor:
         return max(results, key=lambda x: x.checkpoints[-1].effective_size, default=None)
 
     async def _run_pilot(self, plan: PilotPlan) -> PilotResult | None:
-        """Return the stored result or a new one; None if the seller has used up its attempts."""
-        if (attempt := choose_attempt(self._node, plan)) is None:
-            return None
-        if self._node.evidence.get_pilot_entry(attempt.pilot_id) is None:
-            await self._runner.run_job(await self._runner.submit_job(PilotJob("outcome", attempt)))
-        (result,) = await self._node.evidence.get_pilot_results([attempt.pilot_id])
-        return result
+        """Return a stored or new pilot that ran to its end; None if the seller finishes none.
+
+        An outage can end a pilot early. Its under-trained model is no evidence against the seller.
+        """
+        truncated_ids: set[str] = set()
+        while (attempt := choose_attempt(self._node, plan, truncated_ids)) is not None:
+            is_new = self._node.evidence.get_pilot_entry(attempt.pilot_id) is None
+            if is_new:
+                job = await self._runner.submit_job(PilotJob("outcome", attempt))
+                await self._runner.run_job(job)
+            (result,) = await self._node.evidence.get_pilot_results([attempt.pilot_id])
+            if len(result.checkpoints) == CHECKPOINT_COUNT:
+                return result
+            if is_new:
+                break
+            truncated_ids.add(attempt.pilot_id)
+        return None
 
     async def _record_verdict(self, payment: Payment, line: QuoteLine, verdict: _Verdict) -> None:
         """Log the result. A buyer chose its task, so only the operator's task marks a seller."""

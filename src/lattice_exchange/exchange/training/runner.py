@@ -7,6 +7,7 @@ from its stored update at no further privacy cost.
 
 import asyncio
 import math
+from collections.abc import Container
 from functools import partial
 
 import msgspec
@@ -74,13 +75,17 @@ def build_candidate(
     return PilotCandidate(seller_id, original_id, row_count, rho, budget.order)
 
 
-def choose_attempt(node: NodeContext, plan: pilots.PilotPlan) -> pilots.PilotPlan | None:
-    """Give `plan` a new ID if earlier attempts were incomplete; None after too many of them."""
+def choose_attempt(
+    node: NodeContext, plan: pilots.PilotPlan, rejected_ids: Container[str] = ()
+) -> pilots.PilotPlan | None:
+    """Give `plan` a new ID if earlier attempts were incomplete or rejected; None after too many."""
     for attempt_index in range(_MAX_PILOT_ATTEMPT_COUNT):
         pilot_id = f"{plan.pilot_id}.{attempt_index}" if attempt_index else plan.pilot_id
         entry = node.evidence.get_pilot_entry(pilot_id)
         is_complete = entry is not None and len(entry.commitment_ids) == len(plan.participants)
-        if entry is None or (is_complete and entry.has_checkpoints):
+        if entry is None or (
+            is_complete and entry.has_checkpoints and pilot_id not in rejected_ids
+        ):
             return msgspec.structs.replace(plan, pilot_id=pilot_id)
     return None
 
