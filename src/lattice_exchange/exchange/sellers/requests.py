@@ -1,5 +1,7 @@
 """The exchange's answers to the requests of an authenticated seller."""
 
+import asyncio
+
 import msgspec
 
 from lattice_exchange.exchange.audits.challenges import refresh_overdue_flag
@@ -14,6 +16,10 @@ from lattice_exchange.ledger.types import EntryKind, build_seller_account_id
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.seller_channel import RefusedError
 
+# A mass reconnection must not exhaust the store's connection pool: a node that cannot write its
+# roster considers itself isolated, and disconnects all sellers again.
+_MAX_CONCURRENT_WELCOME_COUNT = 32
+
 
 class SellerRequestHandler:
     """Dispatches each request to the service that owns it."""
@@ -25,6 +31,7 @@ class SellerRequestHandler:
         self._credentials = credentials
         self._enrollments = EnrollmentService(node, auditor)
         self._schema_hash: str | None = None
+        self._welcome_slots = asyncio.Semaphore(_MAX_CONCURRENT_WELCOME_COUNT)
 
     async def handle_request(
         self, session: SellerSession, request: messages.Message
@@ -33,7 +40,8 @@ class SellerRequestHandler:
         seller_id = session.seller_id
         match request:
             case messages.Hello():
-                return await self._build_welcome(session, request)
+                async with self._welcome_slots:
+                    return await self._build_welcome(session, request)
             case messages.Checkpoint():
                 return await advance_checkpoint(self._node.store, seller_id, request)
             case messages.RenewCertificate():
