@@ -89,3 +89,16 @@ limited to 128, all 4,000 were back 88 s after a restart of both nodes.
 
 One node then reached 3,380 sellers in two minutes. Restarted with 2 s heartbeats, it did worse: the
 sellers' greetings exhausted the store's connection pool, and connections kept being dropped.
+
+On one overloaded machine (load average 35 to 200), 4,000 scripted sellers dialled one node at once. One
+run each; the figure is the number connected after 90 s.
+
+| Variant | Connected |
+| --- | ---: |
+| Unchanged | 37 |
+| Accept queue of 128 | 0 |
+| That, and at most 32 greetings at a time (kept) | 1,207, still rising |
+| Both, and up to 20 s of backoff after a timeout (not kept) | 275, at the highest load average |
+
+Three quarters of the node's time went to TLS handshakes. So one node with 4,000 sellers is not solved.
+It probably needs the gateway in its own processes, or a limit on concurrent handshakes.
