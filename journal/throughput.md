@@ -7,11 +7,12 @@ Current figures and their method are in `docs/performance.md`.
 The first estimator, with 400 sellers of 20,000 rows, 10 workers and a machine at a load average of 80:
 6,000 quotes an hour with no miss, p50 0.39 s and p99 2.9 s. Offered 49,000, it served 23,500.
 
-## Changes
+## To 459,000 an hour
 
 Only the whole step from `baseline` to `72a2e5d` was timed alternately: 191,000 to 575,000 quotes an hour
-at the median, 3.0 times. The changes were not timed one by one, so this table gives the evidence that
-led to each, not its own gain.
+at the median on 40 sellers. The changes were not timed one by one, so this table gives the evidence that
+led to each. Ten minutes on the full market then served 459,000 of 518,000, with a p99 of 5.4 s and 173
+worker milliseconds a quote.
 
 | Change | Evidence |
 | --- | --- |
@@ -20,20 +21,59 @@ led to each, not its own gain.
 | Share prepared tasks through the store | At 4,000 sellers one node served 85,000 an hour and each of 16 served 55,000. Nodes logged many repeated preparations of spilled tasks, at 1 to 3 core-seconds each. Not measured again |
 | Read immutable evidence without a quorum round trip, store a pilot's state less often, and batch the evidence log | With 37 nodes the primary used 5 cores and finished 9 to 16 pilots a second. Three concurrent pilots a node instead of 16, with the reads changed, gave 14: no clear gain. The other two came later and were not measured at this scale |
 
+## The workers' caches
+
+Workers were far slower under load than a warm process, for two reasons. Each had its own cache of each
+task. And the key of every cached estimate held the joint pilots, so one finished training job emptied
+all caches. The costly part of an estimate is now cached without them, in memory that the workers share.
+
+A replay in one process isolated this: 700 requests for each of two tasks, 400 profiles scaled to full
+size, four simulated workers, and a new joint pilot every 25 requests. It used the second estimator, on
+a busy machine. All rows gave identical valuations.
+
+| Code | Mean CPU ms a quote, three rounds side by side |
+| --- | --- |
+| Before | 89, 73, 74 |
+| Estimates cached without the joint pilots, 64 MiB for each task in each worker | 51, 45, 44 |
+| The same in one shared cache of 96 MiB | 43, 36, 41 |
+
+Most of the gain is the cache key. Sharing adds about 15%, in a fifth of the memory, and removes the
+wait for a particular worker. On the last row, glibc's allocator thresholds cut page faults from
+958,000 to 50,000 and system time from 3.4 to 0.4 s. The mean did not move beyond the noise.
+
+## The tail
+
+With 160 full-size sellers, each cell is one run on a quiet 32-core machine. It gives the p99, and in
+parentheses the sellers' training and audit milliseconds a quote.
+
+| Nodes x workers | Workers' nice value | 520,000 an hour for 33 s | 920,000 for 8 s |
+| --- | ---: | ---: | ---: |
+| 4 x 8 | 0 | 5.1 s (61) | 5.4 s (30) |
+| 4 x 8 | 5 | 0.50 s (3) | 0.91 s (0) |
+| 4 x 12 | 0 | 2.9 s (79) | 6.4 s (59) |
+| 4 x 12 | 5 | 1.7 s (67) | 5.2 s (41) |
+| 2 x 20 | 0 | 1.1 s (3) | 0.58 s (0) |
+| 2 x 20 | 5 | 0.47 s (17) | 2.1 s (11) |
+
+The experiment was meant to choose a topology, and the sellers decided it instead. One outcome audit
+starts a training process at every seller of the mix. These run at nice 10, but Linux autogrouping gives
+each session an equal share, and a node with all its workers is one session. The local cluster now lowers
+the priority of the sellers' sessions. Fewer, larger nodes and the workers' nice value were adopted on
+this weak evidence and on queueing theory; their own gains are not established.
+
 ## Wrong guesses
 
 - **The store would limit quotes.** Two linearizable reads and a write cost 20 of 223 core-milliseconds.
   With 37 nodes the workers were still the limit, at 0.41 s a quote. The store limits enrollment.
 - **A 30 s sweep finds the sustainable rate.** It showed no refusal at 503,000 an hour, and ten minutes
   at 518,000 refused 11%. A short period ends on its burst and drains afterwards, and starts few training jobs.
-- **A quote has one cost.** Worker time rose from 94 ms at 250,000 an hour to 205 ms in overload. Two
-  causes are likely and were not separated: vCPUs that share physical cores, and jobs that spill over
-  after 0.1 s to workers whose caches lack the task.
+- **Idle sellers cost 20 ms a quote.** 400 idle sellers use 0.5 cores, or 4 ms. The rest was training.
+- **A soak can share its machine.** Two soaks ran beside other work. In three of their twelve periods the
+  p99 was 20 to 48 s, with a job taking five to ten times its CPU time. In one, six payments were voided
+  by audit timeouts, two of them with healthy sellers, whose lowered priority is the likely cause.
 
 ## Next, by expected gain
 
-1. Scale the spill-over delay with the cost of a cold cache, or share each task's per-seller results
-   between workers.
-2. Shorten the MLP surrogates' 500 steps, or share them between similar mixes.
-3. Make clone detection incremental: at 4,000 sellers it occupies one worker of eight on every node.
-4. Let a node forward to an idle peer instead of refusing, since clients see only their own load.
+1. Train an MLP baseline's seeds in parallel, and a wide one in the span of its rows.
+2. Let a node forward to an idle peer instead of refusing, since clients see only their own load.
+3. Share one result cache among the nodes of a machine.
