@@ -142,5 +142,7 @@ A pilot on the whole mix could not say which seller failed, and its allowance ca
 below the solo pilot. A pilot on one seller has a seventh of the solo pilot's effective size. On 18
 honest sellers and 5 tasks it fell short by about 1.6 points, and by 4.0 at worst, as long as it had
 one effective row a parameter. Below that it fell short by up to 8.8, so such sellers are not
-audited. A seller that leaves the starting model unchanged falls short by 4 to 12 points wherever its
+audited. I had measured only MLP pilots. A soak then delisted an honest seller of 5,126 rows: logistic
+pilots of 1,000, 3,000, 4,400, 18,000 and 33,000 effective rows fail 44, 9, 2, 0 and 1% of 96 honest
+comparisons, so an audit now also needs 16,000. A seller that leaves the starting model unchanged falls short by 4 to 12 points wherever its
 pilot added that much. No audit catches a forger that can repeat its forgery.

@@ -92,7 +92,9 @@ def test_a_degenerate_task_is_valued_like_real_training(evidence, train, model):
     assert valuation.predicted_gain == pytest.approx(truth.get_gain("accuracy"), abs=2)
 
 
-def test_a_pilot_of_zeros_gains_nothing_and_fails_an_outcome_audit(evidence):
+def test_a_pilot_of_zeros_gains_nothing_and_fails_an_outcome_audit(evidence, monkeypatch):
+    # The table is smaller than any that is audited.
+    monkeypatch.setattr("lattice_exchange.valuation.shortfall._MIN_EFFECTIVE_SIZE", 0)
     sketch, pilots = simulate_seller(lambda _, __, request, *___: bytes(len(request.parameters)))
     task = CONTEXT.operator_task
 

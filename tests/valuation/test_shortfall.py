@@ -31,15 +31,21 @@ def test_the_allowed_loss_grows_with_a_smaller_pilot_and_fewer_rows(
 ):
     inputs = np.linspace(-50, 50, row_count, dtype=np.float32)[:, None]
     scorer = Scorer.from_sorted_labels((inputs[:, 0] > 0).astype(int), "accuracy")
-    audit, solo = build_threshold_pilot(lost_points, 64 / size_ratio), build_threshold_pilot(0, 64)
+    audit, solo = (
+        build_threshold_pilot(lost_points, 2e5 / size_ratio),
+        build_threshold_pilot(0, 2e5),
+    )
 
     assert has_shortfall(scorer, inputs, audit, solo) == expected
 
 
-@pytest.mark.parametrize(("row_count", "expected"), [(10_000, False), (200_000, True)])
-def test_a_pilot_that_is_mostly_privacy_noise_is_not_informative(row_count, expected):
+@pytest.mark.parametrize(
+    ("row_count", "hidden_units", "expected"),
+    [(10_000, 128, False), (200_000, 128, True), (5_000, 0, False), (50_000, 0, True)],
+)
+def test_a_pilot_that_is_mostly_privacy_noise_is_not_informative(row_count, hidden_units, expected):
     candidate = PilotCandidate("s", "c", row_count, remaining_rho=0.15)
 
-    plan = plan_outcome_pilot([candidate], dimension=64, class_count=8, hidden_units=128)
+    plan = plan_outcome_pilot([candidate], dimension=64, class_count=8, hidden_units=hidden_units)
 
     assert is_informative(plan) == expected

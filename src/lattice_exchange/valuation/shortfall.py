@@ -5,7 +5,7 @@ import math
 import numpy as np
 
 from lattice_exchange.models.metrics import Scorer
-from lattice_exchange.models.network import compute_logits, compute_softmax
+from lattice_exchange.models.network import Architecture, compute_logits, compute_softmax
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.pilots import (
     PilotPlan,
@@ -17,14 +17,14 @@ from lattice_exchange.valuation.pilots import (
 # Honest pilots lose about half of this with each halving of their effective size.
 _MAX_POINTS_PER_HALVING = 1.0
 _STANDARD_ERROR_COUNT = 2.5
-# With fewer effective rows a parameter, privacy noise alone costs an honest pilot up to 9 points.
-_MIN_ROWS_PER_PARAMETER = 1.0
+# With fewer effective rows than this, or than parameters, privacy noise alone fails honest pilots.
+_MIN_EFFECTIVE_SIZE = 16_000
 
 
 def is_informative(plan: PilotPlan) -> bool:
     """Return whether the pilot of `plan` is large enough to contradict another."""
     effective_size = plan.round_count * compute_round_size(plan, list(plan.participants))
-    return effective_size >= _MIN_ROWS_PER_PARAMETER * plan.architecture.parameter_count
+    return _is_large_enough(effective_size, plan.architecture)
 
 
 def has_shortfall(
@@ -37,7 +37,7 @@ def has_shortfall(
     """
 
     audit_size = audit.checkpoints[-1].effective_size
-    if audit_size < _MIN_ROWS_PER_PARAMETER * audit.architecture.parameter_count:
+    if not _is_large_enough(audit_size, audit.architecture):
         return False  # A repeated attempt has less budget than `is_informative` was asked about.
 
     def score_rows(result: PilotResult) -> FloatArray:
@@ -51,3 +51,7 @@ def has_shortfall(
     size_ratio = solo.checkpoints[-1].effective_size / audit_size
     allowance = _MAX_POINTS_PER_HALVING * max(math.log2(size_ratio), 1.0)
     return shortfall > allowance + _STANDARD_ERROR_COUNT * standard_error
+
+
+def _is_large_enough(effective_size: float, architecture: Architecture) -> bool:
+    return effective_size >= max(_MIN_EFFECTIVE_SIZE, architecture.parameter_count)

@@ -25,7 +25,7 @@ from lattice_exchange.protocol.api import encode_dataset
 from lattice_exchange.protocol.api_operator import PartyUpdate, Quota, SettingsUpdate
 from lattice_exchange.protocol.api_quotes import TaskRequest
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.valuation import pilot_planning
+from lattice_exchange.valuation import pilot_planning, shortfall
 from tests.audit.harness import generate_records
 from tests.exchange.market.harness import (
     BUYER_ID,
@@ -45,8 +45,9 @@ RELIES_ON_PILOTS = {"surrogate_gain": 0.0}
 
 
 @pytest.fixture(autouse=True)
-def allow_jobs_on_small_tables(monkeypatch):
+def allow_jobs_and_audits_on_small_tables(monkeypatch):
     monkeypatch.setattr(pilot_planning, "_MIN_JOB_SIZE_RATIO", 0.0)
+    monkeypatch.setattr(shortfall, "_MIN_EFFECTIVE_SIZE", 0)
 
 
 async def create_task(market, labels=LABELS):
