@@ -166,6 +166,25 @@ def test_a_search_prefers_near_sellers_and_obeys_its_limits(market, task):
     assert value_sellers(market, task, *market.profiles, budget_cents=0).lines == ()
 
 
+def test_declared_copies_do_not_raise_a_sellers_votes(market, task):
+    honest = market.profiles["good"]
+    moments = dataclasses.replace(honest.moments, counts=8 * honest.moments.counts)
+    padded = dataclasses.replace(honest, evidence_id="padded", moments=moments)
+
+    honest_votes, padded_votes = map(Valuator(task).session.panel.get_votes, (honest, padded))
+
+    np.testing.assert_array_equal(padded_votes, honest_votes)
+
+
+def test_an_interval_holds_only_possible_scores(market, task):
+    wide_task = dataclasses.replace(task, projection_covariates=np.array([300.0, 0, 0]))
+
+    valuation = value_sellers(market, wide_task, "flipped")
+
+    lower, upper = (valuation.baseline_score + gain for gain in valuation.gain_interval)
+    assert -0.1 < lower < upper < 100.1
+
+
 def test_a_valuation_does_not_depend_on_earlier_requests(market, task):
     valuator = Valuator(task)
     valuator.value_request(

@@ -99,7 +99,8 @@ class ExpertPanel:
         if self._model.kind == "mlp" and (pilot := profile.mlp_pilot) is not None:
             pilot_logits = compute_logits(pilot.parameters[-1], pilot.architecture, self.inputs)
             logits += _PILOT_VOTE_SHARE * (pilot_logits - logits)
-        row_count = np.float32(profile.moments.counts.sum())
+        # Prices follow these votes, so rows that may be declared copies do not count.
+        row_count = np.float32(profile.row_count)
         votes: FloatArray = compute_softmax(logits) * (self._compute_gate(profile) * row_count)
         return votes
 

@@ -5,6 +5,7 @@ the network where they conflict with the sellers', and what its width and penalt
 """
 
 import functools
+import math
 from dataclasses import dataclass
 
 import numpy as np
@@ -68,7 +69,7 @@ def predict_with_surrogate(task: PreparedTask, mix: Mix, inputs: FloatArray) -> 
         biases += center @ weights
         weights[:] = np.linalg.solve(matrix, weights)
     buyer_mass = mix.buyer_mass
-    if mix.buyer_row_weight == 1:
+    if math.isclose(mix.buyer_row_weight, 1):
         buyer_mass *= float(mix.row_counts.sum() / _NEUTRAL_ROW_COUNT) ** _BUYER_MASS_EXPONENT
     parameters = train_on_sources(
         parameters,

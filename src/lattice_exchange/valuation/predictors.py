@@ -110,8 +110,9 @@ def _compute_pilot_offset(profile: SellerProfile, pilot: PilotCurve) -> FloatArr
     pair -= (shares @ pair)[:, None]
     slopes = pair[:, :, :-1]
     pilot_variance, surrogate_variance = np.vecdot(slopes @ covariance, slopes) @ shares
-    offset: FloatArray = pair[0] * math.sqrt(surrogate_variance / max(pilot_variance, 1e-9))
-    return offset - pair[1]
+    scale = math.sqrt(surrogate_variance / max(pilot_variance, 1e-9))
+    offset: FloatArray = scale * pair[0] - pair[1]
+    return offset
 
 
 def compute_predictions(

@@ -91,8 +91,16 @@ class Valuator:
         # should neither pay for that luck nor rely on it.
         unbiased_gain = estimate.predicted_gain - result.selection_bias
         valuation = self._build_valuation(market, estimate, result.shares, tariff, unbiased_gain)
-        interval = round_figure(unbiased_gain - estimate.half_width), valuation.gain_interval[1]
+        interval = (
+            self._round_bound(unbiased_gain - estimate.half_width),
+            valuation.gain_interval[1],
+        )
         return self._add_breakdown(replace(valuation, gain_interval=interval), estimate)
+
+    def _round_bound(self, gain: float) -> float:
+        """Limit an end of an interval to the gains that leave the score between 0 and 100."""
+        baseline_score = self.session.task.baseline_score
+        return round_figure(min(max(gain, -baseline_score), 100 - baseline_score))
 
     def _build_empty_valuation(self) -> Valuation:
         task = self.session.task
@@ -112,7 +120,10 @@ class Valuator:
         return replace(
             self._build_empty_valuation(),
             predicted_gain=round_figure(gain),
-            gain_interval=(round_figure(gain - half_width), round_figure(gain + half_width)),
+            gain_interval=(
+                self._round_bound(gain - half_width),
+                self._round_bound(gain + half_width),
+            ),
             deliverable_gain=offer.deliverable_gain,
             priced_gain=offer.priced_gain,
             surrogate_gain=offer.surrogate_gain,
