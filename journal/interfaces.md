@@ -68,16 +68,14 @@ gzip and vectors in one cell were refused. Numbered columns are now sorted every
 differing orders are refused, because nothing says which order is the encoder's. A schema has no
 column names, so two tables that share a wrong order still pass.
 
-Creating an MLP task 6,144 wide took 91 to 115 s when it trained three baselines. It now trains one,
-and two attempts to time that were stopped on a saturated machine.
-
 ## The test suite on two cores
 
 One worker took 30 minutes and used 29 of the 60 CPU-minutes. Three workers with the slowest files
 first were worse: 18% of the tests in 18 minutes, and a store timeout. An idle cluster with three
 replicas uses 63% of a core, so overlapping fault tests lengthen each other and then use more CPU.
 With Linux autogrouping, each cluster process also gets as large a share as all of pytest. Kept: two
-workers, one of which runs every test that starts MongoDB.
+workers, one of which runs every test that starts MongoDB: 25 minutes, for a suite that had grown from
+1,113 to 1,476 tests and from 29 to 36 CPU-minutes. The fault runs take 14 of them on that worker.
 
 ## The demo's ground truth
 
