@@ -61,6 +61,10 @@ each session an equal share, and a node with all its workers is one session. The
 the priority of the sellers' sessions. Fewer, larger nodes and the workers' nice value were adopted on
 this weak evidence and on queueing theory; their own gains are not established.
 
+With all of this and the third estimator, ten minutes on the full market served 519,000 an hour with a p99
+of 0.96 s and 92 worker milliseconds a quote. The payment p99 fell from 50 to 21 s. The slow payments
+appear together with the sellers' training time, so they are probably those with an outcome audit.
+
 ## Wrong guesses
 
 - **The store would limit quotes.** Two linearizable reads and a write cost 20 of 223 core-milliseconds.
@@ -74,6 +78,8 @@ this weak evidence and on queueing theory; their own gains are not established.
 
 ## Next, by expected gain
 
-1. Train an MLP baseline's seeds in parallel, and a wide one in the span of its rows.
-2. Let a node forward to an idle peer instead of refusing, since clients see only their own load.
-3. Share one result cache among the nodes of a machine.
+1. Keep a flood from taking the capacity that other buyers' bursts need: weigh a buyer's use over
+   seconds, not only while it has a queue, and refuse before authentication reads the store.
+2. Train an MLP baseline's seeds in parallel, and a wide one in the span of its rows.
+3. Let a node forward to an idle peer instead of refusing, since clients see only their own load.
+4. Share one result cache among the nodes of a machine.
