@@ -47,7 +47,7 @@ No run lost, doubled or unbalanced funds, or served a stale read.
 
 Both had the same machines, workload and seed. Fewer replica faults applied in the second, because a
 fault is skipped while a replica is still catching up, so it got four more network and disk faults to
-pass 100. [docs/guarantees.md](../docs/guarantees.md) has its figures.
+pass 100. The second settled 11,935 payments.
 
 | | First, `873bee7` | Second, `add5806` |
 | --- | --- | --- |
@@ -102,7 +102,7 @@ four faults, all seen in its timeline and error counts, not by the checker.
 
 | Finding | How it showed | Fix |
 | --- | --- | --- |
-| The ledger took no write for 84 s, with three healthy replicas | Reads succeeded throughout. The primary's clock had been set ahead and back 40 s before a node was killed, and the stall ended when the schedule killed that primary | A supervisor restarts its server after a backward step of the clock. The report now lists the longest gaps between writes |
+| The ledger took no write for 84 s, with three healthy replicas | Reads succeeded throughout. Reproduced with libfaketime: the server schedules the abort of dead transactions by its wall clock. The primary's clock had been set ahead and back 40 s before a node was killed, and the stall ended when the schedule killed that primary | A supervisor restarts its server after a backward step of the clock. The report now lists the longest gaps between writes |
 | 4 of 566 new buyers ended with a dead API key | The final reads waited for them until their timeout. An admission that had timed out applied after its retry | Changes carry the directory's version as a precondition, and the checker no longer excuses a late write |
 | The slowest deliveries took 9 minutes | The new latency figure | [Takeovers favour the oldest](settlement.md#the-delivery-queue) |
 | A full disk on an exchange node raised a bare `OSError` | One line in a log; no client saw it | It is `unavailable` |
@@ -111,3 +111,19 @@ Reading the code found more: a [suspension that was not atomic](settlement.md#su
 party's balance that could never be withdrawn, a statement that nobody could read after a revocation,
 refunds that followed the tariff at delivery instead of the quote's, and a build that killed its
 worker and was retried for ever.
+
+## The fifth run
+
+[docs/guarantees.md](../docs/guarantees.md) has its figures. The ledger's stall and the dead keys did
+not return: 13 overtaken changes were refused with `version_conflict`.
+
+| Finding | How it showed | State |
+| --- | --- | --- |
+| Before the run: directory changes collapsed after an outage | The replica test never ended on 2 cores. At 12 writes a second, queued admissions outlasted their timeout and were retried for ever | Fixed by group commit |
+| An honest seller was delisted by an outcome audit, and 61 honest payments were voided | 679 violations, all about that seller. The first guess was a pilot cut short by a fault, which reading had just found and `ffdea28` fixed. The logs show 16 of 16 rounds | The minimum size of `3f4a3b9`, found separately on smaller sellers. Checked on one machine only, without faults |
+| The delivery tail stayed at 9 minutes | The latency figure | [Open](settlement.md#the-delivery-queue) |
+| 16% of settled payments had a refund: 21% of MLP purchases, for 5% of their price | The report | Open; it is an error of the deliverable gain |
+
+The first comparison of healthy sellers' latency reused one task and seed for each share of faulty
+sellers, so the later shares were answered from the result cache in half the time. It was repeated
+with new tasks.

@@ -68,11 +68,14 @@ last 160 went at 2 a second. The queue was also first in, first out, so buyers w
 | --- | --- |
 | None | Backlog 1,440 and growing; idle 195 s after the load |
 | Every node takes over, buyers take turns, and 64 undelivered purchases refuse a buyer's next | Idle after 29 s. But the slowest 1% of MLP deliveries took over 510 s |
-| Takeovers favour the oldest, and have their own turn | See [guarantees](../docs/guarantees.md#measured-on-separate-machines) |
+| Takeovers favour the oldest, and have their own turn | Idle after 43 s. **The tail did not improve**: 547 s, in a run twice as long |
 
 The three parts of the second row were not measured apart, and the estimator changed in between. Its
 tail came from the deliveries of dead nodes: a saturated node drew one a second, uniformly from 600,
-and queued it last.
+and queued it last. That explanation was at best incomplete, because the third row fixed the order
+and not the rate. A saturated node still takes over one delivery a second, five nodes often draw the
+same ones, and the run killed a node every few seconds. Not tried: one queue, oldest first, from which
+every node pulls, with no preference for its own payments.
 
 Not built: a cache of models by task and mix. The fault workload repeats about 200 mixes, so it would
 have emptied the queue there, but real buyers do not buy one model twice.
