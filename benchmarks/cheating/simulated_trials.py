@@ -62,7 +62,7 @@ class SimulatedMarket:
             for index, table in enumerate(tables)
         }
         profiles = self._build_profiles(evidence, first_sequence=len(self._bystanders))
-        market = build_market(self._context, self._bystanders + profiles, [])
+        market = build_market(self._bystanders + profiles, [])
 
         def request_quote(task_index: int, seller_ids: list[str]):
             request = ValuationRequest(tuple(seller_ids))

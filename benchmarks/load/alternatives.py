@@ -67,7 +67,7 @@ def build_simulated_market(truth: TruthCache) -> tuple[MarketContext, Market]:
         )
         for index, (seller_id, (sketch, pilots)) in enumerate(evidence.items())
     ]
-    return context, build_market(context, profiles, [])
+    return context, build_market(profiles, [])
 
 
 def compute_all_distances(context: MarketContext, sellers: list, validation_sets: list) -> list:

@@ -81,7 +81,7 @@ def build_test_market(tables):
         )
         for sequence, (seller_id, (sketch, pilots)) in enumerate(evidence.items())
     ]
-    return build_market(CONTEXT, profiles, [])
+    return build_market(profiles, [])
 
 
 @pytest.fixture(scope="module")

@@ -11,7 +11,6 @@ import numpy as np
 from lattice_exchange.protocol.arrays import IntArray
 from lattice_exchange.protocol.specs import ModelKind
 from lattice_exchange.valuation.clones import find_copy_pairs, group_clones
-from lattice_exchange.valuation.context import MarketContext
 from lattice_exchange.valuation.fingerprints import MomentEstimates
 from lattice_exchange.valuation.pilots import PilotResult
 from lattice_exchange.valuation.profile import PilotCurve, SellerProfile
@@ -74,12 +73,11 @@ class Market:
 
 
 def build_market(
-    context: MarketContext,
-    profiles: Mapping[str, SellerProfile] | Iterable[SellerProfile],
+    profiles: Iterable[SellerProfile],
     joint_pilots: Sequence[PilotResult],
 ) -> Market:
     """Build a whole market in memory. A node applies the same steps to what has changed."""
-    listed = list(profiles.values() if isinstance(profiles, Mapping) else profiles)
+    listed = list(profiles)
     profiles_by_id = {profile.seller_id: profile for profile in listed}
     blocks = list(map(ProfileBlock.from_profiles, split_into_blocks(listed)))
     copy_pairs = update_copy_pairs(frozenset(), profiles_by_id.keys(), profiles_by_id, blocks)
