@@ -146,3 +146,16 @@ audited. I had measured only MLP pilots. A soak then delisted an honest seller o
 pilots of 1,000, 3,000, 4,400, 18,000 and 33,000 effective rows fail 44, 9, 2, 0 and 1% of 96 honest
 comparisons, so an audit now also needs 16,000. A seller that leaves the starting model unchanged falls short by 4 to 12 points wherever its
 pilot added that much. No audit catches a forger that can repeat its forgery.
+
+Eighteen sellers were too few. On 300 calibration markets, with sellers under 250,000 rows, that rule still
+failed honest sellers well over 1% of the time. The thresholds were chosen on the first half of the seeds.
+These are the shares of audits on the second half, logistic (1,016) / MLP (316):
+
+| Points a halving; standard errors | Honest failures | Delistings | An unchanged start is caught, if over 8 points short |
+| --- | --- | --- | --- |
+| 1; 2.5 | 2.5 / 3.8% | 0.3 / 1.6% | 100 / 100% |
+| 1.5; 3 | 1.3 / 1.3% | 0.2 / 0% | 100 / 100% |
+| 1.5; 5 (kept) | 0.3 / 0.3% | 0 / 0% | 100 / 78% |
+
+On the first half the kept rule failed 0.9% of each, so the margin under 1% is small. Allowing 0.4 of the
+solo pilot's gain over its start gave 0.6 / 0.9% at full power, but needs that start in the test.

@@ -19,10 +19,10 @@ def build_threshold_pilot(threshold, effective_size):
 @pytest.mark.parametrize(
     ("lost_points", "size_ratio", "row_count", "expected"),
     [
-        (3, 2, 4000, True),
-        (3, 8, 4000, False),
-        (5, 8, 4000, True),
-        (5, 8, 200, False),
+        (5, 2, 4000, True),
+        (5, 8, 4000, False),
+        (8, 8, 4000, True),
+        (8, 8, 200, False),
         (20, 32, 4000, False),
     ],
 )

@@ -14,9 +14,10 @@ from lattice_exchange.valuation.pilots import (
     decode_parameters,
 )
 
-# Honest pilots lose about half of this with each halving of their effective size.
-_MAX_POINTS_PER_HALVING = 1.0
-_STANDARD_ERROR_COUNT = 2.5
+# Under 1% of honest pilots exceed both terms together (journal/pricing.md). The standard error
+# covers only the rows, not the pilots' own noise, which is why so many are allowed.
+_MAX_POINTS_PER_HALVING = 1.5
+_STANDARD_ERROR_COUNT = 5.0
 # With fewer effective rows than this, or than parameters, privacy noise alone fails honest pilots.
 _MIN_EFFECTIVE_SIZE = 16_000
 
@@ -35,7 +36,6 @@ def has_shortfall(
     Args:
         inputs: The rows of `scorer`, without a bias column.
     """
-
     audit_size = audit.checkpoints[-1].effective_size
     if not _is_large_enough(audit_size, audit.architecture):
         return False  # A repeated attempt has less budget than `is_informative` was asked about.
