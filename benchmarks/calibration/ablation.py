@@ -14,7 +14,7 @@ from pathlib import Path
 
 import numpy as np
 
-from benchmarks.calibration.fit import Row, cross_validate, get_folds
+from benchmarks.calibration.fit import Row, cross_validate, get_folds, stack_rows
 
 SIZE_TERMS = ("law_projection", "row_count", "pilot_reliability")
 DISTANCE_TERMS = ("distance", "class_balance")
@@ -53,9 +53,7 @@ def measure_variant(rows: list[Row], name: str) -> float:
 
 def measure_without_pilots(rows: list[Row]) -> float:
     """Return the held-out MAE on the random share of tasks that were also valued without pilots."""
-    covariates = np.array([list(row.covariates.values()) for row in rows])
-    errors = np.array([row.true_score - row.covariates["score"] for row in rows])
-    residuals = cross_validate(covariates, errors, get_folds(rows))
+    residuals = cross_validate(*stack_rows(rows), get_folds(rows))
     return float(np.abs(residuals[[not row.covariates["has_pilots"] for row in rows]]).mean())
 
 

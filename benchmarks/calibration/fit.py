@@ -128,6 +128,13 @@ def cross_validate(covariates: FloatArray, errors: FloatArray, groups: np.ndarra
     return residuals
 
 
+def stack_rows(rows: list[Row]) -> tuple[FloatArray, FloatArray]:
+    """Return the covariates of `rows`, and each one's true score minus its anchor."""
+    covariates = np.array([list(row.covariates.values()) for row in rows])
+    errors = np.array([row.true_score - row.covariates["score"] for row in rows])
+    return covariates, errors
+
+
 def get_folds(rows: list[Row]) -> np.ndarray:
     """Assign whole markets to folds."""
     return np.array([row.seed % FOLD_COUNT for row in rows])
@@ -135,8 +142,7 @@ def get_folds(rows: list[Row]) -> np.ndarray:
 
 def fit_regression(rows: list[Row]) -> tuple[Regression, str]:
     """Fit one stage and metric. Also return its held-out errors as a line of a Markdown table."""
-    covariates = np.array([list(row.covariates.values()) for row in rows])
-    errors = np.array([row.true_score - row.covariates["score"] for row in rows])
+    covariates, errors = stack_rows(rows)
     families = np.array([row.family for row in rows])
     residuals = cross_validate(covariates, errors, get_folds(rows))
     transferred = cross_validate(covariates, errors, families)
@@ -165,9 +171,8 @@ def fit_regression(rows: list[Row]) -> tuple[Regression, str]:
 
 def fit_projected_rows(regression: Regression, rows: list[Row]) -> FloatArray:
     """Fit what `regression` misses on projected markets, and print the held-out errors."""
-    values = np.array([list(row.covariates.values()) for row in rows])
+    values, errors = stack_rows(rows)
     basis = regression.expand(values)
-    errors = np.array([row.true_score - row.covariates["score"] for row in rows])
     errors -= basis @ regression.correction_weights
     widths = np.exp(basis @ regression.width_weights)
     covariates = build_projection_terms(

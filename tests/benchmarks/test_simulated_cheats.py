@@ -1,5 +1,7 @@
 """A seeded in-process trial of the seller cheats, and the statistics of its report."""
 
+import dataclasses
+
 import numpy as np
 import pytest
 
@@ -10,23 +12,14 @@ from benchmarks.cheating.seller_report import (
     summarize_cheat,
 )
 from benchmarks.cheating.simulated_trials import simulate_trial
-from lattice_exchange.simulation.generation import MarketSpec
+from tests.support.cheating import CHEAT_MARKET
 
 CHEAT_NAMES = ("reference-jitter", "poisoned-updates", "identities-exact", "masked-updates")
 
 
 @pytest.fixture(scope="module")
 def trial():
-    spec = MarketSpec(
-        seed=2,
-        seller_count=2,
-        min_seller_rows=8_000,
-        max_seller_rows=8_000,
-        buyer_count=1,
-        min_train_rows=40,
-        max_train_rows=40,
-        reference_rows=200,
-    )
+    spec = dataclasses.replace(CHEAT_MARKET, seed=2)
     cheats = [CHEATS_BY_NAME[name] for name in CHEAT_NAMES]
     return simulate_trial(spec, cheats, real_row_count=8_000)
 

@@ -9,8 +9,8 @@ from benchmarks.cheating.catalogue import CHEATS_BY_NAME, Cheat
 from benchmarks.cheating.markets import build_scenarios
 from benchmarks.cheating.seller_report import MAX_EXCESS_GAIN
 from benchmarks.cheating.seller_trials import list_tasks, run_scenario
-from lattice_exchange.simulation.generation import MarketSpec
 from lattice_exchange.simulation.truth_cache import TruthCache
+from tests.support.cheating import CHEAT_MARKET
 
 REAL_ROW_COUNT = 5_000
 REJECTED_CHEATS = (
@@ -20,15 +20,6 @@ REJECTED_CHEATS = (
     CHEATS_BY_NAME["copies-10"],
 )
 LISTED_CHEAT_NAMES = ("generator-gaussian", "junk-padding", "reference-jitter", "identities-exact")
-SPEC = MarketSpec(
-    seller_count=2,
-    min_seller_rows=8_000,
-    max_seller_rows=8_000,
-    buyer_count=1,
-    min_train_rows=40,
-    max_train_rows=40,
-    reference_rows=200,
-)
 
 
 @pytest.fixture(scope="module")
@@ -39,7 +30,9 @@ def directory(tmp_path_factory):
 @pytest.fixture(scope="module")
 def scenarios(directory):
     listed_cheats = [CHEATS_BY_NAME[name] for name in (*LISTED_CHEAT_NAMES, "swapped-table")]
-    return build_scenarios(directory, SPEC, [*REJECTED_CHEATS, *listed_cheats], REAL_ROW_COUNT)
+    return build_scenarios(
+        directory, CHEAT_MARKET, [*REJECTED_CHEATS, *listed_cheats], REAL_ROW_COUNT
+    )
 
 
 @pytest.fixture(scope="module")
