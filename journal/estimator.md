@@ -134,4 +134,4 @@ residual. Twice the steps helped (3.0) but doubles the cost of most quotes. I ad
 markets of that shape instead. On them the earlier fit had an MAE of 2.5 and no bias, and the refit has
 2.6 on held-out markets, so the error is variance and more data did not lower it. They stay, so that the
 intervals are fitted on that shape too. The report markets prompted this work, and `imaging` was written
-during it by someone who had not seen the calibration. No quote on it was requested before the last fit.
+during it by someone who had not seen the calibration. No quote on it was requested before that refit.
