@@ -26,14 +26,17 @@ from benchmarks.faults.history import (
 )
 from benchmarks.faults.injector import Injector
 from benchmarks.faults.report import summarize_history
-from benchmarks.faults.schedule import NODE_AND_SELLER_FAULTS, REPLICA_FAULTS, iterate_faults
+from benchmarks.faults.schedule import (
+    NODE_GAP_SECONDS,
+    Fault,
+    schedule_all_faults,
+    schedule_replica_faults,
+)
 from benchmarks.faults.workload import Workload, WorkloadOptions
 from lattice_exchange.simulation.market_directory import MarketDirectory
 from lattice_exchange.simulation.truth_cache import TruthCache
 
-# From the end of one fault to the start of the next that hits the same role.
-REPLICA_GAP_SECONDS = 12.0
-NODE_GAP_SECONDS = 5.0
+LEADER_FAULT_KINDS = ("kill_leader", "pause_leader")
 # Every machine must have found the leader before any of them applies the fault.
 LEAD_SECONDS = 0.5
 EXAMPLES_PER_PROMISE = 5
@@ -112,29 +115,23 @@ def inject_faults(
     start_time: Annotated[float, typer.Option(help="Unix seconds; the same on every machine.")],
     cycle_count: Annotated[int, typer.Option(help="Faults of each kind for the replicas.")] = 2,
     seed: int = 0,
+    leader_only: Annotated[bool, typer.Option(help="Only kill and pause the leader.")] = False,
 ) -> None:
     """Follow the seeded schedule. This sets the machine's clock and fills its disk."""
     cluster = deployment.open_host(market, state)
     injector = Injector(cluster, partial(append_fault, fault_log), NODE_GAP_SECONDS)
-    injector.save_disks()
+    if leader_only:
+        schedule = schedule_replica_faults(LEADER_FAULT_KINDS, cycle_count, seed)
+    else:
+        injector.save_disks()
+        schedule = schedule_all_faults(cycle_count, seed)
+
+    async def inject_later(offset_seconds: float, fault: Fault) -> None:
+        await asyncio.sleep(start_time + offset_seconds - LEAD_SECONDS - read_clock())
+        await injector.inject_fault(fault, start_time + offset_seconds)
 
     async def run_schedule() -> None:
-        async def inject_later(fault, offset_seconds: float) -> None:
-            await asyncio.sleep(start_time + offset_seconds - LEAD_SECONDS - read_clock())
-            await injector.inject_fault(fault, start_time + offset_seconds)
-
-        async with asyncio.TaskGroup() as group:
-            replica_faults = iterate_faults(list(REPLICA_FAULTS), seed)
-            end_seconds = 0.0
-            for fault in itertools.islice(replica_faults, cycle_count * len(REPLICA_FAULTS)):
-                group.create_task(inject_later(fault, end_seconds))
-                end_seconds += fault.duration_seconds + REPLICA_GAP_SECONDS
-            offset_seconds = 0.0
-            for fault in iterate_faults(list(NODE_AND_SELLER_FAULTS), seed):
-                if offset_seconds > end_seconds - REPLICA_GAP_SECONDS:
-                    break
-                group.create_task(inject_later(fault, offset_seconds))
-                offset_seconds += fault.duration_seconds + NODE_GAP_SECONDS
+        await asyncio.gather(*itertools.starmap(inject_later, schedule))
 
     asyncio.run(run_schedule())
 

@@ -2,7 +2,7 @@
 
 import itertools
 import random
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Literal, NamedTuple
 
 from benchmarks.faults.crashing_node import STEP_METHODS
@@ -15,6 +15,9 @@ Action = Literal[
 DISK_LOSS_ACTIONS = ("old_disk", "empty_disk")
 # These affect the whole machine, so they need one that runs nothing else.
 HOST_ACTIONS = ("full_disk", "clock_ahead", "clock_behind")
+# From the end of one fault to the start of the next that hits the same role.
+REPLICA_GAP_SECONDS = 12.0
+NODE_GAP_SECONDS = 5.0
 
 
 class Step(NamedTuple):
@@ -100,3 +103,29 @@ def iterate_faults(kinds: Sequence[str], seed: int) -> Iterator[Fault]:
             yield Fault(
                 f"{kind}-{seed}-{cycle}", kind, FAULT_KINDS[kind], generator.getrandbits(32)
             )
+
+
+def schedule_replica_faults(
+    kinds: Sequence[str], cycle_count: int, seed: int
+) -> list[tuple[float, Fault]]:
+    """Return each of `kinds` `cycle_count` times, with its start in seconds."""
+    faults = itertools.islice(iterate_faults(kinds, seed), cycle_count * len(kinds))
+    return list(_assign_start_times(faults, REPLICA_GAP_SECONDS))
+
+
+def schedule_all_faults(cycle_count: int, seed: int) -> list[tuple[float, Fault]]:
+    """Return the replicas' faults, and concurrent ones of nodes and sellers until those end."""
+    schedule = schedule_replica_faults(list(REPLICA_FAULTS), cycle_count, seed)
+    end_seconds = max(start + fault.duration_seconds for start, fault in schedule)
+    faults = iterate_faults(list(NODE_AND_SELLER_FAULTS), seed)
+    concurrent = _assign_start_times(faults, NODE_GAP_SECONDS)
+    return [*schedule, *itertools.takewhile(lambda item: item[0] <= end_seconds, concurrent)]
+
+
+def _assign_start_times(
+    faults: Iterable[Fault], gap_seconds: float
+) -> Iterator[tuple[float, Fault]]:
+    start_seconds = 0.0
+    for fault in faults:
+        yield start_seconds, fault
+        start_seconds += fault.duration_seconds + gap_seconds
