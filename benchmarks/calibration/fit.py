@@ -95,7 +95,9 @@ def build_rows(calibration: Calibration, path: Path) -> list[Row]:
         consensus = compute_consensus(sample.evidence, calibration)
         for metric in get_args(Metric):
             scorer = Scorer.from_sorted_labels(sample.labels, metric)
-            baseline_score = float(np.mean([*map(scorer.score, sample.baseline_probabilities)]))
+            baseline_score = float(
+                np.mean([*map(scorer.compute_score, sample.baseline_probabilities)])
+            )
             anchor = build_anchor(scorer, sample.evidence, consensus, baseline_score)
             identity = (
                 sample.evidence.stage,
@@ -104,7 +106,7 @@ def build_rows(calibration: Calibration, path: Path) -> list[Row]:
                 sample.seed,
                 sample.task_index,
             )
-            true_score = scorer.score(sample.true_probabilities)
+            true_score = scorer.compute_score(sample.true_probabilities)
             rows.append(
                 Row(
                     *identity,
@@ -123,7 +125,9 @@ def cross_validate(covariates: FloatArray, errors: FloatArray, groups: np.ndarra
     for group in np.unique(groups):
         is_held = groups == group
         regression = fit_correction(covariates[~is_held], errors[~is_held])
-        predicted = regression.expand(covariates[is_held]) @ regression.correction_weights
+        predicted = (
+            regression.expand_covariates(covariates[is_held]) @ regression.correction_weights
+        )
         residuals[is_held] = predicted - errors[is_held]
     return residuals
 
@@ -152,12 +156,12 @@ def fit_regression(rows: list[Row]) -> tuple[Regression, str]:
         np.vstack([covariates, covariates]),
         np.concatenate([residuals, transferred]),
     )
-    widths = np.exp(regression.expand(covariates) @ regression.width_weights)
+    widths = np.exp(regression.expand_covariates(covariates) @ regression.width_weights)
     is_typical = np.array(
         [row.covariates["has_pilots"] and not row.covariates["buyer_row_weight"] for row in rows]
     ).astype(bool)
 
-    def summarize(is_selected: BoolArray) -> str:
+    def summarize_errors(is_selected: BoolArray) -> str:
         magnitudes = np.abs(residuals[is_selected])
         return (
             f"{magnitudes.mean():.2f} ({np.abs(transferred[is_selected]).mean():.2f}), "
@@ -165,14 +169,14 @@ def fit_regression(rows: list[Row]) -> tuple[Regression, str]:
             f"{2 * widths[is_selected].mean():.1f}"
         )
 
-    cells = [summarize(is_typical & (families == family)) for family in np.unique(families)]
+    cells = [summarize_errors(is_typical & (families == family)) for family in np.unique(families)]
     return regression, f"| {rows[0].stage} | {rows[0].metric} | {' | '.join(cells)} |"
 
 
 def fit_projected_rows(regression: Regression, rows: list[Row]) -> FloatArray:
     """Fit what `regression` misses on projected markets, and print the held-out errors."""
     values, errors = stack_rows(rows)
-    basis = regression.expand(values)
+    basis = regression.expand_covariates(values)
     errors -= basis @ regression.correction_weights
     widths = np.exp(basis @ regression.width_weights)
     covariates = build_projection_terms(

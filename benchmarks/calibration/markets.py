@@ -215,11 +215,15 @@ def _widen_rows(market: MarketRows, random: np.random.Generator) -> MarketRows:
     weights = draw_normal(random, width, int(random.choice([192, 384, 512])), scale=width**-0.5)
     bias, noise = random.uniform(0, 2.5), draw_log_uniform(random, 0.05, 0.5)
 
-    def widen(rows: LabelledRows) -> LabelledRows:
+    def widen_features(rows: LabelledRows) -> LabelledRows:
         features = np.maximum((rows[0] - center) / deviations @ weights + bias, 0)
         return features + draw_normal(random, *features.shape, scale=noise), rows[1]
 
-    return widen(reference), [*map(widen, sellers)], [(widen(a), widen(b)) for a, b in buyers]
+    return (
+        widen_features(reference),
+        [*map(widen_features, sellers)],
+        [(widen_features(a), widen_features(b)) for a, b in buyers],
+    )
 
 
 def _draw_train_size(random: np.random.Generator) -> int:

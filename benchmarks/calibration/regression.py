@@ -57,7 +57,7 @@ def fit_correction(covariates: FloatArray, errors: FloatArray) -> Regression:
     centers = np.round((clipped[indices] - offsets) * scales * 64) / 64  # Compresses well.
     zeros = np.zeros(1 + len(offsets) + len(centers))
     regression = Regression(lower_bounds, upper_bounds, offsets, scales, centers, zeros, zeros)
-    basis, penalty = regression.expand(covariates), _build_penalty(regression)
+    basis, penalty = regression.expand_covariates(covariates), _build_penalty(regression)
     scale = float(np.mean(np.abs(errors - np.median(errors))))
     row_weights = np.full(len(errors), 1 / scale)
     for _ in range(_REWEIGHTING_COUNT):
@@ -73,7 +73,7 @@ def fit_width(regression: Regression, covariates: FloatArray, residuals: FloatAr
     The scale is a gamma regression of the absolute residual. A conformal factor then gives it the
     nominal coverage.
     """
-    basis, penalty = regression.expand(covariates), 10 * _build_penalty(regression)
+    basis, penalty = regression.expand_covariates(covariates), 10 * _build_penalty(regression)
     magnitudes = np.abs(residuals) + 0.01
     weights = np.zeros(basis.shape[1])
     weights[0] = np.log(magnitudes.mean())

@@ -82,5 +82,5 @@ def _gather_evidence(
         (profiles[key] for key in request.seller_ids), len(session.task.train.labels)
     )
     if request.buyer_share is not None:
-        mix = mix.reweight(np.asarray(mix.row_counts), request.buyer_share)
+        mix = mix.reweight_sources(np.asarray(mix.row_counts), request.buyer_share)
     return session.gather_evidence(mix, is_final=True)

@@ -76,14 +76,14 @@ def skip_possession_audit() -> None:
 
 def cache_api_keys() -> None:
     """A node accepts every API key that it has accepted once."""
-    authenticate, identities = Directory.authenticate, {}
+    authenticate, identities = Directory.authenticate_key, {}
 
     async def authenticate_once(directory: Directory, api_key: str):
         if api_key not in identities:
             identities[api_key] = await authenticate(directory, api_key)
         return identities[api_key]
 
-    patch.object(Directory, "authenticate", authenticate_once).start()
+    patch.object(Directory, "authenticate_key", authenticate_once).start()
 
 
 def keep_suspension_from_ledger() -> None:

@@ -35,11 +35,11 @@ async def hold_session(url: str, context: ssl.SSLContext, handshakes: asyncio.Se
             url, ssl=context, proxy=None, compression=None, ping_interval=2, ping_timeout=None
         )
     channel = Channel(connection)
-    async with connection, run_in_background(channel.serve(None, print)):
-        welcome = await channel.request(messages.Hello(), messages.Welcome, timeout_seconds=60)
+    async with connection, run_in_background(channel.serve_requests(None, print)):
+        welcome = await channel.send_request(messages.Hello(), messages.Welcome, timeout_seconds=60)
         await asyncio.sleep(random.random() * welcome.heartbeat_interval_seconds)
         while True:
-            await channel.notify(HEARTBEAT)
+            await channel.send_notification(HEARTBEAT)
             await asyncio.sleep(welcome.heartbeat_interval_seconds)
 
 

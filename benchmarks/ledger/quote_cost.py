@@ -40,14 +40,16 @@ async def run_node(config: StoreConfig, rate: float, seconds: float, seed: int) 
     async def serve_quote(delay_seconds: float) -> float:
         await asyncio.sleep(delay_seconds)
         start_time = time.monotonic()
-        await directory.refresh()
+        await directory.refresh_state()
         await ledger.get_catalogue()
         await asyncio.sleep(VALUATION_SECONDS)
         value = generator.randbytes(QUOTE_BYTES // 2).hex().encode()
-        await quote_writer.submit(Put(f"quote/{seed}/{time.time_ns()}", value, time.time() + 3600))
+        await quote_writer.submit_request(
+            Put(f"quote/{seed}/{time.time_ns()}", value, time.time() + 3600)
+        )
         return time.monotonic() - start_time - VALUATION_SECONDS
 
-    await store.get("")
+    await store.get_document("")
     delays = [generator.uniform(0, seconds) for _ in range(round(rate * seconds))]
     latencies = await asyncio.gather(*map(serve_quote, delays))
     await store.close()

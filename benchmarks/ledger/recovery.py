@@ -39,60 +39,60 @@ class FaultInjector:
 
     def inject_leader_kill(self) -> None:
         leader = self._set.wait_for_primary()
-        self._set.kill(leader)
+        self._set.kill_replicas(leader)
         time.sleep(OUTAGE_SECONDS)
         self._spoil_disk(leader)
-        self._set.start(leader)
+        self._set.start_replicas(leader)
 
     def inject_leader_restart(self) -> None:
         leader = self._set.wait_for_primary()
-        self._set.kill(leader)
+        self._set.kill_replicas(leader)
         self._spoil_disk(leader)
-        self._set.start(leader)
+        self._set.start_replicas(leader)
 
     def inject_leader_pause(self) -> None:
         leader = self._set.wait_for_primary()
-        self._set.pause(leader)
+        self._set.pause_replicas(leader)
         time.sleep(OUTAGE_SECONDS)
-        self._set.resume(leader)
+        self._set.resume_replicas(leader)
 
     def inject_follower_restart(self) -> None:
         follower = self._choose_follower()
-        self._set.kill(follower)
+        self._set.kill_replicas(follower)
         self._spoil_disk(follower)
-        self._set.start(follower)
+        self._set.start_replicas(follower)
 
     def inject_full_restart(self) -> None:
         laggard = self._choose_follower()
-        self._set.pause(laggard)
+        self._set.pause_replicas(laggard)
         time.sleep(1)
         self._set.kill_all()
         self._spoil_disk(self._random.choice(REPLICA_INDEXES))
-        self._set.start(*REPLICA_INDEXES)
+        self._set.start_replicas(*REPLICA_INDEXES)
 
     def inject_second_failure(self) -> None:
         """Restart one of the two survivors while the first failed replica stays down."""
         first, second, _ = self._random.sample(REPLICA_INDEXES, 3)
-        self._set.kill(first)
+        self._set.kill_replicas(first)
         self._set.wait_for_exclusion(first)
-        self._set.kill(second)
-        self._set.start(second)
+        self._set.kill_replicas(second)
+        self._set.start_replicas(second)
         wait_until(lambda: second in self._set.list_voters(), "the second replica votes")
         self._set.wait_for_primary()
         self._spoil_disk(first)
-        self._set.start(first)
+        self._set.start_replicas(first)
 
     def inject_interrupted_recovery(self) -> None:
         """Kill random replicas at random moments of a recovery."""
         victims = self._random.sample(REPLICA_INDEXES, self._random.randint(1, 3))
-        self._set.kill(*victims)
+        self._set.kill_replicas(*victims)
         self._spoil_disk(victims[0])
-        self._set.start(*victims)
+        self._set.start_replicas(*victims)
         for _ in range(3):
             time.sleep(self._random.uniform(0.5, 6))
             victims = self._random.sample(REPLICA_INDEXES, self._random.randint(1, 3))
-            self._set.kill(*victims)
-            self._set.start(*victims)
+            self._set.kill_replicas(*victims)
+            self._set.start_replicas(*victims)
 
     def _choose_follower(self) -> int:
         return self._random.choice(sorted({*REPLICA_INDEXES} - {self._set.wait_for_primary()}))

@@ -63,7 +63,7 @@ async def run_periods(arguments: argparse.Namespace, state: ClusterState) -> Loa
     async with aclosing(ApiClient(state)) as client:
         # Repeated runs create more tasks than the default daily quota allows.
         update = SettingsUpdate(default_quota=Quota(tasks_per_day=1_000))
-        await client.call("operator", api_routes.UPDATE_SETTINGS, update)
+        await client.call_route("operator", api_routes.UPDATE_SETTINGS, update)
         entries = await client.list_items("operator", api_routes.LIST_SELLERS)
         # The order is the popularity rank. It does not depend on --seed, so drivers agree on it.
         seller_ids = np.random.default_rng(0).permutation([item.seller_id for item in entries])

@@ -74,7 +74,7 @@ def compute_all_distances(context: MarketContext, sellers: list, validation_sets
     """Embed each new validation set, and compute its distance to each of `sellers`."""
     distances = []
     for features, labels in validation_sets:
-        moments = measure_moments(context.project(features), labels, context.class_count)
+        moments = measure_moments(context.project_features(features), labels, context.class_count)
         embedding = embed_moments(moments)
         distances.append([compute_distance(item, embedding, moments.shares) for item in sellers])
     return distances
@@ -128,10 +128,13 @@ def compare_distances(truth: TruthCache, context: MarketContext, market: Market)
     ]
     distances, seconds = measure_call(compute_all_distances, context, embeddings, buyers)
     ours = np.array(distances)[:4, : len(profiles)].ravel()
-    inputs = [(context.project(features), labels) for features, labels in buyers[:4]]
+    inputs = [(context.project_features(features), labels) for features, labels in buyers[:4]]
     moments = [measure_moments(*rows, context.class_count) for rows in inputs]
     tables = [truth.load_rows(truth.market.get_seller_path(key)) for key in market.profiles]
-    tables = [(context.project(features.astype(np.float32)), labels) for features, labels in tables]
+    tables = [
+        (context.project_features(features.astype(np.float32)), labels)
+        for features, labels in tables
+    ]
     alternatives = {
         "pot_bures": [
             measure_call(compute_bures_distance, profile.moments, buyer)

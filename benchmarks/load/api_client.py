@@ -37,7 +37,9 @@ class ApiClient:
         """Close the connections."""
         await self._session.close()
 
-    async def call(self, party_id: str, route: Route, body=None, query=None, **path_parameters):
+    async def call_route(
+        self, party_id: str, route: Route, body=None, query=None, **path_parameters
+    ):
         """Send a request, and fail over on a lost connection or HTTP 503 until the timeout."""
         encode = msgspec.msgpack.encode if route.is_upload else msgspec.json.encode
         content = b"" if body is None else encode(body)
@@ -61,7 +63,7 @@ class ApiClient:
         """Return the items of all pages of `route`."""
         items, query = [], {"limit": 1_000}
         while query.get("cursor", "") is not None:
-            page = await self.call(party_id, route, query=query)
+            page = await self.call_route(party_id, route, query=query)
             items += page.items
             query["cursor"] = page.next_cursor
         return items

@@ -89,7 +89,7 @@ class LoadDriver:
         """Create every buyer's tasks and quote each once, so that they count as known tasks."""
         self._name = name
         self._public_key = (
-            await self._client.call("operator", api_routes.GET_SIGNING_KEY)
+            await self._client.call_route("operator", api_routes.GET_SIGNING_KEY)
         ).public_key
         await self.observe_catalogue()
         semaphore = asyncio.Semaphore(concurrency)
@@ -121,8 +121,10 @@ class LoadDriver:
             self._send_stream(
                 "new_task", rates.task_replacements, duration_seconds, self._replace_task
             ),
-            self._send_stream("reissue", rates.reissues, duration_seconds, self._reissue),
-            self._send_stream("purchase", rates.purchases, duration_seconds, self._purchase),
+            self._send_stream(
+                "reissue", rates.reissues, duration_seconds, self._reissue_commitment
+            ),
+            self._send_stream("purchase", rates.purchases, duration_seconds, self._purchase_quote),
         )
         return self._observations
 
@@ -195,7 +197,7 @@ class LoadDriver:
         self._slots[index] = slot
         return ["new_task"]
 
-    async def _reissue(self) -> list[str]:
+    async def _reissue_commitment(self) -> list[str]:
         # Sellers take turns: another host's checker cannot see a commitment that is soon replaced.
         seller = self._healthy_sellers[next(self._reissue_indices)]
         if not await reissue_commitment(seller):
@@ -203,7 +205,7 @@ class LoadDriver:
         await self.observe_catalogue()
         return ["reissue"]
 
-    async def _purchase(self) -> list[str]:
+    async def _purchase_quote(self) -> list[str]:
         """Pay for the latest quote that has a price, and wait for the payment's final state."""
         if self._payable is None:
             return []
@@ -211,7 +213,7 @@ class LoadDriver:
         request = PaymentRequest(signed, idempotency_key=quote.quote_id)
         payment = None
         while payment is None or payment.status == "held":
-            payment = await self._client.call(
+            payment = await self._client.call_route(
                 buyer_id, api_routes.CREATE_PAYMENT, request, query={"wait_seconds": 30}
             )
         amounts = {payment.amount_cents, sum(line.amount_cents for line in payment.lines)}
@@ -222,11 +224,13 @@ class LoadDriver:
 
     async def _upload_task(self, slot: TaskSlot, random: np.random.Generator | None) -> str:
         request = slot.build_task_request(self._market, self._name, random)
-        return (await self._client.call(slot.buyer_id, api_routes.CREATE_TASK, request)).task_id
+        return (
+            await self._client.call_route(slot.buyer_id, api_routes.CREATE_TASK, request)
+        ).task_id
 
     async def _request_quote(self, slot: TaskSlot, request: QuoteRequest) -> None:
         requested_at = time.monotonic()
-        signed = await self._client.call(slot.buyer_id, api_routes.CREATE_QUOTE, request)
+        signed = await self._client.call_route(slot.buyer_id, api_routes.CREATE_QUOTE, request)
         quote = verify_document(signed, Quote, self._public_key)
         self.checker.check_quote(slot.buyer_id, request, quote, requested_at)
         if quote.lines:

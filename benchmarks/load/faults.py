@@ -69,7 +69,7 @@ async def kill_server(state: ClusterState, client: ApiClient, role: str) -> None
     """Send SIGKILL to the first exchange node, or to the replica that leads the store."""
     victim = state.list_processes("exchange")[0]
     if role == "leader":
-        replicas = (await client.call("operator", api_routes.GET_CLUSTER_STATUS)).replicas
+        replicas = (await client.call_route("operator", api_routes.GET_CLUSTER_STATUS)).replicas
         leader = next(replica for replica in replicas if replica.state == "primary")
         victim = next(
             record

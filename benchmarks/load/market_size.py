@@ -42,12 +42,12 @@ class InlineWorkers:
     def __init__(self) -> None:
         self.job_counts: Counter[str] = Counter()
 
-    async def run(self, function: Callable, *arguments):
+    async def run_job(self, function: Callable, *arguments):
         """Return `function(*arguments)`."""
         self.job_counts[function.__name__] += 1
         return function(*arguments)
 
-    run_urgent = run
+    run_urgent = run_job
 
 
 class SyntheticCache:

@@ -42,12 +42,14 @@ def compare_with_truth(
             if (eligible_for_model := [item for item in eligible if item[0].model == model])
         }
         return {
-            kind: _summarize([(quote, job.result().get_gain(quote.metric)) for quote, job in jobs])
+            kind: _summarize_errors(
+                [(quote, job.result().get_gain(quote.metric)) for quote, job in jobs]
+            )
             for kind, jobs in pending.items()
         }
 
 
-def _summarize(pairs: Sequence[tuple[Quote, float]]) -> dict:
+def _summarize_errors(pairs: Sequence[tuple[Quote, float]]) -> dict:
     errors = [abs(quote.predicted_gain - gain) for quote, gain in pairs]
     covered = [quote.gain_interval[0] <= gain <= quote.gain_interval[1] for quote, gain in pairs]
     return {"count": len(pairs), "mae": round(float(np.mean(errors)), 2), "covered": sum(covered)}

@@ -306,7 +306,7 @@ def test_payment_with_an_undecodable_response_has_an_unknown_outcome(network):
     ("send_request", "parameter"),
     [
         (lambda client: client.request_quote("t", ["s"], budget_cents=math.nan), "budget_cents"),
-        (lambda client: client.submit_quote("t", ["s"], budget_cents=math.nan), "budget_cents"),
+        (lambda client: client.submit_quote_job("t", ["s"], budget_cents=math.nan), "budget_cents"),
         (lambda client: client.request_quote(None, ["s"]), "task_id"),
         (lambda client: client.request_quote("t", 3), "seller_id"),
         (lambda client: client.get_task(""), "task_id"),

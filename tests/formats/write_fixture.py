@@ -56,7 +56,7 @@ def record_purchases(cluster: LocalCluster, paths: FixturePaths) -> None:
     with cluster.create_client(BUYER_ID) as buyer, cluster.create_operator_client() as operator:
         task = create_buyer_task(cluster, buyer, model=ModelSpec(kind="logistic_regression"))
         sold, voided, unsold = [buyer.request_quote(task, seller_ids=[SELLER_ID]) for _ in range(3)]
-        buyer.wait_for_job(buyer.submit_quote(task, max_seller_count=1))
+        buyer.wait_for_job(buyer.submit_quote_job(task, max_seller_count=1))
         payment = buyer.settle_quote(sold, idempotency_key="sold")
         buyer.wait_for_delivery(payment)
         buyer.download_model(payment, paths.model)

@@ -95,7 +95,7 @@ class EscrowModel:
         self.is_paused, self.pause_version, self.suspension_versions = False, 0, Counter()
         self.outcomes, self.holds, self.statuses, self.released = {}, {}, {}, set()
 
-    def apply(self, command):
+    def apply_command(self, command):
         handlers = {
             TransferFunds: self.transfer_funds,
             HoldPayment: self.hold_payment,
@@ -252,7 +252,7 @@ class LedgerMachine(RuleBasedStateMachine):
         self.commit_and_compare(SETUP_COMMANDS)
 
     def commit_and_compare(self, commands):
-        expected_answers = [self.model.apply(command) for command in commands]
+        expected_answers = [self.model.apply_command(command) for command in commands]
         assert commit_batch(self.table, commands) == expected_answers
 
     @rule(commands=st.lists(payment_commands, min_size=1, max_size=8))

@@ -113,11 +113,13 @@ async def test_credits_are_locked_until_delivery_and_refund_is_new_entry(ledger,
 
 
 async def test_concurrent_retries_through_two_nodes_debit_once(ledger, other_ledger):
-    async def pay(node, key):
+    async def pay_quote(node, key):
         payment = await hold_payment(node, idempotency_key=key)
         return await node.settle_payment(payment.payment_id, AUDITED_IDS)
 
-    attempts = [pay(node, f"key{i % 3}") for i in range(10) for node in (ledger, other_ledger)]
+    attempts = [
+        pay_quote(node, f"key{i % 3}") for i in range(10) for node in (ledger, other_ledger)
+    ]
     payments = await asyncio.gather(*attempts)
 
     assert all(payment == payments[0] for payment in payments)
@@ -178,7 +180,7 @@ async def test_only_overdue_holds_expire(ledger, other_store):
 )
 async def test_invalid_hold_is_refused_before_commit(spare_store, overrides):
     await assert_refused(hold_payment(Ledger(spare_store), **overrides), ErrorCode.INVALID_REQUEST)
-    assert await spare_store.scan("") == []
+    assert await spare_store.scan_documents("") == []
 
 
 async def test_catalogue_follows_changes_of_another_node(ledger, other_ledger):
@@ -227,7 +229,7 @@ async def test_node_stops_when_store_loses_confirmed_entry(ledger, store):
 
 
 async def test_catalogue_is_refused_after_store_goes_back(ledger, store):
-    old_head = await store.get(keys.HEAD_KEY)
+    old_head = await store.get_document(keys.HEAD_KEY)
     await ledger.publish_commitment("x", "x2")
     await ledger.get_catalogue()
     await store.run_transaction(RawChanges(RowChanges(updates={keys.HEAD_KEY: old_head.value})))
@@ -265,7 +267,7 @@ async def test_verification_detects_changed_row(ledger, store, key, fields, expe
 
 async def test_backup_under_load_restores_consistent_ledger(ledger, store, spare_store, tmp_path):
     await hold_payment(ledger)
-    await store.put("sketch/x", b"irreplaceable", expires_at=5.0)
+    await store.put_document("sketch/x", b"irreplaceable", expires_at=5.0)
     await LeaseManager(store, "node").try_acquire("job")
 
     async def deposit_repeatedly():
@@ -278,9 +280,9 @@ async def test_backup_under_load_restores_consistent_ledger(ledger, store, spare
     assert report.problems == []
     assert stat.S_IMODE((tmp_path / "backup").stat().st_mode) == 0o600
     assert await verify_store(spare_store) == report
-    sketch = await spare_store.get("sketch/x")
+    sketch = await spare_store.get_document("sketch/x")
     assert (sketch.value, sketch.expires_at) == (b"irreplaceable", 5.0)
-    assert await spare_store.scan("lease/") == []
+    assert await spare_store.scan_documents("lease/") == []
     replay = await hold_payment(Ledger(spare_store), idempotency_key="new")
     assert replay == await ledger.get_payment(PAYMENT_ID)
     await assert_refused(restore_backup(store, tmp_path / "backup"), ErrorCode.INVALID_REQUEST)
@@ -317,13 +319,13 @@ async def test_interrupted_restore_blocks_ledger_and_resumes(
     [lambda data: data[:-40], lambda data: data.replace(b"value!", b"value?"), lambda _: b"text"],
 )
 async def test_damaged_backup_changes_nothing(store, spare_store, tmp_path, damage):
-    await spare_store.put("document", b"value!")
+    await spare_store.put_document("document", b"value!")
     path = tmp_path / "backup"
     await write_backup(spare_store, path)
     path.write_bytes(damage(path.read_bytes()))
 
     await assert_refused(restore_backup(store, path), ErrorCode.INVALID_FILE)
-    assert await store.scan("") == []
+    assert await store.scan_documents("") == []
 
 
 async def test_backup_is_replaced_only_by_its_consistent_successor(

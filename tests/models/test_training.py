@@ -67,7 +67,9 @@ def test_metrics_match_scikit_learn_with_an_absent_class(metric):
 
     likelihoods = probabilities * rng.uniform(1, 9, 500)
 
-    assert Scorer.from_sorted_labels(labels, metric).score(likelihoods) == pytest.approx(expected)
+    assert Scorer.from_sorted_labels(labels, metric).compute_score(likelihoods) == pytest.approx(
+        expected
+    )
 
 
 @pytest.mark.parametrize("metric", ["accuracy", "balanced_accuracy", "auroc"])
@@ -79,7 +81,9 @@ def test_metrics_break_ties_as_scikit_learn_does(metric, level_count):
     probabilities = (likelihoods / likelihoods.sum(axis=0)).T
     expected = score_probabilities(probabilities, np.arange(4), labels).get_score(metric)
 
-    assert Scorer.from_sorted_labels(labels, metric).score(likelihoods) == pytest.approx(expected)
+    assert Scorer.from_sorted_labels(labels, metric).compute_score(likelihoods) == pytest.approx(
+        expected
+    )
 
 
 @pytest.mark.parametrize("hidden_units", [0, 6])

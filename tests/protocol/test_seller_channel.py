@@ -46,7 +46,9 @@ def run_exchange(handler, scenario):
         queues = asyncio.Queue(), asyncio.Queue()
         sockets = QueueSocket(*queues), QueueSocket(*reversed(queues))
         channels = [Channel(socket, max_concurrent_requests=3) for socket in sockets]
-        tasks = [asyncio.create_task(end.serve(handler, errors.append)) for end in channels]
+        tasks = [
+            asyncio.create_task(end.serve_requests(handler, errors.append)) for end in channels
+        ]
         result = await scenario(channels[0], sockets[0])
         for task in tasks:
             task.cancel()

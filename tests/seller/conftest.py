@@ -24,7 +24,7 @@ def node(tmp_path, gateway):
 def commitment_id(node, gateway):
     """Start the node and list its records."""
     node.start()
-    return gateway.enroll()
+    return gateway.enroll_node()
 
 
 @pytest.fixture

@@ -114,14 +114,14 @@ class ScriptedGateway:
         self._loop = asyncio.new_event_loop()
         self._thread = threading.Thread(target=self._loop.run_forever)
         self._thread.start()
-        self._servers = [self._run(self._listen()) for _ in range(2)]
+        self._servers = [self._run_coroutine(self._start_listener()) for _ in range(2)]
         self.urls = tuple(
             f"wss://127.0.0.1:{server.sockets[0].getsockname()[1]}" for server in self._servers
         )
 
     def close(self):
         for server in self._servers:
-            self._run(self._close_server(server))
+            self._run_coroutine(self._close_server(server))
         self._loop.call_soon_threadsafe(self._loop.stop)
         self._thread.join()
         self._loop.close()
@@ -129,10 +129,10 @@ class ScriptedGateway:
     def close_connected_listener(self):
         """Stop the one of the two listeners that the node is using."""
         (server,) = (server for server in self._servers if server.connections)
-        self._run(self._close_server(server))
+        self._run_coroutine(self._close_server(server))
 
     @contextmanager
-    def freeze(self):
+    def freeze_connection(self):
         """Block the event loop, leaving its connections open."""
         thawed = threading.Event()
         self._loop.call_soon_threadsafe(thawed.wait)
@@ -141,12 +141,14 @@ class ScriptedGateway:
         finally:
             thawed.set()
 
-    def request(self, message):
+    def send_request(self, message):
         """Return the node's reply, or its `RefusalCode`."""
         channel = wait_until(lambda: self.channel, "the node is connected")
         try:
-            request = channel.request(message, messages.Message, timeout_seconds=TIMEOUT_SECONDS)
-            return self._run(request)
+            request = channel.send_request(
+                message, messages.Message, timeout_seconds=TIMEOUT_SECONDS
+            )
+            return self._run_coroutine(request)
         except RefusedError as error:
             return error.code
 
@@ -164,23 +166,23 @@ class ScriptedGateway:
             "the heartbeat has the expected value",
         )
 
-    def enroll(self, sequence_number=1):
+    def enroll_node(self, sequence_number=1):
         """Challenge, verify and list a manifest. Return the commitment ID."""
         manifest, seed = self.wait_for_manifest(sequence_number), os.urandom(32)
         manifest_hash = messages.hash_manifest(manifest)
-        reply = self.request(messages.EnrollmentChallenge(manifest_hash, seed))
+        reply = self.send_request(messages.EnrollmentChallenge(manifest_hash, seed))
         self.sketch = verify_enrollment(
             decode_manifest(manifest), seed, reply.answer, random_bytes=os.urandom
         )
         self.commitment_id = self.sketch.commitment_id
-        self.request(messages.EnrollmentVerdict(manifest_hash, self.commitment_id))
+        self.send_request(messages.EnrollmentVerdict(manifest_hash, self.commitment_id))
         self.wait_for_heartbeat(lambda heartbeat: heartbeat.commitment_id == self.commitment_id)
         return self.commitment_id
 
-    def _run(self, coroutine):
+    def _run_coroutine(self, coroutine):
         return asyncio.run_coroutine_threadsafe(coroutine, self._loop).result()
 
-    async def _listen(self):
+    async def _start_listener(self):
         context = create_server_context(self._files, ssl.CERT_REQUIRED)
         return await serve(
             self._serve_connection,
@@ -204,7 +206,7 @@ class ScriptedGateway:
 
     async def _serve_connection(self, socket):
         channel = self.channel = Channel(RecordingSocket(socket, self.frames))
-        await channel.serve(self._handle_message, self.errors.append)
+        await channel.serve_requests(self._handle_message, self.errors.append)
         if self.channel is channel:
             self.channel = self.heartbeat = None
 

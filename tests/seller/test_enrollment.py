@@ -25,7 +25,7 @@ from tests.support.waiting import wait_until
 def audit_possession(gateway, commitment_id):
     """Return True if the node proves possession, or its refusal code."""
     fields = (commitment_id, "audit-1", os.urandom(32))
-    reply = gateway.request(messages.PossessionChallenge(*fields))
+    reply = gateway.send_request(messages.PossessionChallenge(*fields))
     if isinstance(reply, RefusalCode):
         return reply
     manifest = decode_manifest(gateway.manifests[-1])
@@ -37,13 +37,13 @@ def test_manifest_is_answered_for_one_seed_and_charged_once_across_a_crash(node,
     node.start()
     manifest_hash = messages.hash_manifest(gateway.wait_for_manifest(1))
     challenge = messages.EnrollmentChallenge(manifest_hash, bytes(32))
-    answer = gateway.request(challenge)
+    answer = gateway.send_request(challenge)
 
     node.restart()
 
     other_seed = messages.EnrollmentChallenge(manifest_hash, b"x" * 32)
-    assert gateway.request(other_seed) == RefusalCode.CONFLICT
-    assert gateway.request(challenge) == answer
+    assert gateway.send_request(other_seed) == RefusalCode.CONFLICT
+    assert gateway.send_request(challenge) == answer
     (spending,) = gateway.checkpoint.spending
     assert get_rho(spending.divergences, 4) == pytest.approx(0.25 + 1e-4)
 
@@ -85,13 +85,13 @@ def test_reissue_is_free_and_retirement_survives_being_offline(node, gateway, co
 def test_commitment_retired_before_its_verdict_is_delisted_after_it(node, gateway):
     node.start()
     manifest_hash = messages.hash_manifest(gateway.wait_for_manifest(1))
-    gateway.request(messages.EnrollmentChallenge(manifest_hash, bytes(32)))
+    gateway.send_request(messages.EnrollmentChallenge(manifest_hash, bytes(32)))
     with node.open_clinic() as clinic:
         clinic.retire_listing()
         clinic.wait_for_listing(300)
         gateway.commitment_id = clinic.state.get_commitment(1).commitment_id
 
-    gateway.request(messages.EnrollmentVerdict(manifest_hash, gateway.commitment_id))
+    gateway.send_request(messages.EnrollmentVerdict(manifest_hash, gateway.commitment_id))
 
     wait_until(lambda: gateway.commitment_id is None, "the node retires the commitment")
     with node.open_clinic() as clinic:
@@ -102,7 +102,7 @@ def test_rejected_enrollment_is_not_repeated(node, gateway):
     node.start()
     manifest_hash = messages.hash_manifest(gateway.wait_for_manifest(1))
 
-    gateway.request(messages.EnrollmentVerdict(manifest_hash, None))
+    gateway.send_request(messages.EnrollmentVerdict(manifest_hash, None))
     node.restart()
 
     heartbeat = gateway.wait_for_heartbeat(lambda heartbeat: heartbeat.has_enrollment_problem)
@@ -123,11 +123,11 @@ def test_node_leaves_a_gateway_that_has_stopped(node, gateway):
     gateway.wait_for_heartbeat(lambda heartbeat: True)
     channel = gateway.channel
 
-    with gateway.freeze():
+    with gateway.freeze_connection():
         wait_until(lambda: "connection closed" in node.log_file.read_text(), "the node gives up")
 
     wait_until(lambda: gateway.channel not in (None, channel), "the node reconnects")
-    assert gateway.request(messages.CloseTraining("pilot-1")) == messages.Acknowledgement()
+    assert gateway.send_request(messages.CloseTraining("pilot-1")) == messages.Acknowledgement()
 
 
 def test_node_follows_no_redirect(node, gateway):
@@ -164,13 +164,13 @@ def test_enrollment_waits_for_a_slot(node, gateway, tmp_path):
 
     slot.release()
 
-    assert gateway.enroll()
+    assert gateway.enroll_node()
 
 
 def test_worker_ends_when_idle_and_when_the_node_is_killed(node, gateway):
     node.start(worker_idle_seconds=0.0)
     process = psutil.Process(node.process.pid)
-    assert audit_possession(gateway, gateway.enroll()) is True
+    assert audit_possession(gateway, gateway.enroll_node()) is True
     wait_until(lambda: not process.children(), "the idle worker exits")
     assert process.memory_info().rss < 60 * 2**20
 

@@ -74,26 +74,28 @@ def find_gradient_leaks(updates):
 
 def exercise_node(node, gateway):
     """Run every kind of request and failure. Return the replies to the training rounds."""
-    commitment_id = gateway.enroll()
+    commitment_id = gateway.enroll_node()
     challenge = messages.PossessionChallenge(commitment_id, "audit", os.urandom(32))
-    gateway.request(challenge)
+    gateway.send_request(challenge)
     # Each round samples about one record, with the least noise that the budget allows.
     settings = {"round_count": 40, "steps_per_round": 1, "sampling_rate": 1 / 3_000}
-    gateway.request(build_open_request(commitment_id, noise_multiplier=0.5, **settings))
+    gateway.send_request(build_open_request(commitment_id, noise_multiplier=0.5, **settings))
     replies = [
-        gateway.request(build_round_request(index, learning_rates=(1.0,)))
+        gateway.send_request(build_round_request(index, learning_rates=(1.0,)))
         for index in range(SINGLE_RECORD_ROUND_COUNT)
     ]
     for index, value in enumerate((math.nan, 1e6), SINGLE_RECORD_ROUND_COUNT):
         parameters = np.full(PARAMETER_COUNT, value, "<f4").tobytes()
-        gateway.request(build_round_request(index, parameters=parameters, learning_rates=(1e6,)))
-    gateway.request(build_open_request(commitment_id, "costly", noise_multiplier=0.3))
+        gateway.send_request(
+            build_round_request(index, parameters=parameters, learning_rates=(1e6,))
+        )
+    gateway.send_request(build_open_request(commitment_id, "costly", noise_multiplier=0.3))
     with node.open_clinic() as clinic:
         clinic.fetch_statement(300)
 
     rows_file = node.data_directory / "records" / "rows.bin"
     rows_file.write_bytes(bytes(WIDTH) + ROWS[1:].tobytes())
-    assert gateway.request(challenge) == RefusalCode.SELF_CHECK_FAILED
+    assert gateway.send_request(challenge) == RefusalCode.SELF_CHECK_FAILED
     node.kill()
     return replies
 

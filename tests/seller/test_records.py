@@ -124,12 +124,12 @@ def test_patient_bears_the_squared_cost_of_its_records(node, gateway, tmp_path):
         ingest_file(clinic.state, source)
         clinic.request_enrollment()
 
-    opened = gateway.request(build_open_request(gateway.enroll()))
+    opened = gateway.send_request(build_open_request(gateway.enroll_node()))
 
     assert gateway.sketch.header.rho == 0.06
     assert initial_rho - gateway.heartbeat.budget.sketch_rho == pytest.approx(4 * 0.06 + 1e-4)
     assert opened.row_count == pytest.approx(1_500, abs=500)
-    assert isinstance(gateway.request(build_round_request(0)), messages.TrainingUpdate)
+    assert isinstance(gateway.send_request(build_round_request(0)), messages.TrainingUpdate)
 
 
 def test_sample_holds_one_uniform_record_of_each_sampled_patient():
@@ -147,13 +147,13 @@ def test_sample_holds_one_uniform_record_of_each_sampled_patient():
 
 
 def test_erasure_ends_training_and_leaves_no_copy(node, gateway, commitment_id, tmp_path):
-    gateway.request(build_open_request(commitment_id))
+    gateway.send_request(build_open_request(commitment_id))
     erased_source = write_selection(tmp_path / "erase.npz", np.arange(500))
     assert ROWS[0].tobytes() in read_stored_bytes(node.data_directory)
 
     with node.open_clinic() as clinic:
         report = erase_records(clinic.state, source=erased_source)
-        assert gateway.request(build_round_request(0)) == RefusalCode.UNKNOWN_PILOT
+        assert gateway.send_request(build_round_request(0)) == RefusalCode.UNKNOWN_PILOT
         clinic.wait_for_listing(300)
         assert gateway.commitment_id is None
         with pytest.raises(LatticeError, match="earlier batches"):
@@ -161,7 +161,7 @@ def test_erasure_ends_training_and_leaves_no_copy(node, gateway, commitment_id, 
         clinic.request_enrollment()
 
     assert report == ErasureReport(erased_count=500, unmatched_count=0, remaining_count=2_500)
-    assert gateway.enroll(2) != commitment_id
+    assert gateway.enroll_node(2) != commitment_id
     assert estimate_row_count(gateway.sketch.header) == pytest.approx(2_500, abs=120)
     stored_bytes = read_stored_bytes(node.data_directory)
     assert not any(row.tobytes() in stored_bytes for row in ROWS[:500])
@@ -178,7 +178,7 @@ def test_checkpoint_does_not_show_that_a_batch_is_empty(node, gateway, tmp_path,
         erase_records(clinic.state, source=single_record, batch_ids=[2] if is_withdrawn else [])
         clinic.request_enrollment()
 
-    gateway.enroll()
+    gateway.enroll_node()
 
     charged_ids = [entry.batch_id for entry in gateway.checkpoint.spending]
     assert charged_ids == ([1] if is_withdrawn else [1, 2])

@@ -23,24 +23,24 @@ def test_second_seed_is_refused_even_if_the_exchange_withholds_its_checkpoint(no
     node.start()
     manifest_hash = messages.hash_manifest(gateway.wait_for_manifest(1))
     node.back_up_disk()
-    gateway.request(messages.EnrollmentChallenge(manifest_hash, bytes(32)))
+    gateway.send_request(messages.EnrollmentChallenge(manifest_hash, bytes(32)))
     gateway.checkpoint = None
 
     node.restore_disk(keeps_checkpoint_file=False)
 
     second_seed = messages.EnrollmentChallenge(manifest_hash, b"x" * 32)
-    assert gateway.request(second_seed) == RefusalCode.UNKNOWN_COMMITMENT
-    assert gateway.enroll(2)
+    assert gateway.send_request(second_seed) == RefusalCode.UNKNOWN_COMMITMENT
+    assert gateway.enroll_node(2)
 
 
 @pytest.mark.parametrize("witness", ["exchange", "checkpoint_file"])
 def test_spent_budget_is_recovered(node, gateway, commitment_id, witness):
-    gateway.request(build_open_request(commitment_id, "before"))
+    gateway.send_request(build_open_request(commitment_id, "before"))
     checkpoint_at_backup = gateway.checkpoint
     node.back_up_disk()
-    gateway.request(build_round_request(0, "before"))
-    gateway.request(build_open_request(commitment_id, "after", noise_multiplier=1.0))
-    gateway.request(build_round_request(0, "after"))
+    gateway.send_request(build_round_request(0, "before"))
+    gateway.send_request(build_open_request(commitment_id, "after", noise_multiplier=1.0))
+    gateway.send_request(build_round_request(0, "after"))
     with node.open_clinic() as clinic:
         (expected,) = clinic.list_budgets()
     if witness != "exchange":
@@ -51,24 +51,24 @@ def test_spent_budget_is_recovered(node, gateway, commitment_id, witness):
     assert wait_for_budget(gateway).pilot_rho == expected.pilot_rho
     assert gateway.heartbeat.commitment_id == commitment_id
     # The restored disk shows this round as unanswered.
-    assert gateway.request(build_round_request(0, "before")) == RefusalCode.UNKNOWN_PILOT
+    assert gateway.send_request(build_round_request(0, "before")) == RefusalCode.UNKNOWN_PILOT
 
 
 def test_answered_round_is_not_computed_again_for_a_dishonest_exchange(
     node, gateway, commitment_id
 ):
-    gateway.request(build_open_request(commitment_id))
-    gateway.request(build_round_request(0))
+    gateway.send_request(build_open_request(commitment_id))
+    gateway.send_request(build_round_request(0))
     node.back_up_disk()
     checkpoint_at_backup = gateway.checkpoint
-    assert isinstance(gateway.request(build_round_request(1)), messages.TrainingUpdate)
+    assert isinstance(gateway.send_request(build_round_request(1)), messages.TrainingUpdate)
     assert gateway.checkpoint == checkpoint_at_backup
 
     node.restore_disk()
 
-    assert gateway.request(build_round_request(1)) == RefusalCode.UNKNOWN_PILOT
-    gateway.request(build_open_request(commitment_id, "next"))
-    assert isinstance(gateway.request(build_round_request(0, "next")), messages.TrainingUpdate)
+    assert gateway.send_request(build_round_request(1)) == RefusalCode.UNKNOWN_PILOT
+    gateway.send_request(build_open_request(commitment_id, "next"))
+    assert isinstance(gateway.send_request(build_round_request(0, "next")), messages.TrainingUpdate)
 
 
 def test_disk_from_before_an_erasure_pauses_the_node(node, gateway, commitment_id, tmp_path):
@@ -78,7 +78,7 @@ def test_disk_from_before_an_erasure_pauses_the_node(node, gateway, commitment_i
         ingest_file(clinic.state, SourceFile(write_records(tmp_path / "new.npz", 1_500, seed=2)))
         assert erase_records(clinic.state, source=erased_source).erased_count == 3_000
         clinic.request_enrollment()
-    gateway.enroll(2)
+    gateway.enroll_node(2)
 
     node.restore_disk()
 
@@ -152,8 +152,8 @@ def test_invalid_checkpoint_file_is_refused(node, content, expected_code):
 
 
 def test_records_ingested_again_on_an_empty_disk_keep_their_spending(node, gateway, commitment_id):
-    gateway.request(build_open_request(commitment_id))
-    gateway.request(build_round_request(0))
+    gateway.send_request(build_open_request(commitment_id))
+    gateway.send_request(build_round_request(0))
     with node.open_clinic() as clinic:
         (before,) = clinic.list_budgets()
     node.kill()
@@ -161,7 +161,7 @@ def test_records_ingested_again_on_an_empty_disk_keep_their_spending(node, gatew
 
     node.start()
 
-    assert gateway.enroll(2) != commitment_id
+    assert gateway.enroll_node(2) != commitment_id
     assert gateway.heartbeat.budget.pilot_rho == before.pilot_rho
     assert gateway.heartbeat.budget.sketch_rho == pytest.approx(before.sketch_rho - 0.1251)
 
@@ -172,12 +172,12 @@ def test_commitment_that_the_disk_lost_is_replaced(node, gateway, commitment_id,
     with node.open_clinic() as clinic:
         ingest_file(clinic.state, SourceFile(new_file))
         clinic.request_enrollment()
-        lost_id = gateway.enroll(2)
+        lost_id = gateway.enroll_node(2)
         expected = clinic.list_budgets()[1]
 
     node.restore_disk()
 
-    assert gateway.enroll(3) not in (commitment_id, lost_id)
+    assert gateway.enroll_node(3) not in (commitment_id, lost_id)
     with node.open_clinic() as clinic:
         ingest_file(clinic.state, SourceFile(new_file))
         assert clinic.list_budgets()[1].sketch_rho == expected.sketch_rho
@@ -186,12 +186,12 @@ def test_commitment_that_the_disk_lost_is_replaced(node, gateway, commitment_id,
 def test_nothing_is_released_until_the_exchange_holds_the_charge(node, gateway, commitment_id):
     gateway.stores_checkpoints = False
 
-    gateway.request(build_open_request(commitment_id))
-    assert gateway.request(build_round_request(0)) == RefusalCode.UNAVAILABLE
-    assert gateway.request(build_round_request(0)) == RefusalCode.UNAVAILABLE
+    gateway.send_request(build_open_request(commitment_id))
+    assert gateway.send_request(build_round_request(0)) == RefusalCode.UNAVAILABLE
+    assert gateway.send_request(build_round_request(0)) == RefusalCode.UNAVAILABLE
 
     gateway.stores_checkpoints = True
-    assert isinstance(gateway.request(build_round_request(0)), messages.TrainingUpdate)
+    assert isinstance(gateway.send_request(build_round_request(0)), messages.TrainingUpdate)
     assert [entry.release_count for entry in gateway.checkpoint.spending] == [1, 1]
 
 

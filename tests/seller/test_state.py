@@ -13,8 +13,8 @@ from lattice_exchange.seller.state import SellerState
 @pytest.mark.parametrize(
     "write",
     [
-        lambda state: state.put(LostSpending(())),
-        lambda state: state.delete(LostSpending, ""),
+        lambda state: state.put_document(LostSpending(())),
+        lambda state: state.delete_document(LostSpending, ""),
         lambda state: state.append_sent_message(SentMessage(0.0, "url", "Hello", 0, "", {})),
     ],
 )

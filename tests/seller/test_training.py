@@ -36,44 +36,44 @@ def build_costly_request(commitment_id, pilot_id, rho):
 
 def test_session_is_charged_once_and_resumes_after_a_crash(node, gateway, commitment_id):
     initial_rho, request = get_pilot_rho(node), build_open_request(commitment_id)
-    opened = gateway.request(request)
-    first_update = gateway.request(build_round_request(0))
-    second_update = gateway.request(build_round_request(1))
+    opened = gateway.send_request(request)
+    first_update = gateway.send_request(build_round_request(0))
+    second_update = gateway.send_request(build_round_request(1))
 
     node.restart()
 
     assert opened.rho == pytest.approx(compute_training_rho(0.05, 2.0, 40))
-    assert gateway.request(request) == messages.TrainingOpened(opened.rho, opened.row_count, 2)
-    assert gateway.request(build_round_request(1)) == second_update != first_update
-    assert gateway.request(build_round_request(0)) == RefusalCode.STALE_ROUND
-    assert isinstance(gateway.request(build_round_request(3)), messages.TrainingUpdate)
-    assert gateway.request(build_round_request(4)) == RefusalCode.INVALID_REQUEST
+    assert gateway.send_request(request) == messages.TrainingOpened(opened.rho, opened.row_count, 2)
+    assert gateway.send_request(build_round_request(1)) == second_update != first_update
+    assert gateway.send_request(build_round_request(0)) == RefusalCode.STALE_ROUND
+    assert isinstance(gateway.send_request(build_round_request(3)), messages.TrainingUpdate)
+    assert gateway.send_request(build_round_request(4)) == RefusalCode.INVALID_REQUEST
     assert get_pilot_rho(node) == pytest.approx(initial_rho - opened.rho)
 
-    gateway.request(messages.CloseTraining(request.pilot_id))
+    gateway.send_request(messages.CloseTraining(request.pilot_id))
 
-    assert gateway.request(request) == RefusalCode.UNKNOWN_PILOT
+    assert gateway.send_request(request) == RefusalCode.UNKNOWN_PILOT
 
 
 def test_reservation_excludes_other_sessions_and_is_free_until_the_first_round(
     node, gateway, commitment_id
 ):
     initial_rho, checkpoint = get_pilot_rho(node), gateway.checkpoint
-    opened = gateway.request(build_costly_request(commitment_id, "cancelled", 0.6))
+    opened = gateway.send_request(build_costly_request(commitment_id, "cancelled", 0.6))
     second = build_costly_request(commitment_id, "second", 0.6)
 
-    assert gateway.request(second) == RefusalCode.BUDGET_EXCEEDED
+    assert gateway.send_request(second) == RefusalCode.BUDGET_EXCEEDED
     heartbeat = gateway.wait_for_heartbeat(lambda heartbeat: heartbeat.budget.pilot_rho < 0.6)
     assert heartbeat.budget.pilot_rho == pytest.approx(initial_rho - opened.rho)
 
-    gateway.request(messages.CloseTraining("cancelled"))
+    gateway.send_request(messages.CloseTraining("cancelled"))
 
     assert (get_pilot_rho(node), gateway.checkpoint) == (initial_rho, checkpoint)
-    assert gateway.request(build_round_request(0, "cancelled")) == RefusalCode.UNKNOWN_PILOT
+    assert gateway.send_request(build_round_request(0, "cancelled")) == RefusalCode.UNKNOWN_PILOT
 
-    gateway.request(second)
-    gateway.request(build_round_request(0, "second"))
-    gateway.request(messages.CloseTraining("second"))
+    gateway.send_request(second)
+    gateway.send_request(build_round_request(0, "second"))
+    gateway.send_request(messages.CloseTraining("second"))
 
     assert get_pilot_rho(node) == pytest.approx(initial_rho - opened.rho)
 
@@ -81,34 +81,34 @@ def test_reservation_excludes_other_sessions_and_is_free_until_the_first_round(
 def test_input_map_can_be_added_once_before_the_first_round(gateway, commitment_id):
     reserved = {name: build_open_request(commitment_id, name) for name in ("started", "reserved")}
     for request in reserved.values():
-        gateway.request(request)
-    gateway.request(build_round_request(0, "started"))
+        gateway.send_request(request)
+    gateway.send_request(build_round_request(0, "started"))
     input_map = InputMap.from_center(np.zeros(WIDTH), 2 * np.eye(WIDTH)).encode()
 
     late, in_time = (
-        gateway.request(msgspec.structs.replace(request, input_map=input_map))
+        gateway.send_request(msgspec.structs.replace(request, input_map=input_map))
         for request in reserved.values()
     )
 
-    assert late == gateway.request(reserved["reserved"]) == RefusalCode.CONFLICT
+    assert late == gateway.send_request(reserved["reserved"]) == RefusalCode.CONFLICT
     assert isinstance(in_time, messages.TrainingOpened)
 
 
 def test_expired_reservation_is_freed(node, gateway, commitment_id):
     initial_rho = get_pilot_rho(node)
-    gateway.request(build_open_request(commitment_id))
+    gateway.send_request(build_open_request(commitment_id))
 
     with node.open_clinic() as clinic:
         (reservation,) = clinic.state.get_all(Reservation)
         reservation.expires_at -= 86_400
-        clinic.state.put(reservation, reservation.pilot_id)
+        clinic.state.put_document(reservation, reservation.pilot_id)
 
     wait_until(lambda: get_pilot_rho(node) == initial_rho, "the node frees the reservation")
-    assert gateway.request(build_round_request(0)) == RefusalCode.UNKNOWN_PILOT
+    assert gateway.send_request(build_round_request(0)) == RefusalCode.UNKNOWN_PILOT
 
 
 def test_invalid_requests_are_refused_and_change_nothing(node, gateway, commitment_id):
-    gateway.request(build_open_request(commitment_id))
+    gateway.send_request(build_open_request(commitment_id))
     remaining_rho = get_pilot_rho(node)
     invalid_settings = [
         {"noise_multiplier": 0.0},
@@ -132,16 +132,19 @@ def test_invalid_requests_are_refused_and_change_nothing(node, gateway, commitme
     requests += [build_round_request(0, **entry) for entry in invalid_rounds]
 
     for request in [*requests, messages.Hello()]:
-        assert gateway.request(request) == RefusalCode.INVALID_REQUEST, request
+        assert gateway.send_request(request) == RefusalCode.INVALID_REQUEST, request
 
     changed = build_open_request(commitment_id, noise_multiplier=0.5)
-    assert gateway.request(changed) == RefusalCode.CONFLICT
-    assert gateway.request(build_open_request("0" * 64, "other")) == RefusalCode.UNKNOWN_COMMITMENT
-    assert gateway.request(build_round_request(0, "other")) == RefusalCode.UNKNOWN_PILOT
-    assert gateway.request(build_open_request(commitment_id)).next_round_index == 0
-    gateway.request(build_open_request(commitment_id, "short-map", input_map=bytes(6)))
-    assert gateway.request(build_round_request(0, "short-map")) == RefusalCode.INVALID_REQUEST
-    gateway.request(messages.CloseTraining("short-map"))
+    assert gateway.send_request(changed) == RefusalCode.CONFLICT
+    assert (
+        gateway.send_request(build_open_request("0" * 64, "other"))
+        == RefusalCode.UNKNOWN_COMMITMENT
+    )
+    assert gateway.send_request(build_round_request(0, "other")) == RefusalCode.UNKNOWN_PILOT
+    assert gateway.send_request(build_open_request(commitment_id)).next_round_index == 0
+    gateway.send_request(build_open_request(commitment_id, "short-map", input_map=bytes(6)))
+    assert gateway.send_request(build_round_request(0, "short-map")) == RefusalCode.INVALID_REQUEST
+    gateway.send_request(messages.CloseTraining("short-map"))
     assert [entry.purpose for entry in gateway.checkpoint.spending] == ["sketch"]
     assert get_pilot_rho(node) == remaining_rho
 
@@ -149,18 +152,18 @@ def test_invalid_requests_are_refused_and_change_nothing(node, gateway, commitme
 def test_spent_share_is_refused_until_a_new_batch_brings_its_own(
     node, gateway, commitment_id, tmp_path
 ):
-    assert gateway.request(build_costly_request(commitment_id, "first", 0.6)).rho <= 0.6
+    assert gateway.send_request(build_costly_request(commitment_id, "first", 0.6)).rho <= 0.6
     second = build_costly_request(commitment_id, "second", 0.6)
-    assert gateway.request(second) == RefusalCode.BUDGET_EXCEEDED
+    assert gateway.send_request(second) == RefusalCode.BUDGET_EXCEEDED
     job = build_open_request(commitment_id, "job", purpose="training", buyer_id="b1")
-    assert isinstance(gateway.request(job), messages.TrainingOpened)
+    assert isinstance(gateway.send_request(job), messages.TrainingOpened)
 
     with node.open_clinic() as clinic:
         ingest_file(clinic.state, SourceFile(write_records(tmp_path / "new.npz", 1_500, seed=2)))
         clinic.request_enrollment()
-        new_commitment_id = gateway.enroll(2)
+        new_commitment_id = gateway.enroll_node(2)
         offered = gateway.heartbeat.budget
-        opened = gateway.request(build_costly_request(new_commitment_id, "second", 0.6))
+        opened = gateway.send_request(build_costly_request(new_commitment_id, "second", 0.6))
         budgets = clinic.list_budgets()
 
     assert offered.pilot_rho < 0.6 < offered.fresh_pilot_rho
@@ -169,27 +172,27 @@ def test_spent_share_is_refused_until_a_new_batch_brings_its_own(
     assert budgets[0].pilot_rho == pytest.approx(budgets[1].pilot_rho)
     assert max(budget.spent_epsilon for budget in budgets) <= 10
     # A purchase that was settled before the replacement is still delivered.
-    assert isinstance(gateway.request(build_round_request(0, "job")), messages.TrainingUpdate)
+    assert isinstance(gateway.send_request(build_round_request(0, "job")), messages.TrainingUpdate)
 
 
 def test_retirement_closes_the_session_of_a_rejected_commitment(node, gateway):
     node.start()
     manifest_hash = messages.hash_manifest(gateway.wait_for_manifest(1))
-    gateway.request(messages.EnrollmentChallenge(manifest_hash, bytes(32)))
+    gateway.send_request(messages.EnrollmentChallenge(manifest_hash, bytes(32)))
     with node.open_clinic() as clinic:
-        gateway.request(build_open_request(clinic.state.get_commitment(1).commitment_id))
-        assert isinstance(gateway.request(build_round_request(0)), messages.TrainingUpdate)
-        gateway.request(messages.EnrollmentVerdict(manifest_hash, None))
+        gateway.send_request(build_open_request(clinic.state.get_commitment(1).commitment_id))
+        assert isinstance(gateway.send_request(build_round_request(0)), messages.TrainingUpdate)
+        gateway.send_request(messages.EnrollmentVerdict(manifest_hash, None))
 
         clinic.retire_listing()
 
-    assert gateway.request(build_round_request(1)) == RefusalCode.UNKNOWN_PILOT
+    assert gateway.send_request(build_round_request(1)) == RefusalCode.UNKNOWN_PILOT
 
 
 def test_policy_applies_to_the_next_request(node, gateway, commitment_id):
     def open_job(buyer_id):
         request = build_open_request(commitment_id, "job", purpose="training", buyer_id=buyer_id)
-        return gateway.request(request)
+        return gateway.send_request(request)
 
     with node.open_clinic() as clinic:
         clinic.update_policy(approved_buyer_ids=["b1"])
@@ -197,32 +200,32 @@ def test_policy_applies_to_the_next_request(node, gateway, commitment_id):
         assert isinstance(open_job("b1"), messages.TrainingOpened)
 
         clinic.update_policy(approved_purposes=["pilot"])
-        assert gateway.request(build_round_request(0, "job")) == RefusalCode.NOT_APPROVED
-        gateway.request(build_open_request(commitment_id))
+        assert gateway.send_request(build_round_request(0, "job")) == RefusalCode.NOT_APPROVED
+        gateway.send_request(build_open_request(commitment_id))
 
         clinic.update_policy(paused=True)
-        assert gateway.request(build_round_request(0)) == RefusalCode.PAUSED
+        assert gateway.send_request(build_round_request(0)) == RefusalCode.PAUSED
         gateway.wait_for_heartbeat(lambda heartbeat: heartbeat.policy.paused)
 
         clinic.update_policy(paused=False)
-        assert isinstance(gateway.request(build_round_request(0)), messages.TrainingUpdate)
+        assert isinstance(gateway.send_request(build_round_request(0)), messages.TrainingUpdate)
 
         clinic.set_ceiling(3.0)  # Below what the sketch has spent.
-        assert gateway.request(build_round_request(1)) == RefusalCode.UNKNOWN_PILOT
+        assert gateway.send_request(build_round_request(1)) == RefusalCode.UNKNOWN_PILOT
         other = build_open_request(commitment_id, "other")
-        assert gateway.request(other) == RefusalCode.BUDGET_EXCEEDED
+        assert gateway.send_request(other) == RefusalCode.BUDGET_EXCEEDED
 
 
 def test_a_round_that_outlasts_the_keepalive_keeps_its_connection(node, gateway, commitment_id):
-    gateway.request(build_open_request(commitment_id))
-    gateway.request(build_round_request(0))
+    gateway.send_request(build_open_request(commitment_id))
+    gateway.send_request(build_round_request(0))
     channel = gateway.channel
     # The enrollment's worker may still be exiting; the newest child answers rounds.
     worker = max(psutil.Process(node.process.pid).children(), key=psutil.Process.create_time)
     worker.suspend()
     threading.Timer(10, worker.resume).start()
 
-    update = gateway.request(build_round_request(1))
+    update = gateway.send_request(build_round_request(1))
 
     assert isinstance(update, messages.TrainingUpdate)
     assert gateway.channel is channel

@@ -29,9 +29,9 @@ class GatedProcessor:
 async def test_request_never_joins_running_batch():
     processor = GatedProcessor()
     batcher = Batcher(processor, max_batch_size=2)
-    first = asyncio.create_task(batcher.submit(1))
+    first = asyncio.create_task(batcher.submit_request(1))
     await processor.started.wait()
-    later = asyncio.gather(*map(batcher.submit, [2, 3, 4]))
+    later = asyncio.gather(*map(batcher.submit_request, [2, 3, 4]))
     await asyncio.sleep(0)
     processor.gate.set()
 
@@ -42,7 +42,7 @@ async def test_request_never_joins_running_batch():
 async def test_cancelled_caller_does_not_affect_its_batch():
     processor = GatedProcessor()
     batcher = Batcher(processor, max_batch_size=2)
-    cancelled, other = (asyncio.create_task(batcher.submit(value)) for value in (1, 2))
+    cancelled, other = (asyncio.create_task(batcher.submit_request(value)) for value in (1, 2))
     await processor.started.wait()
     cancelled.cancel()
     processor.gate.set()
@@ -55,15 +55,17 @@ async def test_store_error_fails_waiting_requests_and_batcher_recovers():
     processor.gate.set()
     batcher = Batcher(processor, max_batch_size=1)
 
-    results = await asyncio.gather(batcher.submit(None), batcher.submit(1), return_exceptions=True)
+    results = await asyncio.gather(
+        batcher.submit_request(None), batcher.submit_request(1), return_exceptions=True
+    )
 
     assert [type(result) for result in results] == [StoreError, StoreError]
-    assert await batcher.submit(1) == 2
+    assert await batcher.submit_request(1) == 2
 
 
 async def test_full_queue_refuses():
     batcher = Batcher(GatedProcessor(), max_batch_size=1, max_queue_size=2)
-    pending = [asyncio.create_task(batcher.submit(value)) for value in range(3)]
+    pending = [asyncio.create_task(batcher.submit_request(value)) for value in range(3)]
 
     with pytest.raises(StoreError, match="2 requests are waiting"):
         await pending[2]

@@ -46,16 +46,16 @@ class ManualClock:
 
 
 async def list_keys(store, prefix, **options):
-    return [document.key for document in await store.scan(prefix, **options)]
+    return [document.key for document in await store.scan_documents(prefix, **options)]
 
 
 async def test_write_is_visible_to_another_client(store, other_store):
-    await store.put("a", b"\x00\xff", expires_at=12.5)
-    document = await other_store.get("a")
+    await store.put_document("a", b"\x00\xff", expires_at=12.5)
+    document = await other_store.get_document("a")
     assert (document.value, document.expires_at) == (b"\x00\xff", 12.5)
 
-    await store.delete("a")
-    assert await other_store.get("a") is None
+    await store.delete_document("a")
+    assert await other_store.get_document("a") is None
 
 
 async def test_get_many_returns_only_existing_documents(store):
@@ -79,7 +79,7 @@ async def test_scan_is_ordered_and_stays_within_prefix(store):
     assert await list_keys(store, "p/", after="a") == keys
     assert await list_keys(store, "p/", after="z") == []
     assert await list_keys(store, "p/", limit=0) == []
-    assert [document.key async for document in store.iterate("p/", page_size=2)] == keys
+    assert [document.key async for document in store.iterate_documents("p/", page_size=2)] == keys
 
 
 async def test_compare_and_swap_rejects_old_revision_of_equal_value(store):
@@ -89,7 +89,7 @@ async def test_compare_and_swap_rejects_old_revision_of_equal_value(store):
     assert await store.compare_and_swap("a", first_revision, b"lost") is None
     assert await store.compare_and_swap("a", None, b"lost") is None
     assert await store.compare_and_swap("absent", second_revision, b"lost") is None
-    assert (await store.get("a")).revision == second_revision
+    assert (await store.get_document("a")).revision == second_revision
 
 
 async def test_concurrent_put_if_absent_has_one_winner(store, other_store):
@@ -97,7 +97,7 @@ async def test_concurrent_put_if_absent_has_one_winner(store, other_store):
     results = await asyncio.gather(*attempts)
 
     assert results.count(True) == 1
-    assert (await store.get("a")).value == b"%d" % results.index(True)
+    assert (await store.get_document("a")).value == b"%d" % results.index(True)
 
 
 async def test_concurrent_updates_lose_no_increment(store, other_store):
@@ -111,22 +111,26 @@ async def test_concurrent_updates_lose_no_increment(store, other_store):
 
 
 async def test_write_applies_everything_or_nothing(store):
-    revision = await store.write([Put("guard", b"1"), Put("old", b"1")])
+    revision = await store.write_documents([Put("guard", b"1"), Put("old", b"1")])
     changes = ([Put("new", b"1")], ["old"])
 
-    assert await store.write(*changes, expected_revisions={"guard": None}) is None
+    assert await store.write_documents(*changes, expected_revisions={"guard": None}) is None
     assert await list_keys(store, "") == ["guard", "old"]
 
-    assert await store.write(*changes, expected_revisions={"guard": revision, "absent": None})
+    assert await store.write_documents(
+        *changes, expected_revisions={"guard": revision, "absent": None}
+    )
     assert await list_keys(store, "") == ["guard", "new"]
-    assert (await store.get("guard")).revision == revision
+    assert (await store.get_document("guard")).revision == revision
 
 
 async def test_conditions_on_other_keys_exclude_write_skew(store, other_store):
     for index in range(10):
         results = await asyncio.gather(
-            store.write([Put(f"a{index}", b"")], expected_revisions={f"b{index}": None}),
-            other_store.write([Put(f"b{index}", b"")], expected_revisions={f"a{index}": None}),
+            store.write_documents([Put(f"a{index}", b"")], expected_revisions={f"b{index}": None}),
+            other_store.write_documents(
+                [Put(f"b{index}", b"")], expected_revisions={f"a{index}": None}
+            ),
         )
         assert results.count(None) == 1
 
@@ -134,22 +138,22 @@ async def test_conditions_on_other_keys_exclude_write_skew(store, other_store):
 async def test_purge_removes_only_expired_documents(store):
     await store.put_many([Put(f"old/{index}", b"", expires_at=10.0) for index in range(2500)])
     await store.put_many([Put("later", b"", 10.5), Put("never", b""), Put("sold", b"", 1.0)])
-    await store.put("sold", b"")
+    await store.put_document("sold", b"")
 
     assert await store.purge_expired(now=10.0) == 2500
     assert await list_keys(store, "") == ["later", "never", "sold"]
 
 
 async def test_value_size_limit(store):
-    await store.put("a", bytes(MAX_VALUE_BYTES))
+    await store.put_document("a", bytes(MAX_VALUE_BYTES))
     with pytest.raises(ValueError, match="MAX_VALUE_BYTES"):
-        await store.put("a", bytes(MAX_VALUE_BYTES + 1))
-    assert len((await store.get("a")).value) == MAX_VALUE_BYTES
+        await store.put_document("a", bytes(MAX_VALUE_BYTES + 1))
+    assert len((await store.get_document("a")).value) == MAX_VALUE_BYTES
 
 
 async def test_ledger_keys_cannot_be_written_outside_transaction(store):
     with pytest.raises(ValueError, match="run_transaction"):
-        await store.put("ledger/head", b"")
+        await store.put_document("ledger/head", b"")
 
 
 @pytest.mark.parametrize("size", [0, CHUNK_BYTES, 9 * CHUNK_BYTES + 1])
@@ -166,7 +170,7 @@ async def test_blob_round_trip_and_purge(store, other_store, size):
 
 async def test_blob_with_changed_chunk_is_refused(store):
     await put_blob(store, "task", bytes(CHUNK_BYTES + 1))
-    await store.put((await list_keys(store, "blob-chunk/"))[0], b"\x01")
+    await store.put_document((await list_keys(store, "blob-chunk/"))[0], b"\x01")
 
     with pytest.raises(StoreError) as raised:
         await get_blob(store, "task")
@@ -177,14 +181,14 @@ async def test_transactions_of_two_clients_are_serial(store, other_store):
     await asyncio.gather(
         *[client.run_transaction(IncrementProgram()) for client in [store, other_store] * 10]
     )
-    assert (await store.get("ledger/count")).value == b"20"
+    assert (await store.get_document("ledger/count")).value == b"20"
 
 
 async def test_failed_transaction_releases_lock(store, other_store):
     with pytest.raises(ZeroDivisionError):
         await store.run_transaction(FailingProgram())
     await other_store.run_transaction(IncrementProgram())
-    assert (await store.get("ledger/count")).value == b"1"
+    assert (await store.get_document("ledger/count")).value == b"1"
 
 
 async def test_snapshot_ignores_later_writes(store):
@@ -194,7 +198,7 @@ async def test_snapshot_ignores_later_writes(store):
     snapshot = store.iterate_snapshot("k")
     documents = [await anext(snapshot)]
 
-    await store.write([Put(keys[-2], b"new"), Put("k9999", b"new")], [keys[-1]])
+    await store.write_documents([Put(keys[-2], b"new"), Put("k9999", b"new")], [keys[-1]])
     documents += [document async for document in snapshot]
 
     assert [(item.key, item.value) for item in documents] == [(key, b"old") for key in keys]
@@ -203,7 +207,7 @@ async def test_snapshot_ignores_later_writes(store):
 async def test_snapshot_continues_after_a_page_that_its_size_cut_short(store):
     keys = [f"k{index}" for index in range(5)]
     for key in keys:
-        await store.put(key, bytes(MAX_VALUE_BYTES // 2))
+        await store.put_document(key, bytes(MAX_VALUE_BYTES // 2))
 
     assert [document.key async for document in store.iterate_snapshot("k")] == keys
 
@@ -212,33 +216,33 @@ async def test_takeover_requires_observed_silence_and_fences_old_holder(store, o
     clock = ManualClock(now=1e9)
     holder, candidate = LeaseManager(store, "a"), LeaseManager(other_store, "b", clock)
     old_fence = await holder.try_acquire("job", duration_seconds=5)
-    await store.put("result", b"old", fence=old_fence)
+    await store.put_document("result", b"old", fence=old_fence)
 
     assert await candidate.try_acquire("job") is None
     clock.now += 6
-    await holder.renew(old_fence)
+    await holder.renew_lease(old_fence)
     assert await candidate.try_acquire("job") is None
     clock.now += 6
     new_fence = await candidate.try_acquire("job")
 
-    await other_store.put("result", b"new", fence=new_fence)
+    await other_store.put_document("result", b"new", fence=new_fence)
     with pytest.raises(LeaseLostError):
-        await store.put("result", b"stale", fence=old_fence)
+        await store.put_document("result", b"stale", fence=old_fence)
     with pytest.raises(LeaseLostError):
-        await holder.renew(old_fence)
-    await holder.release(old_fence)
-    await candidate.renew(new_fence)
-    assert (await store.get("result")).value == b"new"
+        await holder.renew_lease(old_fence)
+    await holder.release_lease(old_fence)
+    await candidate.renew_lease(new_fence)
+    assert (await store.get_document("result")).value == b"new"
 
 
 async def test_fence_stays_invalid_after_release_and_reacquisition(store):
     leases = LeaseManager(store, "a")
     old_fence = await leases.try_acquire("job")
-    await leases.release(old_fence)
+    await leases.release_lease(old_fence)
 
     assert await leases.try_acquire("job") is not None
     with pytest.raises(LeaseLostError):
-        await store.put("result", b"", fence=old_fence)
+        await store.put_document("result", b"", fence=old_fence)
 
 
 async def test_run_exclusively_excludes_others_and_releases(store, other_store):
@@ -251,7 +255,7 @@ async def test_run_exclusively_excludes_others_and_releases(store, other_store):
 
 async def test_run_exclusively_cancels_work_after_lease_loss(store, other_store):
     async def lose_lease(fence):
-        await other_store.put(fence.key, b"another holder")
+        await other_store.put_document(fence.key, b"another holder")
         await asyncio.Event().wait()
 
     leases = LeaseManager(store, "a")
@@ -271,7 +275,7 @@ async def test_cancellation_always_ends_loop_of_store_calls(store):
     async def read_until_cancelled(task_started):
         task_started.set()
         while not asyncio.current_task().cancelling():
-            await store.get("a", allow_stale=True)
+            await store.get_document("a", allow_stale=True)
 
     generator = random.Random(0)
     for _ in range(200):
@@ -306,4 +310,4 @@ async def test_paused_lock_holder_neither_blocks_nor_overwrites_others(
     may_resume.set()
     await paused_transaction
 
-    assert (await store.get("ledger/count")).value == b"3"
+    assert (await store.get_document("ledger/count")).value == b"3"

@@ -53,11 +53,13 @@ async def test_unknown_store_version_is_refused_by_reads_and_writes(replica_set)
         formats = client[DATABASE_NAME][FORMAT_COLLECTION_NAME]
         await formats.update_one({}, {"$inc": {"format_version": 1}})
         store = await open_store(config)
-        errors = await asyncio.gather(store.get("a"), store.put("a", b""), return_exceptions=True)
+        errors = await asyncio.gather(
+            store.get_document("a"), store.put_document("a", b""), return_exceptions=True
+        )
         await formats.update_one({}, {"$inc": {"format_version": -1}})
 
     assert [error.code for error in errors] == [ErrorCode.UNSUPPORTED_VERSION] * 2
-    assert await store.get("a") is None
+    assert await store.get_document("a") is None
     await store.close()
 
 
@@ -74,7 +76,7 @@ async def test_certificate_failure_is_not_reported_as_an_outage(
     store = await open_store(MongoConfig(replica_set.store_config.addresses, tls, 3.0))
 
     with pytest.raises(StoreError, match=expected_cause):
-        await store.get("a")
+        await store.get_document("a")
     await store.close()
 
 
@@ -96,7 +98,7 @@ async def test_scan_is_repeated_after_a_reply_without_operation_time(replica_set
         monkeypatch.undo()
 
     monkeypatch.setattr(store._linearizable, "find_one", answer_without_time)
-    assert await store.scan("absent/") == []
+    assert await store.scan_documents("absent/") == []
     await store.close()
 
 

@@ -34,37 +34,37 @@ def assign_roles(replica_set):
 def test_old_disk_and_laggard_wait_for_only_complete_replica(replica_set):
     """Without supervision these two form a majority, which discards the acknowledged writes."""
     leader, forgetful, laggard = assign_roles(replica_set)
-    replica_set.pause(forgetful)
+    replica_set.pause_replicas(forgetful)
     replica_set.save_disk(forgetful)
-    replica_set.resume(forgetful)
-    replica_set.kill(laggard)
+    replica_set.resume_replicas(forgetful)
+    replica_set.kill_replicas(laggard)
     replica_set.write_documents()
-    replica_set.kill(leader, forgetful)
+    replica_set.kill_replicas(leader, forgetful)
     replica_set.restore_disk(forgetful)
 
-    replica_set.start(forgetful, laggard)
+    replica_set.start_replicas(forgetful, laggard)
     wait_for_error(replica_set, f"waiting for replicas [{leader}]")
     assert replica_set.list_voters() == []
 
-    replica_set.start(leader)
+    replica_set.start_replicas(leader)
     assert_no_write_is_lost(replica_set)
 
 
 def test_two_survivors_recover_without_excluded_replica(replica_set):
     leader, follower, dead = assign_roles(replica_set)
-    replica_set.kill(dead)
+    replica_set.kill_replicas(dead)
     replica_set.wait_for_exclusion(dead)
-    replica_set.pause(leader)
+    replica_set.pause_replicas(leader)
     replica_set.save_disk(leader)
-    replica_set.resume(leader)
+    replica_set.resume_replicas(leader)
     replica_set.write_documents()
-    replica_set.kill(leader, follower)
+    replica_set.kill_replicas(leader, follower)
     replica_set.restore_disk(leader)
 
-    replica_set.start(leader, follower)
+    replica_set.start_replicas(leader, follower)
     replica_set.write_documents()
     assert_no_write_is_lost(replica_set)
-    replica_set.start(dead)
+    replica_set.start_replicas(dead)
 
 
 def test_minority_refuses_reads_and_writes(replica_set):
@@ -77,17 +77,17 @@ def test_minority_refuses_reads_and_writes(replica_set):
         store = await open_store(config)
         await store.get_status()
         for follower in followers:
-            replica_set.pause(follower)
+            replica_set.pause_replicas(follower)
         # The leader has not yet noticed, and could answer all of these from its own disk.
-        calls = [store.get(key), store.scan(""), store.get_many([key, "absent"])]
-        calls += [store.put_if_absent(key, b""), store.delete("absent")]
+        calls = [store.get_document(key), store.scan_documents(""), store.get_many([key, "absent"])]
+        calls += [store.put_if_absent(key, b""), store.delete_document("absent")]
         *errors, status = await asyncio.gather(*calls, store.get_status(), return_exceptions=True)
         await store.close()
         return errors, status
 
     errors, status = asyncio.run(use_minority())
     for follower in followers:
-        replica_set.resume(follower)
+        replica_set.resume_replicas(follower)
 
     assert all(isinstance(error, StoreError) for error in errors)
     assert [error.code for error in errors] == [
@@ -101,13 +101,13 @@ def test_minority_refuses_reads_and_writes(replica_set):
 def test_full_restart_with_lost_disk_and_laggard(replica_set, fault_name):
     """The second-best log belongs to a replica without a vote, so the round must force one."""
     leader, follower, laggard = assign_roles(replica_set)
-    replica_set.kill(laggard)
+    replica_set.kill_replicas(laggard)
     replica_set.wait_for_exclusion(laggard)
     replica_set.write_documents()
-    replica_set.kill(leader, follower)
+    replica_set.kill_replicas(leader, follower)
     getattr(replica_set, fault_name)(leader)
 
-    replica_set.start(*REPLICA_INDEXES)
+    replica_set.start_replicas(*REPLICA_INDEXES)
     assert_no_write_is_lost(replica_set)
 
 
@@ -117,7 +117,7 @@ def test_two_lost_disks_need_operator_confirmation(replica_set):
     replica_set.kill_all()
     for follower in followers:
         replica_set.erase_disk(follower)
-    replica_set.start(*REPLICA_INDEXES)
+    replica_set.start_replicas(*REPLICA_INDEXES)
     wait_for_error(replica_set, "force-recovery")
     config_option = ("--config", replica_set.files.replica_config_files[0])
 

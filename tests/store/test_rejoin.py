@@ -47,14 +47,14 @@ def assert_replica_is_complete(replica_set, index):
 
 def test_leader_returns_with_old_disk(replica_set):
     leader = replica_set.wait_for_primary()
-    replica_set.pause(leader)
+    replica_set.pause_replicas(leader)
     replica_set.save_disk(leader)
-    replica_set.resume(leader)
+    replica_set.resume_replicas(leader)
     replica_set.write_documents()
-    replica_set.kill(leader)
+    replica_set.kill_replicas(leader)
     replica_set.write_documents()
     replica_set.restore_disk(leader)
-    replica_set.start(leader)
+    replica_set.start_replicas(leader)
 
     assert_replica_is_complete(replica_set, leader)
 
@@ -70,8 +70,8 @@ def test_idle_primary_appends_keepalive_entries(replica_set):
 def test_server_is_restarted_after_the_wall_clock_steps_back(replica_set):
     """Otherwise it would not release a dead node's transaction for the size of the step."""
     index = replica_set.find_follower()
-    replica_set.kill(index)
-    replica_set.start(index, arguments=("-c", STEPPING_CLOCK_SUPERVISOR))
+    replica_set.kill_replicas(index)
+    replica_set.start_replicas(index, arguments=("-c", STEPPING_CLOCK_SUPERVISOR))
     assert_replica_is_complete(replica_set, index)
     (server,) = replica_set.list_servers(index)
 
@@ -87,9 +87,9 @@ def test_server_is_restarted_after_the_wall_clock_steps_back(replica_set):
 def test_damaged_disk_is_quarantined_and_rebuilt(replica_set):
     index = replica_set.find_follower()
     replica_set.write_documents()
-    replica_set.kill(index)
+    replica_set.kill_replicas(index)
     replica_set.damage_disk(index)
-    replica_set.start(index)
+    replica_set.start_replicas(index)
 
     assert_replica_is_complete(replica_set, index)
     assert (replica_set.files.data_directories[index] / "db.quarantined").is_dir()
@@ -97,7 +97,7 @@ def test_damaged_disk_is_quarantined_and_rebuilt(replica_set):
 
 def test_replica_behind_primary_log_is_rebuilt(replica_set):
     index = replica_set.find_follower()
-    replica_set.kill(index)
+    replica_set.kill_replicas(index)
     kill_time = replica_set.get_oplog_bounds()[1]
 
     def overwrite_oplog():
@@ -105,7 +105,7 @@ def test_replica_behind_primary_log_is_rebuilt(replica_set):
         return replica_set.get_oplog_bounds()[0] > kill_time
 
     wait_until(overwrite_oplog, "the primary has truncated its log")
-    replica_set.start(index)
+    replica_set.start_replicas(index)
 
     assert_replica_is_complete(replica_set, index)
     assert "too stale" in (replica_set.directory / f"supervisor-{index}.log").read_text()
@@ -113,13 +113,13 @@ def test_replica_behind_primary_log_is_rebuilt(replica_set):
 
 def test_full_disk_is_reported_and_left_intact(replica_set):
     index = replica_set.find_follower()
-    replica_set.kill(index)
+    replica_set.kill_replicas(index)
     config_file = replica_set.files.replica_config_files[index]
     original_config = config_file.read_text()
     config_file.write_text(f"min_free_megabytes = {10**12}\n{original_config}")
     database_path = replica_set.files.data_directories[index] / "db"
     original_files = set(database_path.iterdir())
-    replica_set.start(index)
+    replica_set.start_replicas(index)
 
     def get_failed_status():
         status = replica_set.get_statuses().get(index)
@@ -128,9 +128,9 @@ def test_full_disk_is_reported_and_left_intact(replica_set):
     assert wait_until(get_failed_status, "the full disk is reported").phase is Phase.STOPPED
     assert set(database_path.iterdir()) == original_files
     replica_set.write_documents()
-    replica_set.kill(index)
+    replica_set.kill_replicas(index)
     config_file.write_text(original_config)
-    replica_set.start(index)
+    replica_set.start_replicas(index)
     assert_replica_is_complete(replica_set, index)
 
 
@@ -166,11 +166,11 @@ async def test_exchange_certificate_cannot_administer_set(replica_set):
 def test_dead_machine_is_replaced_at_new_address(replica_set):
     index = replica_set.wait_for_primary()
     replica_set.write_documents()
-    replica_set.kill(index)
+    replica_set.kill_replicas(index)
     replica_set.erase_disk(index)
     replica_set.endpoints[index] = create_loopback_endpoints(1)[0]
     provision_replica_set(replica_set.directory, replica_set.endpoints)
-    replica_set.start(index)
+    replica_set.start_replicas(index)
     wait_until(lambda: index in replica_set.list_voters(), "the replacement votes")
     replica_set.wait_until_healthy()
 

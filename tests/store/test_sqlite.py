@@ -49,8 +49,8 @@ async def test_held_lock_times_out_writes_but_not_reads(tmp_path):
     with contextlib.closing(sqlite3.connect(tmp_path / "store.sqlite3")) as connection:
         connection.execute("BEGIN IMMEDIATE")
         with pytest.raises(StoreError) as raised:
-            await store.put("a", b"")
-        assert await store.get("a") is None
+            await store.put_document("a", b"")
+        assert await store.get_document("a") is None
     await store.close()
     assert raised.value.code is ErrorCode.OUTCOME_UNKNOWN
 
@@ -60,9 +60,9 @@ async def test_checkpoints_and_commits_of_all_processes_share_one_lock(tmp_path)
     (tmp_path / "link.sqlite3").symlink_to(tmp_path / "store.sqlite3")
     store = await SqliteStore.open(tmp_path / "link.sqlite3", timeout_seconds=0.05)
     with FileLock(tmp_path / "store.sqlite3.lock"), pytest.raises(StoreError):
-        await store.put("a", b"")
-    await store.put("b", b"")
-    assert [document.key for document in await store.scan("")] == ["b"]
+        await store.put_document("a", b"")
+    await store.put_document("b", b"")
+    assert [document.key for document in await store.scan_documents("")] == ["b"]
     await store.close()
 
 

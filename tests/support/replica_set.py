@@ -49,14 +49,16 @@ class ReplicaSet:
         self.acknowledged_keys: set[str] = set()
         self._processes: dict[int, subprocess.Popen[bytes]] = {}
 
-    def start(self, *indexes: int, arguments: Sequence[str] = SUPERVISOR_ARGUMENTS) -> None:
+    def start_replicas(
+        self, *indexes: int, arguments: Sequence[str] = SUPERVISOR_ARGUMENTS
+    ) -> None:
         """Start supervisors. The configuration file follows the interpreter's `arguments`."""
         for index in indexes:
             command = [sys.executable, *arguments, self.files.replica_config_files[index]]
             with (self.directory / f"supervisor-{index}.log").open("ab") as log_file:
                 self._processes[index] = subprocess.Popen(command, stdout=log_file, stderr=log_file)
 
-    def kill(self, *indexes: int) -> None:
+    def kill_replicas(self, *indexes: int) -> None:
         """Send SIGKILL to the supervisors, and wait until their servers have died with them."""
         servers = [server for index in indexes for server in self.list_servers(index)]
         processes = [self._processes.pop(index) for index in indexes]
@@ -67,14 +69,14 @@ class ReplicaSet:
         wait_until(lambda: not any(map(_is_alive, servers)), "the servers have died")
 
     def kill_all(self) -> None:
-        self.kill(*self._processes)
+        self.kill_replicas(*self._processes)
 
-    def pause(self, index: int) -> None:
+    def pause_replicas(self, index: int) -> None:
         psutil.Process(self._processes[index].pid).suspend()
         for server in self.list_servers(index):
             server.suspend()
 
-    def resume(self, index: int) -> None:
+    def resume_replicas(self, index: int) -> None:
         for server in self.list_servers(index):
             server.resume()
         psutil.Process(self._processes[index].pid).resume()
@@ -194,7 +196,7 @@ def run_replica_set(directory: Path, **settings: object) -> Iterator[ReplicaSet]
     """Yield an initialized set. Afterwards, end its processes and delete its disks."""
     replica_set = ReplicaSet(directory, **settings)
     try:
-        replica_set.start(*REPLICA_INDEXES)
+        replica_set.start_replicas(*REPLICA_INDEXES)
         asyncio.run(initialize_replica_set(directory))
         replica_set.wait_until_healthy()
         yield replica_set

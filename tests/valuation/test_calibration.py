@@ -8,7 +8,7 @@ from lattice_exchange.valuation.calibration import Calibration, build_projection
 
 @pytest.mark.parametrize("stage", ["logistic", "mlp_screening", "mlp"])
 def test_the_interval_widens_beyond_the_fitted_range_and_the_correction_is_held(stage):
-    regression = Calibration.load().get_regression(stage, "accuracy")
+    regression = Calibration.load_file().get_regression(stage, "accuracy")
     inside, outside = regression.offsets.copy(), regression.offsets.copy()
     inside[1] = regression.upper_bounds[1]
     outside[1] = 3 * regression.upper_bounds[1] - 2 * regression.offsets[1]
@@ -20,7 +20,7 @@ def test_the_interval_widens_beyond_the_fitted_range_and_the_correction_is_held(
 
 
 def test_a_transform_that_drops_nothing_changes_no_estimate():
-    calibration = Calibration.load()
+    calibration = Calibration.load_file()
     points = np.ones_like(calibration.get_regression("mlp", "accuracy").offsets)
     model = calibration.get_projection_model("mlp", "accuracy")
 

@@ -44,7 +44,7 @@ def tables():
     rng = np.random.default_rng(4)
     good, flipped, low, high = (draw_rows(20_000, seed) for seed in (5, 6, 7, 8))
 
-    def jitter(rows, copy_count):
+    def jitter_rows(rows, copy_count):
         features = np.tile(rows[0], (copy_count, 1))
         return features + rng.normal(0, 0.3, features.shape), np.tile(rows[1], copy_count)
 
@@ -55,8 +55,8 @@ def tables():
         "flipped": (flipped[0], (flipped[1] + 1) % CLASS_COUNT),
         "low_classes": (low[0][low[1] < 2], low[1][low[1] < 2]),
         "high_classes": (high[0][high[1] >= 2], high[1][high[1] >= 2]),
-        "clone": jitter(good, 1),
-        "reseller": jitter(REFERENCE, 8),
+        "clone": jitter_rows(good, 1),
+        "reseller": jitter_rows(REFERENCE, 8),
     }
 
 

@@ -85,8 +85,12 @@ def combine_rows(scalars: ScalarArray, matrix: NDArray[Any]) -> ScalarArray:
     row_count, width = matrix.shape
     if matrix.size > _MAX_TILE_SIZE:
         if width > row_count:
-            return np.concatenate([combine_rows(scalars, half) for half in _halve(matrix, axis=1)])
-        first, second = map(combine_rows, _halve(scalars, axis=0), _halve(matrix, axis=0))
+            return np.concatenate(
+                [combine_rows(scalars, half) for half in _halve_array(matrix, axis=1)]
+            )
+        first, second = map(
+            combine_rows, _halve_array(scalars, axis=0), _halve_array(matrix, axis=0)
+        )
         return reduce_scalars(first + second)
     if max(int(matrix.max()), -int(matrix.min())) * row_count > _MAX_EXACT_COLUMN_SUM:
         high_part = combine_rows(scalars << _SPLIT_BITS, matrix >> _SPLIT_BITS)
@@ -127,7 +131,7 @@ class WeightedGram:
         return 256.0 ** np.arange(self._LIMB_SIZE) @ limb_digits
 
 
-def _halve(array: NDArray[Any], axis: int) -> list[NDArray[Any]]:
+def _halve_array(array: NDArray[Any], axis: int) -> list[NDArray[Any]]:
     return np.array_split(array, 2, axis=axis)
 
 

@@ -103,7 +103,7 @@ def rank_sellers(
     """Value each seller alone, best first."""
     client = connect_client(context, Client)
     if submit:
-        job = client.submit_ranking(task_id, seller_ids)
+        job = client.submit_ranking_job(task_id, seller_ids)
         print_result(job, as_json=as_json, text_fields=("job_id", "status"))
         return
     with show_progress("Ranking sellers"):
@@ -135,7 +135,7 @@ def request_quote(
     """Request a signed quote for a named mix, or search for the best mix."""
     client = connect_client(context, Client)
     with show_progress("Valuing"):
-        result = (client.submit_quote if submit else client.request_quote)(
+        result = (client.submit_quote_job if submit else client.request_quote)(
             task_id,
             seller_ids,
             max_seller_count=max_seller_count,

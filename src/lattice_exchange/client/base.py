@@ -61,16 +61,16 @@ class BaseClient:
 
     def get_identity(self) -> Identity:
         """Return the role and ID of the API key's owner."""
-        return self.transport.call(api_routes.GET_IDENTITY)
+        return self.transport.call_route(api_routes.GET_IDENTITY)
 
     def get_schema(self) -> SchemaInfo:
         """Return the encoder, feature width and class names that datasets must have."""
-        return self.transport.call(api_routes.GET_SCHEMA)
+        return self.transport.call_route(api_routes.GET_SCHEMA)
 
     def get_public_key(self) -> bytes:
         """Return the raw key that verifies quotes and receipts. Store it to verify offline."""
         if self._public_key is None:
-            self._public_key = self.transport.call(api_routes.GET_SIGNING_KEY).public_key
+            self._public_key = self.transport.call_route(api_routes.GET_SIGNING_KEY).public_key
         return self._public_key
 
 
@@ -79,7 +79,7 @@ class AccountHolderClient(BaseClient):
 
     def get_account(self) -> Account:
         """Return the current balance."""
-        return self.transport.call(api_routes.GET_ACCOUNT)
+        return self.transport.call_route(api_routes.GET_ACCOUNT)
 
     def iterate_statement(self) -> Iterator[StatementEntry]:
         """Yield the account's debits and credits, newest first."""

@@ -49,7 +49,7 @@ class OperatorClient(BaseClient):
             dataset = read_reference_dataset(reference)
         class_names = class_names or infer_class_names(np.asarray(dataset.labels))
         request = SchemaRequest(dataset, list(class_names), encoder, encoder_version, max_dimension)
-        return self.transport.call(api_routes.PUBLISH_SCHEMA, request)
+        return self.transport.call_route(api_routes.PUBLISH_SCHEMA, request)
 
     def admit_party(
         self,
@@ -57,13 +57,13 @@ class OperatorClient(BaseClient):
         role: Literal["buyer", "seller"],
         display_name: str = "",
         *,
-        keeps_seller_key: bool = False,
+        keep_seller_key: bool = False,
     ) -> Admission:
         """Issue an API key, and a join token to a seller. A repeat replaces both.
 
-        A repeat also disconnects a seller until it joins again, unless `keeps_seller_key` is set.
+        A repeat also disconnects a seller until it joins again, unless `keep_seller_key` is set.
         """
-        request = AdmissionRequest(party_id, role, display_name, keeps_seller_key)
+        request = AdmissionRequest(party_id, role, display_name, keep_seller_key)
         return self._apply_change(api_routes.ADMIT_PARTY, request)
 
     def update_party(
@@ -84,7 +84,7 @@ class OperatorClient(BaseClient):
 
     def get_account(self, party_id: str) -> Account:
         """Return the balance of a buyer or seller."""
-        return self.transport.call(api_routes.GET_PARTY_ACCOUNT, party_id=party_id)
+        return self.transport.call_route(api_routes.GET_PARTY_ACCOUNT, party_id=party_id)
 
     def iterate_statement(self, party_id: str) -> Iterator[StatementEntry]:
         """Yield the changes to the balances of a buyer or seller, newest first."""
@@ -92,23 +92,23 @@ class OperatorClient(BaseClient):
 
     def get_payment(self, payment_id: str) -> Payment:
         """Return any buyer's payment."""
-        return self.transport.call(api_routes.GET_PAYMENT, payment_id=payment_id)
+        return self.transport.call_route(api_routes.GET_PAYMENT, payment_id=payment_id)
 
     def record_deposit(self, party_id: str, amount_cents: int, *, idempotency_key: str) -> Account:
         """Credit money that entered the market. A repeat with the same key changes nothing."""
         request = TransferRequest(party_id, amount_cents, idempotency_key)
-        return self.transport.call(api_routes.RECORD_DEPOSIT, request)
+        return self.transport.call_route(api_routes.RECORD_DEPOSIT, request)
 
     def record_withdrawal(
         self, party_id: str, amount_cents: int, *, idempotency_key: str
     ) -> Account:
         """Debit money that left the market. A repeat with the same key changes nothing."""
         request = TransferRequest(party_id, amount_cents, idempotency_key)
-        return self.transport.call(api_routes.RECORD_WITHDRAWAL, request)
+        return self.transport.call_route(api_routes.RECORD_WITHDRAWAL, request)
 
     def get_settings(self) -> MarketSettings:
         """Return the tariff, the default quota and the settlement switch."""
-        return self.transport.call(api_routes.GET_SETTINGS)
+        return self.transport.call_route(api_routes.GET_SETTINGS)
 
     def update_settings(self, update: SettingsUpdate) -> MarketSettings:
         """Change the settings that `update` sets."""
@@ -123,7 +123,7 @@ class OperatorClient(BaseClient):
     ) -> AuditReport:
         """Record a decision on a failed audit."""
         review = AuditReview(decision, note)
-        return self.transport.call(api_routes.REVIEW_AUDIT, review, audit_id=audit_id)
+        return self.transport.call_route(api_routes.REVIEW_AUDIT, review, audit_id=audit_id)
 
     def iterate_actions(self) -> Iterator[OperatorAction]:
         """Yield the log of operator actions."""
@@ -131,14 +131,14 @@ class OperatorClient(BaseClient):
 
     def get_cluster_status(self) -> ClusterStatus:
         """Return the state of every node, replica and seller."""
-        return self.transport.call(api_routes.GET_CLUSTER_STATUS)
+        return self.transport.call_route(api_routes.GET_CLUSTER_STATUS)
 
     def _apply_change(self, route: Route[ResponseT], body: RequestBody, **path: str) -> ResponseT:
         """Send `body` with a precondition, so that an attempt that timed out cannot apply later."""
         while True:
-            version = self.transport.call(api_routes.GET_DIRECTORY_VERSION).version
+            version = self.transport.call_route(api_routes.GET_DIRECTORY_VERSION).version
             try:
-                return self.transport.call(
+                return self.transport.call_route(
                     route, body, query={"directory_version": version}, **path
                 )
             except LatticeError as error:

@@ -12,7 +12,7 @@ class SellerClient(AccountHolderClient):
 
     def get_status(self) -> SellerStatus:
         """Return the seller's listing, connection and remaining privacy budget."""
-        return self.transport.call(api_routes.GET_SELLER_STATUS)
+        return self.transport.call_route(api_routes.GET_SELLER_STATUS)
 
     def iterate_audits(self) -> Iterator[AuditReport]:
         """Yield the results of the seller's audits."""

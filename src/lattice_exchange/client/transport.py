@@ -110,7 +110,7 @@ class Transport:
         """Close the pooled connections."""
         self._connections.close()
 
-    def call(
+    def call_route(
         self,
         route: Route[ResponseT],
         body: RequestBody | None = None,
@@ -144,7 +144,7 @@ class Transport:
         """Yield the items of a paged route, requesting each page when it is reached."""
         query: dict[str, str | float] = {"limit": PAGE_SIZE}
         while True:
-            page = self.call(route, None, query=query, **path_parameters)
+            page = self.call_route(route, None, query=query, **path_parameters)
             yield from page.items
             if page.next_cursor is None:
                 return

@@ -62,10 +62,10 @@ class CoalescedCall(Generic[ResultT]):
     async def __call__(self) -> ResultT:
         """Join the next execution and return its result."""
         if self._next_execution is None:
-            self._next_execution = start_shared_task(self._execute())
+            self._next_execution = start_shared_task(self._execute_call())
         return await asyncio.shield(self._next_execution)
 
-    async def _execute(self) -> ResultT:
+    async def _execute_call(self) -> ResultT:
         async with self._lock:
             self._next_execution = None
             return await self._function()

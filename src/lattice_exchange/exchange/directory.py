@@ -70,7 +70,7 @@ class _HistoryEntry(msgspec.Struct, frozen=True):
 
 
 class Directory:
-    """One node's copy. The synchronous methods answer as of the latest `refresh`.
+    """One node's copy. The synchronous methods answer as of the latest `refresh_state`.
 
     Attributes:
         version: The number of log entries applied.
@@ -87,7 +87,7 @@ class Directory:
         self.version = 0
         self.settings = MarketSettings()
 
-    async def refresh(self) -> None:
+    async def refresh_state(self) -> None:
         """Apply every action that was committed before this call."""
         await self._shared_read()
 
@@ -115,12 +115,12 @@ class Directory:
         record = self._records.get(seller_id)
         return None if record is None else record.seller_key_hash
 
-    async def authenticate(self, api_key: str) -> Identity:
+    async def authenticate_key(self, api_key: str) -> Identity:
         """Return the active owner of `api_key`, or raise `unauthenticated` or `forbidden`."""
         key_hash = hash_secret(api_key)
         if hmac.compare_digest(key_hash, self._operator_key_hash):
             return OPERATOR_IDENTITY
-        await self.refresh()
+        await self.refresh_state()
         party = self.get_party(self._party_ids_by_key_hash.get(key_hash, ""))
         if party is None or party.status == "revoked":
             raise LatticeError(ErrorCode.UNAUTHENTICATED, "the API key is unknown or revoked")
@@ -143,7 +143,7 @@ class Directory:
                     f"party_id={party.party_id!r} belongs to a {party.role} that is {party.status}",
                 )
             key_hash = self.get_seller_key_hash(party.party_id)
-            is_key_revoked = party.party_id in self._records and not request.keeps_seller_key
+            is_key_revoked = party.party_id in self._records and not request.keep_seller_key
             record = _PartyRecord(
                 party=replace(party, display_name=request.display_name or party.display_name),
                 api_key_hash=hash_secret(api_key),
@@ -205,7 +205,7 @@ class Directory:
             )
             return _LogEntry(_build_action("redeem_join_token", record.party.party_id), record)
 
-        await self.refresh()
+        await self.refresh_state()
         if not find_record().is_join_token_redeemed:
             await self._append_entry(build_entry)
         return find_record().party.party_id
@@ -216,7 +216,7 @@ class Directory:
         """Log an action whose effect is stored elsewhere, at most once for each `once_key`."""
         puts = [_build_history_put(_build_action(action, target, **parameters))]
         marker_keys = [] if once_key is None else [f"directory/logged/{once_key}"]
-        await self._store.write(
+        await self._store.write_documents(
             puts + [Put(key, b"") for key in marker_keys],
             expected_revisions=dict.fromkeys(marker_keys),
         )
@@ -242,7 +242,7 @@ class Directory:
                 raise LatticeError(ErrorCode.VERSION_CONFLICT, message)
             return entry
 
-        if (refusal := await self._batcher.submit(build_unless_changed)) is not None:
+        if (refusal := await self._batcher.submit_request(build_unless_changed)) is not None:
             raise refusal
 
     async def _append_batch(
@@ -250,7 +250,7 @@ class Directory:
     ) -> list[LatticeError | None]:
         """Store the entries in few writes, and return the refusal, if any, of each builder."""
         outcomes: dict[int, LatticeError | None] = {}
-        await self.refresh()
+        await self.refresh_state()
         while len(outcomes) < len(builders):
             # An entry depends on its target's state, so one write holds one entry for each target.
             entries: dict[str | None, tuple[int, _LogEntry]] = {}
@@ -272,14 +272,16 @@ class Directory:
             Put(_build_log_key(number), msgspec.msgpack.encode(entry))
             for number, entry in enumerate(entries, first_number)
         ]
-        revision = await self._store.write(
+        revision = await self._store.write_documents(
             puts, expected_revisions={_build_log_key(first_number): None}
         )
-        await self.refresh()
+        await self.refresh_state()
         return revision is not None
 
     async def _read_log(self) -> None:
-        async for document in self._store.iterate(_LOG_PREFIX, after=_build_log_key(self.version)):
+        async for document in self._store.iterate_documents(
+            _LOG_PREFIX, after=_build_log_key(self.version)
+        ):
             entry = document.decode(_LogEntry)
             self.settings = entry.settings or self.settings
             if entry.record is not None:

@@ -31,13 +31,13 @@ def run_node(config: ExchangeConfig) -> None:
     Path(config.data_directory).mkdir(mode=0o700, parents=True, exist_ok=True)
     try:
         with FileLock(Path(config.data_directory) / "node.lock", timeout=0):
-            uvloop.run(_serve(config))
+            uvloop.run(_serve_node(config))
     except Timeout:
         message = f"another node is using data_directory={config.data_directory!r}"
         raise LatticeError(ErrorCode.INVALID_REQUEST, message) from None
 
 
-async def _serve(config: ExchangeConfig) -> None:
+async def _serve_node(config: ExchangeConfig) -> None:
     async with open_node(config) as node, open_market_services(node) as market:
         server = uvicorn.Server(
             uvicorn.Config(

@@ -93,7 +93,7 @@ class NodeContext:
 
     async def list_nodes(self) -> list[NodeStatus]:
         """Return the nodes with a recent heartbeat. It is for display, and trusts their clocks."""
-        documents = await self.store.scan(_NODE_PREFIX, allow_stale=True)
+        documents = await self.store.scan_documents(_NODE_PREFIX, allow_stale=True)
         min_heartbeat_at = time.time() - _HEARTBEAT_TIMEOUT_SECONDS
         nodes = [document.decode(NodeStatus) for document in documents]
         return [node for node in nodes if node.heartbeat_at > min_heartbeat_at]
@@ -136,7 +136,7 @@ async def open_node(config: ExchangeConfig) -> AsyncIterator[NodeContext]:
         stack.push_async_callback(node.tasks.close)
         stack.push_async_callback(node.valuation_jobs.close)
         async with run_in_background(
-            run_periodically(node.directory.refresh, _REFRESH_INTERVAL_SECONDS),
+            run_periodically(node.directory.refresh_state, _REFRESH_INTERVAL_SECONDS),
             run_periodically(node.refresh_market_cache, _REFRESH_INTERVAL_SECONDS),
             run_periodically(node.publish_heartbeat, _HEARTBEAT_INTERVAL_SECONDS),
             run_periodically(node.valuation_jobs.resume_jobs, _JOB_RESUME_INTERVAL_SECONDS),

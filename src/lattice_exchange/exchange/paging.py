@@ -14,7 +14,7 @@ async def scan_page(
 ) -> Page[ItemT]:
     """Return documents in descending key order. No `cursor` can reach outside `prefix`."""
     after = None if cursor is None else prefix + cursor
-    documents = await store.scan(prefix, after=after, limit=limit + 1, reverse=True)
+    documents = await store.scan_documents(prefix, after=after, limit=limit + 1, reverse=True)
     next_cursor = documents[limit - 1].key.removeprefix(prefix) if documents[limit:] else None
     return Page([document.decode(item_type) for document in documents[:limit]], next_cursor)
 

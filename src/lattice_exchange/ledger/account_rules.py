@@ -51,7 +51,7 @@ class TransferFunds(msgspec.Struct, frozen=True):
     def list_required_keys(self, rows: Mapping[str, bytes | None]) -> list[str]:
         return [self._build_outcome_key(), keys.ACCOUNT_PREFIX + self.account_id]
 
-    def apply(self, state: LedgerState) -> Transfer:
+    def apply_to_state(self, state: LedgerState) -> Transfer:
         outcome_key, request = self._build_outcome_key(), f"{self.kind} {self.amount_cents}"
         outcome = find_outcome(state, outcome_key, request)
         if outcome is not None and outcome.transfer is not None:
@@ -74,7 +74,7 @@ class TransferFunds(msgspec.Struct, frozen=True):
         receipt = state.append_entry(self.kind, self.idempotency_key, postings)
         account = state.get_account(self.account_id)
         transfer = Transfer(self.kind, self.amount_cents, account, receipt)
-        state.put(outcome_key, Outcome(request, transfer=transfer))
+        state.put_row(outcome_key, Outcome(request, transfer=transfer))
         return transfer
 
     def _check_funds(self, state: LedgerState) -> None:
@@ -110,12 +110,12 @@ class SetAccountSuspended(msgspec.Struct, frozen=True):
     def list_required_keys(self, rows: Mapping[str, bytes | None]) -> list[str]:
         return [keys.ACCOUNT_PREFIX + self.account_id]
 
-    def apply(self, state: LedgerState) -> Account:
+    def apply_to_state(self, state: LedgerState) -> Account:
         previous = state.get_account(self.account_id)
         if self.version < previous.suspension_version:
             return previous
         account = replace(previous, is_suspended=self.is_suspended, suspension_version=self.version)
-        state.put(keys.ACCOUNT_PREFIX + self.account_id, account)
+        state.put_row(keys.ACCOUNT_PREFIX + self.account_id, account)
         if account.is_suspended != previous.is_suspended:
             details = {"state": "suspended" if self.is_suspended else "active"}
             state.append_entry(EntryKind.SUSPENSION, self.account_id, details=details)
@@ -137,11 +137,11 @@ class SetSettlementPaused(msgspec.Struct, frozen=True):
     def list_required_keys(self, rows: Mapping[str, bytes | None]) -> list[str]:
         return []
 
-    def apply(self, state: LedgerState) -> None:
+    def apply_to_state(self, state: LedgerState) -> None:
         if self.version < state.head.pause_version:
             return
         state.head.pause_version = self.version
-        state.put(keys.HEAD_KEY, state.head)
+        state.put_row(keys.HEAD_KEY, state.head)
         if state.head.is_paused != self.is_paused:
             state.head.is_paused = self.is_paused
             details = {"state": "paused" if self.is_paused else "active"}

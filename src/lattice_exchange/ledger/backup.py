@@ -156,9 +156,9 @@ def _check_header(path: Path, header: bytes) -> None:
 
 
 async def _require_empty_store(store: Store, placeholder: bytes) -> None:
-    head = await store.get(keys.HEAD_KEY)
+    head = await store.get_document(keys.HEAD_KEY)
     is_resumption = head is not None and head.value == placeholder
-    if not is_resumption and await store.scan("", limit=1):
+    if not is_resumption and await store.scan_documents("", limit=1):
         raise LatticeError(
             ErrorCode.INVALID_REQUEST,
             "the store is not empty; restore into a new one before any exchange node starts",

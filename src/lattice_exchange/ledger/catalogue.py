@@ -30,7 +30,7 @@ class CatalogueReader:
 
     async def get_catalogue(self) -> Catalogue:
         """Return the commitments that were listed at some instant during this call."""
-        return await self._batcher.submit(None)
+        return await self._batcher.submit_request(None)
 
     async def close(self) -> None:
         """Cancel the pending reads."""
@@ -48,5 +48,7 @@ class CatalogueReader:
 
     async def _read_changes(self) -> list[Listing]:
         after = keys.build_sequence_key(keys.CATALOGUE_PREFIX, self._catalogue.version)
-        documents = self._store.iterate(keys.CATALOGUE_PREFIX, after=after, page_size=_PAGE_SIZE)
+        documents = self._store.iterate_documents(
+            keys.CATALOGUE_PREFIX, after=after, page_size=_PAGE_SIZE
+        )
         return [document.decode(Listing) async for document in documents]

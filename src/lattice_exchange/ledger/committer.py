@@ -57,7 +57,7 @@ class CommandBatch:
         self.results = []
         for command in self._commands:
             try:
-                self.results.append(command.apply(state))
+                self.results.append(command.apply_to_state(state))
             except LatticeError as refusal:
                 self.results.append(refusal)
         self.head = state.head
@@ -80,9 +80,9 @@ class Committer:
         self._confirmed_head = LedgerHead()
         self._batcher = Batcher(self._commit_batch, max_batch_size=MAX_BATCH_SIZE)
 
-    async def submit(self, command: Command[T]) -> T:
+    async def submit_command(self, command: Command[T]) -> T:
         """Return the answer of `command`, or raise its refusal, once a quorum has the batch."""
-        result = await self._batcher.submit(command)
+        result = await self._batcher.submit_request(command)
         if isinstance(result, LatticeError):
             raise result
         return cast(T, result)

@@ -21,7 +21,7 @@ def find_outcome(state: LedgerState, key: str, request: str) -> Outcome | None:
     Raises:
         LatticeError: The key belongs to another request, or its first use was refused.
     """
-    outcome = state.get(key, Outcome)
+    outcome = state.get_row(key, Outcome)
     if outcome is None:
         return None
     if outcome.request != request:
@@ -36,4 +36,4 @@ def find_outcome(state: LedgerState, key: str, request: str) -> Outcome | None:
 
 def record_refusal(state: LedgerState, key: str, request: str, refusal: LatticeError) -> None:
     """Make `refusal` final, so that a delayed duplicate cannot succeed after it was reported."""
-    state.put(key, Outcome(request, refusal=(refusal.code, refusal.message)))
+    state.put_row(key, Outcome(request, refusal=(refusal.code, refusal.message)))

@@ -28,13 +28,13 @@ class PublishCommitment(msgspec.Struct, frozen=True):
         retired_key = keys.build_retired_key(self.seller_id, self.commitment_id)
         return [keys.LISTING_PREFIX + self.seller_id, retired_key]
 
-    def apply(self, state: LedgerState) -> Listing:
+    def apply_to_state(self, state: LedgerState) -> Listing:
         previous = state.get_listing(self.seller_id)
         if previous is not None:
             if previous.is_listed and previous.commitment_id == self.commitment_id:
                 return previous
             self._check_succession(state, previous)
-            state.put(keys.build_retired_key(self.seller_id, previous.commitment_id), True)
+            state.put_row(keys.build_retired_key(self.seller_id, previous.commitment_id), True)
         sequence = state.head.journal_sequence + 1
         next_version = previous.version + 1 if previous else 1
         listing = Listing(
@@ -48,7 +48,7 @@ class PublishCommitment(msgspec.Struct, frozen=True):
         return _store_listing(state, previous, listing)
 
     def _check_succession(self, state: LedgerState, previous: Listing) -> None:
-        is_retired = state.get(keys.build_retired_key(self.seller_id, self.commitment_id), bool)
+        is_retired = state.get_row(keys.build_retired_key(self.seller_id, self.commitment_id), bool)
         if is_retired or previous.commitment_id == self.commitment_id:
             raise LatticeError(
                 ErrorCode.COMMITMENT_REPLACED,
@@ -76,7 +76,7 @@ class DelistCommitment(msgspec.Struct, frozen=True):
     def list_required_keys(self, rows: Mapping[str, bytes | None]) -> list[str]:
         return [keys.LISTING_PREFIX + self.seller_id]
 
-    def apply(self, state: LedgerState) -> Listing:
+    def apply_to_state(self, state: LedgerState) -> Listing:
         previous = state.get_listing(self.seller_id)
         if previous is None:
             raise LatticeError(
@@ -100,8 +100,8 @@ def _store_listing(state: LedgerState, previous: Listing | None, listing: Listin
     kind = EntryKind.LISTING if listing.is_listed else EntryKind.DELISTING
     state.head.catalogue_version = listing.change_sequence
     state.append_entry(kind, listing.seller_id, details=details)
-    state.put(keys.LISTING_PREFIX + listing.seller_id, listing)
+    state.put_row(keys.LISTING_PREFIX + listing.seller_id, listing)
     if previous is not None:
-        state.delete(keys.build_sequence_key(keys.CATALOGUE_PREFIX, previous.change_sequence))
-    state.put(keys.build_sequence_key(keys.CATALOGUE_PREFIX, listing.change_sequence), listing)
+        state.delete_row(keys.build_sequence_key(keys.CATALOGUE_PREFIX, previous.change_sequence))
+    state.put_row(keys.build_sequence_key(keys.CATALOGUE_PREFIX, listing.change_sequence), listing)
     return listing

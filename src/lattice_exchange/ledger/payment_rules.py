@@ -56,8 +56,8 @@ class HoldPayment(msgspec.Struct, frozen=True):
         party_keys = _list_party_keys(self.buyer_id, self.lines)
         return [self._build_outcome_key(), payment_key, *party_keys]
 
-    def apply(self, state: LedgerState) -> Payment:
-        payment = state.get(keys.PAYMENT_PREFIX + derive_payment_id(self.quote_id), Payment)
+    def apply_to_state(self, state: LedgerState) -> Payment:
+        payment = state.get_row(keys.PAYMENT_PREFIX + derive_payment_id(self.quote_id), Payment)
         if payment is not None and payment.buyer_id != self.buyer_id:
             raise LatticeError(ErrorCode.FORBIDDEN, "the quote belongs to another buyer")
         outcome_key = self._build_outcome_key()
@@ -70,7 +70,7 @@ class HoldPayment(msgspec.Struct, frozen=True):
                 raise
             payment = self._create_payment(state)
         if is_new_key:
-            state.put(outcome_key, Outcome(self.quote_id))
+            state.put_row(outcome_key, Outcome(self.quote_id))
         return payment
 
     def _check_conditions(self, state: LedgerState) -> None:
@@ -106,7 +106,7 @@ class HoldPayment(msgspec.Struct, frozen=True):
             hold_sequence=receipt.journal_sequence,
             receipt=receipt,
         )
-        state.put(keys.HELD_PREFIX + payment_id, payment_id)
+        state.put_row(keys.HELD_PREFIX + payment_id, payment_id)
         for owner_id in (self.buyer_id, None):
             prefix = keys.build_history_prefix(owner_id)
             state.append_to_log(prefix, receipt.journal_sequence, payment_id)
@@ -134,7 +134,7 @@ class _PaymentCommand(msgspec.Struct, frozen=True):
         return [payment_key, *_list_party_keys(payment.buyer_id, payment.lines)]
 
     def _get_payment(self, state: LedgerState) -> Payment:
-        payment = state.get(keys.PAYMENT_PREFIX + self.payment_id, Payment)
+        payment = state.get_row(keys.PAYMENT_PREFIX + self.payment_id, Payment)
         if payment is None:
             raise LatticeError(ErrorCode.NOT_FOUND, f"payment {self.payment_id} does not exist")
         return payment
@@ -145,7 +145,7 @@ class SettlePayment(_PaymentCommand, frozen=True):
 
     audited_commitment_ids: frozenset[str]
 
-    def apply(self, state: LedgerState) -> Payment:
+    def apply_to_state(self, state: LedgerState) -> Payment:
         payment = self._get_payment(state)
         if payment.status is not PaymentStatus.HELD:
             return payment
@@ -166,8 +166,8 @@ class SettlePayment(_PaymentCommand, frozen=True):
         state.head.settled_cents += payment.amount_cents
         details = {line.seller_id: line.commitment_id for line in payment.lines}
         receipt = state.append_entry(EntryKind.SETTLEMENT, self.payment_id, postings, details)
-        state.delete(keys.HELD_PREFIX + self.payment_id)
-        state.put(keys.UNDELIVERED_PREFIX + self.payment_id, self.payment_id)
+        state.delete_row(keys.HELD_PREFIX + self.payment_id)
+        state.put_row(keys.UNDELIVERED_PREFIX + self.payment_id, self.payment_id)
         return _store_payment(
             state, replace(payment, status=PaymentStatus.SETTLED, receipt=receipt)
         )
@@ -189,7 +189,7 @@ class VoidPayment(_PaymentCommand, frozen=True):
     def __post_init__(self) -> None:
         validate_text(payment_id=self.payment_id, reason=self.reason)
 
-    def apply(self, state: LedgerState) -> Payment:
+    def apply_to_state(self, state: LedgerState) -> Payment:
         payment = self._get_payment(state)
         if payment.status is not PaymentStatus.HELD:
             return payment
@@ -201,7 +201,7 @@ class ReleaseCredits(_PaymentCommand, frozen=True):
 
     refunds: dict[str, int]
 
-    def apply(self, state: LedgerState) -> Payment:
+    def apply_to_state(self, state: LedgerState) -> Payment:
         payment = self._get_payment(state)
         if payment.is_released:
             return payment
@@ -214,7 +214,7 @@ class ReleaseCredits(_PaymentCommand, frozen=True):
             account_id = build_seller_account_id(line.seller_id)
             postings.append(Posting(account_id, earned_cents, pending_cents=-earned_cents))
         state.append_entry(EntryKind.RELEASE, self.payment_id, postings)
-        state.delete(keys.UNDELIVERED_PREFIX + self.payment_id)
+        state.delete_row(keys.UNDELIVERED_PREFIX + self.payment_id)
         return _store_payment(state, replace(payment, is_released=True, refunds=refunds))
 
     def _validate_refunds(self, payment: Payment) -> dict[str, int]:
@@ -263,7 +263,7 @@ def _void_payment(state: LedgerState, payment: Payment, reason: str) -> Payment:
     state.head.held_count -= 1
     state.head.voided_count += 1
     receipt = state.append_entry(EntryKind.VOID, payment.payment_id, [posting], {"reason": reason})
-    state.delete(keys.HELD_PREFIX + payment.payment_id)
+    state.delete_row(keys.HELD_PREFIX + payment.payment_id)
     return _store_payment(
         state, replace(payment, status=PaymentStatus.VOIDED, void_reason=reason, receipt=receipt)
     )
@@ -281,5 +281,5 @@ def _refund_buyer(state: LedgerState, payment: Payment, refunds: dict[str, int])
 
 def _store_payment(state: LedgerState, payment: Payment) -> Payment:
     payment = replace(payment, updated_at=state.now)
-    state.put(keys.PAYMENT_PREFIX + payment.payment_id, payment)
+    state.put_row(keys.PAYMENT_PREFIX + payment.payment_id, payment)
     return payment

@@ -36,7 +36,7 @@ class LedgerReader:
 
     async def get_head(self) -> LedgerHead:
         """Return the journal position, the pause switch and the totals."""
-        document = await self._store.get(keys.HEAD_KEY)
+        document = await self._store.get_document(keys.HEAD_KEY)
         return decode_head(None if document is None else document.value)
 
     async def get_account(self, account_id: str) -> Account:
@@ -48,7 +48,7 @@ class LedgerReader:
     async def list_accounts(self) -> list[Account]:
         """Return every account that was ever used. The balances are not one snapshot."""
         store = await self._get_checked_store()
-        return [item.decode(Account) async for item in store.iterate(keys.ACCOUNT_PREFIX)]
+        return [item.decode(Account) async for item in store.iterate_documents(keys.ACCOUNT_PREFIX)]
 
     async def get_listing(self, seller_id: str) -> Listing | None:
         """Return the latest commitment of `seller_id`, listed or delisted."""
@@ -116,12 +116,12 @@ class LedgerReader:
         validate_integer("limit", limit, 1, MAX_PAGE_SIZE)
         after = keys.build_sequence_key(prefix, end_sequence)
         store = await self._get_checked_store()
-        documents = await store.scan(prefix, after=after, limit=limit + 1, reverse=True)
+        documents = await store.scan_documents(prefix, after=after, limit=limit + 1, reverse=True)
         return [document.value for document in documents]
 
     async def _read_index(self, prefix: str) -> list[Payment]:
         store = await self._get_checked_store()
-        payment_ids = [document.decode(str) async for document in store.iterate(prefix)]
+        payment_ids = [document.decode(str) async for document in store.iterate_documents(prefix)]
         payments = await self._get_payments(payment_ids)
         return sorted(payments, key=lambda payment: payment.hold_sequence)
 

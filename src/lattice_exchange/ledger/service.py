@@ -56,7 +56,7 @@ class Ledger(LedgerReader):
     ) -> Transfer:
         """Add funds from outside the market, once for each `idempotency_key` of the account."""
         command = TransferFunds(EntryKind.DEPOSIT, account_id, amount_cents, idempotency_key)
-        return await self._committer.submit(command)
+        return await self._committer.submit_command(command)
 
     async def record_withdrawal(
         self,
@@ -70,7 +70,7 @@ class Ledger(LedgerReader):
         command = TransferFunds(
             EntryKind.WITHDRAWAL, account_id, amount_cents, idempotency_key, allow_suspended
         )
-        return await self._committer.submit(command)
+        return await self._committer.submit_command(command)
 
     async def hold_payment(
         self,
@@ -102,7 +102,7 @@ class Ledger(LedgerReader):
             tuple(lines),
             float(hold_seconds),
         )
-        return await self._committer.submit(command)
+        return await self._committer.submit_command(command)
 
     async def settle_payment(
         self, payment_id: str, audited_commitment_ids: Iterable[str]
@@ -116,11 +116,11 @@ class Ledger(LedgerReader):
                 `audited_commitment_ids`. The payment stays held.
         """
         command = SettlePayment(payment_id, frozenset(audited_commitment_ids))
-        return await self._committer.submit(command)
+        return await self._committer.submit_command(command)
 
     async def void_payment(self, payment_id: str, reason: str) -> Payment:
         """Return the escrow to the buyer. A payment that is already final is returned as it is."""
-        return await self._committer.submit(VoidPayment(payment_id, str(reason)))
+        return await self._committer.submit_command(VoidPayment(payment_id, str(reason)))
 
     async def void_expired_payments(self) -> list[Payment]:
         """Void the held payments past `expires_at`, and return them. Needs no lease."""
@@ -143,7 +143,7 @@ class Ledger(LedgerReader):
 
         Only the first call for a payment has an effect.
         """
-        return await self._committer.submit(ReleaseCredits(payment_id, dict(refunds or {})))
+        return await self._committer.submit_command(ReleaseCredits(payment_id, dict(refunds or {})))
 
     async def publish_commitment(
         self, seller_id: str, commitment_id: str, version: int | None = None
@@ -154,12 +154,14 @@ class Ledger(LedgerReader):
             LatticeError: `COMMITMENT_REPLACED` if this commitment was replaced or delisted, or
                 `version` does not exceed the current one.
         """
-        return await self._committer.submit(PublishCommitment(seller_id, commitment_id, version))
+        return await self._committer.submit_command(
+            PublishCommitment(seller_id, commitment_id, version)
+        )
 
     async def delist_commitment(self, seller_id: str, commitment_id: str, reason: str) -> Listing:
         """Stop sales of `commitment_id`. Has no effect if the seller has since replaced it."""
         command = DelistCommitment(seller_id, commitment_id, str(reason))
-        return await self._committer.submit(command)
+        return await self._committer.submit_command(command)
 
     async def get_catalogue(self) -> Catalogue:
         """Return the commitments listed at one instant of this call. Callers share one read."""
@@ -167,10 +169,12 @@ class Ledger(LedgerReader):
 
     async def set_settlement_paused(self, is_paused: bool, *, version: int) -> None:
         """Stop or resume all holds and payouts, unless a higher `version` has applied."""
-        await self._committer.submit(SetSettlementPaused(is_paused, version))
+        await self._committer.submit_command(SetSettlementPaused(is_paused, version))
 
     async def set_account_suspended(
         self, account_id: str, is_suspended: bool, *, version: int
     ) -> Account:
         """Block or unblock one account, unless a call with a higher `version` has applied."""
-        return await self._committer.submit(SetAccountSuspended(account_id, is_suspended, version))
+        return await self._committer.submit_command(
+            SetAccountSuspended(account_id, is_suspended, version)
+        )

@@ -91,7 +91,7 @@ class LedgerState:
         self._changed_keys: set[str] = set()
         self._logs: dict[str, list[tuple[int, object]]] = {}
 
-    def get(self, key: str, value_type: type[T]) -> T | None:
+    def get_row(self, key: str, value_type: type[T]) -> T | None:
         """Return the current value of `key`, which the command must have declared."""
         if key not in self._values:
             encoded = self._rows[key]
@@ -100,14 +100,14 @@ class LedgerState:
             )
         return cast(T | None, self._values[key])
 
-    def put(self, key: str, value: object) -> None:
+    def put_row(self, key: str, value: object) -> None:
         """Set `key`. A key that was not read must be new."""
         self._values[key] = value
         self._changed_keys.add(key)
 
-    def delete(self, key: str) -> None:
+    def delete_row(self, key: str) -> None:
         """Remove `key`."""
-        self.put(key, None)
+        self.put_row(key, None)
 
     def append_to_log(self, prefix: str, sequence: int, item: object) -> None:
         """Append to an insert-only log. All items of one transaction share one row."""
@@ -115,11 +115,11 @@ class LedgerState:
 
     def get_account(self, account_id: str) -> Account:
         """Return an account, which has zero balances before its first use."""
-        return self.get(keys.ACCOUNT_PREFIX + account_id, Account) or Account(account_id)
+        return self.get_row(keys.ACCOUNT_PREFIX + account_id, Account) or Account(account_id)
 
     def get_listing(self, seller_id: str) -> Listing | None:
         """Return the latest commitment of `seller_id`, listed or not."""
-        return self.get(keys.LISTING_PREFIX + seller_id, Listing)
+        return self.get_row(keys.LISTING_PREFIX + seller_id, Listing)
 
     def append_entry(
         self,
@@ -144,10 +144,12 @@ class LedgerState:
             if posting.account_id != EXTERNAL_ACCOUNT_ID:
                 self._post_to_account(entry, posting)
         encoded = msgspec.msgpack.encode(entry)
-        self.put(keys.build_sequence_key(keys.JOURNAL_PREFIX, entry.sequence), msgspec.Raw(encoded))
+        self.put_row(
+            keys.build_sequence_key(keys.JOURNAL_PREFIX, entry.sequence), msgspec.Raw(encoded)
+        )
         self.head.journal_sequence = entry.sequence
         self.head.journal_hash = hash_journal_entry(encoded)
-        self.put(keys.HEAD_KEY, self.head)
+        self.put_row(keys.HEAD_KEY, self.head)
         return Receipt(
             entry.sequence, self.head.journal_hash, self._replica_count, self._quorum_size
         )
@@ -168,7 +170,7 @@ class LedgerState:
 
     def _post_to_account(self, entry: JournalEntry, posting: Posting) -> None:
         account = apply_posting(self.get_account(posting.account_id), posting)
-        self.put(keys.ACCOUNT_PREFIX + account.account_id, account)
+        self.put_row(keys.ACCOUNT_PREFIX + account.account_id, account)
         line = StatementLine(
             entry.sequence,
             entry.timestamp,
@@ -188,9 +190,9 @@ class Command(Protocol[ResultT_co]):
     """A deterministic, idempotent transition of the ledger. It does no I/O."""
 
     def list_required_keys(self, rows: Mapping[str, bytes | None]) -> list[str]:
-        """Return the keys that `apply` may read, as far as the `rows` read so far determine."""
+        """Return the keys that `apply_to_state` may read, given the `rows` read so far."""
 
-    def apply(self, state: LedgerState) -> ResultT_co:
+    def apply_to_state(self, state: LedgerState) -> ResultT_co:
         """Change `state` and return the answer.
 
         Raises:

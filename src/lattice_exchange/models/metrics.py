@@ -40,7 +40,7 @@ class Scorer:
         weights = np.ones(len(labels)) if metric == "accuracy" else np.repeat(1 / counts, counts)
         return cls(metric, labels, class_slices, (weights / weights.sum()).astype(np.float32))
 
-    def score(self, likelihoods: FloatArray) -> float:
+    def compute_score(self, likelihoods: FloatArray) -> float:
         """Return the metric. AUROC is the mean of the one-against-rest areas."""
         return 100 * float(self.score_rows(likelihoods) @ self.row_weights)
 

@@ -31,13 +31,13 @@ class SchemaRequest(RequestBody, frozen=True):
 class AdmissionRequest(RequestBody, frozen=True):
     """Admit a party. Repeating it for an active party replaces its API key and join token.
 
-    That also revokes a seller's TLS key, until it joins again, unless `keeps_seller_key` is set.
+    That also revokes a seller's TLS key, until it joins again, unless `keep_seller_key` is set.
     """
 
     party_id: Identifier
     role: Literal["buyer", "seller"]
     display_name: Name = ""
-    keeps_seller_key: bool = False
+    keep_seller_key: bool = False
 
 
 class Quota(RequestBody, frozen=True):

@@ -38,7 +38,7 @@ class CertificateAuthority:
     key: ec.EllipticCurvePrivateKey
 
     @classmethod
-    def load(cls, directory: Path) -> Self:
+    def load_files(cls, directory: Path) -> Self:
         """Read the authority in `directory`."""
         certificate = x509.load_pem_x509_certificate((directory / "ca.pem").read_bytes())
         return cls(directory / "ca.pem", certificate, _load_key(directory / "ca.key"))
@@ -56,7 +56,7 @@ class CertificateAuthority:
                 .sign(key, hashes.SHA256())
             )
             write_private_file(directory / "ca.pem", certificate.public_bytes(_PEM))
-        return cls.load(directory)
+        return cls.load_files(directory)
 
     def issue_files(
         self, directory: Path, role: Role, name: str, hosts: Sequence[str] = LOOPBACK_HOSTS

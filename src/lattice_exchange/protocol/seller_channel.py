@@ -35,7 +35,7 @@ class Frame(msgspec.Struct, frozen=True):
 
 
 class RefusedError(Exception):
-    """A refusal: raised by a handler to send one, and by `Channel.request` on receiving one."""
+    """A refusal: a handler raises it to send one, and `send_request` on receiving one."""
 
     def __init__(self, code: RefusalCode, retry_after_seconds: float = 0.0) -> None:
         super().__init__(code, retry_after_seconds)
@@ -83,7 +83,7 @@ def decode_frame(data: str | bytes) -> Frame:
 
 
 class Channel:
-    """One end of a connection. `serve` must be running for `request` to receive its reply.
+    """One end of a connection. `serve_requests` receives the replies to `send_request`.
 
     Args:
         throttle_frame: Awaited with the body's size of every frame but an expected reply, before
@@ -107,7 +107,7 @@ class Channel:
         self._handler_tasks: set[asyncio.Task[None]] = set()
         self._is_closed = False
 
-    async def request(
+    async def send_request(
         self, message: Message, reply_type: type[ReplyT], *, timeout_seconds: float
     ) -> ReplyT:
         """Send `message` and return its reply.
@@ -122,7 +122,7 @@ class Channel:
         future = self._replies[request_id] = asyncio.get_running_loop().create_future()
         try:
             async with asyncio.timeout(timeout_seconds):
-                await self.send("request", request_id, message)
+                await self.send_frame("request", request_id, message)
                 frame = await future
         finally:
             del self._replies[request_id]
@@ -138,11 +138,11 @@ class Channel:
             )
         return reply
 
-    async def notify(self, message: Message) -> None:
+    async def send_notification(self, message: Message) -> None:
         """Send a message that has no reply."""
-        await self.send("notification", 0, message)
+        await self.send_frame("notification", 0, message)
 
-    async def send(self, kind: FrameKind, request_id: int, message: Message) -> None:
+    async def send_frame(self, kind: FrameKind, request_id: int, message: Message) -> None:
         """Write one frame. Every outgoing message passes through this method."""
         if self._is_closed:
             raise ConnectionError("the connection is closed")
@@ -151,7 +151,7 @@ class Channel:
         except ConnectionClosed:
             raise ConnectionError("the connection is closed") from None
 
-    async def serve(self, handler: Handler, on_error: Callable[[Exception], None]) -> None:
+    async def serve_requests(self, handler: Handler, on_error: Callable[[Exception], None]) -> None:
         """Dispatch incoming frames until the connection closes, then cancel running handlers.
 
         Args:
@@ -217,6 +217,6 @@ class Channel:
         if frame.kind != "request":
             return
         try:
-            await self.send("reply", frame.request_id, reply)
+            await self.send_frame("reply", frame.request_id, reply)
         except ConnectionError:
-            return  # `serve` reports the closure, and the peer repeats its request.
+            return  # `serve_requests` reports the closure, and the peer repeats its request.

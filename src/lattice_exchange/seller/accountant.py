@@ -33,7 +33,7 @@ class Accountant:
 
     def get_checkpoint(self) -> Checkpoint:
         """Return the total spending."""
-        return self._state.get(Checkpoint) or _EMPTY_CHECKPOINT
+        return self._state.get_document(Checkpoint) or _EMPTY_CHECKPOINT
 
     def get_budget(self) -> PrivacyBudget:
         """Return the current ceiling and spending."""
@@ -82,7 +82,7 @@ class Accountant:
         Raises:
             LatticeError: A batch cannot afford its cost.
         """
-        with self._state.transaction():
+        with self._state.open_transaction():
             budget = self.get_budget()
             for batch_id, cost in costs.items():
                 budget = budget.charge_batch(batch_id, purpose, cost, release_count=release_count)
@@ -91,12 +91,14 @@ class Accountant:
     def record_manifest_sequence(self, sequence_number: int) -> None:
         """Mark `sequence_number` as used. Call this in the transaction that charges for it."""
         checkpoint = self.get_checkpoint()
-        self._state.put(msgspec.structs.replace(checkpoint, manifest_sequence=sequence_number))
+        self._state.put_document(
+            msgspec.structs.replace(checkpoint, manifest_sequence=sequence_number)
+        )
 
     def merge_checkpoint(self, other: Checkpoint) -> None:
         """Adopt any spending in the untrusted `other` that this disk does not know about."""
         _validate_checkpoint(other)
-        with self._state.transaction():
+        with self._state.open_transaction():
             local = self.get_checkpoint()
             spending = merge_spending(local.spending, other.spending)
             if other == local or (spending == local.spending and other.counter < local.counter):
@@ -104,7 +106,7 @@ class Accountant:
             _logger.warning("the disk is behind checkpoint counter=%d", other.counter)
             sequence_number = max(local.manifest_sequence, other.manifest_sequence)
             counter = max(local.counter, other.counter) + 1
-            self._state.put(Checkpoint(counter, sequence_number, spending))
+            self._state.put_document(Checkpoint(counter, sequence_number, spending))
             self._record_lost_spending(local, other)
             # The lost history may have used what this disk still shows as paid for and unused.
             close_sessions(self._state)
@@ -112,8 +114,8 @@ class Accountant:
 
     def inherit_lost_spending(self, batch_id: int) -> None:
         """Raise the spending of `batch_id` to that of the batches that a restore has lost."""
-        with self._state.transaction():
-            if (lost := self._state.get(LostSpending)) is not None:
+        with self._state.open_transaction():
+            if (lost := self._state.get_document(LostSpending)) is not None:
                 inherited = _assign_batch(lost.spending, batch_id)
                 self._advance_checkpoint(merge_spending(self.get_checkpoint().spending, inherited))
 
@@ -123,16 +125,18 @@ class Accountant:
         lost_entries = [entry for entry in other.spending if entry.batch_id not in charged_ids]
         if not lost_entries:
             return
-        earlier = self._state.get(LostSpending) or LostSpending(())
+        earlier = self._state.get_document(LostSpending) or LostSpending(())
         largest = merge_spending(earlier.spending, _assign_batch(lost_entries, batch_id=1))
-        self._state.put(LostSpending(largest))
+        self._state.put_document(LostSpending(largest))
         for batch in self._state.get_all(Batch):
             if batch.batch_id not in charged_ids:
                 self.inherit_lost_spending(batch.batch_id)
 
     def _advance_checkpoint(self, spending: tuple[Spending, ...]) -> None:
         previous = self.get_checkpoint()
-        self._state.put(Checkpoint(previous.counter + 1, previous.manifest_sequence, spending))
+        self._state.put_document(
+            Checkpoint(previous.counter + 1, previous.manifest_sequence, spending)
+        )
 
 
 def _assign_batch(spending: Iterable[Spending], batch_id: int) -> list[Spending]:

@@ -51,11 +51,11 @@ class CheckpointFile:
             LatticeError: The file is invalid, or cannot be read or written.
         """
         try:
-            with self._state.transaction():
+            with self._state.open_transaction():
                 if (stored := self._read_content()) is not None:
                     self._adopt_content(stored)
             # The file holds only committed state. The transaction excludes other writers of it.
-            with self._state.transaction():
+            with self._state.open_transaction():
                 if (current := self._build_content()) != stored:
                     write_private_file(self._path, msgspec.json.encode(current))
         except (OSError, msgspec.DecodeError) as error:

@@ -73,7 +73,7 @@ class Clinic:
 
     def get_status(self) -> NodeStatus:
         """Return the node's listing and policy."""
-        with self.state.transaction():
+        with self.state.open_transaction():
             settings, listed = self.state.get_settings(), self.state.find_commitment("listed")
             is_pending = self.state.find_commitment(*PENDING_STATES) is not None
             return NodeStatus(
@@ -132,7 +132,7 @@ class Clinic:
                 f"epsilon must be in [{MIN_CEILING_EPSILON:g}, {MAX_CEILING_EPSILON:g}], "
                 f"got {epsilon}",
             )
-        with self.state.transaction():
+        with self.state.open_transaction():
             if epsilon < self.state.get_settings().ceiling_epsilon:
                 # What they have yet to release was admitted under the old ceiling.
                 commitments.close_sessions(self.state)
@@ -150,12 +150,12 @@ class Clinic:
 
     def request_reissue(self) -> None:
         """Have the listed commitment get a new ID, which invalidates its open quotes."""
-        with self.state.transaction():
+        with self.state.open_transaction():
             commitment = self.state.find_commitment("listed")
             if commitment is None:
                 raise LatticeError(ErrorCode.NOT_FOUND, "the node has no listed commitment")
             commitment.pending_request = "reissue"
-            self.state.put(commitment, commitment.sequence_number)
+            self.state.put_document(commitment, commitment.sequence_number)
 
     def retire_listing(self) -> None:
         """Withdraw from the market, keeping the records and the spent budget."""
@@ -190,7 +190,7 @@ class Clinic:
         self._wait_for_node(
             lambda: not self.state.get_settings().is_statement_requested, timeout_seconds
         )
-        stored = self.state.get(StoredStatement)
+        stored = self.state.get_document(StoredStatement)
         if stored is None:
             raise LatticeError(
                 ErrorCode.UNAVAILABLE, "a first statement needs a running, connected node"

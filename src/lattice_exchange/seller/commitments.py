@@ -37,7 +37,7 @@ def mark_listed(state: SellerState, sequence_number: int) -> None:
         previous = state.find_commitment("listed")
         if previous is not None and previous.sequence_number != sequence_number:
             previous.state, previous.pending_request = "replaced", None
-            state.put(previous, previous.sequence_number)
+            state.put_document(previous, previous.sequence_number)
         commitment.state = "listed"
 
 
@@ -54,7 +54,7 @@ def retire_commitment(state: SellerState, sequence_number: int) -> None:
 
 def retire_all_commitments(state: SellerState) -> None:
     """Retire every commitment for which the node would still answer or train."""
-    with state.transaction():
+    with state.open_transaction():
         close_sessions(state)  # A rejected commitment may also have open sessions.
         while commitment := state.find_commitment(*PENDING_STATES, "listed", "replaced"):
             retire_commitment(state, commitment.sequence_number)
@@ -62,7 +62,7 @@ def retire_all_commitments(state: SellerState) -> None:
 
 def abandon_enrollment(state: SellerState) -> None:
     """Replace an enrollment that has no stored answer with a request for a new one."""
-    with state.transaction():
+    with state.open_transaction():
         commitment = state.find_commitment(*PENDING_STATES)
         if commitment is not None and commitment.commitment_id is None:
             retire_commitment(state, commitment.sequence_number)
@@ -72,16 +72,16 @@ def abandon_enrollment(state: SellerState) -> None:
 
 def close_session(state: SellerState, session: TrainingSession) -> None:
     """Refuse all further rounds of `session`, and delete its update, input map and reservation."""
-    with state.transaction():
+    with state.open_transaction():
         session.is_closed, session.latest_update = True, b""
         session.request = msgspec.structs.replace(session.request, input_map=b"")
-        state.put(session, session.request.pilot_id)
-        state.delete(Reservation, session.request.pilot_id)
+        state.put_document(session, session.request.pilot_id)
+        state.delete_document(Reservation, session.request.pilot_id)
 
 
 def close_sessions(state: SellerState, commitment_ids: tuple[str, ...] | None = None) -> None:
     """Close the sessions on `commitment_ids`, or all sessions."""
-    with state.transaction():
+    with state.open_transaction():
         for session in state.get_all(TrainingSession):
             is_selected = commitment_ids is None or session.request.commitment_id in commitment_ids
             if is_selected and not session.is_closed:

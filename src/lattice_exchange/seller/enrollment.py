@@ -107,7 +107,7 @@ class Enroller:
 
     def apply_verdict(self, verdict: EnrollmentVerdict) -> Acknowledgement:
         """Record the outcome of the pending enrollment."""
-        with self._state.transaction():
+        with self._state.open_transaction():
             commitment = self._find_by_manifest(verdict.manifest_hash)
             if commitment.state not in PENDING_STATES:
                 if commitment.state == "retired":  # The exchange may have listed it since.
@@ -169,7 +169,7 @@ class Enroller:
     def _store_commitment(
         self, job: CommitJob, result: CommitResult, settings_before: Settings
     ) -> Commitment | None:
-        with self._state.transaction():
+        with self._state.open_transaction():
             settings = self._state.get_settings()
             if (
                 not settings.is_enrollment_requested
@@ -190,10 +190,10 @@ class Enroller:
                 result.unit_counts,
                 result.moment_rho,
             )
-            self._state.put(commitment, job.sequence_number)
+            self._state.put_document(commitment, job.sequence_number)
             self._accountant.record_manifest_sequence(job.sequence_number)
             settings.is_enrollment_requested, settings.enrollment_problem = False, None
-            self._state.put(settings)
+            self._state.put_document(settings)
         return commitment
 
     async def _offer_manifest(self, commitment: Commitment, channel: Channel) -> bool:
@@ -210,7 +210,9 @@ class Enroller:
         directory = self._state.get_commitment_directory(commitment.sequence_number)
         offer = ManifestOffer((directory / commitments.MANIFEST_FILE).read_bytes())
         try:
-            await channel.request(offer, Acknowledgement, timeout_seconds=_OFFER_TIMEOUT_SECONDS)
+            await channel.send_request(
+                offer, Acknowledgement, timeout_seconds=_OFFER_TIMEOUT_SECONDS
+            )
         except RefusedError as error:
             if error.code not in (RefusalCode.INVALID_REQUEST, RefusalCode.CONFLICT):
                 raise
@@ -227,7 +229,7 @@ class Enroller:
 
     def _accept_seed(self, request: EnrollmentChallenge) -> int:
         """Durably bind the manifest to `request.seed` and pay for the sketch, once."""
-        with self._state.transaction():
+        with self._state.open_transaction():
             commitment = self._find_by_manifest(request.manifest_hash)
             if commitment.state not in (*PENDING_STATES, "listed"):
                 raise RefusedError(RefusalCode.UNKNOWN_COMMITMENT)
@@ -244,7 +246,7 @@ class Enroller:
                 self._reject_commitment(commitment, error.message)
             else:
                 commitment.state, commitment.seed = "challenged", request.seed
-                self._state.put(commitment, commitment.sequence_number)
+                self._state.put_document(commitment, commitment.sequence_number)
                 return commitment.sequence_number
         raise RefusedError(RefusalCode.BUDGET_EXCEEDED)
 

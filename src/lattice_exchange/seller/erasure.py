@@ -76,19 +76,19 @@ def _invalidate_commitments(state: SellerState) -> None:
 def _update_batches(
     state: SellerState, is_remaining: BoolArray, withdrawn_ids: Sequence[int]
 ) -> None:
-    with state.transaction():
+    with state.open_transaction():
         for batch in state.get_all(Batch):
             batch.record_count = int(is_remaining[batch.start_index : batch.stop_index].sum())
             batch.is_withdrawn |= batch.batch_id in withdrawn_ids
-            state.put(batch, batch.batch_id)
+            state.put_document(batch, batch.batch_id)
 
 
 def _forget_unreleased_batches(state: SellerState) -> None:
     """Remove the latest batches if they are withdrawn and were never charged, to undo an `add`."""
-    with state.transaction():
-        checkpoint = state.get(Checkpoint)
+    with state.open_transaction():
+        checkpoint = state.get_document(Checkpoint)
         charged_ids = {entry.batch_id for entry in checkpoint.spending} if checkpoint else set()
         for batch in reversed(state.get_all(Batch)):
             if not batch.is_withdrawn or batch.batch_id in charged_ids:
                 return
-            state.delete(Batch, batch.batch_id)
+            state.delete_document(Batch, batch.batch_id)

@@ -147,9 +147,11 @@ def ingest_file(
         batch = Batch(
             batch_id, source.path.name, start_index, stop_index, report.record_count, limit
         )
-        with state.transaction():
-            state.put(batch, batch_id)
-            inherits_spending = not is_never_released and state.get(LostSpending) is not None
+        with state.open_transaction():
+            state.put_document(batch, batch_id)
+            inherits_spending = (
+                not is_never_released and state.get_document(LostSpending) is not None
+            )
             if inherits_spending:
                 Accountant(state).inherit_lost_spending(batch_id)
     return msgspec.structs.replace(report, batch_id=batch_id, inherits_spending=inherits_spending)

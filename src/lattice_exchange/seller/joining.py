@@ -84,10 +84,10 @@ async def _join_through(
     token_hash = hashlib.sha256(token.encode()).hexdigest()[:16]
     new_key_file = key_file.with_name(f"join-{token_hash}.pem")
     request = Join(token, certificates.create_signing_request(new_key_file))
-    async with _connect(
+    async with _connect_to_gateway(
         config, state, url, create_anonymous_context(config.tls.ca_file)
     ) as channel:
-        issued = await channel.request(
+        issued = await channel.send_request(
             request, IssuedCertificate, timeout_seconds=REQUEST_TIMEOUT_SECONDS
         )
     write_private_file(key_file, new_key_file.read_bytes())
@@ -97,17 +97,19 @@ async def _join_through(
     config = msgspec.structs.replace(config, seller_id=issued.seller_id)
     write_config(config_file, config)
     if state.get_settings().schema_hash is None:
-        async with _connect(config, state, url, create_client_context(config.tls)) as channel:
+        async with _connect_to_gateway(
+            config, state, url, create_client_context(config.tls)
+        ) as channel:
             await start_session(state, channel)
     return config
 
 
 @asynccontextmanager
-async def _connect(
+async def _connect_to_gateway(
     config: SellerConfig, state: SellerState, url: str, context: ssl.SSLContext
 ) -> AsyncIterator[Channel]:
     async with open_outbox(config, state, url, context) as channel:
-        task = asyncio.create_task(channel.serve(_refuse_request, lambda error: None))
+        task = asyncio.create_task(channel.serve_requests(_refuse_request, lambda error: None))
         try:
             yield channel
         finally:

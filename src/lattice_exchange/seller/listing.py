@@ -35,7 +35,7 @@ class ListingService:
         """Adopt what the exchange lists at the start of a session, or have it delisted."""
         if listed_id is not None and self._adopt_listing(listed_id):
             return
-        with self._state.transaction():
+        with self._state.open_transaction():
             # An unknown ID must not let the exchange enroll a clinic that has withdrawn.
             is_active = self._state.find_commitment(*PENDING_STATES, "listed") is not None
             if commitment := self._state.find_commitment("listed"):
@@ -85,7 +85,7 @@ class ListingService:
 
     def _adopt_listing(self, listed_id: str) -> bool:
         """Mark the commitment that `listed_id` names as listed; return whether there is one."""
-        with self._state.transaction():
+        with self._state.open_transaction():
             for commitment in self._state.get_all(Commitment):
                 if (
                     commitment.state not in ("challenged", "listed")
@@ -97,7 +97,7 @@ class ListingService:
                     continue
                 if known_ids != commitment.commitment_ids:
                     commitment.commitment_ids, commitment.pending_request = known_ids, None
-                    self._state.put(commitment, commitment.sequence_number)
+                    self._state.put_document(commitment, commitment.sequence_number)
                 commitments.mark_listed(self._state, commitment.sequence_number)
                 return True
         return False
@@ -118,7 +118,7 @@ class ListingService:
 
 
 async def _send_request(request: Reissue | Retire, channel: Channel) -> None:
-    await channel.request(request, Acknowledgement, timeout_seconds=REQUEST_TIMEOUT_SECONDS)
+    await channel.send_request(request, Acknowledgement, timeout_seconds=REQUEST_TIMEOUT_SECONDS)
 
 
 def _extend_ids(known_ids: tuple[str, ...], listed_id: str) -> tuple[str, ...] | None:

@@ -33,7 +33,7 @@ async def start_session(state: SellerState, channel: Channel) -> Welcome:
             schemas would probe a file: each one shows whether the file has a label that it lacks.
     """
     schema_hash = state.get_settings().schema_hash
-    welcome = await channel.request(
+    welcome = await channel.send_request(
         Hello(schema_hash), Welcome, timeout_seconds=REQUEST_TIMEOUT_SECONDS
     )
     if welcome.schema_hash != schema_hash:
@@ -53,7 +53,7 @@ async def renew_certificate(files: TlsFiles, channel: Channel) -> float:
     certificate_file = Path(files.certificate_file)
     if time.time() >= certificates.get_renewal_time(certificate_file):
         request = RenewCertificate(certificates.create_signing_request(Path(files.key_file)))
-        issued = await channel.request(
+        issued = await channel.send_request(
             request, IssuedCertificate, timeout_seconds=REQUEST_TIMEOUT_SECONDS
         )
         certificates.install_certificate(files, issued.certificate)
@@ -66,7 +66,9 @@ async def refresh_statement(state: SellerState, channel: Channel) -> None:
     if not state.get_settings().is_statement_requested:
         return
     request = StatementRequest(MAX_STATEMENT_ENTRY_COUNT)
-    statement = await channel.request(request, Statement, timeout_seconds=REQUEST_TIMEOUT_SECONDS)
+    statement = await channel.send_request(
+        request, Statement, timeout_seconds=REQUEST_TIMEOUT_SECONDS
+    )
     with state.edit_settings() as settings:
         settings.is_statement_requested = False
-        state.put(StoredStatement(statement, time.time()))
+        state.put_document(StoredStatement(statement, time.time()))

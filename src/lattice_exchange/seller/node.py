@@ -145,7 +145,7 @@ class SellerNode:
                 return await self.handle_request(request, channel)
             finally:
                 if not isinstance(request, messages.TrainingRound):
-                    self._changes.notify()
+                    self._changes.notify_waiters()
 
         async with (
             open_outbox(self.config, self.state, url, context) as channel,
@@ -153,7 +153,9 @@ class SellerNode:
         ):
             tasks.create_task(self._run_session(channel, is_recovered))
             _logger.info("connected to %s", url)
-            await channel.serve(serve_request, lambda error: _log_failure("request", error))
+            await channel.serve_requests(
+                serve_request, lambda error: _log_failure("request", error)
+            )
             raise ConnectionError("the connection closed")
 
     async def _run_session(self, channel: Channel, is_recovered: asyncio.Event) -> None:
@@ -174,9 +176,9 @@ class SellerNode:
             if state_version != self.state.get_version():
                 self._checkpoint_file.synchronize_state()  # A heartbeat discloses the spending.
                 state_version, heartbeat = self.state.get_version(), self.build_heartbeat()
-                self._changes.notify()
+                self._changes.notify_waiters()
             version = self._changes.version
-            await channel.notify(heartbeat)
+            await channel.send_notification(heartbeat)
             delay_seconds = compute_tick_delay(min(interval_seconds, _MAX_POLL_SECONDS))
             await self._changes.wait_for_change(version, delay_seconds)
 
@@ -196,7 +198,7 @@ class SellerNode:
                 continue
             retry_seconds = _MIN_RETRY_SECONDS
             if self.state.get_version() != state_version:
-                self._changes.notify()
+                self._changes.notify_waiters()
             await self._changes.wait_for_change(version, due_seconds)
 
     async def _advance_enrollment(self, channel: Channel) -> float | None:

@@ -33,13 +33,13 @@ class Outbox(Channel):
         self._gateway_url = gateway_url
         self._logged_heartbeat: Heartbeat | None = None
 
-    async def send(self, kind: FrameKind, request_id: int, message: Message) -> None:
+    async def send_frame(self, kind: FrameKind, request_id: int, message: Message) -> None:
         """Log `message` durably, then send it."""
         if message != self._logged_heartbeat:
             self._log_message(message)
         if isinstance(message, Heartbeat):
             self._logged_heartbeat = message
-        await super().send(kind, request_id, message)
+        await super().send_frame(kind, request_id, message)
 
     def _log_message(self, message: Message) -> None:
         body = msgspec.msgpack.encode(message)

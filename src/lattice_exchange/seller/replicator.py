@@ -30,7 +30,7 @@ class SpendingReplicator:
             if checkpoint.counter <= self._confirmed_counter:
                 return
             try:
-                stored = await channel.request(
+                stored = await channel.send_request(
                     checkpoint, Checkpoint, timeout_seconds=REQUEST_TIMEOUT_SECONDS
                 )
             except (RefusedError, TimeoutError, ConnectionError):

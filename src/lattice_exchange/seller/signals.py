@@ -11,7 +11,7 @@ class ChangeSignal:
         self.version = 0
         self._event = asyncio.Event()
 
-    def notify(self) -> None:
+    def notify_waiters(self) -> None:
         """Wake every waiting task."""
         self.version += 1
         self._event.set()

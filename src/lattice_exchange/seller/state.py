@@ -60,7 +60,7 @@ class SellerState:
         self._database.close()
 
     @contextmanager
-    def transaction(self) -> Iterator[None]:
+    def open_transaction(self) -> Iterator[None]:
         """Make the enclosed reads and writes atomic. It may nest, and must not span an await."""
         if self._database.in_transaction:
             yield
@@ -69,7 +69,7 @@ class SellerState:
             self._database.execute("BEGIN IMMEDIATE")
             yield
 
-    def get(self, kind: type[DocumentT], key: str | int = "") -> DocumentT | None:
+    def get_document(self, kind: type[DocumentT], key: str | int = "") -> DocumentT | None:
         """Return the document of type `kind` stored under `key`, if there is one."""
         query = "SELECT value FROM documents WHERE kind = ? AND key = ?"
         row = self._database.execute(query, (kind.__name__, key)).fetchone()
@@ -81,17 +81,17 @@ class SellerState:
         rows = self._database.execute(query, (kind.__name__,))
         return [msgspec.msgpack.decode(value, type=kind) for (value,) in rows]
 
-    def put(self, document: msgspec.Struct, key: str | int = "") -> None:
+    def put_document(self, document: msgspec.Struct, key: str | int = "") -> None:
         """Store `document`, replacing the one of its type under `key`."""
         row = (type(document).__name__, key, msgspec.msgpack.encode(document))
-        with self.transaction():
+        with self.open_transaction():
             self._database.execute("INSERT OR REPLACE INTO documents VALUES (?, ?, ?)", row)
         self._write_count += 1
 
-    def delete(self, kind: type[msgspec.Struct], key: str | int) -> None:
+    def delete_document(self, kind: type[msgspec.Struct], key: str | int) -> None:
         """Remove the document of type `kind` under `key`."""
         query = "DELETE FROM documents WHERE kind = ? AND key = ?"
-        with self.transaction():
+        with self.open_transaction():
             self._database.execute(query, (kind.__name__, key))
         self._write_count += 1
 
@@ -106,10 +106,10 @@ class SellerState:
     @contextmanager
     def edit_settings(self) -> Iterator[Settings]:
         """Yield the settings in a transaction that stores them at its end."""
-        with self.transaction():
+        with self.open_transaction():
             settings = self.get_settings()
             yield settings
-            self.put(settings)
+            self.put_document(settings)
 
     def get_batch(self, batch_id: int) -> Batch:
         """Return an existing batch."""
@@ -122,10 +122,10 @@ class SellerState:
     @contextmanager
     def edit_commitment(self, sequence_number: int) -> Iterator[Commitment]:
         """Yield an existing commitment in a transaction that stores it at its end."""
-        with self.transaction():
+        with self.open_transaction():
             commitment = self.get_commitment(sequence_number)
             yield commitment
-            self.put(commitment, sequence_number)
+            self.put_document(commitment, sequence_number)
 
     def find_commitment(self, *states: CommitmentState) -> Commitment | None:
         """Return the latest commitment that is in one of `states`."""
@@ -139,7 +139,7 @@ class SellerState:
     def append_sent_message(self, entry: SentMessage) -> None:
         """Add `entry` to the log of sent messages."""
         query = "INSERT INTO sent_messages (value) VALUES (?)"
-        with self.transaction():
+        with self.open_transaction():
             self._database.execute(query, (msgspec.msgpack.encode(entry),))
 
     def list_sent_messages(self, limit: int | None = None) -> list[SentMessage]:
@@ -149,18 +149,18 @@ class SellerState:
         return [msgspec.msgpack.decode(value, type=SentMessage) for (value,) in reversed(rows)]
 
     def _require_document(self, kind: type[DocumentT], key: str | int) -> DocumentT:
-        document = self.get(kind, key)
+        document = self.get_document(kind, key)
         if document is None:
             raise LatticeError(ErrorCode.NOT_FOUND, f"{kind.__name__.lower()} {key} does not exist")
         return document
 
     def _initialize_database(self) -> None:
-        with self.transaction():
+        with self.open_transaction():
             (version,) = self._database.execute("PRAGMA user_version").fetchone()
             if version == 0:
                 for statement in _TABLES:
                     self._database.execute(statement)
-                self.put(Settings(fingerprint_key=secrets.token_bytes(32)))
+                self.put_document(Settings(fingerprint_key=secrets.token_bytes(32)))
                 self._database.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
             else:
                 require_format_version(str(self.directory), version, FORMAT_VERSION)

@@ -47,17 +47,17 @@ class TrainingService:
 
     def open_session(self, request: OpenTraining) -> TrainingOpened:
         """Reserve the session's cost, unless an earlier request did."""
-        with self._state.transaction():
-            if self._state.get(TrainingSession, request.pilot_id) is None:
+        with self._state.open_transaction():
+            if self._state.get_document(TrainingSession, request.pilot_id) is None:
                 self._check_policy(request)
-                self._state.put(self._reserve_session(request), request.pilot_id)
+                self._state.put_document(self._reserve_session(request), request.pilot_id)
             session = self._get_open_session(request.pilot_id)
             if session.request != request:
                 unmapped_request = msgspec.structs.replace(request, input_map=b"")
                 if session.request != unmapped_request or session.next_round_index > 0:
                     raise RefusedError(RefusalCode.CONFLICT)
                 session.request = request
-                self._state.put(session, request.pilot_id)
+                self._state.put_document(session, request.pilot_id)
         return TrainingOpened(session.rho, session.unit_count, session.next_round_index)
 
     async def answer_round(self, request: TrainingRound, channel: Channel) -> TrainingUpdate:
@@ -73,8 +73,8 @@ class TrainingService:
 
     def close_session(self, request: CloseTraining) -> Acknowledgement:
         """End a session. Once it has started, its cost is not refunded."""
-        with self._state.transaction():
-            if session := self._state.get(TrainingSession, request.pilot_id):
+        with self._state.open_transaction():
+            if session := self._state.get_document(TrainingSession, request.pilot_id):
                 close_session(self._state, session)
         return Acknowledgement()
 
@@ -85,14 +85,14 @@ class TrainingService:
                 self.close_session(CloseTraining(reservation.pilot_id))
 
     def _charge_reservation(self, pilot_id: str) -> None:
-        if (reservation := self._state.get(Reservation, pilot_id)) is None:
+        if (reservation := self._state.get_document(Reservation, pilot_id)) is None:
             return
         costs = dict.fromkeys(reservation.batch_ids, reservation.cost)
         try:
             self._accountant.charge_batches(costs, reservation.purpose)
         except LatticeError:  # A new ceiling can change the order, and with it the cost.
             raise RefusedError(RefusalCode.BUDGET_EXCEEDED) from None
-        self._state.delete(Reservation, pilot_id)
+        self._state.delete_document(Reservation, pilot_id)
 
     async def _store_update(self, session: TrainingSession, request: TrainingRound) -> None:
         try:
@@ -106,11 +106,11 @@ class TrainingService:
             session = self._get_open_session(request.pilot_id)
             self._charge_reservation(request.pilot_id)
             session.next_round_index, session.latest_update = request.round_index + 1, update
-            self._state.put(session, request.pilot_id)
+            self._state.put_document(session, request.pilot_id)
             settings.answered_round_count += 1
 
     def _get_open_session(self, pilot_id: str) -> TrainingSession:
-        session = self._state.get(TrainingSession, pilot_id)
+        session = self._state.get_document(TrainingSession, pilot_id)
         if session is None or session.is_closed:
             raise RefusedError(RefusalCode.UNKNOWN_PILOT)
         self._check_policy(session.request)
@@ -149,7 +149,7 @@ class TrainingService:
         if not unit_counts:
             raise RefusedError(RefusalCode.BUDGET_EXCEEDED)
         expires_at = time.time() + _RESERVATION_SECONDS
-        self._state.put(
+        self._state.put_document(
             Reservation(request.pilot_id, tuple(unit_counts), request.purpose, cost, expires_at),
             request.pilot_id,
         )

@@ -137,7 +137,7 @@ class Store(ABC):
         """Return the documents that exist among `keys`."""
 
     @abstractmethod
-    async def scan(
+    async def scan_documents(
         self,
         prefix: str,
         *,
@@ -176,11 +176,11 @@ class Store(ABC):
     async def _put_unordered(self, puts: Sequence[Put], revision: str) -> None:
         """Write every element of `puts`, not necessarily atomically."""
 
-    async def get(self, key: str, *, allow_stale: bool = False) -> Document | None:
+    async def get_document(self, key: str, *, allow_stale: bool = False) -> Document | None:
         """Return the document at `key`, or None."""
         return (await self.get_many([key], allow_stale=allow_stale)).get(key)
 
-    async def iterate(
+    async def iterate_documents(
         self,
         prefix: str,
         *,
@@ -190,14 +190,16 @@ class Store(ABC):
     ) -> AsyncIterator[Document]:
         """Yield every document under `prefix` in key order. The pages are not one snapshot."""
         while True:
-            page = await self.scan(prefix, after=after, limit=page_size, allow_stale=allow_stale)
+            page = await self.scan_documents(
+                prefix, after=after, limit=page_size, allow_stale=allow_stale
+            )
             for document in page:
                 yield document
             if len(page) < page_size:
                 return
             after = page[-1].key
 
-    async def write(
+    async def write_documents(
         self,
         puts: Sequence[Put] = (),
         deletes: Sequence[str] = (),
@@ -227,16 +229,16 @@ class Store(ABC):
         if await self._apply_batch(batch):
             return batch.revision
         if fence is not None:
-            owner = await self.get(fence.key)
+            owner = await self.get_document(fence.key)
             if owner is None or owner.revision != fence.revision:
                 raise LeaseLostError(fence.key)
         return None
 
-    async def put(
+    async def put_document(
         self, key: str, value: bytes, *, expires_at: float | None = None, fence: Fence | None = None
     ) -> None:
         """Create or replace the document at `key`."""
-        await self.write([Put(key, value, expires_at)], fence=fence)
+        await self.write_documents([Put(key, value, expires_at)], fence=fence)
 
     async def put_many(self, puts: Sequence[Put]) -> None:
         """Write independent documents in one round trip. After an error, any subset may exist."""
@@ -244,9 +246,9 @@ class Store(ABC):
         if puts:
             await self._put_unordered(puts, create_revision())
 
-    async def delete(self, key: str, *, fence: Fence | None = None) -> None:
+    async def delete_document(self, key: str, *, fence: Fence | None = None) -> None:
         """Remove the document at `key`, if any."""
-        await self.write(deletes=[key], fence=fence)
+        await self.write_documents(deletes=[key], fence=fence)
 
     async def compare_and_swap(
         self,
@@ -258,7 +260,7 @@ class Store(ABC):
         fence: Fence | None = None,
     ) -> str | None:
         """Write `value` if `key` has `expected_revision`. Return the new revision, or None."""
-        return await self.write(
+        return await self.write_documents(
             [Put(key, value, expires_at)], expected_revisions={key: expected_revision}, fence=fence
         )
 
@@ -273,7 +275,7 @@ class Store(ABC):
         self, key: str, value_type: type[T], *, allow_stale: bool = False
     ) -> T | None:
         """Return the MessagePack document at `key` as `value_type`, or None."""
-        document = await self.get(key, allow_stale=allow_stale)
+        document = await self.get_document(key, allow_stale=allow_stale)
         return None if document is None else document.decode(value_type)
 
     async def put_object(
@@ -285,7 +287,9 @@ class Store(ABC):
         fence: Fence | None = None,
     ) -> None:
         """Store `value` at `key` as MessagePack."""
-        await self.put(key, msgspec.msgpack.encode(value), expires_at=expires_at, fence=fence)
+        await self.put_document(
+            key, msgspec.msgpack.encode(value), expires_at=expires_at, fence=fence
+        )
 
     async def update_object(
         self,
@@ -298,7 +302,7 @@ class Store(ABC):
     ) -> T:
         """Replace the object at `key` by `update(current)`, repeating after each conflict."""
         while True:
-            document = await self.get(key)
+            document = await self.get_document(key)
             updated = update(None if document is None else document.decode(value_type))
             revision = None if document is None else document.revision
             encoded = msgspec.msgpack.encode(updated)

@@ -32,7 +32,7 @@ class Batcher(Generic[RequestT, ResultT]):
         self._queue: deque[tuple[RequestT, asyncio.Future[ResultT]]] = deque()
         self._drain_task: asyncio.Task[None] | None = None
 
-    async def submit(self, request: RequestT) -> ResultT:
+    async def submit_request(self, request: RequestT) -> ResultT:
         """Return the result of `request`, or raise the exception that failed its batch."""
         if len(self._queue) >= self._max_queue_size:
             raise StoreError(

@@ -34,7 +34,7 @@ async def put_blob(
     offsets = range(0, max(len(data), 1), CHUNK_BYTES)
     for index, offset in enumerate(offsets[1:], start=1):
         chunk = data[offset : offset + CHUNK_BYTES]
-        await store.put(_build_chunk_key(key, digest, index), chunk, expires_at=expires_at)
+        await store.put_document(_build_chunk_key(key, digest, index), chunk, expires_at=expires_at)
     manifest = _Manifest(digest, len(offsets), data[:CHUNK_BYTES])
     await store.put_object(_build_manifest_key(key), manifest, expires_at=expires_at, fence=fence)
 
@@ -65,8 +65,8 @@ async def get_blob(store: Store, key: str, *, allow_stale: bool = False) -> byte
 
 
 async def _get_document(store: Store, key: str, allow_stale: bool) -> Document | None:
-    document = await store.get(key, allow_stale=True) if allow_stale else None
-    return document or await store.get(key)
+    document = await store.get_document(key, allow_stale=True) if allow_stale else None
+    return document or await store.get_document(key)
 
 
 def _build_manifest_key(key: str) -> str:

@@ -56,20 +56,20 @@ class LeaseManager:
             expected_revisions = {owner_key: owner.revision, heartbeat_key: heartbeat.revision}
         self._observations.pop(name, None)
         encoded_owner = msgspec.msgpack.encode(_Owner(self._holder_id, duration_seconds))
-        revision = await self._store.write(
+        revision = await self._store.write_documents(
             [Put(owner_key, encoded_owner), Put(heartbeat_key, b"")],
             expected_revisions=expected_revisions,
         )
         return None if revision is None else Fence(owner_key, revision)
 
-    async def renew(self, fence: Fence) -> None:
+    async def renew_lease(self, fence: Fence) -> None:
         """Postpone a takeover. Raises `LeaseLostError` if one has happened."""
-        await self._store.put(_build_heartbeat_key(fence.key), b"", fence=fence)
+        await self._store.put_document(_build_heartbeat_key(fence.key), b"", fence=fence)
 
-    async def release(self, fence: Fence) -> None:
+    async def release_lease(self, fence: Fence) -> None:
         """Free the lease. If the store does not answer, the lease lapses instead."""
         with contextlib.suppress(LeaseLostError, StoreError):
-            await self._store.write(
+            await self._store.write_documents(
                 deletes=[fence.key, _build_heartbeat_key(fence.key)], fence=fence
             )
 
@@ -96,7 +96,7 @@ class LeaseManager:
             for task in tasks:
                 task.cancel()
             await asyncio.gather(*tasks, return_exceptions=True)
-            await self.release(fence)
+            await self.release_lease(fence)
         return True
 
     async def _renew_until_lost(self, fence: Fence, duration_seconds: float) -> None:
@@ -104,7 +104,7 @@ class LeaseManager:
             await asyncio.sleep(duration_seconds / _RENEWALS_PER_DURATION)
             # The work may continue through an outage, because its writes are fenced.
             with contextlib.suppress(StoreError):
-                await self.renew(fence)
+                await self.renew_lease(fence)
 
     def _measure_silence(self, name: str, heartbeat_revision: str) -> float:
         now = self._clock()

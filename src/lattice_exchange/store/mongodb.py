@@ -114,7 +114,7 @@ class MongoStore(Store):
             )
         return {row["_id"]: decode_document(row) for row in rows}
 
-    async def scan(
+    async def scan_documents(
         self,
         prefix: str,
         *,
@@ -170,7 +170,7 @@ class MongoStore(Store):
         is_available = False
         with contextlib.suppress(StoreError, TimeoutError):
             async with asyncio.timeout(_STATUS_TIMEOUT_SECONDS):
-                await self.get("")
+                await self.get_document("")
             is_available = True
         servers = self._client.topology_description.server_descriptions()
         replicas = tuple(

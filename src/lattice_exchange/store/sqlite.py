@@ -57,7 +57,7 @@ class _ConnectionThread:
         self._timeout_seconds = timeout_seconds
         self._failure_code = failure_code
 
-    async def run(self, operation: Callable[[sqlite3.Connection], T]) -> T:
+    async def run_operation(self, operation: Callable[[sqlite3.Connection], T]) -> T:
         deadline = time.monotonic() + self._timeout_seconds
         loop = asyncio.get_running_loop()
         return await loop.run_in_executor(self._executor, self._retry_if_busy, operation, deadline)
@@ -69,7 +69,7 @@ class _ConnectionThread:
                 with connection:
                     return operation(connection)
 
-        return await self.run(run_in_transaction)
+        return await self.run_operation(run_in_transaction)
 
     async def close(self) -> None:
         await asyncio.to_thread(self._executor.shutdown)
@@ -104,7 +104,7 @@ class SqliteStore(Store):
         _create_private_file(Path(path))
         store = cls(str(path), timeout_seconds)
         try:
-            await store._writer.run(_configure_connection)
+            await store._writer.run_operation(_configure_connection)
             await store._writer.run_exclusively(_create_schema)
         except BaseException:
             await store.close()
@@ -115,9 +115,11 @@ class SqliteStore(Store):
         self, keys: Iterable[str], *, allow_stale: bool = False
     ) -> dict[str, Document]:
         key_list = list(keys)
-        return await self._reader.run(lambda connection: _select_keys(connection, key_list))
+        return await self._reader.run_operation(
+            lambda connection: _select_keys(connection, key_list)
+        )
 
-    async def scan(
+    async def scan_documents(
         self,
         prefix: str,
         *,
@@ -131,7 +133,7 @@ class SqliteStore(Store):
             f"{_SELECT} WHERE key >= ? AND key < ? "
             f"ORDER BY key {'DESC' if reverse else 'ASC'} LIMIT ?"
         )
-        rows = await self._reader.run(
+        rows = await self._reader.run_operation(
             lambda connection: connection.execute(query, (start, end, max(limit, 0))).fetchall()
         )
         return [Document(*row) for row in rows]
@@ -142,8 +144,12 @@ class SqliteStore(Store):
         query = f"{_SELECT} WHERE key >= ? AND key < ? ORDER BY key"
         bounds = compute_key_range(prefix, None, reverse=False)
         try:
-            cursor = await thread.run(lambda connection: connection.execute(query, bounds))
-            while rows := await thread.run(lambda _: cursor.fetchmany(_SNAPSHOT_PAGE_SIZE)):
+            cursor = await thread.run_operation(
+                lambda connection: connection.execute(query, bounds)
+            )
+            while rows := await thread.run_operation(
+                lambda _: cursor.fetchmany(_SNAPSHOT_PAGE_SIZE)
+            ):
                 for row in rows:
                     yield Document(*row)
         finally:
@@ -167,7 +173,7 @@ class SqliteStore(Store):
 
     async def get_status(self) -> StoreStatus:
         try:
-            await self.get("")
+            await self.get_document("")
         except StoreError:
             return StoreStatus("sqlite", False, 1, 1, (ReplicaStatus("embedded", "unavailable"),))
         return StoreStatus("sqlite", True, 1, 1, (ReplicaStatus("embedded", "primary"),))
@@ -178,7 +184,7 @@ class SqliteStore(Store):
         await self._writer.close()
 
     async def _apply_batch(self, batch: WriteBatch) -> bool:
-        return await self._batcher.submit(batch)
+        return await self._batcher.submit_request(batch)
 
     async def _put_unordered(self, puts: Sequence[Put], revision: str) -> None:
         await self._apply_batch(WriteBatch(revision, puts, (), {}))

@@ -44,7 +44,7 @@ class Regression:
         clipped = np.clip(covariates, self.lower_bounds, self.upper_bounds)
         return np.asarray((clipped - self.offsets) * self.scales)
 
-    def expand(self, covariates: FloatArray) -> FloatArray:
+    def expand_covariates(self, covariates: FloatArray) -> FloatArray:
         """Return the basis functions of each row of `covariates`."""
         points = self.standardize_covariates(covariates)
         squared_distances = (
@@ -59,7 +59,7 @@ class Regression:
 
         Outside the range of the fit, the correction is held and the interval widens.
         """
-        basis = self.expand(covariates[None])[0]
+        basis = self.expand_covariates(covariates[None])[0]
         excess = covariates - np.clip(covariates, self.lower_bounds, self.upper_bounds)
         factor = 1 + _EXTRAPOLATION_WIDENING * float(np.linalg.norm(excess * self.scales))
         half_width = factor * float(np.exp(basis @ self.width_weights))
@@ -98,7 +98,7 @@ class Calibration:
 
     @classmethod
     @functools.cache
-    def load(cls) -> Self:
+    def load_file(cls) -> Self:
         """Return the calibration that ships with the package."""
         path = resources.files(__package__) / CALIBRATION_FILE_NAME
         with path.open("rb") as file, np.load(file) as archive:

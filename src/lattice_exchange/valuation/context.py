@@ -33,7 +33,7 @@ class MarketContext:
         """The width of a model input."""
         return self.transform.dimension
 
-    def project(self, features: FloatArray) -> FloatArray:
+    def project_features(self, features: FloatArray) -> FloatArray:
         """Map original features to float32 model inputs. The map is affine: nothing is clipped."""
         return _project_features(self.transform, features)
 

@@ -40,7 +40,7 @@ def build_deliverable_model(
 ) -> tuple[Architecture, FloatArray]:
     """Return the logistic surrogate, or an MLP distilled from the sellers' evidence.
 
-    The parameters apply to `MarketContext.project` inputs.
+    The parameters apply to `MarketContext.project_features` inputs.
     """
     task = session.task
     mix = session.estimate_mix(market, [market.profiles[key] for key in seller_ids]).mix
@@ -80,7 +80,7 @@ def _predict_teachers(
     task: PreparedTask, panel: ExpertPanel, mix: Mix, surrogate: Surrogate, public: FloatArray
 ) -> list[FloatArray]:
     evidence = gather_evidence(task, panel, mix, surrogate, distance=0.0, is_final=False)
-    return list_teachers(evidence, compute_consensus(evidence, Calibration.load()), public)
+    return list_teachers(evidence, compute_consensus(evidence, Calibration.load_file()), public)
 
 
 def _label_synthetic_rows(
@@ -94,9 +94,9 @@ def _label_synthetic_rows(
     """Draw rows like the buyer's, and label them by the teacher that scores best on the task."""
     task = session.task
     teachers = _predict_teachers(task, session.panel, mix, surrogate, task.reference_probabilities)
-    teacher_index = int(np.argmax([*map(task.scorer.score, teachers)]))
+    teacher_index = int(np.argmax([*map(task.scorer.compute_score, teachers)]))
     inputs, labels = get_buyer_set(task).inputs, task.train.labels
-    reference_inputs = context.project(context.reference_features)
+    reference_inputs = context.project_features(context.reference_features)
     real_inputs = np.vstack([inputs, inputs, reference_inputs])
     if teacher_index == len(teachers) - 1:
         inputs = np.vstack([inputs, reference_inputs])

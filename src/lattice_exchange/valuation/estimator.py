@@ -128,13 +128,13 @@ class Estimate:
 def assess_evidence(task: PreparedTask, evidence: Evidence) -> Assessment:
     """Score the classifiers of `evidence` and their consensus."""
     scorer, baseline_score, predictions = task.scorer, task.baseline_score, evidence.predictions
-    consensus = compute_consensus(evidence, Calibration.load())
+    consensus = compute_consensus(evidence, Calibration.load_file())
     anchor = build_anchor(scorer, evidence, consensus, baseline_score)
-    surrogate_gain = scorer.score(np.exp(predictions.linear)) - baseline_score
+    surrogate_gain = scorer.compute_score(np.exp(predictions.linear)) - baseline_score
     teacher = max(
-        list_teachers(evidence, consensus, task.reference_probabilities), key=scorer.score
+        list_teachers(evidence, consensus, task.reference_probabilities), key=scorer.compute_score
     )
-    evidence_gain = scorer.score(teacher) - baseline_score
+    evidence_gain = scorer.compute_score(teacher) - baseline_score
     if evidence.stage != "logistic":
         evidence_gain -= _estimate_distillation_loss(task, evidence_gain - surrogate_gain)
     row_accuracies = None
@@ -183,7 +183,7 @@ def estimate_gain(
     task: PreparedTask, assessment: Assessment, joint_curves: Sequence[JointCurve]
 ) -> Estimate:
     """Predict the gain of training on the full data that `assessment` describes."""
-    calibration, scorer, anchor = Calibration.load(), task.scorer, assessment.anchor
+    calibration, scorer, anchor = Calibration.load_file(), task.scorer, assessment.anchor
     law = fit_scaling_law(
         anchor.checkpoint_scores, assessment.effective_size, assessment.distance, joint_curves
     )
@@ -276,7 +276,7 @@ def build_anchor(
     row_values = scorer.score_rows(consensus)
     score = 100 * float(row_values @ scorer.row_weights)
     checkpoints = [np.exp(model) for model in predictions.checkpoints]
-    checkpoint_scores = [*map(scorer.score, checkpoints)]
+    checkpoint_scores = [*map(scorer.compute_score, checkpoints)]
     law = fit_scaling_law(checkpoint_scores, predictions.effective_size, evidence.distance, ())
     log_models = {"mixture": predictions.mixture, "linear": predictions.linear}
     if evidence.stage != "logistic":
@@ -284,7 +284,7 @@ def build_anchor(
     if evidence.network is not None:
         log_models["network"] = evidence.network
     models = {name: np.exp(model) for name, model in log_models.items()}
-    scores = {name: scorer.score(model) for name, model in models.items()}
+    scores = {name: scorer.compute_score(model) for name, model in models.items()}
     scores |= {"pilot": checkpoint_scores[-1], "baseline": baseline_score}
     scores["reference"] = evidence.reference_score
     models |= {"pilot": checkpoints[-1], "early": checkpoints[0], "baseline": evidence.baseline}

@@ -56,7 +56,7 @@ class Mix:
         shares: FloatArray = self.seller_masses / (self.seller_masses.sum() + self.buyer_mass)
         return shares
 
-    def reweight(self, seller_shares: FloatArray, buyer_share: float) -> Self:
+    def reweight_sources(self, seller_shares: FloatArray, buyer_share: float) -> Self:
         """Give the buyer `buyer_share` of the loss, and split the rest by `seller_shares`."""
         total_count = float(self.row_counts.sum()) + self.buyer_row_count
         masses = seller_shares / seller_shares.sum() * (1 - buyer_share) * total_count

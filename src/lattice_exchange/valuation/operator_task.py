@@ -25,8 +25,8 @@ class OperatorTask:
 
     def compute_gain(self, logits: FloatArray) -> float:
         """Return the gain, in points, of a model with these `logits` on `validation_inputs`."""
-        baseline_score = self.scorer.score(self.baseline_weights @ self.validation_inputs.T)
-        return self.scorer.score(logits) - baseline_score
+        baseline_score = self.scorer.compute_score(self.baseline_weights @ self.validation_inputs.T)
+        return self.scorer.compute_score(logits) - baseline_score
 
 
 def build_operator_task(inputs: FloatArray, labels: IntArray, class_count: int) -> OperatorTask:

@@ -64,7 +64,7 @@ class TaskSession:
 
     def score_votes(self, votes: FloatArray) -> float:
         """Return the gain of a mixture of experts: the cheap proxy of searches and price splits."""
-        return self.task.scorer.score(votes) - self.task.baseline_score
+        return self.task.scorer.compute_score(votes) - self.task.baseline_score
 
     def get_proxy_gain(self, profile: SellerProfile) -> float:
         """Return the proxy gain of `profile` alone."""
@@ -87,7 +87,7 @@ class TaskSession:
             mixes = self._list_weightings(pooled)
             if is_final and len(mixes) > 1:
                 mixes = [self.estimate_mix(market, pooled.profiles).mix]
-            entries = [self._estimate(mix, curves, is_final) for mix in mixes]
+            entries = [self._estimate_mix(mix, curves, is_final) for mix in mixes]
             entry = max(entries, key=lambda entry: entry.estimate.predicted_gain)
         self._mixes[key] = entry
         if len(self._mixes) > _CACHED_MIX_COUNT:
@@ -103,7 +103,9 @@ class TaskSession:
             self.task, self.panel, mix, surrogate, distance=distance, is_final=is_final
         )
 
-    def _estimate(self, mix: Mix, curves: tuple[JointCurve, ...], is_final: bool) -> EstimatedMix:
+    def _estimate_mix(
+        self, mix: Mix, curves: tuple[JointCurve, ...], is_final: bool
+    ) -> EstimatedMix:
         evidence_ids = tuple(profile.evidence_id for profile in mix.profiles)
         assessment = self.cache.get_or_compute(
             ("assessment", is_final, evidence_ids, mix.row_weights, mix.buyer_row_weight),
@@ -122,7 +124,9 @@ class TaskSession:
         pooled_share = 1 - float(pooled.loss_shares.sum())
         buyer_shares = [pooled_share, *(share for share in BUYER_SHARES if share > pooled_share)]
         return [
-            pooled.reweight(sellers, buyer) for sellers in seller_shares for buyer in buyer_shares
+            pooled.reweight_sources(sellers, buyer)
+            for sellers in seller_shares
+            for buyer in buyer_shares
         ]
 
     def _list_joint_curves(self, market: Market) -> tuple[JointCurve, ...]:
@@ -148,7 +152,7 @@ class TaskSession:
             self._joint_deficits[pilot.pilot_id] = self.cache.get_or_compute(
                 ("joint_deficit", pilot.pilot_id),
                 lambda: fit_deficit(
-                    [*map(self.task.scorer.score, self.panel.predict_pilot(pilot))]
+                    [*map(self.task.scorer.compute_score, self.panel.predict_pilot(pilot))]
                 ),
             )
         return self._joint_deficits[pilot.pilot_id]

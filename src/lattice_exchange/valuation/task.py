@@ -104,7 +104,9 @@ def prepare_task(context: MarketContext, task: TaskData) -> PreparedTask:
     scaler = _Scaler.from_features(task.train_features)
     baseline, with_reference = _train_baselines(context, task, scaler)
     scorer = Scorer.from_sorted_labels(task.validation_labels, task.metric)
-    baseline_score = float(np.mean([scorer.score(probabilities) for probabilities in baseline]))
+    baseline_score = float(
+        np.mean([scorer.compute_score(probabilities) for probabilities in baseline])
+    )
     train_moments, validation_moments = (
         measure_moments(*rows, context.class_count, shrinkage_row_count=context.dimension)
         for rows in [(train_inputs, task.train_labels), (validation_inputs, scorer.labels)]
@@ -123,7 +125,7 @@ def prepare_task(context: MarketContext, task: TaskData) -> PreparedTask:
         baseline_probabilities=baseline,
         baseline_score=baseline_score,
         reference_probabilities=with_reference,
-        reference_gain=scorer.score(with_reference) - baseline_score,
+        reference_gain=scorer.compute_score(with_reference) - baseline_score,
         projection_covariates=describe_projection(
             np.vstack([task.train_features, task.validation_features], dtype=np.float32),
             np.vstack([train_inputs, validation_inputs]),
@@ -221,7 +223,7 @@ def _project_set(
             ErrorCode.NUMERICAL_FAILURE,
             f"{name} has a magnitude over {_MAX_FEATURE_MAGNITUDE:g} in feature {index + 1}",
         )
-    inputs = context.project(features)
+    inputs = context.project_features(features)
     if not np.abs(inputs).max() <= _MAX_INPUT_MAGNITUDE:
         raise LatticeError(
             ErrorCode.NUMERICAL_FAILURE,

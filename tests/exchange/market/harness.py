@@ -55,23 +55,23 @@ MARKET_SETTINGS = {
 def run_with_market(node_count=1, **settings):
     """Make an asynchronous test that takes a `TestMarket` into a synchronous one."""
 
-    def decorate(test):
+    def decorate_test(test):
         @functools.wraps(test)
         def run_test(tmp_path, **arguments):
-            async def run():
+            async def run_test():
                 async with (
                     asyncio.timeout(DEFAULT_TIMEOUT_SECONDS),
                     open_market(tmp_path, node_count, settings) as market,
                 ):
                     await test(market, **arguments)
 
-            asyncio.run(run())
+            asyncio.run(run_test())
 
         market, *others = inspect.signature(test).parameters.values()
         run_test.__signature__ = inspect.Signature([market.replace(name="tmp_path"), *others])
         return run_test
 
-    return decorate
+    return decorate_test
 
 
 async def wait_until(predicate):
@@ -89,7 +89,7 @@ async def open_market(directory, node_count, settings):
     try:
         for _ in range(node_count):
             await market.start_node()
-        await market.prepare()
+        await market.prepare_market()
         yield market
     finally:
         await market.close()
@@ -124,11 +124,15 @@ class TestMarket:
         store = await open_store(store_config)
         stack.push_async_callback(store.close)
         node = NodeContext(load_config(config_file), store)
-        node.workers.run = node.workers.run_urgent = asyncio.to_thread
+        node.workers.run_job = node.workers.run_urgent = asyncio.to_thread
         node.workers.run_for_buyer = lambda _buyer, _key, *call: asyncio.to_thread(*call)
         node.tasks.retain_task = functools.partial(_retain_stored_task, node.tasks.retain_task)
         stack.push_async_callback(node.ledger.close)
-        refreshes = (node.directory.refresh, node.evidence.refresh_index, node.schemas.find_schema)
+        refreshes = (
+            node.directory.refresh_state,
+            node.evidence.refresh_index,
+            node.schemas.find_schema,
+        )
         await stack.enter_async_context(
             run_in_background(*(run_periodically(refresh, 0.1) for refresh in refreshes))
         )
@@ -141,15 +145,15 @@ class TestMarket:
         async def keep_lease(_):
             pass
 
-        self.nodes[index].leases.release = keep_lease
+        self.nodes[index].leases.release_lease = keep_lease
         await self._stacks[index].aclose()
 
-    def configure(self, **settings):
+    def configure_nodes(self, **settings):
         for node in self.nodes:
             market_config = msgspec.structs.replace(node.config.market, **settings)
             node.config = msgspec.structs.replace(node.config, market=market_config)
 
-    async def prepare(self):
+    async def prepare_market(self):
         node = self.nodes[0]
         rows, labels = generate_records(200, dimension=DIMENSION)
         request = SchemaRequest(encode_dataset(rows, labels), ["0", "1"])
@@ -163,13 +167,13 @@ class TestMarket:
         seller = ScriptedSeller(self, f"seller-{len(self.sellers)}", policy)
         self.sellers.append(seller)
         await self.nodes[-1].directory.admit_party(AdmissionRequest(seller.seller_id, "seller"))
-        await seller.connect(node_index)
+        await seller.connect_to_gateway(node_index)
         return seller
 
     async def add_listed_seller(self, node_index=0, policy=NO_PILOTS):
         """Return an enrolled seller, once every node offers it."""
         seller = await self.add_seller(node_index, policy)
-        assert await seller.enroll() is not None
+        assert await seller.enroll_table() is not None
         await self.wait_for_reason(seller, None)
         return seller
 
@@ -218,7 +222,7 @@ class TestMarket:
     async def wait_for_payment(self, payment):
         return await self.services[-1].payments.wait_until_final(payment, DEFAULT_TIMEOUT_SECONDS)
 
-    async def pay(self, sellers, node_index=0, **quote_changes):
+    async def pay_quote(self, sellers, node_index=0, **quote_changes):
         payment = await self.hold_payment(sellers, node_index, **quote_changes)
         return await self.wait_for_payment(payment)
 
@@ -228,7 +232,7 @@ class TestMarket:
 
     async def close(self):
         for seller in self.sellers:
-            await seller.disconnect()
+            await seller.close_connection()
         for stack in self._stacks:
             await stack.aclose()
 
@@ -260,24 +264,24 @@ class ScriptedSeller:
         self._sequence_number = 0
         self._stack = AsyncExitStack()
 
-    async def connect(self, node_index=0):
-        await self.disconnect()
+    async def connect_to_gateway(self, node_index=0):
+        await self.close_connection()
         url = self._market.nodes[node_index].config.gateway_url
         self.connection = await self._stack.enter_async_context(
             connect(url, ssl=create_client_context(self.tls), max_size=None, proxy=None)
         )
         self.channel = Channel(self.connection)
         await self._stack.enter_async_context(
-            run_in_background(self.channel.serve(self._handle_request, _raise_error))
+            run_in_background(self.channel.serve_requests(self._handle_request, _raise_error))
         )
-        self.welcome = await self.request(messages.Hello(), messages.Welcome)
+        self.welcome = await self.send_request(messages.Hello(), messages.Welcome)
         await self._stack.enter_async_context(run_in_background(self._send_heartbeats()))
 
-    async def disconnect(self):
+    async def close_connection(self):
         await self._stack.aclose()
 
-    async def request(self, message, reply_type=messages.Acknowledgement):
-        return await self.channel.request(
+    async def send_request(self, message, reply_type=messages.Acknowledgement):
+        return await self.channel.send_request(
             message, reply_type, timeout_seconds=DEFAULT_TIMEOUT_SECONDS
         )
 
@@ -294,7 +298,7 @@ class ScriptedSeller:
         self.overrides[request_type] = wait_for_event
         return event
 
-    def commit(self, **changes):
+    def commit_table(self, **changes):
         """Commit to the table with the next sequence number, and return the encoded manifest."""
         self._sequence_number += 1
         features, labels = generate_records(400, dimension=DIMENSION)
@@ -310,10 +314,10 @@ class ScriptedSeller:
         self._manifest, self._opening = commit_table(self._table, **arguments | changes)
         return self._manifest.encoded
 
-    async def enroll(self, manifest=None):
+    async def enroll_table(self, manifest=None):
         """Offer a manifest, and return the commitment ID of its verdict."""
-        manifest = manifest or self.commit()
-        await self.request(messages.ManifestOffer(manifest))
+        manifest = manifest or self.commit_table()
+        await self.send_request(messages.ManifestOffer(manifest))
         verdict = await wait_until(lambda: self._verdicts.get(messages.hash_manifest(manifest)))
         return verdict.commitment_id
 
@@ -321,7 +325,7 @@ class ScriptedSeller:
         while True:
             if self.is_sending_heartbeats:
                 heartbeat = messages.Heartbeat(self.commitment_id, self.policy, BUDGET)
-                await self.channel.notify(heartbeat)
+                await self.channel.send_notification(heartbeat)
             await asyncio.sleep(0.05)
 
     async def _handle_request(self, request):
@@ -334,14 +338,14 @@ class ScriptedSeller:
     async def answer_honestly(self, request):
         match request:
             case messages.EnrollmentChallenge():
-                answer = await self._prove(prove_enrollment, request.seed)
+                answer = await self._compute_proof(prove_enrollment, request.seed)
                 return messages.EnrollmentAnswer(answer.encoded)
             case messages.EnrollmentVerdict():
                 self._verdicts[request.manifest_hash] = request
                 self.commitment_id = request.commitment_id or self.commitment_id
             case messages.PossessionChallenge():
                 challenge = possession.PossessionChallenge(**msgspec.structs.asdict(request))
-                proof = await self._prove(possession.prove_possession, challenge)
+                proof = await self._compute_proof(possession.prove_possession, challenge)
                 return messages.PossessionAnswer(proof)
             case messages.OpenTraining():
                 reserved = msgspec.structs.replace(request, input_map=b"")
@@ -354,7 +358,7 @@ class ScriptedSeller:
                 return self._train_round(request)
         return messages.Acknowledgement()
 
-    async def _prove(self, prove, challenge):
+    async def _compute_proof(self, prove, challenge):
         arguments = (self._manifest, self._opening, self._table.rows, challenge)
         return await asyncio.to_thread(prove, *arguments, random_bytes=os.urandom)
 
@@ -375,10 +379,10 @@ class ScriptedSeller:
 def reply_with(reply):
     """Return an override that answers every request with `reply`."""
 
-    async def override(_):
+    async def answer_request(_):
         return reply
 
-    return override
+    return answer_request
 
 
 async def _retain_stored_task(retain_task, buyer_id, task_id):

@@ -118,14 +118,14 @@ async def wait_for_solo_pilots(market, seller):
 async def test_model_is_delivered_after_its_seller_has_retired_and_left(market):
     seller, task_id = await market.add_listed_seller(), await create_task(market)
     build_allowed = block_deliveries(market)
-    payment = await market.pay([seller], task_id=task_id, **NOTHING_AT_RISK)
+    payment = await market.pay_quote([seller], task_id=task_id, **NOTHING_AT_RISK)
     account_id = build_seller_account_id(seller.seller_id)
     with pytest.raises(LatticeError, match="insufficient_funds"):
         await market.ledger.record_withdrawal(account_id, 1, idempotency_key="before delivery")
     with pytest.raises(LatticeError, match="not delivered"):
         await market.services[0].delivery_reader.export_model(payment)
-    await seller.request(messages.Retire(seller.commitment_id))
-    await seller.disconnect()
+    await seller.send_request(messages.Retire(seller.commitment_id))
+    await seller.close_connection()
 
     build_allowed.set()
     delivery, estimator = await wait_for_delivery(market, payment)
@@ -146,7 +146,7 @@ async def test_undelivered_gain_is_refunded_by_a_balanced_entry(market):
         ["predicted_gain", "deliverable_gain", "priced_gain", "surrogate_gain"], 100.0
     )
 
-    payment = await market.pay([seller], task_id=task_id, **gains)
+    payment = await market.pay_quote([seller], task_id=task_id, **gains)
     delivery, _ = await wait_for_delivery(market, payment)
 
     kept_cents = LINE_CENTS - delivery.refunded_cents
@@ -163,7 +163,7 @@ async def test_repeated_build_failure_is_final_and_refunds_the_whole_payment(mar
     build_errors += [ErrorCode.NUMERICAL_FAILURE] * purchases.MAX_BUILD_FAILURE_COUNT
     seller, task_id = await market.add_listed_seller(), await create_task(market)
 
-    payment = await market.pay([seller], task_id=task_id, **NOTHING_AT_RISK)
+    payment = await market.pay_quote([seller], task_id=task_id, **NOTHING_AT_RISK)
     payment = await wait_for_release(market, payment)
     # A node that lost its lease during a build must not add a model to a refunded payment.
     await purchases.PurchaseStore(market.nodes[0].store).record_delivery(
@@ -190,7 +190,7 @@ async def test_outages_do_not_count_as_build_failures(market, build_errors):
     build_errors += [ErrorCode.UNAVAILABLE] * purchases.MAX_BUILD_FAILURE_COUNT
     seller, task_id = await market.add_listed_seller(), await create_task(market)
 
-    payment = await market.pay([seller], task_id=task_id, **NOTHING_AT_RISK)
+    payment = await market.pay_quote([seller], task_id=task_id, **NOTHING_AT_RISK)
     delivery, _ = await wait_for_delivery(market, payment)
 
     assert (delivery.status, delivery.refunded_cents, build_errors) == ("delivered", 0, [])
@@ -202,7 +202,7 @@ async def test_outage_that_never_ends_becomes_a_refund(market, build_errors, mon
     build_errors += [ErrorCode.UNAVAILABLE] * purchases.MAX_BUILD_FAILURE_COUNT
     seller, task_id = await market.add_listed_seller(), await create_task(market)
 
-    payment = await market.pay([seller], task_id=task_id, **NOTHING_AT_RISK)
+    payment = await market.pay_quote([seller], task_id=task_id, **NOTHING_AT_RISK)
 
     assert (await wait_for_release(market, payment)).refunded_cents == LINE_CENTS
 
@@ -214,7 +214,7 @@ async def test_exception_or_worker_crash_is_a_build_failure(
 ):
     monkeypatch.setattr(delivery_module, "build_model", AsyncMock(side_effect=error))
 
-    payment = await market.pay([await market.add_listed_seller()])
+    payment = await market.pay_quote([await market.add_listed_seller()])
 
     assert (await wait_for_release(market, payment)).refunded_cents == LINE_CENTS
 
@@ -271,9 +271,9 @@ async def test_stalled_delivery_overtakes_the_newer_ones_of_its_buyer(market, mo
     async with deliveries._build_slots.hold_slot("another buyer"):
         find_stalled = deliveries._stall_detector.find_stalled
         deliveries._stall_detector.find_stalled = lambda _: []
-        stalled = await market.pay([seller])
+        stalled = await market.pay_quote([seller])
         build_allowed.set()
-        await asyncio.gather(*[market.pay([seller]) for _ in range(5)])
+        await asyncio.gather(*[market.pay_quote([seller]) for _ in range(5)])
         deliveries._stall_detector.find_stalled = find_stalled
         await wait_until(
             lambda: deliveries._build_slots._flow_locks[f"{BUYER_ID}/stalled"].locked()
@@ -304,7 +304,7 @@ async def test_hold_reserves_the_job_and_each_void_cancels_it(market, void_reaso
     seller, node = await market.add_listed_seller(policy=TRAINING_ONLY), market.nodes[0]
     seller.block_requests(messages.PossessionChallenge)
     settings = {"audit_timeout": "audit_timeout_seconds", "hold_expired": "hold_seconds"}
-    market.configure(**({settings[void_reason]: 0.3} if void_reason in settings else {}))
+    market.configure_nodes(**({settings[void_reason]: 0.3} if void_reason in settings else {}))
 
     payment = await market.hold_payment([seller], task_id=await create_task(market), **NEEDS_A_JOB)
     (pilot_id,) = await wait_until(lambda: seller.opened_sessions)
@@ -325,7 +325,9 @@ async def test_buyer_gets_the_better_of_the_job_and_the_surrogate(market, expect
     seller = await market.add_listed_seller(policy=TRAINING_ONLY)
     seller.logistic_step = build_step(market, 1 - LABELS)
 
-    payment = await market.pay([seller], task_id=await create_task(market, labels), **NEEDS_A_JOB)
+    payment = await market.pay_quote(
+        [seller], task_id=await create_task(market, labels), **NEEDS_A_JOB
+    )
 
     (session,) = seller.opened_sessions.values()
     assert (session.purpose, session.buyer_id) == ("training", BUYER_ID)
@@ -345,7 +347,7 @@ async def test_later_purchase_reuses_a_finished_job(market):
     task_id = await create_task(market, 1 - LABELS)
 
     for _ in range(2):
-        payment = await market.pay([seller], task_id=task_id, **NEEDS_A_JOB)
+        payment = await market.pay_quote([seller], task_id=task_id, **NEEDS_A_JOB)
         delivery, _ = await wait_for_delivery(market, payment)
         assert delivery.model_source == "training_job"
 
@@ -366,7 +368,7 @@ async def test_job_outlives_its_node_and_one_of_its_sellers(market):
 
     lost.overrides[messages.TrainingRound] = stall_third_round
     task_id = await create_task(market, 1 - LABELS)
-    payment = await market.pay([lost, remaining], task_id=task_id, **NEEDS_A_JOB)
+    payment = await market.pay_quote([lost, remaining], task_id=task_id, **NEEDS_A_JOB)
     await round_reached.wait()
 
     await market.crash_node(0)
@@ -384,8 +386,10 @@ async def test_outcome_audit_passes_a_consistent_seller_and_is_reused(market):
     seller.logistic_step = build_step(market)
     await wait_for_solo_pilots(market, seller)
 
-    payments = [await market.pay([seller], task_id=task_id, **RELIES_ON_PILOTS) for _ in range(2)]
-    payments.append(await market.pay([seller], task_id=task_id))
+    payments = [
+        await market.pay_quote([seller], task_id=task_id, **RELIES_ON_PILOTS) for _ in range(2)
+    ]
+    payments.append(await market.pay_quote([seller], task_id=task_id))
 
     assert {payment.status for payment in payments} == {"settled"}
     assert len(seller.opened_sessions) == 3
@@ -405,9 +409,9 @@ async def test_truncated_outcome_pilot_leaves_no_mark_and_is_not_reused(market):
         return messages.Refusal(messages.RefusalCode.BUDGET_EXCEEDED) if is_late else None
 
     seller.logistic_step, seller.overrides[messages.TrainingRound] = -step, refuse_late_rounds
-    truncated = await market.pay([seller], task_id=task_id, **RELIES_ON_PILOTS)
+    truncated = await market.pay_quote([seller], task_id=task_id, **RELIES_ON_PILOTS)
     seller.logistic_step, seller.overrides = step, {}
-    repeated = await market.pay([seller], task_id=task_id, **RELIES_ON_PILOTS)
+    repeated = await market.pay_quote([seller], task_id=task_id, **RELIES_ON_PILOTS)
 
     assert (truncated.status, repeated.status) == ("voided", "settled")
     assert len(seller.opened_sessions) == 4
@@ -432,7 +436,7 @@ async def test_failed_outcome_audit_voids_the_payment_and_only_the_operator_task
         refusal = messages.Refusal(messages.RefusalCode.BUDGET_EXCEEDED)
         seller.overrides[messages.OpenTraining] = reply_with(refusal)
 
-    payment = await market.pay([seller], task_id=task_id, **RELIES_ON_PILOTS)
+    payment = await market.pay_quote([seller], task_id=task_id, **RELIES_ON_PILOTS)
 
     assert (payment.status, payment.void_reason) == ("voided", "outcome_audit_failed")
     store = market.nodes[0].store

@@ -20,15 +20,15 @@ async def list_failures(market):
 @run_with_market(node_count=2)
 async def test_manifest_keeps_its_seed_across_a_node_crash(market):
     seller = await market.add_seller(node_index=0)
-    manifest = seller.commit()
+    manifest = seller.commit_table()
     seller.block_requests(messages.EnrollmentChallenge)
-    await seller.request(messages.ManifestOffer(manifest))
+    await seller.send_request(messages.ManifestOffer(manifest))
     await wait_until(lambda: seller.list_requests(messages.EnrollmentChallenge))
     await market.crash_node(0)
 
     seller.overrides.clear()
-    await seller.connect(node_index=1)
-    commitment_id = await seller.enroll(manifest)
+    await seller.connect_to_gateway(node_index=1)
+    commitment_id = await seller.enroll_table(manifest)
 
     first, second = seller.list_requests(messages.EnrollmentChallenge)
     assert first == second
@@ -49,7 +49,7 @@ async def test_answer_of_an_unsupported_version_fails_the_enrollment(market):
 
     seller.overrides[messages.EnrollmentChallenge] = change_version
 
-    assert await seller.enroll() is None
+    assert await seller.enroll_table() is None
     assert "version must be 1" in (await market.get_status(seller)).reason
 
 
@@ -57,22 +57,22 @@ async def test_answer_of_an_unsupported_version_fails_the_enrollment(market):
 async def test_two_failures_need_a_review_before_the_next_enrollment(market):
     seller = await market.add_seller()
     seller.overrides[messages.EnrollmentChallenge] = FALSE_ANSWER
-    assert await seller.enroll() is None
-    assert await seller.enroll(seller.commit(seller_id="another-seller")) is None
+    assert await seller.enroll_table() is None
+    assert await seller.enroll_table(seller.commit_table(seller_id="another-seller")) is None
     status = await market.get_status(seller)
     assert status.state == "rejected"
     assert "seller_id" in status.reason
     assert not (await market.ledger.get_catalogue()).listings
 
     seller.overrides.clear()
-    manifest = seller.commit()
+    manifest = seller.commit_table()
     latest, _ = await list_failures(market)
     await reports.review_failure(market.nodes[0].store, latest.audit_id, AuditReview("uphold"))
     with pytest.raises(RefusedError, match="not_approved"):
-        await seller.enroll(manifest)
+        await seller.enroll_table(manifest)
     await reports.review_failure(market.nodes[0].store, latest.audit_id, AuditReview("reinstate"))
 
-    assert await seller.enroll(manifest) is not None
+    assert await seller.enroll_table(manifest) is not None
     assert [report.review_decision for report in await list_failures(market)] == ["reinstate", None]
 
 
@@ -80,22 +80,22 @@ async def test_two_failures_need_a_review_before_the_next_enrollment(market):
 async def test_abandoned_seed_is_a_failure_and_counts_towards_the_rate_limit(market):
     seller = await market.add_seller()
     seller.block_requests(messages.EnrollmentChallenge)
-    abandoned_manifest = seller.commit()
-    await seller.request(messages.ManifestOffer(abandoned_manifest))
+    abandoned_manifest = seller.commit_table()
+    await seller.send_request(messages.ManifestOffer(abandoned_manifest))
     await wait_until(lambda: seller.list_requests(messages.EnrollmentChallenge))
     seller.overrides.clear()
 
-    assert await seller.enroll() is not None
+    assert await seller.enroll_table() is not None
 
     assert [report.reason for report in await list_failures(market)] == [
         "the seed was never answered"
     ]
     with pytest.raises(RefusedError, match="rate_limited") as error:
-        await seller.enroll()
+        await seller.enroll_table()
     assert error.value.retry_after_seconds > 0
-    market.configure(max_enrollments_per_day=3)
+    market.configure_nodes(max_enrollments_per_day=3)
     with pytest.raises(RefusedError, match="conflict"):
-        await seller.enroll(abandoned_manifest)
+        await seller.enroll_table(abandoned_manifest)
 
 
 @run_with_market()
@@ -104,10 +104,10 @@ async def test_failed_replacement_keeps_the_listing_and_a_passed_one_replaces_it
     first_id, request = seller.commitment_id, market.build_payment_request([seller])
 
     seller.overrides[messages.EnrollmentChallenge] = FALSE_ANSWER
-    assert await seller.enroll() is None
+    assert await seller.enroll_table() is None
     assert (await market.get_status(seller)).commitment_id == first_id
     seller.overrides.clear()
-    second_id = await seller.enroll()
+    second_id = await seller.enroll_table()
 
     assert (await market.get_status(seller)).commitment_id == second_id != first_id
     with pytest.raises(LatticeError, match="commitment_replaced"):
@@ -117,13 +117,13 @@ async def test_failed_replacement_keeps_the_listing_and_a_passed_one_replaces_it
 @run_with_market()
 async def test_reissue_keeps_the_evidence_and_a_retired_commitment_stays_delisted(market):
     seller = await market.add_seller(policy=messages.Policy())
-    manifest = seller.commit()
-    original_id = await seller.enroll(manifest)
+    manifest = seller.commit_table()
+    original_id = await seller.enroll_table(manifest)
     evidence = market.nodes[0].evidence
     await wait_until(lambda: len(evidence.get_solo_pilot_ids(original_id)) == 2)
 
     for _ in range(2):
-        await seller.request(messages.Reissue(original_id))
+        await seller.send_request(messages.Reissue(original_id))
     seller.commitment_id = reissued_id = messages.derive_reissued_id(original_id)
 
     presences = market.nodes[0].presence.sellers
@@ -131,12 +131,12 @@ async def test_reissue_keeps_the_evidence_and_a_retired_commitment_stays_deliste
     assert len(seller.opened_sessions) == 2
     results = await evidence.get_pilot_results(evidence.get_solo_pilot_ids(reissued_id))
     assert [result.commitment_ids for result in results] == [(reissued_id,)] * 2
-    assert (await market.pay([seller])).status == "settled"
+    assert (await market.pay_quote([seller])).status == "settled"
 
-    await seller.request(messages.Retire(reissued_id))
+    await seller.send_request(messages.Retire(reissued_id))
     with pytest.raises(RefusedError, match="unknown_commitment"):
-        await seller.request(messages.Reissue(reissued_id))
-    await seller.request(messages.ManifestOffer(manifest))
+        await seller.send_request(messages.Reissue(reissued_id))
+    await seller.send_request(messages.ManifestOffer(manifest))
     await wait_until(lambda: len(seller.list_requests(messages.EnrollmentVerdict)) == 2)
     status = await market.get_status(seller)
     assert (status.state, status.reason) == ("delisted", "retired")
@@ -145,7 +145,7 @@ async def test_reissue_keeps_the_evidence_and_a_retired_commitment_stays_deliste
 @run_with_market()
 async def test_seller_sees_the_decision_of_a_review_but_not_its_note(market):
     seller, store = await market.add_seller(), market.nodes[0].store
-    assert await seller.enroll(b"not a manifest") is None
+    assert await seller.enroll_table(b"not a manifest") is None
     (failure,) = (await reports.list_failed_reports(store, None, 10)).items
 
     await reports.review_failure(store, failure.audit_id, AuditReview("uphold", "buyer b1 asked"))

@@ -31,21 +31,21 @@ async def connect_anonymously(market):
     context = create_anonymous_context(config.ca_file)
     async with connect(config.gateway_url, ssl=context, proxy=None) as connection:
         channel = Channel(connection)
-        async with run_in_background(channel.serve(None, None)):
+        async with run_in_background(channel.serve_requests(None, None)):
             yield channel
 
 
 async def join_with_key(market, token, key_file):
     request = messages.Join(token, certificates.create_signing_request(key_file))
     async with connect_anonymously(market) as channel:
-        return await channel.request(request, messages.IssuedCertificate, timeout_seconds=60)
+        return await channel.send_request(request, messages.IssuedCertificate, timeout_seconds=60)
 
 
 @run_with_market()
 async def test_client_without_certificate_cannot_start_a_session(market):
     async with connect_anonymously(market) as channel:
         with pytest.raises(RefusedError, match="unauthenticated"):
-            await channel.request(messages.Hello(), messages.Welcome, timeout_seconds=60)
+            await channel.send_request(messages.Hello(), messages.Welcome, timeout_seconds=60)
 
 
 @run_with_market()
@@ -53,7 +53,7 @@ async def test_client_without_certificate_cannot_send_a_large_frame(market):
     offer = messages.ManifestOffer(bytes(100_000))
     async with connect_anonymously(market) as channel:
         with pytest.raises(ConnectionError):
-            await channel.request(offer, messages.Acknowledgement, timeout_seconds=60)
+            await channel.send_request(offer, messages.Acknowledgement, timeout_seconds=60)
 
 
 @pytest.mark.parametrize("party_id", ["never-admitted", BUYER_ID])
@@ -63,7 +63,7 @@ async def test_certificate_of_a_party_that_is_no_seller_is_refused(market, party
     market.sellers.append(seller)
 
     with pytest.raises(ConnectionError):
-        await seller.connect()
+        await seller.connect_to_gateway()
 
 
 @run_with_market()
@@ -71,7 +71,7 @@ async def test_seller_cannot_send_the_requests_of_a_node(market):
     seller = await market.add_seller()
 
     with pytest.raises(RefusedError, match="invalid_request"):
-        await seller.request(AuditRequest(seller.seller_id, "commitment", 1), AuditVerdict)
+        await seller.send_request(AuditRequest(seller.seller_id, "commitment", 1), AuditVerdict)
 
 
 @run_with_market()
@@ -82,7 +82,9 @@ async def test_malformed_frame_ends_only_that_connection(market):
 
     await seller.connection.wait_closed()
     await market.wait_for_reason(seller, "offline")
-    assert (await other_seller.request(messages.Hello(), messages.Welcome)).commitment_id is None
+    assert (
+        await other_seller.send_request(messages.Hello(), messages.Welcome)
+    ).commitment_id is None
 
 
 @run_with_market()
@@ -96,19 +98,19 @@ async def test_second_admission_revokes_the_key_at_once_and_its_token_certifies_
 
     await seller.connection.wait_closed()
     with pytest.raises(ConnectionError):
-        await seller.connect()
+        await seller.connect_to_gateway()
 
     issued = await join_with_key(market, admission.join_token, key_file)
 
     assert issued.seller_id == seller.seller_id
     with pytest.raises(ConnectionError):
-        await seller.connect()
+        await seller.connect_to_gateway()
     with pytest.raises(RefusedError, match="unauthenticated"):
         await join_with_key(market, admission.join_token, market.directory / "other-key.pem")
     retried = await join_with_key(market, admission.join_token, key_file)
     certificates.install_certificate(new_files, retried.certificate)
     seller.tls = type(new_files)(seller.tls.ca_file, new_files.certificate_file, new_files.key_file)
-    await seller.connect()
+    await seller.connect_to_gateway()
     await market.wait_for_reason(seller, None)
 
 
@@ -116,10 +118,10 @@ async def test_second_admission_revokes_the_key_at_once_and_its_token_certifies_
 async def test_second_admission_can_keep_the_key(market):
     seller = await market.add_seller()
 
-    request = AdmissionRequest(seller.seller_id, "seller", keeps_seller_key=True)
+    request = AdmissionRequest(seller.seller_id, "seller", keep_seller_key=True)
     await market.nodes[0].directory.admit_party(request)
 
-    await seller.connect()
+    await seller.connect_to_gateway()
     assert seller.welcome.schema_hash == market.schema.hash
 
 
@@ -144,14 +146,16 @@ async def test_renewal_certifies_only_the_key_of_the_connection(market):
     own_request = certificates.create_signing_request(Path(seller.tls.key_file))
     other_request = certificates.create_signing_request(market.directory / "other-key.pem")
 
-    issued = await seller.request(
+    issued = await seller.send_request(
         messages.RenewCertificate(own_request), messages.IssuedCertificate
     )
     with pytest.raises(RefusedError, match="unauthenticated"):
-        await seller.request(messages.RenewCertificate(other_request), messages.IssuedCertificate)
+        await seller.send_request(
+            messages.RenewCertificate(other_request), messages.IssuedCertificate
+        )
 
     certificates.install_certificate(seller.tls, issued.certificate)
-    await seller.connect()
+    await seller.connect_to_gateway()
     await market.wait_for_reason(seller, None)
 
 
@@ -163,7 +167,7 @@ async def test_suspension_at_one_node_disconnects_the_seller_from_another(market
 
     await seller.connection.wait_closed()
     with pytest.raises(ConnectionError):
-        await seller.connect(node_index=1)
+        await seller.connect_to_gateway(node_index=1)
 
 
 @run_with_market(node_count=2)
@@ -171,12 +175,12 @@ async def test_checkpoint_never_moves_backwards_at_any_node(market):
     seller = await market.add_seller(node_index=0)
     older = messages.Checkpoint(1, 1, ())
     newer = messages.Checkpoint(2, 1, (messages.Spending(1, "pilot", (0.5,)),))
-    assert await seller.request(newer, messages.Checkpoint) == newer
+    assert await seller.send_request(newer, messages.Checkpoint) == newer
 
-    await seller.connect(node_index=1)
+    await seller.connect_to_gateway(node_index=1)
 
     assert seller.welcome.checkpoint == newer
-    assert await seller.request(older, messages.Checkpoint) == newer
+    assert await seller.send_request(older, messages.Checkpoint) == newer
 
 
 @run_with_market()
@@ -186,7 +190,7 @@ async def test_request_flood_is_rate_limited(market):
     codes = set()
 
     while messages.RefusalCode.RATE_LIMITED not in codes:
-        requests = [seller.request(request) for _ in range(50)]
+        requests = [seller.send_request(request) for _ in range(50)]
         codes |= {error.code for error in await asyncio.gather(*requests, return_exceptions=True)}
 
     assert codes == {messages.RefusalCode.INVALID_REQUEST, messages.RefusalCode.RATE_LIMITED}
@@ -207,7 +211,7 @@ async def test_every_unsolicited_frame_is_charged_by_its_size(
 ):
     seller = await market.add_seller()
     seller.is_sending_heartbeats = False
-    await seller.request(messages.Hello(), messages.Welcome)
+    await seller.send_request(messages.Hello(), messages.Welcome)
     token_counts = []
 
     async def record_tokens(_, token_count):
@@ -215,8 +219,8 @@ async def test_every_unsolicited_frame_is_charged_by_its_size(
 
     monkeypatch.setattr(TokenBucket, "wait_for_tokens", record_tokens)
 
-    await seller.channel.send(kind, 2**40, message)
-    await seller.request(messages.Hello(), messages.Welcome)
+    await seller.channel.send_frame(kind, 2**40, message)
+    await seller.send_request(messages.Hello(), messages.Welcome)
 
     assert token_counts == pytest.approx([expected_token_count, 1], abs=0.01)
 
@@ -246,8 +250,8 @@ async def test_oversized_policy_is_not_published(market):
 
     for buyer_ids in (("b",) * 2_001, ("b" * 65,)):
         policy = messages.Policy(approved_buyer_ids=buyer_ids)
-        await seller.channel.notify(messages.Heartbeat(None, policy, BUDGET))
-    await seller.request(messages.Hello(), messages.Welcome)
+        await seller.channel.send_notification(messages.Heartbeat(None, policy, BUDGET))
+    await seller.send_request(messages.Hello(), messages.Welcome)
 
     assert market.nodes[0].presence.sellers[seller.seller_id].heartbeat.policy == seller.policy
 
@@ -273,12 +277,12 @@ async def test_every_node_follows_the_policy_silence_and_departure_of_a_seller(m
     ]:
         seller.policy = policy
         await market.wait_for_reason(seller, reason)
-    market.configure(presence_timeout_seconds=0.6)
+    market.configure_nodes(presence_timeout_seconds=0.6)
     seller.is_sending_heartbeats = False
     await market.wait_for_reason(seller, "unresponsive")
     seller.is_sending_heartbeats = True
     await market.wait_for_reason(seller, None)
-    await seller.disconnect()
+    await seller.close_connection()
     await market.wait_for_reason(seller, "offline")
     assert not (await market.get_status(seller)).online
 
@@ -291,7 +295,7 @@ async def test_sellers_of_a_dead_node_go_offline_until_they_fail_over(market):
     await market.crash_node(0)
 
     await market.wait_for_reason(seller, "offline", node_indices=[1])
-    await seller.connect(node_index=1)
+    await seller.connect_to_gateway(node_index=1)
     await market.wait_for_reason(seller, None, node_indices=[1])
     assert market.nodes[1].presence.sellers[seller.seller_id].node_id == "node-1"
 

@@ -24,7 +24,7 @@ def count_jobs(node, crashing_name=None):
             raise WorkerCrashError("3 workers exited")
         return await asyncio.to_thread(function, *arguments)
 
-    node.workers.run = node.workers.run_urgent = run_job
+    node.workers.run_job = node.workers.run_urgent = run_job
     return counts
 
 
@@ -39,7 +39,7 @@ async def restart_cache(node):
 
 async def wait_for_selection(node, expected_reasons):
     async def has_expected_reasons():
-        await node.directory.refresh()
+        await node.directory.refresh_state()
         await node.market_cache.refresh_snapshot()
         selection = await node.selector.select_sellers(BUYER_ID, None)
         reasons = {seller.seller_id: seller.reason for seller in selection.omitted}
@@ -74,7 +74,7 @@ async def test_a_replaced_commitment_rebuilds_one_profile_and_deletes_the_old_fi
     old_path = Path((await node.market_cache.refresh_snapshot()).profiles["seller-0"].file)
     counts = count_jobs(node)
 
-    commitment_id = await sellers[0].enroll()
+    commitment_id = await sellers[0].enroll_table()
     snapshot = await node.market_cache.refresh_snapshot()
     gc.collect()
 
@@ -107,9 +107,9 @@ async def test_a_search_follows_presence_policies_and_the_operator(market):
     expected = dict.fromkeys(["seller-0", "seller-1", "seller-2"])
     await wait_for_selection(node, expected)
 
-    await second.disconnect()
+    await second.close_connection()
     await wait_for_selection(node, expected | {"seller-1": "offline"})
-    await second.connect()
+    await second.connect_to_gateway()
     third.policy = msgspec.structs.replace(NO_PILOTS, approved_buyer_ids=("other",))
     await wait_for_selection(node, expected | {"seller-2": "buyer_not_approved"})
     approved = await node.selector.select_sellers("other", None, {"seller-0"})

@@ -17,7 +17,7 @@ async def test_greetings_beyond_the_limit_wait_and_are_then_answered(market, mon
         await is_released.wait()
 
     monkeypatch.setattr(requests, "get_checkpoint", get_delayed_checkpoint)
-    reconnections = asyncio.gather(*(seller.connect() for seller in sellers))
+    reconnections = asyncio.gather(*(seller.connect_to_gateway() for seller in sellers))
     await wait_until(lambda: len(started_ids) >= limit)
     # A further greeting would get this far within a few reads of the store.
     for _ in range(50):

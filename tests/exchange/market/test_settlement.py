@@ -66,7 +66,7 @@ async def test_failed_audit_voids_the_payment_and_delists_only_that_seller(marke
     honest, dishonest = await market.add_listed_seller(0), await market.add_listed_seller(1)
     dishonest.overrides[Challenge] = reply_with(reply)
 
-    payment = await market.pay([honest, dishonest])
+    payment = await market.pay_quote([honest, dishonest])
 
     assert (payment.status, payment.void_reason) == ("voided", "audit_failed")
     await assert_paid(market, [honest, dishonest], 0)
@@ -77,28 +77,28 @@ async def test_failed_audit_voids_the_payment_and_delists_only_that_seller(marke
 @run_with_market()
 async def test_replayed_proof_fails(market):
     seller = await market.add_listed_seller()
-    assert (await market.pay([seller])).status == "settled"
+    assert (await market.pay_quote([seller])).status == "settled"
     old_proof = await seller.answer_honestly(seller.list_requests(Challenge)[0])
     seller.overrides[Challenge] = reply_with(old_proof)
 
-    assert (await market.pay([seller])).void_reason == "audit_failed"
+    assert (await market.pay_quote([seller])).void_reason == "audit_failed"
 
 
 @run_with_market(node_count=2)
 async def test_silence_voids_the_payment_is_not_fraud_and_buys_no_second_seed(market, monkeypatch):
     monkeypatch.setattr(possession, "_SUSPEND_TIMEOUT_SECONDS", 0.1)
     seller = await market.add_listed_seller(node_index=0)
-    market.configure(audit_timeout_seconds=0.3)
+    market.configure_nodes(audit_timeout_seconds=0.3)
     answer_allowed = seller.block_requests(Challenge)
 
-    payment = await market.pay([seller], node_index=1)
+    payment = await market.pay_quote([seller], node_index=1)
 
     assert (payment.status, payment.void_reason) == ("voided", "audit_timeout")
     await market.wait_for_reason(seller, "audit_overdue")
-    market.configure(audit_timeout_seconds=300.0)
-    await seller.connect(node_index=1)
+    market.configure_nodes(audit_timeout_seconds=300.0)
+    await seller.connect_to_gateway(node_index=1)
     with pytest.raises(RefusedError, match="unavailable"):
-        await seller.request(messages.Reissue(seller.commitment_id))
+        await seller.send_request(messages.Reissue(seller.commitment_id))
     await market.wait_for_reason(seller, "audit_overdue")
 
     listed_id, seller.commitment_id = seller.commitment_id, "not-listed"
@@ -122,7 +122,7 @@ async def test_reissue_takes_its_turn_between_consecutive_audits(market):
     await market.hold_payment([seller])
     await wait_until(lambda: seller.list_requests(Challenge))
     queued_payment = await market.hold_payment([seller])
-    reissue = asyncio.create_task(seller.request(messages.Reissue(seller.commitment_id)))
+    reissue = asyncio.create_task(seller.send_request(messages.Reissue(seller.commitment_id)))
     assert not (await asyncio.wait([reissue], timeout=0.5))[0]
 
     answer_allowed.set()
@@ -134,15 +134,15 @@ async def test_reissue_takes_its_turn_between_consecutive_audits(market):
 @run_with_market()
 async def test_answer_to_an_older_seed_does_not_cover_a_later_hold(market):
     seller = await market.add_listed_seller()
-    market.configure(audit_timeout_seconds=0.3)
+    market.configure_nodes(audit_timeout_seconds=0.3)
     seller.block_requests(Challenge)
-    assert (await market.pay([seller])).void_reason == "audit_timeout"
-    await seller.disconnect()
-    market.configure(audit_timeout_seconds=300.0)
+    assert (await market.pay_quote([seller])).void_reason == "audit_timeout"
+    await seller.close_connection()
+    market.configure_nodes(audit_timeout_seconds=300.0)
     payment = await market.hold_payment([seller])
 
     seller.overrides.clear()
-    await seller.connect()
+    await seller.connect_to_gateway()
 
     assert (await market.wait_for_payment(payment)).status == "settled"
     assert len(set(seller.list_requests(Challenge))) == 2
@@ -172,16 +172,16 @@ async def test_payment_is_resumed_when_its_node_crashes_before_a_step(market, co
     sellers = [await market.add_listed_seller(0), await market.add_listed_seller(1)]
     step_reached = asyncio.Event()
 
-    async def stall(*_):
+    async def stall_forever(*_):
         step_reached.set()
         await asyncio.Future()
 
-    setattr(getattr(market.nodes[0], component), method, stall)
+    setattr(getattr(market.nodes[0], component), method, stall_forever)
     payment = await market.hold_payment(sellers, node_index=0)
     await step_reached.wait()
 
     await market.crash_node(0)
-    await sellers[0].connect(node_index=1)
+    await sellers[0].connect_to_gateway(node_index=1)
 
     assert (await market.wait_for_payment(payment)).status == "settled"
     await assert_paid(market, sellers, 1)
@@ -216,7 +216,7 @@ async def test_expired_hold_is_voided(market):
     seller = await market.add_listed_seller()
     seller.block_requests(Challenge)
 
-    assert (await market.pay([seller])).void_reason == "hold_expired"
+    assert (await market.pay_quote([seller])).void_reason == "hold_expired"
     await assert_paid(market, [seller], 0)
 
 
@@ -274,7 +274,7 @@ async def test_payment_is_voided_before_the_ledger_has_its_buyers_revocation(mar
     seller = await market.add_listed_seller()
     await market.nodes[0].directory.update_party(BUYER_ID, PartyUpdate("revoked"))
 
-    assert (await market.pay([seller])).void_reason == "account_suspended"
+    assert (await market.pay_quote([seller])).void_reason == "account_suspended"
     await assert_paid(market, [seller], 0)
 
 
@@ -284,7 +284,7 @@ async def test_approval_withdrawn_after_the_quote_voids_the_payment(market):
     seller.policy = messages.Policy(approved_buyer_ids=(), approved_purposes=())
     await market.wait_for_reason(seller, "buyer_not_approved")
 
-    assert (await market.pay([seller])).void_reason == "buyer_not_approved"
+    assert (await market.pay_quote([seller])).void_reason == "buyer_not_approved"
     await assert_paid(market, [seller], 0)
 
 

@@ -27,6 +27,8 @@ async def test_tasks_beyond_the_free_allowance_require_a_delivered_purchase(mark
     seller, task_id = await market.add_listed_seller(), await create_task(market)
     await use_allowance("free", task_quota.FREE_DAY_COUNT - 1)
 
-    await wait_for_delivery(market, await market.pay([seller], task_id=task_id, **NOTHING_AT_RISK))
+    await wait_for_delivery(
+        market, await market.pay_quote([seller], task_id=task_id, **NOTHING_AT_RISK)
+    )
 
     await use_allowance("earned", task_quota.TASKS_PER_PURCHASED_POINT)

@@ -52,7 +52,7 @@ async def test_solo_pilots_resume_at_another_node_without_a_second_release(marke
     seller.policy = messages.Policy()
     await answer_lost.wait()
     await market.crash_node(0)
-    await seller.connect(node_index=1)
+    await seller.connect_to_gateway(node_index=1)
 
     evidence = market.nodes[1].evidence
     await wait_until(lambda: len(evidence.get_solo_pilot_ids(seller.commitment_id)) == 2)
@@ -85,7 +85,7 @@ async def test_pilot_is_labelled_by_the_sellers_that_answered(market, monkeypatc
     monkeypatch.setattr(rounds, "_MIN_GRACE_SECONDS", 0.2)
     healthy, faulty = await market.add_seller(), await market.add_seller()
     if fault == "offline":
-        await faulty.disconnect()
+        await faulty.close_connection()
     elif fault == "stalled":
         faulty.block_requests(messages.TrainingRound)
     elif fault == "refusing":
@@ -135,7 +135,7 @@ async def test_tasks_request_pilots_within_their_buyers_quota(market):
     for buyer_id, hidden_units in [("a", 128), ("a", 32), ("a", 64), ("b", 32), ("b", 256)]:
         await scheduler.request_coverage(buyer_id, ModelSpec("mlp", hidden_units))
 
-    documents = await store.scan("pilot/requested-width/")
+    documents = await store.scan_documents("pilot/requested-width/")
     assert {document.key.rpartition("/")[2] for document in documents} == {"32", "256"}
 
 
@@ -147,7 +147,7 @@ async def test_planner_gets_the_newest_batches_if_they_are_worth_more(
     market, fresh_row_share, expected_row_share, expected_rho
 ):
     seller, node = await market.add_listed_seller(), market.nodes[0]
-    await seller.disconnect()
+    await seller.close_connection()
     await market.wait_for_reason(seller, "offline")
     budget = msgspec.structs.replace(
         BUDGET, training_rho=0.1, fresh_training_rho=0.8, fresh_row_share=fresh_row_share

@@ -98,7 +98,7 @@ def api(cluster, client, task):
     quote = client.request_quote(task, seller_ids=SELLER_IDS)
     payment = client.settle_quote(quote, idempotency_key="first")
     client.wait_for_delivery(payment)
-    job = client.submit_ranking(task, idempotency_key="first")
+    job = client.submit_ranking_job(task, idempotency_key="first")
     client.wait_for_job(job)
     state = cluster.state
     keys = {

@@ -27,20 +27,20 @@ def run_scenario(tmp_path):
 def test_suspension_revocation_and_key_replacement_apply_at_once_on_another_node(run_scenario):
     async def change_party(_, first, second):
         old_key = (await first.admit_party(AdmissionRequest("b", "buyer"))).api_key
-        assert (await second.authenticate(old_key)).party_id == "b"
+        assert (await second.authenticate_key(old_key)).party_id == "b"
         new_key = (await first.admit_party(AdmissionRequest("b", "buyer"))).api_key
         with pytest.raises(LatticeError, match=r"^unauthenticated"):
-            await second.authenticate(old_key)
+            await second.authenticate_key(old_key)
 
         await first.update_party("b", PartyUpdate(status="suspended"))
         with pytest.raises(LatticeError, match=r"^forbidden"):
-            await second.authenticate(new_key)
+            await second.authenticate_key(new_key)
         await first.update_party("b", PartyUpdate(status="active"))
-        assert (await second.authenticate(new_key)).role == "buyer"
+        assert (await second.authenticate_key(new_key)).role == "buyer"
 
         await first.update_party("b", PartyUpdate(status="revoked"))
         with pytest.raises(LatticeError, match=r"^unauthenticated"):
-            await second.authenticate(new_key)
+            await second.authenticate_key(new_key)
         with pytest.raises(LatticeError, match="permanently revoked"):
             await second.update_party("b", PartyUpdate(status="active"))
         with pytest.raises(LatticeError, match="revoked"):
@@ -65,7 +65,7 @@ def test_delayed_change_cannot_undo_a_later_one_of_the_same_target(run_scenario)
                 await delayed_change
 
         await second.admit_party(AdmissionRequest("another", "buyer"), old_version)
-        assert (await second.authenticate(api_key)).party_id == "b"
+        assert (await second.authenticate_key(api_key)).party_id == "b"
         assert second.settings.settlement_paused
 
     run_scenario(apply_late)
@@ -74,7 +74,7 @@ def test_delayed_change_cannot_undo_a_later_one_of_the_same_target(run_scenario)
 def test_backlog_of_admissions_shares_writes_and_keeps_each_partys_order(run_scenario):
     async def admit_concurrently(store, first, second):
         await first.admit_party(AdmissionRequest("b", "buyer"))
-        store.write = AsyncMock(wraps=store.write)
+        store.write_documents = AsyncMock(wraps=store.write_documents)
 
         *admissions, _, _, refusal = await asyncio.gather(
             *[first.admit_party(AdmissionRequest(f"b{index}", "buyer")) for index in range(200)],
@@ -84,10 +84,10 @@ def test_backlog_of_admissions_shares_writes_and_keeps_each_partys_order(run_sce
             return_exceptions=True,
         )
 
-        assert store.write.await_count == 2
+        assert store.write_documents.await_count == 2
         assert refusal.code == "invalid_request"
         for admission in admissions:
-            identity = await second.authenticate(admission.api_key)
+            identity = await second.authenticate_key(admission.api_key)
             assert identity.party_id == admission.party.party_id
         assert (second.get_party("b").status, second.get_party("b").paused) == ("revoked", True)
 
@@ -100,7 +100,7 @@ def test_concurrent_updates_on_two_nodes_both_apply_and_are_logged(run_scenario)
             first.update_settings(SettingsUpdate(cents_per_point=7)),
             second.update_settings(SettingsUpdate(reserve_share=0.5)),
         )
-        await first.refresh()
+        await first.refresh_state()
 
         assert (first.settings.cents_per_point, first.settings.reserve_share) == (7, 0.5)
         assert len((await first.list_actions(None, 10)).items) == 2
@@ -142,7 +142,7 @@ def test_store_holds_no_secret(run_scenario):
     async def admit_seller(store, first, _):
         admission = await first.admit_party(AdmissionRequest("s", "seller"))
 
-        stored = b"".join([document.value async for document in store.iterate("")])
+        stored = b"".join([document.value async for document in store.iterate_documents("")])
 
         assert hash_secret(admission.api_key).encode() in stored
         assert admission.api_key.encode() not in stored

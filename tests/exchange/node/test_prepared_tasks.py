@@ -23,10 +23,10 @@ def test_only_an_unaltered_file_is_fetched(tmp_path, change):
         store = await open_store(SqliteConfig(str(tmp_path / "store.db")))
         publisher = PreparedTaskStore(store, other_signer if change == "signer" else signer, 60)
         await publisher.publish_file("second" if change == "task" else "first", source)
-        (document,) = await store.scan("")
+        (document,) = await store.scan_documents("")
         content = b"modified" if change == "content" else b"original"
         key = document.key.replace("second", "first")
-        await store.put(key, document.value.replace(b"original", content))
+        await store.put_document(key, document.value.replace(b"original", content))
         is_fetched = await PreparedTaskStore(store, signer, 60).fetch_file("first", destination)
         await store.close()
         return is_fetched

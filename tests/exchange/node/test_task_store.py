@@ -41,7 +41,7 @@ def test_unsold_task_outlives_any_hold_and_is_then_purged_completely(tmp_path):
         assert await tasks.get_request(await tasks.get_task("buyer", "task")) == REQUEST
 
         await store.purge_expired(task.expires_at + PURGE_DELAY_SECONDS)
-        assert await store.scan("") == []
+        assert await store.scan_documents("") == []
         with pytest.raises(LatticeError) as error:
             await tasks.retain_task("buyer", "task")
         assert error.value.code is ErrorCode.NOT_FOUND

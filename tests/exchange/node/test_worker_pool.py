@@ -45,29 +45,29 @@ def run_with_pool(scenario):
 
 def test_errors_propagate_and_the_worker_survives():
     async def check_errors(pool):
-        pid = await pool.run(os.getpid)
+        pid = await pool.run_job(os.getpid)
         with pytest.raises(LatticeError) as refusal:
-            await pool.run(ModelSpec, "forest")
+            await pool.run_job(ModelSpec, "forest")
         with pytest.raises(LatticeError) as defect:
-            await pool.run(int, "record value")
+            await pool.run_job(int, "record value")
         with pytest.raises(LatticeError) as outage:
-            await pool.run(os.fstat, -1)
+            await pool.run_job(os.fstat, -1)
 
         assert refusal.value.code is ErrorCode.INVALID_REQUEST
         assert defect.value.code is ErrorCode.INTERNAL_ERROR
         assert outage.value.code is ErrorCode.UNAVAILABLE
         assert "record value" not in defect.value.message
-        assert await pool.run(os.getpid) == pid
-        assert await pool.run(os.getenv, "OPENBLAS_NUM_THREADS") == "1"
+        assert await pool.run_job(os.getpid) == pid
+        assert await pool.run_job(os.getenv, "OPENBLAS_NUM_THREADS") == "1"
 
     run_with_pool(check_errors)
 
 
 def test_job_is_rerun_after_its_worker_is_killed():
     async def kill_worker(pool):
-        pid = await pool.run(os.getpid)
+        pid = await pool.run_job(os.getpid)
         os.kill(pid, signal.SIGSTOP)
-        job = asyncio.create_task(pool.run(os.getpid))
+        job = asyncio.create_task(pool.run_job(os.getpid))
         await asyncio.sleep(0.01)
         os.kill(pid, signal.SIGKILL)
 
@@ -79,17 +79,17 @@ def test_job_is_rerun_after_its_worker_is_killed():
 def test_job_that_kills_every_worker_is_refused_and_the_pool_recovers():
     async def crash_workers(pool):
         with pytest.raises(WorkerCrashError) as error:
-            await pool.run(os._exit, 1)
+            await pool.run_job(os._exit, 1)
 
         assert error.value.code is ErrorCode.UNAVAILABLE
-        assert await pool.run(abs, -3) == 3
+        assert await pool.run_job(abs, -3) == 3
 
     run_with_pool(crash_workers)
 
 
 def test_cancelled_job_leaves_the_queue():
     async def cancel_job(pool):
-        jobs = [asyncio.create_task(pool.run(time.sleep, 3600)) for _ in range(3)]
+        jobs = [asyncio.create_task(pool.run_job(time.sleep, 3600)) for _ in range(3)]
         await asyncio.sleep(0)
         assert pool.count_queued_jobs() >= 2
 

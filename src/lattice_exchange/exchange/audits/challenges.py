@@ -80,7 +80,7 @@ class Challenger:
             encoded = msgspec.msgpack.encode(fresh)
             if revision := await store.compare_and_swap(key, expected_revision, encoded):
                 return StoredAudit(seller_id, fresh, revision, is_fresh=True)
-            document = await store.get(key)
+            document = await store.get_document(key)
             expected_revision = None if document is None else document.revision
             if document is not None:
                 pending = document.decode(PendingAudit)
@@ -129,7 +129,7 @@ class Challenger:
             created_at=time.time(),
         )
         key = _build_pending_key(seller_id)
-        await self._node.store.write(
+        await self._node.store.write_documents(
             build_report_puts(report), [key], expected_revisions={key: audit.revision}
         )
         self._verdict_counter.labels(report.kind, report.outcome).inc()

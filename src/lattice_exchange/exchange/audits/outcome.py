@@ -99,7 +99,9 @@ class OutcomeAuditor:
         if (result := await self._run_pilot(plan)) is not None:
             context_file = await node.market_cache.get_context_file()
             task_file = await node.tasks.get_task_file(quote.buyer_id, quote.task_id)
-            verdict = await node.workers.run(_compare_pilots, context_file, task_file, result, solo)
+            verdict = await node.workers.run_job(
+                _compare_pilots, context_file, task_file, result, solo
+            )
         await self._record_verdict(payment, line, verdict)
         return verdict
 

@@ -49,7 +49,7 @@ def build_report_puts(report: AuditReport, *, counts_against_seller: bool = True
 
 async def count_failures(store: Store, seller_id: str) -> int:
     """Return the number of audits that `seller_id` has failed since it was last reinstated."""
-    return len(await store.scan(_build_counted_prefix(seller_id)))
+    return len(await store.scan_documents(_build_counted_prefix(seller_id)))
 
 
 async def list_seller_reports(
@@ -74,9 +74,9 @@ async def review_failure(store: Store, audit_id: str, review: AuditReview) -> Au
     )
     deletes = []
     if review.decision == "reinstate":
-        failures = await store.scan(_build_counted_prefix(report.seller_id))
+        failures = await store.scan_documents(_build_counted_prefix(report.seller_id))
         deletes = [document.key for document in failures]
-    await store.write(build_report_puts(report, counts_against_seller=False), deletes)
+    await store.write_documents(build_report_puts(report, counts_against_seller=False), deletes)
     return report
 
 

@@ -51,7 +51,7 @@ async def open_page(request: AnyRequest, call: ApiCall) -> PageContext:
     """Authenticate the session, and only then read and verify a submitted form."""
     token = request.cookies.get(SESSION_COOKIE_NAME, "")
     api_key = await sessions.get_api_key(call.node.store, token)
-    identity = await call.node.directory.authenticate(api_key)
+    identity = await call.node.directory.authenticate_key(api_key)
     page = request.state.page = PageContext(
         request, ApiCall(call.node, call.market, identity), token
     )
@@ -88,7 +88,7 @@ async def sign_in(request: AnyRequest, call: ApiCall) -> Response[Any]:
     require_same_origin(request)
     api_key = str((await request.form()).get("api_key", "")).strip()
     try:
-        await call.node.directory.authenticate(api_key)
+        await call.node.directory.authenticate_key(api_key)
     except LatticeError as error:
         return render_template("sign_in.html", HTTPStatus.FORBIDDEN, error=error)
     token = await sessions.create_session(call.node.store, api_key)

@@ -27,7 +27,9 @@ async def create_session(store: Store, api_key: str) -> str:
     token = Fernet.generate_key().decode().rstrip("=")  # A cookie value has no padding.
     expires_at = time.time() + SESSION_LIFETIME_SECONDS
     session = _Session(_create_cipher(token).encrypt(api_key.encode()), expires_at)
-    await store.put(_build_key(token), msgspec.msgpack.encode(session), expires_at=expires_at)
+    await store.put_document(
+        _build_key(token), msgspec.msgpack.encode(session), expires_at=expires_at
+    )
     return token
 
 
@@ -41,7 +43,7 @@ async def get_api_key(store: Store, token: str) -> str:
 
 async def delete_session(store: Store, token: str) -> None:
     """End the session on every node."""
-    await store.delete(_build_key(token))
+    await store.delete_document(_build_key(token))
 
 
 def derive_csrf_token(token: str) -> str:

@@ -79,7 +79,9 @@ def _build_handler(
 ) -> HTTPRouteHandler:
     route = endpoint.route
 
-    async def guard(connection: ASGIConnection[Any, Any, Any, Any], _: BaseRouteHandler) -> None:
+    async def guard_route(
+        connection: ASGIConnection[Any, Any, Any, Any], _: BaseRouteHandler
+    ) -> None:
         await authorize_request(connection, node.directory, route.roles)
 
     return HTTPRouteHandler(
@@ -87,7 +89,7 @@ def _build_handler(
         http_method=route.method,
         status_code=HTTPStatus.OK,
         media_type=endpoint.media_type,
-        guards=[guard] if route.roles else [],
+        guards=[guard_route] if route.roles else [],
         middleware=[upload_budget.wrap_app] if route.is_upload else [],
         request_class=TypedRequest,
         request_max_body_size=(

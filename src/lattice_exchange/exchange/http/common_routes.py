@@ -29,7 +29,7 @@ async def get_health(call: ApiCall) -> Health:
 @implement_route(api_routes.GET_READINESS)
 async def get_readiness(call: ApiCall) -> Health:
     """Answer if a majority of the store is reachable and the market cache is built, else 503."""
-    await call.node.directory.refresh()
+    await call.node.directory.refresh_state()
     if await call.node.schemas.find_schema() and call.node.market_cache.snapshot is None:
         raise LatticeError(ErrorCode.UNAVAILABLE, "the node is building its market cache")
     return Health(call.node.config.node_id, __version__)

@@ -55,7 +55,7 @@ async def publish_schema(call: ApiCall, data: Upload[SchemaRequest]) -> SchemaIn
 @implement_route(api_routes.GET_DIRECTORY_VERSION)
 async def get_directory_version(call: ApiCall) -> DirectoryVersion:
     """Return the version to send with a change, so that it cannot apply after a later one."""
-    await call.node.directory.refresh()
+    await call.node.directory.refresh_state()
     return DirectoryVersion(call.node.directory.version)
 
 
@@ -70,7 +70,7 @@ async def admit_party(
 @implement_route(api_routes.LIST_PARTIES)
 async def list_parties(call: ApiCall, cursor: Cursor = None, limit: PageSize = 100) -> Page[Party]:
     """List the buyers and sellers in order of their IDs."""
-    await call.node.directory.refresh()
+    await call.node.directory.refresh_state()
     parties = call.node.directory.list_parties()
     return slice_page(parties, lambda party: party.party_id, cursor, limit)
 
@@ -88,7 +88,7 @@ async def update_party(
 @implement_route(api_routes.GET_PARTY_ACCOUNT)
 async def get_party_account(call: ApiCall, party_id: str) -> Account:
     """Return a party's balances."""
-    await call.node.directory.refresh()
+    await call.node.directory.refresh_state()
     party = call.node.directory.require_party(party_id)
     return describe_account(party, await call.node.ledger.get_account(build_account_id(party)))
 
@@ -98,7 +98,7 @@ async def list_party_statement(
     call: ApiCall, party_id: str, cursor: Cursor = None, limit: PageSize = 100
 ) -> Page[StatementEntry]:
     """List the changes to a party's balances, newest first, whatever its status."""
-    await call.node.directory.refresh()
+    await call.node.directory.refresh_state()
     account_id = build_account_id(call.node.directory.require_party(party_id))
     page = await call.node.ledger.get_statement(account_id, cursor=cursor, limit=limit)
     return Page(list(map(describe_line, page.items)), page.next_cursor)
@@ -113,7 +113,7 @@ async def record_deposit(call: ApiCall, data: TransferRequest) -> Account:
 @implement_route(api_routes.RECORD_WITHDRAWAL)
 async def record_withdrawal(call: ApiCall, data: TransferRequest) -> Account:
     """Debit a party once for each idempotency key, and return the balances after the debit."""
-    await call.node.directory.refresh()
+    await call.node.directory.refresh_state()
     # A revocation is permanent, so the block on withdrawals would strand the party's balance.
     is_revoked = call.node.directory.require_party(data.party_id).status == "revoked"
     submit = partial(call.node.ledger.record_withdrawal, allow_suspended=is_revoked)
@@ -123,7 +123,7 @@ async def record_withdrawal(call: ApiCall, data: TransferRequest) -> Account:
 @implement_route(api_routes.GET_SETTINGS)
 async def get_settings(call: ApiCall) -> MarketSettings:
     """Return the tariff, the default quota and the state of settlement."""
-    await call.node.directory.refresh()
+    await call.node.directory.refresh_state()
     head = await call.node.ledger.get_head()
     return replace(call.node.directory.settings, settlement_paused=head.is_paused)
 
@@ -153,7 +153,7 @@ async def list_actions(
 @implement_route(api_routes.GET_CLUSTER_STATUS)
 async def get_cluster_status(call: ApiCall) -> ClusterStatus:
     """Return the live nodes, the replicas, and each seller's enrollment and pilot progress."""
-    await call.node.directory.refresh()
+    await call.node.directory.refresh_state()
     sellers = [party for party in call.node.directory.list_parties() if party.role == "seller"]
     store_status = await call.node.store.get_status()
     return ClusterStatus(
@@ -173,7 +173,7 @@ async def get_metrics(call: ApiCall) -> bytes:
 async def _record_transfer(
     call: ApiCall, request: TransferRequest, submit: Callable[..., Awaitable[Transfer]]
 ) -> Account:
-    await call.node.directory.refresh()
+    await call.node.directory.refresh_state()
     party = call.node.directory.require_party(request.party_id)
     transfer = await submit(
         build_account_id(party), request.amount_cents, idempotency_key=request.idempotency_key

@@ -47,7 +47,7 @@ async def authorize_request(
         raise LatticeError(
             ErrorCode.UNAUTHENTICATED, "expected the header 'Authorization: Bearer <api_key>'"
         )
-    identity = await directory.authenticate(api_key.strip())
+    identity = await directory.authenticate_key(api_key.strip())
     if identity.role not in roles:
         raise LatticeError(
             ErrorCode.FORBIDDEN,

@@ -147,13 +147,13 @@ class EvidenceStore:
         for kind, data in (("manifest", manifest), ("sketch", msgspec.msgpack.encode(sketch))):
             await put_blob(self._store, _build_blob_key(kind, sketch.commitment_id), data)
         entry = SketchEntry(sketch.commitment_id, sketch.header.credited_row_count)
-        await self._appends.submit(entry)
+        await self._appends.submit_request(entry)
 
     async def record_reissue(self, commitment_id: str, reissued_id: str) -> None:
         """Make the evidence of `commitment_id` apply to `reissued_id`, before that is listed."""
         await self.refresh_index()
         entry = ReissueEntry(self.get_original_id(commitment_id), reissued_id)
-        await self._appends.submit(entry)
+        await self._appends.submit_request(entry)
 
     async def record_pilot(self, kind: PilotKind, result: PilotResult, fence: Fence) -> None:
         """Store `result`, unless its pilot already has one."""
@@ -167,7 +167,7 @@ class EvidenceStore:
             result.architecture.hidden_units,
             has_checkpoints=bool(result.checkpoints),
         )
-        await self._appends.submit(entry)
+        await self._appends.submit_request(entry)
 
     async def _get_blob(self, kind: str, commitment_id: str) -> bytes:
         if self.get_original_id(commitment_id) not in self._row_counts:
@@ -190,7 +190,9 @@ class EvidenceStore:
         return [None] * len(entries)
 
     async def _read_log(self) -> int:
-        async for document in self._store.iterate(_LOG_PREFIX, after=_build_log_key(self.version)):
+        async for document in self._store.iterate_documents(
+            _LOG_PREFIX, after=_build_log_key(self.version)
+        ):
             for entry in _RECORD_DECODER.decode(document.value):
                 self._index_entry(entry)
             self.version += 1

@@ -86,7 +86,7 @@ class MarketCache:
             if self._context_file is None:
                 reference = await self._schemas.get_reference_set()
                 schema, file = self._schemas.get_schema(), self._directory.allocate_file("context")
-                await self._workers.run(market_jobs.write_context, schema, reference, file)
+                await self._workers.run_job(market_jobs.write_context, schema, reference, file)
                 self._context_file = file
             return self._context_file
 
@@ -141,7 +141,7 @@ class MarketCache:
             sketches = [await self._evidence.get_sketch(item) for item in commitment_ids]
             context_file = await self.get_context_file()
             prior = Prior(sample_id, context_file, self._directory.allocate_file("prior"))
-            await self._workers.run(market_jobs.write_prior, context_file, sketches, prior.file)
+            await self._workers.run_job(market_jobs.write_prior, context_file, sketches, prior.file)
             self._prior = prior
         return self._prior
 

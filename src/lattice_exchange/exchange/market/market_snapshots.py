@@ -60,7 +60,7 @@ class SnapshotBuilder:
         changed_ids = {seller_id for seller_id, _ in profiles.items() ^ old_profiles.items()}
         files = {seller_id: item.file for seller_id, item in profiles.items() if item.file}
         is_urgent = len(changed_ids) <= MAX_URGENT_CHANGE_COUNT
-        run_job = self.workers.run_urgent if is_urgent else self.workers.run
+        run_job = self.workers.run_urgent if is_urgent else self.workers.run_job
         old_blocks = previous.blocks if previous else ()
         kept_blocks, new_blocks = self._plan_blocks(old_blocks, files, changed_ids)
         await asyncio.gather(

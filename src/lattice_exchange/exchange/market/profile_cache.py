@@ -79,7 +79,7 @@ class ProfileCache:
             inputs = self.get_inputs(listing, prior)
             key = hashlib.sha256(repr((listing.seller_id, inputs)).encode()).hexdigest()[:32]
             if file := self._directory.claim_file(key):
-                class_indices = await self._workers.run(market_jobs.verify_profile, file)
+                class_indices = await self._workers.run_job(market_jobs.verify_profile, file)
                 if class_indices is not None:
                     return CachedProfile(inputs, file, class_indices)
             return await self._build_profile(
@@ -100,7 +100,7 @@ class ProfileCache:
     ) -> CachedProfile:
         sketch = await self._evidence.get_sketch(listing.commitment_id)
         pilots = await self._evidence.get_pilot_results(inputs.solo_pilot_ids)
-        run_job = self._workers.run_urgent if is_urgent else self._workers.run
+        run_job = self._workers.run_urgent if is_urgent else self._workers.run_job
         try:
             class_indices = await run_job(
                 market_jobs.write_profile,

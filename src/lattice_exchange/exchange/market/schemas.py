@@ -52,7 +52,7 @@ class SchemaRegistry:
 
     async def publish_schema(self, request: SchemaRequest) -> Schema:
         """Fit and store the schema, or raise `idempotency_conflict` if another one exists."""
-        schema = await self._workers.run(fit_schema, request)
+        schema = await self._workers.run_job(fit_schema, request)
         if await self.find_schema() is None:
             reference = msgspec.msgpack.encode(request.reference)
             await put_blob(self._store, _build_reference_key(schema), reference)

@@ -26,7 +26,7 @@ class QuoteStore:
         key = _build_prefix(quote.buyer_id) + quote.quote_id
         purge_at = quote.expires_at + self._retention_seconds
         try:
-            await self._batcher.submit(Put(key, msgspec.msgpack.encode(signed), purge_at))
+            await self._batcher.submit_request(Put(key, msgspec.msgpack.encode(signed), purge_at))
         except LatticeError as error:
             # A quote that was stored but not returned has no effect, so a retry is always safe.
             raise LatticeError(ErrorCode.UNAVAILABLE, error.message) from error

@@ -48,7 +48,9 @@ class ValuationJobService:
                 Put(_JOB_PREFIX + name, msgspec.msgpack.encode(record)),
                 Put(_PENDING_PREFIX + name, b""),
             ]
-            if await self._store.write(puts, expected_revisions={_JOB_PREFIX + name: None}):
+            if await self._store.write_documents(
+                puts, expected_revisions={_JOB_PREFIX + name: None}
+            ):
                 self._start_job(name)
                 break
         if record.request != request:
@@ -66,7 +68,7 @@ class ValuationJobService:
 
     async def resume_jobs(self) -> None:
         """Try to take over every unfinished job. Call it periodically on every node."""
-        async for document in self._store.iterate(_PENDING_PREFIX, allow_stale=True):
+        async for document in self._store.iterate_documents(_PENDING_PREFIX, allow_stale=True):
             self._start_job(document.key.removeprefix(_PENDING_PREFIX))
 
     async def close(self) -> None:
@@ -81,7 +83,7 @@ class ValuationJobService:
             validate_quote_request(request.quote)
         await self._quotes.tasks.get_task(buyer_id, valuation.task_id)
         max_count = self._quotes.directory.get_quota(buyer_id).pending_valuation_count
-        pending = await self._store.scan(f"{_PENDING_PREFIX}{buyer_id}/", limit=max_count)
+        pending = await self._store.scan_documents(f"{_PENDING_PREFIX}{buyer_id}/", limit=max_count)
         if len(pending) >= max_count:
             message = f"buyer {buyer_id} has reached pending_valuation_count={max_count}"
             raise RateLimitError(message, retry_after_seconds=1)
@@ -93,7 +95,7 @@ class ValuationJobService:
                 return
             finished = msgspec.msgpack.encode(replace(record, job=await self._run_job(record)))
             put = Put(_JOB_PREFIX + name, finished, time.time() + _RETENTION_SECONDS)
-            await self._store.write([put], [_PENDING_PREFIX + name], fence=fence)
+            await self._store.write_documents([put], [_PENDING_PREFIX + name], fence=fence)
 
         self._running_jobs.start_task(
             name, self._leases.run_exclusively, f"valuation/{name}", finish_job
@@ -103,7 +105,7 @@ class ValuationJobService:
         """Return the finished job. An outage raises instead, which leaves the job pending."""
         job, request = replace(record.job, status="succeeded"), record.request
         try:
-            await self._quotes.directory.refresh()
+            await self._quotes.directory.refresh_state()
             if request.quote:
                 signed = await self._quotes.create_quote(record.buyer_id, request.quote)
                 job = replace(job, quote=signed)

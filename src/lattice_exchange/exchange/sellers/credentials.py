@@ -32,7 +32,7 @@ class SellerCredentials:
 
     def __init__(self, node: NodeContext) -> None:
         self._node = node
-        self._authority = CertificateAuthority.load(Path(node.config.ca_key_file).parent)
+        self._authority = CertificateAuthority.load_files(Path(node.config.ca_key_file).parent)
 
     def is_authorized(self, seller_id: str, key_hash: str) -> bool:
         """Return whether, as of the directory's latest refresh, this key may act as `seller_id`."""

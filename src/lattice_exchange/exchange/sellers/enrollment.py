@@ -108,7 +108,7 @@ class EnrollmentService:
     ) -> Enrollment:
         store, key = self._node.store, _build_key(seller_id)
         manifest_hash = messages.hash_manifest(manifest)
-        document = await store.get(key)
+        document = await store.get_document(key)
         previous = None if document is None else document.decode(Enrollment)
         if previous is not None and previous.manifest_hash == manifest_hash:
             return previous
@@ -127,7 +127,7 @@ class EnrollmentService:
         if enrollment.status == "failed":
             puts += _build_report_puts(enrollment)
         revision = None if document is None else document.revision
-        if await store.write(puts, expected_revisions={key: revision}) is None:
+        if await store.write_documents(puts, expected_revisions={key: revision}) is None:
             raise RefusedError(RefusalCode.UNAVAILABLE)
         return enrollment
 
@@ -168,7 +168,7 @@ class EnrollmentService:
         key = _build_key(session.seller_id)
         while True:
             try:
-                document = await self._node.store.get(key)
+                document = await self._node.store.get_document(key)
                 if document is None:
                     return
                 stored = document.decode(Enrollment)
@@ -178,7 +178,7 @@ class EnrollmentService:
                     await self._announce_verdict(session, stored)
                     return
                 audited = await self._audit_manifest(session, manifest, stored)
-                await self._node.store.write(
+                await self._node.store.write_documents(
                     [Put(key, msgspec.msgpack.encode(audited)), *_build_report_puts(audited)],
                     expected_revisions={key: document.revision},
                 )
@@ -196,7 +196,7 @@ class EnrollmentService:
             reply = await send_request(
                 session.channel, challenge, messages.EnrollmentAnswer, timeout_seconds
             )
-            sketch = await self._node.workers.run(
+            sketch = await self._node.workers.run_job(
                 _verify_answer, manifest, enrollment.seed, reply.answer
             )
         except RefusedError as error:

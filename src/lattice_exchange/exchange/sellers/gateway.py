@@ -147,7 +147,7 @@ class Gateway:
     async def _serve_seller(self, connection: GatewayConnection, seller_id: str) -> None:
         encoded_certificate = connection.transport.get_extra_info("ssl_object").getpeercert(True)
         key_hash = hash_certificate_key(x509.load_der_x509_certificate(encoded_certificate))
-        await self._node.directory.refresh()
+        await self._node.directory.refresh_state()
         if not self._credentials.is_authorized(seller_id, key_hash):
             raise LatticeError(ErrorCode.FORBIDDEN, "the seller or its key is not active")
         channel = Channel(connection, throttle_frame=connection.throttle_frame)
@@ -215,4 +215,4 @@ async def _serve_channel(
         except LatticeError as error:
             raise RefusedError(_REFUSAL_CODES.get(error.code, RefusalCode.UNAVAILABLE)) from None
 
-    await channel.serve(handle_message, log_handler_error)
+    await channel.serve_requests(handle_message, log_handler_error)

@@ -158,7 +158,7 @@ class PresenceView:
 
     async def poll_rosters(self) -> None:
         """Read the other nodes' rosters. Call it every `POLL_INTERVAL_SECONDS`."""
-        for document in await self._store.scan(_ROSTER_PREFIX, allow_stale=True):
+        for document in await self._store.scan_documents(_ROSTER_PREFIX, allow_stale=True):
             node_id = document.key.removeprefix(_ROSTER_PREFIX)
             if node_id != self._node_id:
                 await self._read_roster(node_id, document)

@@ -99,7 +99,7 @@ class SellerRouter:
             ) as connection:
                 channel = Channel(connection, decode=decode_relay_message)
                 pending.set_result(channel)
-                await channel.serve(_refuse_request, log_handler_error)
+                await channel.serve_requests(_refuse_request, log_handler_error)
         except (OSError, WebSocketException) as error:
             _logger.info("peer_unreachable", url=url, error=repr(error))
         finally:

@@ -41,7 +41,7 @@ async def send_request(
         RefusedError: After a final refusal, or `INVALID_REQUEST` after a malformed reply.
     """
     try:
-        return await channel.request(message, reply_type, timeout_seconds=timeout_seconds)
+        return await channel.send_request(message, reply_type, timeout_seconds=timeout_seconds)
     except (ConnectionError, TimeoutError) as error:
         raise SellerUnresponsiveError(type(error).__name__) from None
     except RefusedError as error:

@@ -19,7 +19,7 @@ async def list_seller_statuses(node: NodeContext, seller_ids: Sequence[str]) -> 
     """Return the status of each of `seller_ids`, in order."""
     presences = dict(node.presence.sellers)
     listings = dict((await node.ledger.get_catalogue()).listings)
-    await asyncio.gather(node.evidence.refresh_index(), node.directory.refresh())
+    await asyncio.gather(node.evidence.refresh_index(), node.directory.refresh_state())
     unlisted_ids = [seller_id for seller_id in seller_ids if seller_id not in listings]
     enrollments = await get_enrollments(node.store, unlisted_ids)
     for seller_id, enrollment in enrollments.items():

@@ -53,7 +53,7 @@ async def build_model(node: NodeContext, quote: Quote) -> tuple[DeliveryResult, 
     commitment_ids = {line.seller_id: line.commitment_id for line in quote.lines}
     snapshot = await node.market_cache.get_purchase_snapshot(commitment_ids)
     task_file = await node.tasks.get_task_file(quote.buyer_id, quote.task_id)
-    source, gain, model = await node.workers.run(
+    source, gain, model = await node.workers.run_job(
         select_model, snapshot.files, task_file, list(commitment_ids), job_results
     )
     return DeliveryResult(source, round_figure(gain), compute_refunds(quote, gain)), model

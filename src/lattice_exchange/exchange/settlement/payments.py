@@ -190,7 +190,7 @@ class PaymentService:
         """Return a void reason if a party is inactive, or a clinic has withdrawn its approval."""
         directory, presence = self._node.directory, self._node.presence
         seller_ids = [line.seller_id for line in payment.lines]
-        await directory.refresh()
+        await directory.refresh_state()
         parties = map(directory.require_party, [payment.buyer_id, *seller_ids])
         if any(party.status != "active" for party in parties):
             return ErrorCode.ACCOUNT_SUSPENDED

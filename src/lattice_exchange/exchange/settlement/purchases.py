@@ -110,7 +110,7 @@ class PurchaseStore:
         """Store `model` and `result` in one write, unless the purchase is already final."""
         key = _build_key(payment_id)
         while True:
-            document = await self._store.get(key)
+            document = await self._store.get_document(key)
             if document is None:
                 raise _build_not_found_error(payment_id)
             if (purchase := document.decode(Purchase)).is_final:
@@ -120,7 +120,7 @@ class PurchaseStore:
                 Put(_build_model_key(payment_id), msgspec.msgpack.encode(model)),
                 Put(key, msgspec.msgpack.encode(completed)),
             ]
-            if await self._store.write(puts, expected_revisions={key: document.revision}):
+            if await self._store.write_documents(puts, expected_revisions={key: document.revision}):
                 return completed
 
     async def record_build_failure(self, payment_id: str) -> Purchase:

@@ -38,7 +38,7 @@ async def reconcile_suspensions(node: NodeContext, payments: PaymentService) -> 
     """Apply the status of each party whose account disagrees with the directory."""
     accounts = await node.ledger.list_accounts()
     suspended_ids = {account.account_id for account in accounts if account.is_suspended}
-    await node.directory.refresh()
+    await node.directory.refresh_state()
     for party in node.directory.list_parties():
         if (party.status != "active") != (build_account_id(party) in suspended_ids):
             await apply_party_status(node, payments, party.party_id)

@@ -50,11 +50,11 @@ class TaskStore:
         key = build_task_key(task.buyer_id, task.task_id)
         value, history_key = msgspec.msgpack.encode(task), _build_history_key(task)
         while True:
-            document = await self._store.get(key)
+            document = await self._store.get_document(key)
             stored = None if document is None else document.decode(Task)
             if stored and (stored.expires_at is None or (purge_at and not is_expired(stored))):
                 return stored
-            if await self._store.write(
+            if await self._store.write_documents(
                 [Put(key, value, purge_at), Put(history_key, value, purge_at)],
                 list({_build_history_key(stored or task)} - {history_key}),
                 expected_revisions={key: None if document is None else document.revision},

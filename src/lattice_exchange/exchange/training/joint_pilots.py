@@ -61,7 +61,7 @@ class JointPilotScheduler:
 
         usage = await store.update_object(f"pilot/quota/{buyer_id}", _QuotaUsage, charge_quota)
         if now in usage.request_times:
-            await store.put(f"{_REQUEST_PREFIX}{width}", b"")
+            await store.put_document(f"{_REQUEST_PREFIX}{width}", b"")
 
     async def count_pending(self) -> int:
         """Return the number of joint pilots that are running, plus one if another is due."""
@@ -92,7 +92,7 @@ class JointPilotScheduler:
         return is_busy and time.monotonic() - self._idle_at < _MAX_DEFERRAL_SECONDS
 
     async def _read_requested_widths(self) -> set[int]:
-        for document in await self._node.store.scan(_REQUEST_PREFIX):
+        for document in await self._node.store.scan_documents(_REQUEST_PREFIX):
             self._requested_widths.add(int(document.key.removeprefix(_REQUEST_PREFIX)))
         return self._requested_widths
 

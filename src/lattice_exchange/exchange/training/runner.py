@@ -112,7 +112,10 @@ class PilotRunner:
     async def list_jobs(self, kind: PilotKind, seller_id: str | None = None) -> list[PilotJob]:
         """Return the stored jobs of `kind`. Solo pilots are listed for one `seller_id`."""
         prefix = _build_job_prefix(kind, seller_id)
-        return [document.decode(PilotJob) async for document in self._node.store.iterate(prefix)]
+        return [
+            document.decode(PilotJob)
+            async for document in self._node.store.iterate_documents(prefix)
+        ]
 
     async def reserve_budgets(self, job: PilotJob) -> None:
         """Have the participants reserve the privacy cost of `job`, which need not be submitted."""
@@ -148,7 +151,7 @@ class PilotRunner:
         if len(plan.participants) == 1:
             sketch = await node.evidence.get_sketch(plan.participants[0].commitment_id)
         context_file = await node.market_cache.get_context_file()
-        return await node.workers.run(initialize_pilot, context_file, plan, sketch)
+        return await node.workers.run_job(initialize_pilot, context_file, plan, sketch)
 
     async def _run_under_lease(self, job: PilotJob, fence: Fence) -> None:
         store, evidence, plan = self._node.store, self._node.evidence, job.plan
@@ -174,7 +177,7 @@ class PilotRunner:
                 refusals=federation.refusals,
             )
         await federation.close_sessions()
-        await store.write(deletes=[job.key, state_key], fence=fence)
+        await store.write_documents(deletes=[job.key, state_key], fence=fence)
 
 
 async def _run_round(

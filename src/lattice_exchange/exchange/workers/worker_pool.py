@@ -85,7 +85,7 @@ class WorkerPool:
         finally:
             self._pending_request_counts[buyer_id] -= 1
 
-    async def run(
+    async def run_job(
         self, function: Callable[[*ArgumentsT], ResultT], *arguments: *ArgumentsT
     ) -> ResultT:
         """Run `function(*arguments)` as background work. Each function has its own flow."""

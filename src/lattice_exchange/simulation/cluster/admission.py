@@ -33,7 +33,7 @@ def admit_parties(
         return api_key
 
     def admit_seller(seller_id: str) -> str:
-        return operator.admit_party(seller_id, "seller", keeps_seller_key=True).api_key
+        return operator.admit_party(seller_id, "seller", keep_seller_key=True).api_key
 
     if not (state.buyer_api_keys or state.seller_api_keys):
         operator.publish_schema(market.reference_path)

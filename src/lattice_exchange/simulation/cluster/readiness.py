@@ -128,7 +128,7 @@ def _is_seller_ready(status: SellerStatus, options: ClusterOptions) -> bool:
 
 def _is_node_ready(client: OperatorClient) -> bool:
     try:
-        client.transport.call(api_routes.GET_READINESS)
+        client.transport.call_route(api_routes.GET_READINESS)
     except UnavailableError:
         return False
     return True
