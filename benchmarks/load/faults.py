@@ -7,6 +7,8 @@ import sys
 from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager
 
+import numpy as np
+
 from benchmarks.load.api_client import ApiClient
 from lattice_exchange.exchange.background import run_in_background
 from lattice_exchange.protocol import api_routes
@@ -53,6 +55,12 @@ class SellerFaults:
             _send_signal(slow_records, signal.SIGCONT)
             await asyncio.sleep(_RUNNING_SECONDS)
             _send_signal(slow_records, signal.SIGSTOP)
+
+
+async def list_sellers_by_popularity(client: ApiClient) -> list[str]:
+    """Return the listed sellers in a random order that is the same on every host."""
+    entries = await client.list_items("operator", api_routes.LIST_SELLERS)
+    return np.random.default_rng(0).permutation([item.seller_id for item in entries]).tolist()
 
 
 async def reissue_commitment(seller: ProcessRecord) -> bool:

@@ -1,16 +1,18 @@
 """Runs one host's share of a market that spans many machines (docs/scaling.md).
 
 Every host runs `start` with the same host lists. A host may have any of the roles: one replica, one
-exchange node, every n-th seller, and the tables and keys of every n-th buyer. Run again with fewer
-`--node-hosts`, it stops the other nodes and reconnects the sellers to those that remain.
+exchange node, every n-th seller, and the tables and keys of every n-th buyer. Run again with a longer or
+shorter list of `--node-hosts`, it starts or stops nodes. Sellers keep the list of the first run.
 """
 
 import argparse
 import asyncio
 import json
 import shutil
+import signal
 import time
 from collections import Counter
+from contextlib import aclosing
 from pathlib import Path
 
 from benchmarks.faults.deployment import (
@@ -20,6 +22,8 @@ from benchmarks.faults.deployment import (
     SUPERVISOR_PORT,
     create_shared_keys,
 )
+from benchmarks.load.api_client import ApiClient
+from benchmarks.load.faults import SellerFaults, list_sellers_by_popularity
 from lattice_exchange.client import OperatorClient
 from lattice_exchange.exchange.provisioning import MarketKeys, NodeEndpoint, provision_node
 from lattice_exchange.simulation.cluster import ClusterOptions, ClusterState, processes, read_state
@@ -54,6 +58,9 @@ def parse_arguments() -> argparse.Namespace:
     wait = commands.add_parser("wait", help="wait until all sellers are quotable and piloted")
     wait.add_argument("--state", type=Path, required=True)
     wait.add_argument("--timeout-seconds", type=float, default=600)
+    faults = commands.add_parser("faults", help="keep sellers offline or slow until SIGTERM")
+    faults.add_argument("--state", type=Path, required=True)
+    faults.add_argument("--faulty-share", type=float, default=0.05)
     add = commands.add_parser("start", help="start or reconfigure this host").add_argument
     add("--host", required=True, help="this machine's name in the lists")
     for role in ("replica", "node", "seller", "buyer"):
@@ -98,38 +105,45 @@ def add_parties(
                 start_sellers(arguments, state, market)
 
 
-def configure_servers(arguments: argparse.Namespace) -> ClusterState:
-    """Write the configuration of this host's replica and exchange node, if it has them."""
+def create_state(arguments: argparse.Namespace) -> ClusterState:
+    """Copy the shared keys into `--state`, and return a state without processes."""
+    shutil.copytree(arguments.keys, arguments.state)
+    keys = MarketKeys.load_or_create(arguments.state / "keys")
+    return ClusterState(
+        ca_file=str(keys.authority.certificate_file),
+        operator_api_key=keys.operator_api_key,
+        replica_count=len(arguments.replica_hosts),
+    )
+
+
+def configure_servers(arguments: argparse.Namespace, state: ClusterState) -> None:
+    """Add this host's replica and exchange node to `state`, if it has them and `state` does not."""
     directory, host = arguments.state, arguments.host
-    shutil.copytree(arguments.keys, directory)
-    keys = MarketKeys.load_or_create(directory / "keys")
+    needs_replica = host in arguments.replica_hosts and not state.list_processes("replica")
+    needs_node = host in arguments.node_hosts and not state.list_processes("exchange")
+    if not (needs_replica or needs_node):
+        return
     endpoints = [
         ReplicaEndpoint(x, DATABASE_PORT, SUPERVISOR_PORT) for x in arguments.replica_hosts
     ]
     files = provision_replica_set(
         directory / REPLICA_DIRECTORY_NAME, endpoints, cache_gigabytes=_REPLICA_CACHE_GIGABYTES
     )
-    state = ClusterState(
-        ca_file=str(keys.authority.certificate_file),
-        operator_api_key=keys.operator_api_key,
-        replica_count=len(endpoints),
-    )
-    if host in arguments.replica_hosts:
+    if needs_replica:
         index = arguments.replica_hosts.index(host)
         config_file = files.replica_config_files[index]
         add_process(state, "replica", "replica", config_file, files.data_directories[index])
-    if host in arguments.node_hosts:
+    if needs_node:
         node_id = f"exchange-{arguments.node_hosts.index(host)}"
         config_file = provision_node(
             directory / "exchange",
             node_id,
             NodeEndpoint(host, API_PORT, GATEWAY_PORT, listen_host=host),
-            keys,
+            MarketKeys.load_or_create(directory / "keys"),
             files.store_config,
             {"worker_count": get_core_count()},
         )
         add_process(state, "exchange", node_id, config_file, config_file.with_name("data"))
-    return state
 
 
 def start_sellers(
@@ -160,18 +174,18 @@ def start_host(arguments: argparse.Namespace) -> None:
     """Start this host's processes, without waiting for its sellers to enroll."""
     arguments.state, market = arguments.state.resolve(), MarketDirectory(arguments.market.resolve())
     is_first_run = not (arguments.state / STATE_FILE_NAME).exists()
-    state = configure_servers(arguments) if is_first_run else read_state(arguments.state)
+    state = create_state(arguments) if is_first_run else read_state(arguments.state)
+    configure_servers(arguments, state)
     state.api_urls = [f"https://{host}:{API_PORT}" for host in arguments.node_hosts]
-    _remove_processes(state, "seller")
     if arguments.host not in arguments.node_hosts:
-        _remove_processes(state, "exchange")
+        processes.stop_processes(state.list_processes("exchange"))
+        state.processes = [record for record in state.processes if record.role != "exchange"]
     try:
         _start_missing_processes(state)
         if is_first_run:
             if arguments.host == arguments.replica_hosts[0]:
                 asyncio.run(initialize_replica_set(arguments.state / REPLICA_DIRECTORY_NAME))
             add_parties(arguments, state, market)
-        start_sellers(arguments, state, market)
     finally:
         write_state(arguments.state, state)
 
@@ -196,6 +210,21 @@ def wait_for_sellers(state: ClusterState, timeout_seconds: float) -> bool:
             time.sleep(_POLL_INTERVAL_SECONDS)
 
 
+async def hold_faults(state: ClusterState, faulty_share: float) -> None:
+    """Apply this host's faults until SIGTERM, and print a line once the nodes should know them.
+
+    Every driver checks for the offline sellers of all hosts. They must therefore be frozen before
+    the first driver starts and until the last one ends.
+    """
+    is_stopped = asyncio.Event()
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, is_stopped.set)
+    async with aclosing(ApiClient(state)) as client:
+        faults = SellerFaults(state, await list_sellers_by_popularity(client), faulty_share)
+    async with faults.apply_faults():
+        print("faults applied", flush=True)
+        await is_stopped.wait()
+
+
 def main() -> None:
     """Run one command."""
     arguments = parse_arguments()
@@ -203,13 +232,10 @@ def main() -> None:
         create_shared_keys(arguments.keys)
     elif arguments.command == "start":
         start_host(arguments)
+    elif arguments.command == "faults":
+        asyncio.run(hold_faults(read_state(arguments.state), arguments.faulty_share))
     elif not wait_for_sellers(read_state(arguments.state), arguments.timeout_seconds):
         raise SystemExit(1)
-
-
-def _remove_processes(state: ClusterState, role: str) -> None:
-    processes.stop_processes(state.list_processes(role))
-    state.processes = [record for record in state.processes if record.role != role]
 
 
 def _start_missing_processes(state: ClusterState) -> None:
