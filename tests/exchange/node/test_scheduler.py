@@ -2,6 +2,7 @@
 
 from lattice_exchange.exchange.workers.scheduler import (
     AFFINITY_CACHE_SIZE,
+    MAX_BURST_SECONDS,
     RESERVATION_SECONDS,
     Job,
     Scheduler,
@@ -122,3 +123,58 @@ def test_urgent_jobs_go_first():
     enqueue_jobs(scheduler, "audit", 2, kind="urgent", cost_seconds=1.0)
 
     assert run_jobs(scheduler, 4) == ["audit", "audit", "buyer", "buyer"]
+
+
+def mark_buyer_active(scheduler, now):
+    """Record a valuation of a regular buyer at `now`, without leaving it in the queue."""
+    job = Job(0.0, "regular", queued_at=now)
+    scheduler.enqueue_job(job)
+    scheduler.remove_job(job)
+
+
+def test_flood_is_throttled_to_half_of_the_workers_while_another_buyer_is_active():
+    scheduler = Scheduler(worker_count=8)
+    enqueue_jobs(scheduler, "flood", 64)
+    mark_buyer_active(scheduler, now=0.0)
+
+    assert start_jobs(scheduler, now=MAX_BURST_SECONDS) == ["flood"] * 4
+    enqueue_jobs(scheduler, "regular", 4)
+    assert start_jobs(scheduler, now=MAX_BURST_SECONDS) == ["regular"] * 4
+
+
+def test_flood_gets_all_workers_when_no_other_buyer_is_active():
+    scheduler = Scheduler(worker_count=8)
+    enqueue_jobs(scheduler, "flood", 8)
+    mark_buyer_active(scheduler, now=0.0)
+
+    assert len(start_jobs(scheduler, now=RESERVATION_SECONDS)) == 8
+
+
+def test_burst_is_not_throttled_before_it_becomes_a_standing_backlog():
+    scheduler = Scheduler(worker_count=8)
+    enqueue_jobs(scheduler, "burst", 8)
+    mark_buyer_active(scheduler, now=0.0)
+
+    assert len(start_jobs(scheduler, now=MAX_BURST_SECONDS / 2)) == 8
+
+
+def test_throttle_ends_with_the_backlog():
+    scheduler = Scheduler(worker_count=8)
+    enqueue_jobs(scheduler, "burst", 8)
+    run_jobs(scheduler, 4)
+    now = 2 * MAX_BURST_SECONDS
+    for _ in range(4):
+        scheduler.enqueue_job(Job(0.05, "burst", queued_at=now))
+    mark_buyer_active(scheduler, now)
+
+    assert len(start_jobs(scheduler, now)) == 8
+
+
+def test_each_throttled_buyer_keeps_one_worker_however_busy_the_others_are():
+    scheduler = Scheduler(worker_count=8)
+    enqueue_jobs(scheduler, "regular", 4)
+    start_jobs(scheduler, now=0.0)
+    for flow_id in ("first", "second"):
+        enqueue_jobs(scheduler, flow_id, 64)
+
+    assert start_jobs(scheduler, now=MAX_BURST_SECONDS) == ["first", "second"]

@@ -1,8 +1,9 @@
 """Fair queueing: decides which job an idle worker runs next.
 
 A flow is a buyer's valuations, a buyer's uploads, or one function of the node's own work. Urgent
-flows go first, and then the flow that has received the least worker time. The scheduler does no I/O
-and is given the time.
+flows go first, and then the flow that has received the least worker time. Equal shares alone would
+let one buyer's flood keep every worker busy, which slows all jobs, so a flow with a standing
+backlog is throttled. The scheduler does no I/O and is given the time.
 """
 
 import math
@@ -15,8 +16,10 @@ PayloadT = TypeVar("PayloadT")
 JobKind = Literal["urgent", "valuation", "upload", "background"]
 
 AFFINITY_CACHE_SIZE = 24
-# For this long after a valuation, long jobs are limited to half of the workers.
+# For this long after a valuation, half of the workers are closed to long jobs and throttled flows.
 RESERVATION_SECONDS = 5.0
+# A buyer is throttled once its valuations have outnumbered half of the workers for this long.
+MAX_BURST_SECONDS = 1.0
 _LONG_JOB_KINDS: tuple[JobKind, ...] = ("upload", "background")
 _SMOOTHING_FACTOR = 0.02
 
@@ -42,6 +45,12 @@ class _Flow(Generic[PayloadT]):
     kind: JobKind
     service_seconds: float
     jobs: deque[Job[PayloadT]] = field(default_factory=deque)
+    running_count: int = 0
+    last_queued_at: float = -math.inf
+    throttled_from: float = math.inf
+
+    def count_unfinished_jobs(self) -> int:
+        return len(self.jobs) + self.running_count
 
 
 class Scheduler(Generic[PayloadT]):
@@ -49,6 +58,7 @@ class Scheduler(Generic[PayloadT]):
 
     def __init__(self, worker_count: int) -> None:
         self._worker_count = worker_count
+        self._unreserved_count = worker_count // 2
         self._flows: dict[str, _Flow[PayloadT]] = {}
         self._backlogged_flows: dict[str, _Flow[PayloadT]] = {}
         self._cached_keys: list[OrderedDict[str, None]] = [
@@ -78,7 +88,10 @@ class Scheduler(Generic[PayloadT]):
         flow.jobs.append(job)
         self._backlogged_flows[job.flow_id] = flow
         if job.kind == "valuation":
+            flow.last_queued_at = max(flow.last_queued_at, job.queued_at)
             self._last_valuation_at = max(self._last_valuation_at, job.queued_at)
+            if flow.count_unfinished_jobs() > self._unreserved_count:
+                flow.throttled_from = min(flow.throttled_from, job.queued_at + MAX_BURST_SECONDS)
 
     def is_queued(self, job: Job[PayloadT]) -> bool:
         """Return whether `job` is waiting for a worker."""
@@ -86,10 +99,11 @@ class Scheduler(Generic[PayloadT]):
 
     def remove_job(self, job: Job[PayloadT]) -> None:
         """Remove `job` from its queue, if it is still waiting."""
-        jobs = self._flows[job.flow_id].jobs
-        if job in jobs:
-            jobs.remove(job)
-            if not jobs:
+        flow = self._flows[job.flow_id]
+        if job in flow.jobs:
+            flow.jobs.remove(job)
+            self._update_throttle(flow)
+            if not flow.jobs:
                 del self._backlogged_flows[job.flow_id]
 
     def assign_job(
@@ -97,12 +111,16 @@ class Scheduler(Generic[PayloadT]):
     ) -> tuple[Job[PayloadT], int] | None:
         """Dequeue the next job and choose its worker, or return None if no job may start."""
         flows = [flow for flow in self._backlogged_flows.values() if self._can_start(flow, now)]
+        if flows and self._are_idle_workers_reserved(now):
+            # A throttled flow keeps one worker, so that it is served at any load.
+            flows = [flow for flow in flows if now < flow.throttled_from or not flow.running_count]
         if not flows:
             return None
         min_service_seconds = min(flow.service_seconds for flow in flows)
         self._virtual_seconds = max(self._virtual_seconds, min_service_seconds)
         flow = min(flows, key=lambda flow: (flow.kind != "urgent", flow.service_seconds))
         job = flow.jobs[0]
+        flow.running_count += 1
         self.remove_job(job)
         job.charged_seconds = self._mean_job_seconds
         flow.service_seconds += job.charged_seconds
@@ -111,7 +129,10 @@ class Scheduler(Generic[PayloadT]):
 
     def finish_job(self, job: Job[PayloadT], elapsed_seconds: float) -> None:
         """Replace the estimated charge for `job` with the `elapsed_seconds` that it took."""
-        self._flows[job.flow_id].service_seconds += elapsed_seconds - job.charged_seconds
+        flow = self._flows[job.flow_id]
+        flow.service_seconds += elapsed_seconds - job.charged_seconds
+        flow.running_count -= 1
+        self._update_throttle(flow)
         self._running_job_counts[job.kind] -= 1
         if job.kind == "valuation":
             self._mean_job_seconds += _SMOOTHING_FACTOR * (elapsed_seconds - self._mean_job_seconds)
@@ -120,12 +141,23 @@ class Scheduler(Generic[PayloadT]):
         """Record that the worker restarted with an empty cache."""
         self._cached_keys[worker_index].clear()
 
+    def _update_throttle(self, flow: _Flow[PayloadT]) -> None:
+        if flow.count_unfinished_jobs() <= self._unreserved_count:
+            flow.throttled_from = math.inf
+
+    def _are_idle_workers_reserved(self, now: float) -> bool:
+        """Return whether half of the workers are busy and an unthrottled buyer is active."""
+        return self._running_job_counts.total() >= self._unreserved_count and any(
+            now - flow.last_queued_at < RESERVATION_SECONDS and now < flow.throttled_from
+            for flow in self._flows.values()
+        )
+
     def _can_start(self, flow: _Flow[PayloadT], now: float) -> bool:
         """Limit the long jobs, which cannot be preempted. One of each kind may always run."""
         if flow.kind not in _LONG_JOB_KINDS or self._running_job_counts[flow.kind] == 0:
             return True
         is_reserved = now - self._last_valuation_at < RESERVATION_SECONDS
-        max_count = self._worker_count // 2 if is_reserved else self._worker_count - 1
+        max_count = self._unreserved_count if is_reserved else self._worker_count - 1
         return sum(self._running_job_counts[kind] for kind in _LONG_JOB_KINDS) < max_count
 
     def _select_worker(self, affinity_key: str | None, idle_worker_indices: Sequence[int]) -> int:
