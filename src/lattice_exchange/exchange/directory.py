@@ -115,13 +115,16 @@ class Directory:
         record = self._records.get(seller_id)
         return None if record is None else record.seller_key_hash
 
+    def find_key_owner(self, api_key: str) -> Party | None:
+        """Return the party of `api_key`. Only `authenticate_key` may grant access."""
+        return self.get_party(self._party_ids_by_key_hash.get(hash_secret(api_key), ""))
+
     async def authenticate_key(self, api_key: str) -> Identity:
         """Return the active owner of `api_key`, or raise `unauthenticated` or `forbidden`."""
-        key_hash = hash_secret(api_key)
-        if hmac.compare_digest(key_hash, self._operator_key_hash):
+        if hmac.compare_digest(hash_secret(api_key), self._operator_key_hash):
             return OPERATOR_IDENTITY
         await self.refresh_state()
-        party = self.get_party(self._party_ids_by_key_hash.get(key_hash, ""))
+        party = self.find_key_owner(api_key)
         if party is None or party.status == "revoked":
             raise LatticeError(ErrorCode.UNAUTHENTICATED, "the API key is unknown or revoked")
         if party.status == "suspended":

@@ -17,6 +17,7 @@ from litestar.types import ASGIApp, ControllerRouterHandler
 from lattice_exchange import __version__
 from lattice_exchange.exchange.endpoints import ApiCall, Endpoint
 from lattice_exchange.exchange.http import buyer_routes, common_routes, operator_routes
+from lattice_exchange.exchange.http.load_shedding import shed_excess_valuations
 from lattice_exchange.exchange.http.middleware import UploadBudget, record_latency
 from lattice_exchange.exchange.http.requests import TypedRequest, authorize_request
 from lattice_exchange.exchange.http.responses import build_error_response
@@ -71,7 +72,7 @@ def create_app(
             ),
         ),
     )
-    return record_latency(app, node.metrics)
+    return record_latency(shed_excess_valuations(app, node.directory, node.workers), node.metrics)
 
 
 def _build_handler(

@@ -23,7 +23,7 @@ def record_latency(app: ASGIApp, metrics: NodeMetrics) -> ASGIApp:
 
         async def send_message(message: Message) -> None:
             if message["type"] == "http.response.start":
-                is_routed = "route_handler" in scope
+                is_routed = "path_template" in scope
                 metrics.request_seconds.labels(
                     scope.get("method") if is_routed else "",
                     scope["path_template"] if is_routed else "",

@@ -6,6 +6,7 @@ from typing import Any
 import msgspec
 from litestar import Request
 from litestar.connection import ASGIConnection
+from litestar.types import Scope
 
 from lattice_exchange.exchange.directory import Directory
 from lattice_exchange.protocol.api import Role
@@ -38,16 +39,22 @@ class TypedRequest(Request[Any, Any, Any]):
             ) from None
 
 
+def get_api_key(scope: Scope) -> str | None:
+    """Return the request's bearer token, or None if it has none."""
+    value = next((value for name, value in scope["headers"] if name == b"authorization"), b"")
+    scheme, _, api_key = value.decode("latin-1").partition(" ")
+    return api_key.strip() if scheme.lower() == "bearer" else None
+
+
 async def authorize_request(
     connection: ASGIConnection[Any, Any, Any, Any], directory: Directory, roles: Collection[Role]
 ) -> None:
     """Store the caller's identity in the scope, or raise unless it has one of `roles`."""
-    scheme, _, api_key = connection.headers.get("authorization", "").partition(" ")
-    if scheme.lower() != "bearer":
+    if (api_key := get_api_key(connection.scope)) is None:
         raise LatticeError(
             ErrorCode.UNAUTHENTICATED, "expected the header 'Authorization: Bearer <api_key>'"
         )
-    identity = await directory.authenticate_key(api_key.strip())
+    identity = await directory.authenticate_key(api_key)
     if identity.role not in roles:
         raise LatticeError(
             ErrorCode.FORBIDDEN,

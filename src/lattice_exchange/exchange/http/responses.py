@@ -26,6 +26,15 @@ def build_error_response(
     error = _convert_exception(request, exception)
     if error.code is ErrorCode.UNAVAILABLE and _may_have_written(request):
         error = LatticeError(ErrorCode.OUTCOME_UNKNOWN, error.message)
+    return Response(
+        ErrorResponse(error.code, error.message),
+        status_code=get_http_status(error.code),
+        headers=build_error_headers(error),
+    )
+
+
+def build_error_headers(error: LatticeError) -> dict[str, str]:
+    """Return the headers that the HTTP status of `error` requires."""
     status = get_http_status(error.code)
     headers = {}
     if status in (HTTPStatus.TOO_MANY_REQUESTS, HTTPStatus.SERVICE_UNAVAILABLE):
@@ -33,7 +42,7 @@ def build_error_response(
         headers["Retry-After"] = str(max(1, math.ceil(delay_seconds)))
     if status is HTTPStatus.UNAUTHORIZED:
         headers["WWW-Authenticate"] = "Bearer"
-    return Response(ErrorResponse(error.code, error.message), status_code=status, headers=headers)
+    return headers
 
 
 def _may_have_written(request: Request[Any, Any, Any]) -> bool:

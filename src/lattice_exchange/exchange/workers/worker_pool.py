@@ -62,23 +62,28 @@ class WorkerPool:
         """Return the number of jobs that wait for a worker."""
         return self._scheduler.count_queued_jobs()
 
-    @contextmanager
-    def admit_request(self, buyer_id: str, max_pending_count: int) -> Iterator[None]:
-        """Count a request of `buyer_id` as pending while the context is open.
+    def check_admission(self, buyer_id: str, pending_count: int, max_pending_count: int) -> None:
+        """Check that a buyer with `pending_count` pending requests may send another.
 
         Raises:
             RateLimitError: The buyer has too many pending requests, or too long a queue. A buyer
                 with none pending is always admitted, whatever other buyers send.
         """
-        if pending_count := self._pending_request_counts[buyer_id]:
-            delay_seconds = self._scheduler.estimate_delay_seconds(buyer_id)
-            if pending_count >= max_pending_count or delay_seconds > self._max_queue_seconds:
-                raise RateLimitError(
-                    f"{pending_count} requests of buyer {buyer_id} are pending (limit "
-                    f"{max_pending_count}), with an estimated delay of {delay_seconds:.1f} s "
-                    f"(limit {self._max_queue_seconds:g} s)",
-                    retry_after_seconds=delay_seconds,
-                )
+        if not pending_count:
+            return
+        delay_seconds = self._scheduler.estimate_delay_seconds(buyer_id)
+        if pending_count >= max_pending_count or delay_seconds > self._max_queue_seconds:
+            raise RateLimitError(
+                f"{pending_count} requests of buyer {buyer_id} are pending (limit "
+                f"{max_pending_count}), with an estimated delay of {delay_seconds:.1f} s "
+                f"(limit {self._max_queue_seconds:g} s)",
+                retry_after_seconds=delay_seconds,
+            )
+
+    @contextmanager
+    def admit_request(self, buyer_id: str, max_pending_count: int) -> Iterator[None]:
+        """Call `check_admission`, and count the request as pending while the context is open."""
+        self.check_admission(buyer_id, self._pending_request_counts[buyer_id], max_pending_count)
         self._pending_request_counts[buyer_id] += 1
         try:
             yield

@@ -1,0 +1,58 @@
+"""Excess valuations are refused before the application, and so the store, sees them."""
+
+import asyncio
+from types import SimpleNamespace
+
+import httpx
+import pytest
+
+from lattice_exchange.exchange.http.load_shedding import shed_excess_valuations
+from lattice_exchange.exchange.metrics import NodeMetrics
+from lattice_exchange.exchange.workers.worker_pool import WorkerPool
+from lattice_exchange.protocol.api_operator import Party, Quota
+from lattice_exchange.protocol.api_routes import CREATE_QUOTE, LIST_QUOTES
+
+MAX_PENDING_COUNT = 2
+PARTIES = {
+    party_id: Party(party_id, "buyer", party_id, status, admitted_at=0.0)
+    for party_id, status in [("flood", "active"), ("other", "active"), ("revoked", "revoked")]
+}
+
+
+class BlockedNode:
+    """An application whose requests wait, as they do in authentication during a store outage."""
+
+    def __init__(self):
+        directory = SimpleNamespace(
+            find_key_owner=PARTIES.get,
+            get_quota=lambda _: Quota(pending_valuation_count=MAX_PENDING_COUNT),
+        )
+        workers = WorkerPool(worker_count=1, max_queue_seconds=5.0, metrics=NodeMetrics())
+        transport = httpx.ASGITransport(shed_excess_valuations(self.run_app, directory, workers))
+        self._client = httpx.AsyncClient(transport=transport, base_url="https://node")
+        self.is_released = asyncio.Event()
+
+    async def run_app(self, scope, receive, send):
+        await self.is_released.wait()
+        await send({"type": "http.response.start", "status": 200, "headers": []})
+        await send({"type": "http.response.body"})
+
+    def start_request(self, api_key, route=CREATE_QUOTE):
+        headers = {"Authorization": f"Bearer {api_key}"}
+        return asyncio.create_task(self._client.request(route.method, route.path, headers=headers))
+
+
+@pytest.mark.anyio
+async def test_only_the_excess_of_an_active_buyer_is_refused_while_the_store_is_blocked():
+    node = BlockedNode()
+    pending = [node.start_request(key) for key in ["flood"] * MAX_PENDING_COUNT + ["other"]]
+    pending += [node.start_request(key) for key in ("revoked", "unknown") for _ in range(3)]
+    pending.append(node.start_request("flood", LIST_QUOTES))
+
+    refusal = await asyncio.wait_for(node.start_request("flood"), timeout=30)
+    node.is_released.set()
+
+    assert (refusal.status_code, refusal.json()["code"]) == (429, "rate_limited")
+    assert refusal.headers["retry-after"] == "1"
+    assert {response.status_code for response in await asyncio.gather(*pending)} == {200}
+    assert (await node.start_request("flood")).status_code == 200
