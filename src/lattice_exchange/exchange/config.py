@@ -14,6 +14,8 @@ Port = Annotated[int, msgspec.Meta(ge=1, le=65_535)]
 PositiveInt = Annotated[int, msgspec.Meta(ge=1)]
 PositiveFloat = Annotated[float, msgspec.Meta(gt=0)]
 
+DEFAULT_CACHE_BYTES = 96 * 2**20
+
 
 class ExchangeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """One exchange node. All nodes share the store, the CA, the signing key and the operator key.
@@ -25,7 +27,8 @@ class ExchangeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
         certificate_file: Presented on the API and gateway ports, and to other nodes.
         operator_key_hash: `api_keys.hash_secret` of the operator's API key.
         worker_count: Valuation processes; each uses at most one core.
-        result_cache_bytes_per_worker: Shared memory for intermediate results of valuations.
+        result_cache_bytes_per_worker: Shared memory for intermediate results of valuations. It is
+            allocated at start-up.
         max_queue_seconds: Estimated queueing delay above which a request gets HTTP 429.
         request_timeout_seconds: Deadline of a synchronous quote or ranking.
         task_lifetime_seconds: Time from the creation of a task to its expiry, unless it is sold.
@@ -48,7 +51,7 @@ class ExchangeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     store: StoreConfig
     market: MarketConfig = MarketConfig()
     worker_count: PositiveInt = 2
-    result_cache_bytes_per_worker: Annotated[int, msgspec.Meta(ge=2**20)] = 96 * 2**20
+    result_cache_bytes_per_worker: Annotated[int, msgspec.Meta(ge=2**20)] = DEFAULT_CACHE_BYTES
     max_queue_seconds: PositiveFloat = 5.0
     request_timeout_seconds: PositiveFloat = 120.0
     max_upload_bytes: PositiveInt = 256 * 2**20

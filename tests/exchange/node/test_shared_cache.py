@@ -42,6 +42,12 @@ def test_second_mapping_reads_the_value_and_tasks_do_not_share_keys(descriptor):
     assert TaskResultCache(reader, "second").get_or_compute(("gain", 1), lambda: 7.0) == 7.0
 
 
+def test_all_memory_is_allocated_before_the_first_entry(descriptor):
+    SharedCache(descriptor)
+
+    assert os.fstat(descriptor).st_blocks * 512 == os.fstat(descriptor).st_size
+
+
 def test_large_values_do_not_evict_small_ones(descriptor):
     cache = SharedCache(descriptor)
     cache.get_or_compute(("small",), lambda: 1)

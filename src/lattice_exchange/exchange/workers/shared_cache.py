@@ -29,6 +29,9 @@ _SLOT_BYTES = 8
 _SLOTS_PER_BUCKET = 8
 _CAPACITY_BYTES_PER_BUCKET = 4_096
 _MAX_ENTRY_CAPACITY_DIVISOR = 8
+# Allocates and maps all pages at start-up, so that a node's memory does not grow as the cache fills
+# and no valuation waits for page faults.
+_MAP_FLAGS = mmap.MAP_SHARED | getattr(mmap, "MAP_POPULATE", 0)
 
 
 class RingBuffer:
@@ -88,7 +91,7 @@ class SharedCache:
     """Pickled values by key, in the zero-initialized memory of the file `descriptor`."""
 
     def __init__(self, descriptor: int) -> None:
-        memory = memoryview(mmap.mmap(descriptor, 0))
+        memory = memoryview(mmap.mmap(descriptor, 0, _MAP_FLAGS))
         boundary = len(memory) // _SMALL_ENTRY_CAPACITY_DIVISOR
         self._small_entries = RingBuffer(memory[:boundary])
         self._large_entries = RingBuffer(memory[boundary:])
@@ -119,7 +122,7 @@ class TaskResultCache:
 
 
 def create_cache_memory(size_bytes: int) -> BinaryIO:
-    """Return an anonymous file for `SharedCache`. Its pages are allocated when first written."""
+    """Return an anonymous file for `SharedCache`. Its pages are allocated when it is mapped."""
     if hasattr(os, "memfd_create"):
         file = os.fdopen(os.memfd_create("lattice-results"), "r+b")
     else:

@@ -18,6 +18,7 @@ from lattice_exchange.simulation.cluster.options import (
     DEFAULT_REPLICA_COUNT,
     WORKERS_PER_NODE,
     ClusterOptions,
+    compute_cache_bytes,
     compute_total_worker_count,
     get_core_count,
 )
@@ -120,7 +121,11 @@ def _add_exchange_nodes(
         options.node_count or existing_count or math.ceil(total_worker_count / WORKERS_PER_NODE)
     )
     worker_count = options.worker_count or math.ceil(total_worker_count / node_count)
-    settings = {"worker_count": worker_count, **options.exchange_settings}
+    settings = {
+        "worker_count": worker_count,
+        "result_cache_bytes_per_worker": compute_cache_bytes(seller_count),
+        **options.exchange_settings,
+    }
     store = _configure_store(state, state_directory)
     for index in range(existing_count, node_count):
         node_id = f"exchange-{index}"

@@ -5,6 +5,8 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
+from lattice_exchange.exchange.config import DEFAULT_CACHE_BYTES
+
 DEFAULT_REPLICA_COUNT = 3
 DEFAULT_DEPOSIT_CENTS = 1_000_000_000
 # The task quota limits what quotes reveal about sketches. Whoever runs a local cluster already
@@ -13,6 +15,8 @@ LOCAL_TASKS_PER_DAY = 1_000
 # One event loop keeps about this many workers busy.
 WORKERS_PER_NODE = 16
 MIN_WORKER_COUNT = 4
+_MIN_CACHE_BYTES = 16 * 2**20
+_CACHE_BYTES_PER_SELLER = 2 * 2**20
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -57,3 +61,8 @@ def get_core_count() -> int:
 def compute_total_worker_count(seller_count: int) -> int:
     """Return five workers for every four cores, or fewer for a market too small to occupy them."""
     return min(get_core_count() * 5 // 4, max(MIN_WORKER_COUNT, seller_count))
+
+
+def compute_cache_bytes(seller_count: int) -> int:
+    """Return each worker's share of the result cache, which is smaller for a small market."""
+    return min(DEFAULT_CACHE_BYTES, max(_MIN_CACHE_BYTES, seller_count * _CACHE_BYTES_PER_SELLER))
