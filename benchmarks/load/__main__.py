@@ -6,10 +6,12 @@ The exit status is 1 if any answer was wrong.
 import argparse
 import asyncio
 import json
+import math
 import resource
 import sys
 import time
-from contextlib import aclosing
+from collections.abc import Sequence
+from contextlib import aclosing, nullcontext
 from pathlib import Path
 
 import numpy as np
@@ -17,9 +19,10 @@ import uvloop
 
 from benchmarks.load.api_client import ApiClient
 from benchmarks.load.driver import LoadDriver, Rates
-from benchmarks.load.faults import SellerFaults, kill_server
+from benchmarks.load.faults import SellerFaults, kill_server, list_sellers_by_popularity
 from benchmarks.load.report import summarize_period
 from benchmarks.load.resources import measure_resources
+from benchmarks.load.shards import DriverProcess, split_buyers
 from benchmarks.load.workload import compute_zipf_weights
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api_operator import Quota, SettingsUpdate
@@ -48,6 +51,7 @@ def parse_arguments() -> argparse.Namespace:
     )
     add("--faulty-share", type=float, default=0.05, help="share of sellers offline or slow")
     add("--truth-samples", type=int, default=0, help="quotes to compare with real training")
+    add("--processes", type=int, default=1, help="driver processes, which split the buyers")
     add("--seed", type=int, default=0)
     add("--task-name", default=f"load-{time.time_ns()}", help="a repeated name reuses the tasks")
     add("--buyers", type=int, help="buyers of all hosts; this driver sends its share of each rate")
@@ -64,20 +68,28 @@ async def run_periods(arguments: argparse.Namespace, state: ClusterState) -> Loa
         # Repeated runs create more tasks than the default daily quota allows.
         update = SettingsUpdate(default_quota=Quota(tasks_per_day=1_000))
         await client.call_route("operator", api_routes.UPDATE_SETTINGS, update)
-        entries = await client.list_items("operator", api_routes.LIST_SELLERS)
-        # The order is the popularity rank. It does not depend on --seed, so drivers agree on it.
-        seller_ids = np.random.default_rng(0).permutation([item.seller_id for item in entries])
-        faults = SellerFaults(state, seller_ids.tolist(), arguments.faulty_share)
+        seller_ids = await list_sellers_by_popularity(client)
+        faults = SellerFaults(state, seller_ids, arguments.faulty_share)
         market = MarketDirectory(arguments.market)
-        driver = LoadDriver(state, market, client, faults, seller_ids.tolist(), arguments.seed)
-        async with faults.apply_faults():
-            await driver.create_tasks(
-                arguments.task_name, concurrency=min(16, 4 * len(state.api_urls))
+        own_state, *shard_states = split_buyers(state, arguments.processes)
+        driver = LoadDriver(own_state, market, client, faults, seller_ids, arguments.seed)
+        shards = [
+            DriverProcess(item, arguments.market, seller_ids, arguments.faulty_share, seed)
+            for seed, item in enumerate(shard_states, 1_000 * (arguments.seed + 1))
+        ]
+        # With several hosts, `multi_host faults` applies them for longer than any driver runs.
+        async with nullcontext() if arguments.buyers else faults.apply_faults():
+            concurrency = math.ceil(min(16, 4 * len(state.api_urls)) / arguments.processes)
+            await asyncio.gather(
+                driver.create_tasks(arguments.task_name, concurrency),
+                *(x.call_method("create_tasks", arguments.task_name, concurrency) for x in shards),
             )
             for index in range(len(arguments.rate)):
-                summary = await run_period(arguments, state, client, driver, index)
+                summary = await run_period(arguments, state, client, driver, shards, index)
                 print(json.dumps(summary, separators=(",", ":")), flush=True)
         await driver.observe_catalogue()
+        for shard in shards:
+            driver.checker.add_checker(await shard.call_method("finish_run"))
     return driver
 
 
@@ -86,6 +98,7 @@ async def run_period(
     state: ClusterState,
     client: ApiClient,
     driver: LoadDriver,
+    shards: Sequence[DriverProcess],
     index: int,
 ) -> dict:
     """Run the period with the given `index` in `--rate`."""
@@ -97,35 +110,48 @@ async def run_period(
             await asyncio.sleep(seconds / 3)
             await kill_server(state, client, event)
 
-    before, client.transferred_bytes = await measure_resources(state, arguments.state, client), 0
+    before = await measure_resources(state, arguments.state, client)
     await asyncio.sleep(arguments.start_at[index] - time.time() if arguments.start_at else 0)
     started_at = round(time.time(), 1)
-    rates = compute_rates(arguments, state, index, has_flood=event == "flood")
-    observations, _ = await asyncio.gather(driver.run_period(rates, seconds), kill_after_a_third())
-    transferred_bytes = client.transferred_bytes
+    own_rates, *shard_rates = compute_rates(arguments, state, index, has_flood=event == "flood")
+    _, observations, *shard_observations = await asyncio.gather(
+        kill_after_a_third(),
+        driver.run_period(own_rates, seconds),
+        *(
+            shard.call_method("run_period", rates, seconds)
+            for shard, rates in zip(shards, shard_rates, strict=True)
+        ),
+    )
+    for item in shard_observations:
+        observations.add_observations(item)
     after = await measure_resources(state, arguments.state, client)
     if arguments.output:
         np.savez(arguments.output / f"latencies-{index}.npz", **observations.latencies)
-    summary = summarize_period(observations, seconds, before, after, transferred_bytes)
+    summary = summarize_period(observations, seconds, before, after)
     return summary | {"started_at": started_at}
 
 
 def compute_rates(
     arguments: argparse.Namespace, state: ClusterState, index: int, *, has_flood: bool
-) -> Rates:
-    """Return this driver's share of the rates of one period, in events a second."""
+) -> list[Rates]:
+    """Return each driver process's share of the rates of one period, in events a second."""
     buyer_count = arguments.buyers or len(state.buyer_api_keys)
-    buyer_indices = [int(buyer_id.removeprefix("b")) for buyer_id in state.buyer_api_keys]
-    scale = len(buyer_indices) / buyer_count / 3_600
-    return Rates(
-        quotes=arguments.rate[index]
-        * compute_zipf_weights(buyer_count)[buyer_indices].sum()
-        / 3_600,
-        task_replacements=scale * arguments.task_rate,
-        reissues=scale * arguments.reissue_rate,
-        purchases=scale * arguments.purchase_rate,
-        flood=scale * arguments.flood_rate if has_flood else 0,
-    )
+    host_scale = len(state.buyer_api_keys) / buyer_count / 3_600
+    weights = compute_zipf_weights(buyer_count) / 3_600
+    process_rates = []
+    for process_index, item in enumerate(split_buyers(state, arguments.processes)):
+        buyer_indices = [int(buyer_id.removeprefix("b")) for buyer_id in item.buyer_api_keys]
+        scale = len(buyer_indices) / buyer_count / 3_600
+        is_flooding = has_flood and process_index == arguments.processes - 1
+        rates = Rates(
+            quotes=arguments.rate[index] * weights[buyer_indices].sum(),
+            task_replacements=scale * arguments.task_rate,
+            reissues=host_scale * arguments.reissue_rate if process_index == 0 else 0,
+            purchases=scale * arguments.purchase_rate,
+            flood=host_scale * arguments.flood_rate if is_flooding else 0,
+        )
+        process_rates.append(rates)
+    return process_rates
 
 
 def main() -> int:

@@ -83,5 +83,7 @@ class ApiClient:
                 received = await response.read()
         except (aiohttp.ClientError, TimeoutError):
             return 503, b""
+        if response.status == 429 and "Retry-After" not in response.headers:
+            raise LatticeError(ErrorCode.INTERNAL_ERROR, "HTTP 429 has no Retry-After")
         self.transferred_bytes += len(content) + len(received)
         return response.status, received

@@ -33,10 +33,10 @@ echo "{\"restart_seconds\": $SECONDS}"
 warm_up_rate=300000
 case $step in
     steady) run_load --rate $warm_up_rate "$1" --seconds 20 "$2" --truth-samples 32 ;;
-    sweep) run_load --rate $warm_up_rate "$@" --seconds 20 30 ;;
+    sweep) run_load --rate $warm_up_rate "$@" --seconds 20 30 --processes 5 ;;
     faults)
         run_load --rate $warm_up_rate "$1" "$1" "$1" "$1" --seconds 20 60 \
-            --events none none flood exchange leader
+            --events none none flood exchange leader --processes 2
         ;;
     soak) run_load --rate "$1" "$1" "$1" "$1" "$1" "$1" --seconds 300 ;;
 esac

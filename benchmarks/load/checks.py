@@ -4,6 +4,7 @@ import math
 import time
 from collections import Counter
 from collections.abc import Iterable, Iterator, Set
+from typing import Self
 
 from lattice_exchange.protocol.api import CatalogueEntry
 from lattice_exchange.protocol.api_quotes import Quote, QuoteRequest
@@ -37,8 +38,13 @@ class AnswerChecker:
         """Check a quote whose signature has been verified."""
         self.violations.update(self._find_violations(buyer_id, request, quote))
         for line in quote.lines:
-            key = (line.seller_id, line.commitment_id)
-            self._last_requested_at[key] = max(requested_at, self._last_requested_at.get(key, 0))
+            self._record_request((line.seller_id, line.commitment_id), requested_at)
+
+    def add_checker(self, other: Self) -> None:
+        """Include the violations and the quoted commitments of another process on this host."""
+        self.violations += other.violations
+        for key, requested_at in other._last_requested_at.items():
+            self._record_request(key, requested_at)
 
     def check_commitments(self) -> None:
         """Count the commitments that were never listed, or were quoted after their replacement."""
@@ -49,6 +55,9 @@ class AnswerChecker:
                 self.violations["unknown_commitment"] += 1
             elif requested_at > self._replaced_at[seller_id, commitment_id]:
                 self.violations["stale_commitment"] += 1
+
+    def _record_request(self, key: tuple[str, str], requested_at: float) -> None:
+        self._last_requested_at[key] = max(requested_at, self._last_requested_at.get(key, 0))
 
     def _find_violations(self, buyer_id: str, request: QuoteRequest, quote: Quote) -> Iterator[str]:
         sold_ids = [line.seller_id for line in quote.lines]

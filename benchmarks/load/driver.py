@@ -8,6 +8,7 @@ from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
 from itertools import cycle
+from typing import Self
 
 import numpy as np
 
@@ -41,11 +42,21 @@ class Rates:
 
 @dataclass
 class Observations:
-    """What happened in one period. Latencies run from the scheduled time of each request."""
+    """What happened in one period. Latencies run from the scheduled time of each request.
+
+    The latency `send_lag` is the driver's own: from the scheduled time to the start of the request.
+    """
 
     latencies: dict[str, list[float]] = field(default_factory=lambda: defaultdict(list))
     counts: Counter[str] = field(default_factory=Counter)
     misses: Counter[str] = field(default_factory=Counter)
+
+    def add_observations(self, other: Self) -> None:
+        """Include the observations of another driver."""
+        self.counts += other.counts
+        self.misses += other.misses
+        for label, values in other.latencies.items():
+            self.latencies[label] += values
 
 
 class LoadDriver:
@@ -109,14 +120,16 @@ class LoadDriver:
 
     async def run_period(self, rates: Rates, duration_seconds: float) -> Observations:
         """Send all streams for `duration_seconds`, and wait for the last answer."""
-        self._observations = Observations()
+        self._observations, self._client.transferred_bytes = Observations(), 0
         weights = np.array([workload.get_buyer_weight(slot.buyer_id) for slot in self._slots])
+        quote_rate = rates.quotes / weights.sum()
         if rates.flood:
             # The regular stream then measures the other buyers only.
             weights[-len(workload.MODELS) :] = 0
-        self._slot_weights = weights / weights.sum()
+        quote_rate *= weights.sum()
+        self._slot_weights = weights / (weights.sum() or 1)
         await asyncio.gather(
-            self._send_stream("quote", rates.quotes, duration_seconds, self._send_quote),
+            self._send_stream("quote", quote_rate, duration_seconds, self._send_quote),
             self._send_stream("flood", rates.flood, duration_seconds, self._send_flood_quote),
             self._send_stream(
                 "new_task", rates.task_replacements, duration_seconds, self._replace_task
@@ -126,7 +139,13 @@ class LoadDriver:
             ),
             self._send_stream("purchase", rates.purchases, duration_seconds, self._purchase_quote),
         )
+        self._observations.counts["transferred_bytes"] = self._client.transferred_bytes
         return self._observations
+
+    async def finish_run(self) -> AnswerChecker:
+        """Close the client, and return the checker."""
+        await self._client.aclose()
+        return self.checker
 
     async def _create_initial_task(self, slot: TaskSlot) -> None:
         """Create and quote the task of `slot`, and retry after HTTP 429."""
@@ -152,10 +171,12 @@ class LoadDriver:
 
         async def record_outcome(scheduled_at: float) -> None:
             observations.counts[f"{name}_sent"] += 1
+            observations.latencies["send_lag"].append(time.monotonic() - scheduled_at)
             try:
                 labels = await send()
             except LatticeError as error:
                 observations.misses[":".join([name, *_describe_error(error)])] += 1
+                observations.latencies[f"{name}_miss"].append(time.monotonic() - scheduled_at)
                 return
             for label in labels:
                 observations.latencies[label].append(time.monotonic() - scheduled_at)
@@ -164,7 +185,8 @@ class LoadDriver:
 
         async with asyncio.TaskGroup() as group:
             for seconds in workload.iterate_arrival_times(rate, duration_seconds, self._random):
-                await asyncio.sleep(started_at + seconds - time.monotonic())
+                if (delay_seconds := started_at + seconds - time.monotonic()) > 0:
+                    await asyncio.sleep(delay_seconds)
                 group.create_task(record_outcome(started_at + seconds))
 
     async def _send_quote(self) -> list[str]:

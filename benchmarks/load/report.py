@@ -17,11 +17,7 @@ def summarize_latencies(latencies: dict[str, list[float]]) -> dict[str, list[int
 
 
 def summarize_period(
-    observations: Observations,
-    duration_seconds: float,
-    before: ResourceUsage,
-    after: ResourceUsage,
-    transferred_bytes: int,
+    observations: Observations, duration_seconds: float, before: ResourceUsage, after: ResourceUsage
 ) -> dict:
     """Return JSON-compatible figures. Throughput counts the quotes received within the period."""
     latencies, counts = observations.latencies, observations.counts
@@ -36,7 +32,7 @@ def summarize_period(
         "count_p50_p99_max_ms": summarize_latencies(latencies),
         "core_ms_per_quote": _divide_seconds(after.cpu_seconds - before.cpu_seconds, quote_count),
         "job_ms_per_quote": _divide_seconds(job_seconds, quote_count),
-        "body_bytes_per_quote": transferred_bytes // quote_count,
+        "body_bytes_per_quote": counts["transferred_bytes"] // quote_count,
         "memory_mib": {role: round(size) for role, size in after.memory_mib.items()},
         "seller_p50_max_mib": [
             round(size) for size in np.percentile(after.seller_memory_mib or [0], [50, 100])

@@ -64,5 +64,8 @@ def measure_host(state: ClusterState, state_directory: Path) -> ResourceUsage:
                 usage.memory_mib[name] += memory_mib
                 if role == "seller" and is_leader:
                     usage.seller_memory_mib.append(memory_mib)
-    usage.cpu_seconds["driver"] = sum(psutil.Process().cpu_times()[:4])
+    for process in (psutil.Process(), *psutil.Process().children()):
+        if process.pid not in leader_pids:
+            with suppress(psutil.Error):
+                usage.cpu_seconds["driver"] += sum(process.cpu_times()[:4])
     return usage
