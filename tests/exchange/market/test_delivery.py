@@ -14,8 +14,7 @@ from lattice_exchange.exchange import market_services
 from lattice_exchange.exchange.audits import reports
 from lattice_exchange.exchange.errors import WorkerCrashError
 from lattice_exchange.exchange.settlement import delivery as delivery_module
-from lattice_exchange.exchange.settlement import model_building, purchases
-from lattice_exchange.exchange.settlement.fair_semaphore import FairSemaphore
+from lattice_exchange.exchange.settlement import delivery_queue, model_building, purchases
 from lattice_exchange.exchange.settlement.refunds import compute_refunds
 from lattice_exchange.ledger.types import build_buyer_account_id, build_seller_account_id
 from lattice_exchange.models.export import load_estimator
@@ -76,21 +75,16 @@ def build_errors(monkeypatch):
         return select_model(*arguments)
 
     monkeypatch.setattr(model_building, "select_model", fail_or_select_model)
-    monkeypatch.setattr(delivery_module, "_FAILURE_BACKOFF_SECONDS", 0.0)
+    monkeypatch.setattr(delivery_queue, "_FAILURE_BACKOFF_SECONDS", 0.0)
     monkeypatch.setattr(market_services, "SWEEP_INTERVAL_SECONDS", 0.05)
     return error_codes
 
 
 def block_deliveries(market):
     """Drop every delivery until the returned event is set. Then only the sweep can find them."""
-    event, deliveries = asyncio.Event(), market.services[0].deliveries
-    queue_delivery = deliveries._queue_delivery
-
-    async def queue_if_allowed(*arguments):
-        if event.is_set():
-            await queue_delivery(*arguments)
-
-    deliveries._queue_delivery = queue_if_allowed
+    event, queue = asyncio.Event(), market.services[0].deliveries._build_queue
+    add_payments = queue.add_payments
+    queue.add_payments = lambda payments: add_payments(payments if event.is_set() else [])
     return event
 
 
@@ -228,7 +222,7 @@ async def test_every_node_takes_part_in_a_backlog(market, monkeypatch):
         await asyncio.Future()
 
     monkeypatch.setattr(delivery_module, "build_model", stall_build)
-    slot_count = market.services[0].deliveries._build_slots.free_slot_count
+    slot_count = market.services[0].deliveries._build_queue.slot_count
     payments = [await market.hold_payment([seller]) for _ in range(3 * slot_count)]
 
     await wait_until(lambda: len(node_ids) == len(market.nodes))
@@ -257,45 +251,57 @@ async def test_full_backlog_refuses_new_payments_but_not_repeated_ones(market):
     assert (await payments.create_payment(BUYER_ID, second)).status == "held"
 
 
-@run_with_market()
-async def test_stalled_delivery_overtakes_the_newer_ones_of_its_buyer(market, monkeypatch):
-    seller, deliveries = await market.add_listed_seller(), market.services[0].deliveries
-    deliveries._build_slots, quote_ids = FairSemaphore(1), []
-    build_allowed = block_deliveries(market)
+@run_with_market(node_count=2)
+async def test_deliveries_of_a_dead_node_overtake_the_newer_ones_of_their_buyer(
+    market, monkeypatch
+):
+    seller, quote_ids = await market.add_listed_seller(1), []
+    survivor_queue = market.services[1].deliveries._build_queue
+    survivor_queue.slot_count = 0
 
     async def record_build(_node, quote):
         quote_ids.append(quote.quote_id)
         raise LatticeError(ErrorCode.UNAVAILABLE, "injected outage")
 
     monkeypatch.setattr(delivery_module, "build_model", record_build)
-    async with deliveries._build_slots.hold_slot("another buyer"):
-        find_stalled = deliveries._stall_detector.find_stalled
-        deliveries._stall_detector.find_stalled = lambda _: []
-        stalled = await market.pay_quote([seller])
-        build_allowed.set()
-        await asyncio.gather(*[market.pay_quote([seller]) for _ in range(5)])
-        deliveries._stall_detector.find_stalled = find_stalled
-        await wait_until(
-            lambda: deliveries._build_slots._flow_locks[f"{BUYER_ID}/stalled"].locked()
-        )
+    block_deliveries(market)
+    payments = [await market.pay_quote([seller], 0) for _ in range(4)]
+    await market.crash_node(0)
+    payments += [await market.pay_quote([seller], 1) for _ in range(4)]
+    await wait_until(lambda: all(item.payment_id in survivor_queue for item in payments))
+    survivor_queue.slot_count = 1
 
-    await wait_until(lambda: stalled.quote_id in quote_ids)
-    assert quote_ids.index(stalled.quote_id) == 1
+    await wait_until(lambda: len(quote_ids) >= len(payments))
+    assert quote_ids[: len(payments)] == [payment.quote_id for payment in payments]
+
+
+def list_turns(buyer_ids, *, foreign_sequences=()):
+    """Return the order in which one slot delivers. Other nodes run `foreign_sequences`."""
+    payments = [
+        SimpleNamespace(payment_id=str(sequence), buyer_id=buyer_id, hold_sequence=sequence)
+        for sequence, buyer_id in enumerate(buyer_ids)
+    ]
+    turns = []
+
+    async def record_turn(payment):
+        turns.append(payment.hold_sequence)
+        return payment.hold_sequence not in foreign_sequences
+
+    async def drain_queue():
+        queue = delivery_queue.DeliveryQueue("test", 1, record_turn)
+        queue.add_payments(reversed(payments))
+        await wait_until(lambda: len(turns) == len(payments))
+
+    asyncio.run(drain_queue())
+    return turns
 
 
 def test_backlog_of_one_buyer_delays_another_by_one_turn():
-    async def list_turns():
-        semaphore, turns = FairSemaphore(1), []
+    assert list_turns("aaaabb") == [0, 4, 1, 5, 2, 3]
 
-        async def take_turn(buyer_id):
-            async with semaphore.hold_slot(buyer_id):
-                turns.append(buyer_id)
-                await asyncio.sleep(0)
 
-        await asyncio.gather(*map(take_turn, "aaaaab"))
-        return "".join(turns)
-
-    assert asyncio.run(list_turns()) == "aabaaa"
+def test_delivery_that_another_node_runs_does_not_use_the_turn_of_its_buyer():
+    assert list_turns("aaaabb", foreign_sequences={0, 1}) == [0, 1, 2, 4, 3, 5]
 
 
 @pytest.mark.parametrize("void_reason", ["audit_timeout", "hold_expired", "account_suspended"])
@@ -352,6 +358,56 @@ async def test_later_purchase_reuses_a_finished_job(market):
         assert delivery.model_source == "training_job"
 
     assert len(seller.opened_sessions) == 1
+
+
+def list_charged_pilot_ids(seller):
+    """A seller charges a job at its first round."""
+    return sorted({pilot_id for pilot_id, _ in seller.computed_rounds})
+
+
+async def pay_concurrently(market, sellers, node_indices):
+    """Settle one purchase at each node while the sellers withhold every round."""
+    task_id, events = await create_task(market, 1 - LABELS), []
+    for seller in sellers:
+        seller.logistic_step = build_step(market, 1 - LABELS)
+        events.append(seller.block_requests(messages.TrainingRound))
+    payments = [
+        await market.pay_quote(sellers, node_index, task_id=task_id, **NEEDS_A_JOB)
+        for node_index in node_indices
+    ]
+    await wait_until(lambda: all(x.list_requests(messages.TrainingRound) for x in sellers))
+    return payments, events
+
+
+@pytest.mark.parametrize("does_node_crash", [False, True])
+@run_with_market(node_count=2)
+async def test_concurrent_purchases_of_one_mix_share_one_job(market, does_node_crash):
+    seller = await market.add_listed_seller(1, TRAINING_ONLY)
+    payments, (rounds_allowed,) = await pay_concurrently(market, [seller], [0, 1, 1])
+    if does_node_crash:
+        await market.crash_node(0)
+
+    rounds_allowed.set()
+    deliveries = [(await wait_for_delivery(market, payment))[0] for payment in payments]
+
+    assert [delivery.model_source for delivery in deliveries] == ["training_job"] * 3
+    (charged_id,) = list_charged_pilot_ids(seller)
+    closed_ids = {request.pilot_id for request in seller.list_requests(messages.CloseTraining)}
+    assert len(seller.opened_sessions) == 3
+    assert closed_ids >= seller.opened_sessions.keys() - {charged_id}
+
+
+@run_with_market()
+async def test_job_that_lost_a_seller_is_not_repeated_while_that_seller_is_offline(market):
+    lost, remaining = [await market.add_listed_seller(0, TRAINING_ONLY) for _ in range(2)]
+    payments, (_, rounds_allowed) = await pay_concurrently(market, [lost, remaining], [0, 0])
+    await lost.close_connection()
+
+    rounds_allowed.set()
+    for payment in payments:
+        await wait_for_release(market, payment)
+
+    assert len(list_charged_pilot_ids(remaining)) == 1
 
 
 @run_with_market(node_count=2)

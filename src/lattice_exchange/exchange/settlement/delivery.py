@@ -1,30 +1,31 @@
 """Turns a settled payment into a model, and releases the sellers' credits.
 
-A delivery starts at the node that settled its payment. Every other node takes over deliveries that
-are still waiting, so a backlog drains at the speed of all nodes, and survives the loss of any.
+A delivery starts at the node that settled its payment. Once it has stalled, every node queues it by
+the age of its hold, and a lease decides which one runs it. A backlog thus drains in order and at
+the speed of all nodes, whichever of them die.
 """
 
 import asyncio
-import random
 import time
 from collections import Counter
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
 
 import structlog
 
 from lattice_exchange.exchange.errors import RateLimitError, WorkerCrashError
-from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.node_context import NodeContext
-from lattice_exchange.exchange.settlement.fair_semaphore import FairSemaphore
-from lattice_exchange.exchange.settlement.model_building import build_model, plan_job
+from lattice_exchange.exchange.settlement.delivery_queue import DeliveryQueue
+from lattice_exchange.exchange.settlement.model_building import build_model
 from lattice_exchange.exchange.settlement.purchases import Purchase, PurchaseStore
 from lattice_exchange.exchange.settlement.stall_detector import StallDetector
+from lattice_exchange.exchange.settlement.training_jobs import is_job_pending, plan_job, train_mix
 from lattice_exchange.exchange.training.runner import PilotRunner
 from lattice_exchange.ledger.types import Payment
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.base import StoreError
 
 _LEASE_SECONDS = 4.0
-_FAILURE_BACKOFF_SECONDS = 15.0
 _RETRY_AFTER_SECONDS = 2.0
 _OUTAGE_CODES = (ErrorCode.UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN, ErrorCode.RATE_LIMITED)
 # A build that still lacks memory or disk space this long after the settlement never will succeed.
@@ -40,10 +41,12 @@ class DeliveryService:
         self._node = node
         self._runner = runner
         self._purchases = PurchaseStore(node.store)
-        self._deliveries: KeyedTasks[None] = KeyedTasks("delivery")
-        self._job_slots = FairSemaphore(node.config.market.max_concurrent_pilots)
-        self._build_slots = FairSemaphore(2 * node.config.worker_count)
+        job_slot_count = node.config.market.max_concurrent_pilots
+        self._job_queue = DeliveryQueue("training job", job_slot_count, self._train_mix)
+        build_slot_count = 2 * node.config.worker_count
+        self._build_queue = DeliveryQueue("delivery", build_slot_count, self._deliver_payment)
         self._stall_detector = StallDetector()
+        self._undelivered_ids: set[str] = set()
         self._undelivered_counts: Counter[str] = Counter()
 
     def require_capacity(self, buyer_id: str) -> None:
@@ -73,72 +76,74 @@ class DeliveryService:
 
     def start_delivery(self, payment: Payment) -> None:
         """Deliver the settled `payment` in the background, unless this node already does."""
-        self._deliveries.start_task(
-            payment.payment_id, self._queue_delivery, payment, payment.buyer_id
-        )
+        if payment.payment_id not in self._job_queue:
+            self._build_queue.add_payments([payment])
 
     async def sweep_deliveries(self) -> None:
-        """Take over waiting deliveries. Call it every `SWEEP_INTERVAL_SECONDS` on every node."""
+        """Queue the stalled deliveries. Call it every `SWEEP_INTERVAL_SECONDS` on every node."""
         undelivered = await self._node.ledger.list_undelivered_payments()
         self._undelivered_counts = Counter(payment.buyer_id for payment in undelivered)
+        undelivered_ids = {payment.payment_id for payment in undelivered}
+        for queue in (self._job_queue, self._build_queue):
+            queue.remove_payments(self._undelivered_ids - undelivered_ids)
+        self._undelivered_ids = undelivered_ids
         stalled = self._stall_detector.find_stalled(undelivered)
-        candidates = [payment for payment in stalled if payment.payment_id not in self._deliveries]
-        if not candidates:
-            return
-        # The oldest are likeliest, and the draw keeps nodes from choosing alike. A saturated node
-        # still takes one, so that a dead node's deliveries do not wait for the end of the load.
-        weights = [1 / rank for rank in range(1, len(candidates) + 1)]
-        draw_count = max(1, self._build_slots.free_slot_count)
-        for payment in random.choices(candidates, weights, k=draw_count):
-            # It has waited already, so it does not queue behind the buyer's newer purchases.
-            flow_id = f"{payment.buyer_id}/stalled"
-            self._deliveries.start_task(payment.payment_id, self._queue_delivery, payment, flow_id)
+        self._build_queue.add_payments(x for x in stalled if x.payment_id not in self._job_queue)
 
     async def close(self) -> None:
         """Stop delivering, which another node resumes."""
-        await self._deliveries.close()
+        await asyncio.gather(self._job_queue.close(), self._build_queue.close())
 
-    async def _queue_delivery(self, payment: Payment, flow_id: str) -> None:
+    async def _deliver_payment(self, payment: Payment) -> bool:
+        """Return whether this node delivered `payment`. One with a pending job is requeued."""
+        node, payment_id = self._node, payment.payment_id
+        purchase = await self._purchases.get_purchase(payment_id)
+        if purchase.is_final:
+            current = await node.ledger.get_payment(payment_id)
+            if current is not None and current.is_released:
+                return False
+        elif purchase.job is not None and await is_job_pending(node, purchase.job):
+            self._job_queue.add_payments([payment])
+            return False
+        return await node.leases.run_exclusively(
+            f"delivery/{payment_id}", lambda _: self._complete_purchase(payment), _LEASE_SECONDS
+        )
+
+    async def _train_mix(self, payment: Payment) -> bool:
+        """Return False if another job on the mix is running. The sweep then requeues `payment`."""
         purchase = await self._purchases.get_purchase(payment.payment_id)
-        slots = self._build_slots if purchase.job is None else self._job_slots
-        try:
-            # The lease is taken only with a slot, so that a queued delivery is free for any node.
-            async with slots.hold_slot(flow_id):
-                await self._node.leases.run_exclusively(
-                    f"delivery/{payment.payment_id}",
-                    lambda _: self._complete_purchase(payment),
-                    _LEASE_SECONDS,
-                )
-        except Exception as error:
-            if not isinstance(error, StoreError):
-                # The sweep restarts a delivery once it ends, and a worker may keep failing on it.
-                await asyncio.sleep(_FAILURE_BACKOFF_SECONDS)
-            raise
+        if purchase.job is not None and not purchase.is_final:
+            async with self._count_failure(payment):
+                if not await train_mix(self._node, self._runner, purchase.job):
+                    return False
+        self._build_queue.add_payments([payment])
+        return True
 
     async def _complete_purchase(self, payment: Payment) -> None:
-        purchase = await self._purchases.get_purchase(payment.payment_id)
+        node, payment_id = self._node, payment.payment_id
+        purchase = await self._purchases.get_purchase(payment_id)
         if not purchase.is_final:
-            purchase = await self._attempt_delivery(payment, purchase)
+            async with self._count_failure(payment):
+                result, model = await build_model(node, purchase.decode_quote())
+                await self._purchases.record_delivery(payment_id, result, model)
+            purchase = await self._purchases.get_purchase(payment_id)
+        if (job := purchase.job) and node.evidence.get_pilot_entry(job.plan.pilot_id) is None:
+            await self._runner.cancel_job(job)  # It was not needed, so its budget is free again.
         full_refunds = {line.seller_id: line.amount_cents for line in payment.lines}
         refunds = full_refunds if purchase.result is None else purchase.result.refunds
-        await self._node.ledger.release_credits(payment.payment_id, refunds)
+        await node.ledger.release_credits(payment_id, refunds)
 
-    async def _attempt_delivery(self, payment: Payment, purchase: Purchase) -> Purchase:
-        """Return the final purchase, or raise the error of an attempt that is to be repeated."""
-        payment_id = payment.payment_id
+    @asynccontextmanager
+    async def _count_failure(self, payment: Payment) -> AsyncIterator[None]:
+        """Count an error against the purchase, and suppress it if that makes the purchase final."""
         try:
-            if purchase.job is not None:
-                await self._runner.run_job(await self._runner.submit_job(purchase.job))
-            result, model = await build_model(self._node, purchase.decode_quote())
+            yield
         except Exception as error:
             if _is_outage(error, payment):
                 raise
-            purchase = await self._purchases.record_build_failure(payment_id)
-            if not purchase.is_final:
+            if not (await self._purchases.record_build_failure(payment.payment_id)).is_final:
                 raise
-            _logger.exception("final_model_build_failed", payment_id=payment_id)
-            return purchase
-        return await self._purchases.record_delivery(payment_id, result, model)
+            _logger.exception("final_model_build_failed", payment_id=payment.payment_id)
 
 
 def _is_outage(error: Exception, payment: Payment) -> bool:
