@@ -8,7 +8,7 @@ import pytest
 
 from lattice_exchange.audit.encoding import encode_message
 from lattice_exchange.audit.possession import PossessionProof
-from lattice_exchange.exchange.audits import possession, reports
+from lattice_exchange.exchange.audits import challenges, possession, reports
 from lattice_exchange.exchange.settlement import suspensions
 from lattice_exchange.ledger.types import build_buyer_account_id, build_seller_account_id
 from lattice_exchange.protocol import seller_messages as messages
@@ -305,3 +305,17 @@ async def test_refused_quotes_change_nothing(market):
 
     await assert_paid(market, [seller], 0)
     assert not seller.list_requests(Challenge)
+
+
+@run_with_market()
+async def test_pending_audit_of_an_unknown_version_is_refused_and_kept(market):
+    node, key = market.nodes[0], challenges._build_pending_key("seller")
+    challenger = market.services[0].payments._possession_auditor._challenger
+    audit = await challenger.store_seed("seller", "commitment", "payment")
+    record = msgspec.msgpack.encode(msgspec.structs.replace(audit.pending, format_version=2))
+    await node.store.put_document(key, record)
+
+    with pytest.raises(LatticeError, match="unsupported_version"):
+        await challenger.store_seed("seller", "another commitment", "payment")
+
+    assert (await node.store.get_document(key)).value == record
