@@ -4,7 +4,7 @@ import pytest
 
 from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.store.base import StoreError
-from lattice_exchange.store.batching import Batcher
+from lattice_exchange.store.batching import Batcher, CoalescedCall
 
 pytestmark = pytest.mark.anyio
 
@@ -72,3 +72,16 @@ async def test_full_queue_refuses():
     await batcher.close()
     results = await asyncio.gather(*pending[:2], return_exceptions=True)
     assert all(isinstance(result, asyncio.CancelledError) for result in results)
+
+
+async def test_late_callers_share_the_next_execution_and_survive_a_cancelled_one():
+    processor = GatedProcessor()
+    call = CoalescedCall(lambda: processor([len(processor.batches)]))
+    first = asyncio.create_task(call())
+    await processor.started.wait()
+    late = [asyncio.create_task(call()) for _ in range(3)]
+    await asyncio.sleep(0)
+    late.pop(0).cancel()
+    processor.gate.set()
+
+    assert await asyncio.gather(first, *late) == [[0], [2], [2]]

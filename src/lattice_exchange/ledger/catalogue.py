@@ -6,7 +6,7 @@ from lattice_exchange.ledger.state import describe_lost_entry
 from lattice_exchange.ledger.types import Catalogue, Listing
 from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.store.base import Store, StoreError
-from lattice_exchange.store.batching import Batcher
+from lattice_exchange.store.batching import CoalescedCall
 
 _PAGE_SIZE = 2000
 
@@ -24,19 +24,17 @@ class CatalogueReader:
         self._store = store
         self._reader = LedgerReader(store)
         self._catalogue = Catalogue(version=0, listings={})
-        self._batcher: Batcher[None, Catalogue] = Batcher(
-            self._refresh_catalogue, max_batch_size=10_000
-        )
+        self._shared_refresh = CoalescedCall(self._refresh_catalogue)
 
     async def get_catalogue(self) -> Catalogue:
         """Return the commitments that were listed at some instant during this call."""
-        return await self._batcher.submit_request(None)
+        return await self._shared_refresh()
 
     async def close(self) -> None:
         """Cancel the pending reads."""
-        await self._batcher.close()
+        await self._shared_refresh.close()
 
-    async def _refresh_catalogue(self, requests: list[None]) -> list[Catalogue]:
+    async def _refresh_catalogue(self) -> Catalogue:
         version = (await self._reader.get_head()).catalogue_version
         if version < self._catalogue.version:
             raise StoreError(ErrorCode.UNAVAILABLE, describe_lost_entry(self._catalogue.version))
@@ -44,7 +42,7 @@ class CatalogueReader:
             latest = {**self._catalogue.listings, **{item.seller_id: item for item in changes}}
             listings = {seller_id: item for seller_id, item in latest.items() if item.is_listed}
             self._catalogue = Catalogue(changes[-1].change_sequence, listings)
-        return [self._catalogue] * len(requests)
+        return self._catalogue
 
     async def _read_changes(self) -> list[Listing]:
         after = keys.build_sequence_key(keys.CATALOGUE_PREFIX, self._catalogue.version)

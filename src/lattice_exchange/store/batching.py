@@ -11,6 +11,8 @@ from lattice_exchange.store.base import StoreError
 RequestT = TypeVar("RequestT")
 ResultT = TypeVar("ResultT")
 
+_MAX_QUEUE_SIZE = 10_000
+
 
 class Batcher(Generic[RequestT, ResultT]):
     """Passes queued requests to `process`, one batch at a time.
@@ -24,7 +26,7 @@ class Batcher(Generic[RequestT, ResultT]):
         process: Callable[[list[RequestT]], Awaitable[Sequence[ResultT]]],
         *,
         max_batch_size: int,
-        max_queue_size: int = 10_000,
+        max_queue_size: int = _MAX_QUEUE_SIZE,
     ) -> None:
         self._process = process
         self._max_batch_size = max_batch_size
@@ -78,3 +80,17 @@ class Batcher(Generic[RequestT, ResultT]):
         finally:
             for _, future in batch:
                 future.cancel()
+
+
+class CoalescedCall(Batcher[None, ResultT]):
+    """A `Batcher` for a `function` without arguments, whose one result answers the whole batch."""
+
+    def __init__(self, function: Callable[[], Awaitable[ResultT]]) -> None:
+        async def share_result(requests: list[None]) -> list[ResultT]:
+            return [await function()] * len(requests)
+
+        super().__init__(share_result, max_batch_size=_MAX_QUEUE_SIZE)
+
+    async def __call__(self) -> ResultT:
+        """Return the result of an execution that starts after this call."""
+        return await self.submit_request(None)

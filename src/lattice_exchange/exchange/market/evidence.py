@@ -14,10 +14,9 @@ from typing import Literal
 import msgspec
 
 from lattice_exchange.audit.sketch import Sketch
-from lattice_exchange.exchange.background import CoalescedCall
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.base import Fence, Store
-from lattice_exchange.store.batching import Batcher
+from lattice_exchange.store.batching import Batcher, CoalescedCall
 from lattice_exchange.store.blobs import get_blob, put_blob
 from lattice_exchange.valuation.pilots import PilotResult
 

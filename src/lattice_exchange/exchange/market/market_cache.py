@@ -12,7 +12,6 @@ from collections.abc import Mapping
 
 import msgspec
 
-from lattice_exchange.exchange.background import CoalescedCall
 from lattice_exchange.exchange.market import market_jobs
 from lattice_exchange.exchange.market.evidence import EvidenceStore
 from lattice_exchange.exchange.market.market_snapshots import (
@@ -27,6 +26,7 @@ from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.types import Catalogue, Listing
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.base import Store
+from lattice_exchange.store.batching import CoalescedCall
 from lattice_exchange.valuation.pilots import PilotResult
 
 _PRIOR_SAMPLE_KEY = "market/prior-sample"
