@@ -1,29 +1,108 @@
-"""A task's two tables are read consistently."""
+"""A task's two tables are read consistently with each other and with the schema."""
 
+import msgspec
+import numpy as np
 import pandas as pd
 import pytest
 
-from lattice_exchange.datasets.uploads import read_task_datasets
+from lattice_exchange.datasets.reader import read_table
+from lattice_exchange.datasets.uploads import read_reference_dataset, read_task_datasets
+from lattice_exchange.exchange.market.schemas import describe_schema, fit_schema
+from lattice_exchange.protocol.api import SchemaInfo, decode_features
+from lattice_exchange.protocol.api_operator import SchemaRequest
 from lattice_exchange.protocol.errors import LatticeError
 
-FRAME = pd.DataFrame({"area": [1.0, 2.0], "hue": [3.0, 4.0], "label": [0, 1]})
+FEATURES = np.arange(6.0).reshape(2, 3)
+FRAME = pd.DataFrame(FEATURES, columns=["area", "hue", "Edge length"]).assign(label=[0, 1])
+ROTATED_FRAME = FRAME[["label", "hue", "Edge length", "area"]]
+
+
+def read_datasets(train, validation, reference=FRAME, **options):
+    dataset, feature_names = read_reference_dataset(reference)
+    schema = SchemaInfo("hash", "encoder", "1", ["0", "1"], dataset.width, 1, feature_names)
+    return read_task_datasets(train, validation, lambda: schema, **options)
+
+
+def save_structured_array(frame, path):
+    with path.open("wb") as file:
+        np.save(file, frame.to_records(index=False))
 
 
 @pytest.mark.parametrize(
-    "validation", [FRAME[["label", "hue", "area"]], (FRAME[["hue", "area"]], FRAME["label"])]
+    "source",
+    [
+        ROTATED_FRAME,
+        ROTATED_FRAME.rename(columns={"Edge length": "edge_length"}),
+        (ROTATED_FRAME.drop(columns="label"), FRAME["label"]),
+        read_table(ROTATED_FRAME),
+    ],
 )
-def test_equal_columns_in_another_order_are_refused(validation):
-    with pytest.raises(LatticeError, match="'area' in train and 'hue' in validation"):
-        read_task_datasets(FRAME, validation)
+def test_columns_in_another_order_than_the_reference_sets_are_aligned(source):
+    assert read_datasets(source, source) == read_datasets(FRAME, (FEATURES, [0, 1]))
+
+
+@pytest.mark.parametrize(
+    "save_frame", [pd.DataFrame.to_csv, pd.DataFrame.to_parquet, save_structured_array]
+)
+def test_columns_of_a_file_are_aligned(save_frame, tmp_path):
+    save_frame(ROTATED_FRAME, tmp_path / "table")
+
+    _, validation = read_datasets(FRAME, tmp_path / "table")
+
+    np.testing.assert_array_equal(decode_features(validation, "validation"), FEATURES)
+
+
+def test_vector_columns_are_aligned():
+    frame = pd.DataFrame({"mean": list(FEATURES[:, :2]), "max": list(FEATURES[:, 2:]), "y": [0, 1]})
+
+    train, _ = read_datasets(frame[["max", "mean", "y"]], frame, reference=frame)
+
+    np.testing.assert_array_equal(decode_features(train, "train"), FEATURES)
+
+
+@pytest.mark.parametrize("template", ["f{}", "resnet50_{}", "vit16_{}_mean", "{}"])
+def test_numbered_columns_that_are_sorted_as_text_need_no_names_in_the_schema(template):
+    features = np.arange(24.0).reshape(2, 12)
+    frame = pd.DataFrame(features).rename(columns=template.format).assign(label=[0, 1])
+
+    train, _ = read_datasets(frame.sort_index(axis=1), frame, reference=(features, [0, 1]))
+
+    np.testing.assert_array_equal(decode_features(train, "train"), features)
+
+
+@pytest.mark.parametrize(
+    ("reference", "names", "expected_message"),
+    [
+        ((FEATURES, [0, 1]), ["hue", "area", "size"], "the schema names no features"),
+        ((FEATURES, [0, 1]), ["age", "f0", "f1"], "the schema names no features"),
+        (FRAME, ["hue", "area", "age"], "found no column for the schema's feature 'Edge length'"),
+        (FRAME, ["hue", "Hue", "area"], "feature columns 'hue' and 'Hue' have the same name"),
+    ],
+)
+def test_columns_of_unknown_order_are_refused(reference, names, expected_message):
+    frame = pd.DataFrame(FEATURES, columns=names).assign(label=[0, 1])
+
+    with pytest.raises(LatticeError, match=f"invalid_file: train: {expected_message}"):
+        read_datasets(frame, frame, reference)
+
+
+def test_published_schema_and_its_hash_have_the_names_of_the_reference_set():
+    frame = pd.DataFrame(np.random.default_rng(0).normal(size=(20, 2)), columns=["area", "hue"])
+    dataset, feature_names = read_reference_dataset(frame.assign(label=np.arange(20) % 2))
+
+    schema = fit_schema(SchemaRequest(dataset, ["0", "1"], feature_names=feature_names))
+
+    assert describe_schema(schema).feature_names == ["area", "hue"]
+    assert schema.hash != msgspec.structs.replace(schema, feature_names=("hue", "area")).hash
 
 
 @pytest.mark.parametrize("train", [FRAME, FRAME.assign(skin=[5, 6])])
 def test_only_the_validation_set_needs_the_group_column(train):
-    datasets = read_task_datasets(train, FRAME.assign(skin=[1, 2]), group_column="skin")
+    datasets = read_datasets(train, FRAME.assign(skin=[1, 2]), group_column="skin")
 
-    assert [(dataset.width, dataset.groups) for dataset in datasets] == [(2, None), (2, ["1", "2"])]
+    assert [(dataset.width, dataset.groups) for dataset in datasets] == [(3, None), (3, ["1", "2"])]
 
 
 def test_validation_set_without_the_group_column_is_refused():
     with pytest.raises(LatticeError, match="validation: found no group column named 'skin'"):
-        read_task_datasets(FRAME, FRAME, group_column="skin")
+        read_datasets(FRAME, FRAME, group_column="skin")

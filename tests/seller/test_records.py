@@ -7,14 +7,16 @@ import numpy as np
 import pandas as pd
 import pytest
 
+from lattice_exchange.audit.verdict import compute_verdict_curve
 from lattice_exchange.datasets.table import ColumnNames
+from lattice_exchange.privacy.accounting import get_rho
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.seller_messages import RefusalCode
 from lattice_exchange.seller.documents import Batch
 from lattice_exchange.seller.erasure import ErasureReport, erase_records
 from lattice_exchange.seller.fingerprints import fingerprint_records
-from lattice_exchange.seller.ingestion import SourceFile, check_file, ingest_file
+from lattice_exchange.seller.ingestion import SourceFile, check_file, ingest_file, read_blocks
 from lattice_exchange.seller.projection import ExactProjection
 from lattice_exchange.seller.record_store import METADATA_DTYPE, RecordStore
 from lattice_exchange.seller.unit_sampler import UnitSampler
@@ -59,6 +61,20 @@ def test_repeated_and_known_records_get_no_new_budget(state, tmp_path):
     labels = store.select_labels([1, 2])
     np.testing.assert_array_equal(store.map_rows()[labels >= 0], ROWS[:200])
     np.testing.assert_array_equal(labels[labels >= 0], LABELS[:200])
+
+
+def test_named_columns_are_read_in_the_order_of_the_schema(tmp_path):
+    names = [f"{side}_{index}" for side in ("left", "right") for index in range(WIDTH // 2)]
+    frame = pd.DataFrame(FEATURES, columns=names).assign(label=LABELS)
+    frame[frame.columns[::-1]].to_parquet(tmp_path / "reversed.parquet")
+    source = SourceFile(tmp_path / "reversed.parquet")
+    named_schema = msgspec.structs.replace(SCHEMA, feature_names=tuple(names))
+
+    ((rows, _),) = read_blocks(source, named_schema, bytes(32))
+
+    np.testing.assert_array_equal(rows, ROWS)
+    with pytest.raises(LatticeError, match="the schema names no features"):
+        list(read_blocks(source, SCHEMA, bytes(32)))
 
 
 @pytest.mark.parametrize(
@@ -127,7 +143,8 @@ def test_patient_bears_the_squared_cost_of_its_records(node, gateway, tmp_path):
     opened = gateway.send_request(build_open_request(gateway.enroll_node()))
 
     assert gateway.sketch.header.rho == 0.06
-    assert initial_rho - gateway.heartbeat.budget.sketch_rho == pytest.approx(4 * 0.06 + 1e-4)
+    expected_rho = 4 * 0.06 + 1e-4 + get_rho(compute_verdict_curve(4 * 0.06), 4)
+    assert initial_rho - gateway.heartbeat.budget.sketch_rho == pytest.approx(expected_rho)
     assert opened.row_count == pytest.approx(1_500, abs=500)
     assert isinstance(gateway.send_request(build_round_request(0)), messages.TrainingUpdate)
 

@@ -15,8 +15,8 @@ from lattice_exchange.datasets import limits
 from lattice_exchange.datasets.columns import (
     find_role_indices,
     list_feature_indices,
-    sort_feature_indices,
 )
+from lattice_exchange.datasets.feature_order import list_feature_names, sort_feature_indices
 from lattice_exchange.datasets.table import (
     MISSING_VALUE_SPELLINGS,
     ColumnNames,
@@ -24,11 +24,12 @@ from lattice_exchange.datasets.table import (
     Role,
     build_file_error,
 )
+from lattice_exchange.protocol.api import MAX_INPUT_WIDTH
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 DecimalSeparator = Literal[".", ","]
 
-MAX_COLUMN_COUNT = limits.MAX_INPUT_WIDTH + 256
+MAX_COLUMN_COUNT = MAX_INPUT_WIDTH + 256
 _PARQUET_BUFFER_BYTES = 2**14
 _NUMBER_PATTERN = r"(?i)^[+-]?((\d+\.?\d*|\.\d+)(e[+-]?\d+)?|nan|inf|infinity)$"
 # A list or an array in one cell, as a data frame writes it to CSV.
@@ -46,6 +47,7 @@ class BatchConverter:
         self._decimal_separator = decimal_separator
         self._role_indices = find_role_indices(names, columns)
         self._feature_indices: list[int] = []
+        self._feature_names: tuple[str, ...] = ()
         self._has_vector_text = False
         self._row_count = 0
 
@@ -59,17 +61,19 @@ class BatchConverter:
             feature_arrays = list(map(_split_vector_text, feature_arrays))
         if all(pa.types.is_string(array.type) for array in feature_arrays):
             features = self._parse_numbers(feature_arrays, self._feature_indices)
+            widths = [1] * len(feature_arrays)
         else:
-            features = np.hstack(
-                list(map(self._convert_column, feature_arrays, self._feature_indices))
-            )
+            parts = list(map(self._convert_column, feature_arrays, self._feature_indices))
+            features, widths = np.hstack(parts), [part.shape[1] for part in parts]
+        if self._row_count == 0:
+            names = [self._names[index] for index in self._feature_indices]
+            self._feature_names = list_feature_names(names, widths)
         categories = {
             role: _convert_category(arrays[index], role)
             for role, index in self._role_indices.items()
         }
         self._row_count += batch.num_rows
-        feature_names = tuple(self._names[index] for index in self._feature_indices)
-        return RawBlock(features, categories, progress, feature_names)
+        return RawBlock(features, categories, progress, self._feature_names)
 
     def _select_features(self, arrays: Sequence[pa.Array]) -> list[int]:
         candidates = list_feature_indices(self._names, self._role_indices)

@@ -17,7 +17,6 @@ _USUAL_NAMES: dict[Role, tuple[tuple[str, ...], ...]] = {
 }
 _FEATURE_ARRAY_NAMES = ("features", "x", "embeddings", "embedding", "data")
 _INDEX_PATTERN = re.compile(r"index|level_0|unnamed_[\d_]+|index_level_\d+|row|id|.*_id")
-_NUMBERED_PATTERN = re.compile(r"(\D*)(\d{1,9})")
 
 
 def normalize_name(name: str) -> str:
@@ -77,15 +76,6 @@ def list_feature_indices(names: Sequence[str], role_indices: dict[Role, int]) ->
         for index, key in enumerate(map(normalize_name, names))
         if key and index not in role_indices.values() and not _INDEX_PATTERN.fullmatch(key)
     ]
-
-
-def sort_feature_indices(names: Sequence[str], indices: Sequence[int]) -> list[int]:
-    """Order columns such as f0, f10, f2 by their numbers. Other names keep the file's order."""
-    matches = [_NUMBERED_PATTERN.fullmatch(normalize_name(names[index])) for index in indices]
-    numbered = [(match[1], int(match[2])) for match in matches if match]
-    if len(numbered) < len(indices) or len({prefix for prefix, _ in numbered}) != 1:
-        return list(indices)
-    return [index for _, index in sorted(zip(numbered, indices, strict=True))]
 
 
 def _get_name_tiers(role: Role, columns: ColumnNames) -> tuple[tuple[str, ...], ...]:

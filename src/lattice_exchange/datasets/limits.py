@@ -2,8 +2,6 @@
 
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
-MAX_INPUT_WIDTH = 8_192
-MAX_CLASS_COUNT = 64
 # Characters in a label, group, patient or site value.
 MAX_LABEL_LENGTH = 256
 # A table that is streamed in blocks.

@@ -11,8 +11,8 @@ from lattice_exchange.datasets import limits
 from lattice_exchange.datasets.columns import (
     find_feature_array,
     find_role_indices,
-    sort_feature_indices,
 )
+from lattice_exchange.datasets.feature_order import list_feature_names, sort_feature_indices
 from lattice_exchange.datasets.table import (
     ROLES,
     ColumnNames,
@@ -34,7 +34,7 @@ def read_array_blocks(features: Any, *category_values: Any) -> Iterator[RawBlock
     validate_shapes(matrix.shape, {role: values.shape for role, values in categories.items()})
     names = [str(name) for name in getattr(features, "columns", ())]
     order = sort_feature_indices(names, range(len(names)))
-    feature_names = tuple(names[index] for index in order)
+    feature_names = list_feature_names(names, [1] * len(names))
     row_count, step = len(matrix), limits.get_block_row_count(matrix.shape[1])
     for start in range(0, row_count, step):
         rows = slice(start, min(start + step, row_count))

@@ -19,17 +19,18 @@ from lattice_exchange.datasets.columns import (
     find_feature_array,
     find_role_indices,
     list_feature_indices,
-    sort_feature_indices,
 )
+from lattice_exchange.datasets.feature_order import list_feature_names, sort_feature_indices
 from lattice_exchange.datasets.table import (
     ColumnNames,
     RawBlock,
     build_file_error,
     validate_shapes,
 )
+from lattice_exchange.protocol.api import MAX_INPUT_WIDTH
 
 _MAX_HEADER_BYTES = 2**20
-_MAX_ITEM_BYTES = 16 * limits.MAX_INPUT_WIDTH
+_MAX_ITEM_BYTES = 16 * MAX_INPUT_WIDTH
 
 
 class _ArrayStream:
@@ -156,14 +157,15 @@ def _split_fields(rows: NDArray[Any], columns: ColumnNames, progress: tuple[int,
     names = rows.dtype.names or ()
     role_indices = find_role_indices(names, columns)
     categories = {role: rows[names[index]] for role, index in role_indices.items()}
-    feature_names = tuple(
+    field_names = [
         names[index]
         for index in sort_feature_indices(names, list_feature_indices(names, role_indices))
         if rows.dtype[index].base.kind in "biuf"
-    )
-    fields = [rows[name].reshape(len(rows), -1) for name in feature_names]
+    ]
+    fields = [rows[name].reshape(len(rows), -1) for name in field_names]
     features = np.hstack(fields) if fields else np.empty((len(rows), 0))
     validate_shapes(features.shape, {role: values.shape for role, values in categories.items()})
+    feature_names = list_feature_names(field_names, [field.shape[1] for field in fields])
     return RawBlock(features, categories, progress, feature_names)
 
 

@@ -2,6 +2,7 @@
 
 import os
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
@@ -97,7 +98,8 @@ def _read_raw_blocks(source: object, columns: ColumnNames) -> Iterator[RawBlock]
         return _read_file_blocks(Path(source).expanduser(), columns)
     if isinstance(source, Table):
         optional = (source.groups, source.patients, source.sites)
-        return read_array_blocks(source.features, source.labels, *optional)
+        blocks = read_array_blocks(source.features, source.labels, *optional)
+        return (replace(block, feature_names=source.feature_names) for block in blocks)
     if isinstance(source, tuple | list) and len(source) in (2, 3):
         return read_array_blocks(*source)
     if isinstance(source, Mapping):

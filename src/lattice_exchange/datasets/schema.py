@@ -9,11 +9,13 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from lattice_exchange.datasets.feature_order import index_feature_names
 from lattice_exchange.datasets.labels import encode_labels, infer_class_names, normalize_label
-from lattice_exchange.datasets.limits import MAX_CLASS_COUNT, MAX_INPUT_WIDTH
 from lattice_exchange.datasets.transform import MAX_DIMENSION, PublicTransform, fit_transform
+from lattice_exchange.protocol.api import MAX_CLASS_COUNT, MAX_INPUT_WIDTH
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.formats import require_format_version
 
 SCHEMA_FORMAT_VERSION = 1
 _WIRE_DTYPE = np.dtype("<f4")
@@ -32,6 +34,7 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True):
         dimension: Number of table columns after the public transform.
         mean_bytes: `transform.mean` as little-endian float32.
         projection_bytes: `transform.projection` as row-major little-endian float32.
+        feature_names: The name of each encoder feature, or empty if the reference set has none.
     """
 
     format_version: int = SCHEMA_FORMAT_VERSION
@@ -43,15 +46,16 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True):
     dimension: int
     mean_bytes: bytes
     projection_bytes: bytes
+    feature_names: tuple[str, ...] = ()
 
     def __post_init__(self) -> None:
-        if self.format_version != SCHEMA_FORMAT_VERSION:
-            raise LatticeError(
-                ErrorCode.UNSUPPORTED_VERSION,
-                f"expected schema format_version {SCHEMA_FORMAT_VERSION}, "
-                f"got {self.format_version}",
-            )
+        require_format_version("Schema", self.format_version, SCHEMA_FORMAT_VERSION)
         _validate_shape(self.class_names, self.input_width)
+        if len(index_feature_names(self.feature_names)) not in (0, self.input_width):
+            raise LatticeError(
+                ErrorCode.INVALID_REQUEST,
+                f"expected {self.input_width} feature_names or none, got {len(self.feature_names)}",
+            )
         if not (
             1 <= self.dimension <= MAX_DIMENSION
             and len(self.mean_bytes) == self.input_width * _WIRE_DTYPE.itemsize
@@ -82,6 +86,7 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True):
         """The hexadecimal SHA-256 digest of every field, computed on each access."""
         header = [self.format_version, self.version, self.encoder, self.encoder_version]
         header += [json.dumps(self.class_names), self.input_width, self.dimension]
+        header += self.feature_names
         digest = hashlib.sha256(b"lattice-exchange/schema\0" + json.dumps(header).encode())
         digest.update(self.mean_bytes)
         digest.update(self.projection_bytes)
@@ -93,6 +98,7 @@ def build_schema(
     labels: NDArray[Any],
     *,
     class_names: Sequence[str] | None = None,
+    feature_names: Sequence[str] = (),
     encoder: str = "unspecified",
     encoder_version: str = "1",
     version: int = 1,
@@ -104,6 +110,7 @@ def build_schema(
         features: Shape (row_count, input_width).
         labels: Shape (row_count,), numbers or text, as stored in the file.
         class_names: The market's classes. Defaults to the distinct values of `labels`.
+        feature_names: See `Schema`.
         encoder: See `Schema`.
         encoder_version: See `Schema`.
         version: See `Schema`.
@@ -121,6 +128,7 @@ def build_schema(
         dimension=transform.dimension,
         mean_bytes=transform.mean.astype(_WIRE_DTYPE).tobytes(),
         projection_bytes=transform.projection.astype(_WIRE_DTYPE).tobytes(),
+        feature_names=tuple(feature_names),
     )
 
 

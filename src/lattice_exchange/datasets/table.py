@@ -8,11 +8,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lattice_exchange.datasets.limits import (
-    MAX_INPUT_WIDTH,
     MAX_LABEL_LENGTH,
     MAX_ROW_COUNT,
     require_at_most,
 )
+from lattice_exchange.protocol.api import MAX_INPUT_WIDTH
 from lattice_exchange.protocol.arrays import BoolArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
@@ -56,7 +56,8 @@ class Table:
         patients: The patient of each row, for patient-level privacy.
         sites: The origin of each row, for partitioning.
         first_row_index: Index of the first row in the whole table, if this is one block.
-        feature_names: The columns that `features` came from, if the source names them.
+        feature_names: The name of each feature, for `feature_order.align_features`. Empty if the
+            source is an array or has numbered columns.
     """
 
     features: NDArray[np.float32]

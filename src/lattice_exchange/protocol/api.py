@@ -108,7 +108,11 @@ class SigningKeyInfo(msgspec.Struct, frozen=True):
 
 
 class SchemaInfo(msgspec.Struct, frozen=True):
-    """What every dataset in the market must conform to."""
+    """What every dataset in the market must conform to.
+
+    Attributes:
+        feature_names: The features in the order of a `Dataset`, if the reference set names them.
+    """
 
     schema_hash: str
     encoder: str
@@ -116,6 +120,7 @@ class SchemaInfo(msgspec.Struct, frozen=True):
     class_names: list[str]
     input_width: int
     dimension: int
+    feature_names: list[str] = []
 
 
 class CatalogueEntry(msgspec.Struct, frozen=True):

@@ -7,6 +7,7 @@ import msgspec
 from lattice_exchange.protocol.api import (
     MAX_AMOUNT_CENTS,
     MAX_CLASS_COUNT,
+    MAX_INPUT_WIDTH,
     Dataset,
     IdempotencyKey,
     Identifier,
@@ -26,6 +27,7 @@ class SchemaRequest(RequestBody, frozen=True):
     encoder: Name = "unspecified"
     encoder_version: Name = "1"
     max_dimension: Annotated[int, msgspec.Meta(ge=1, le=256)] | None = None
+    feature_names: Annotated[tuple[Name, ...], msgspec.Meta(max_length=MAX_INPUT_WIDTH)] = ()
 
 
 class AdmissionRequest(RequestBody, frozen=True):
@@ -65,6 +67,7 @@ class Admission(msgspec.Struct, frozen=True):
     party: Party
     api_key: str
     join_token: str | None = None
+    join_token_expires_at: float | None = None
 
 
 class PartyUpdate(RequestBody, frozen=True):
@@ -122,7 +125,7 @@ class OperatorAction(msgspec.Struct, frozen=True):
 
 
 class AuditReport(msgspec.Struct, frozen=True, kw_only=True):
-    """The result of one audit of one commitment."""
+    """The result of one audit of one commitment, and the latest of its `review_count` reviews."""
 
     audit_id: str
     seller_id: str
@@ -134,6 +137,7 @@ class AuditReport(msgspec.Struct, frozen=True, kw_only=True):
     payment_id: str | None = None
     review_decision: str | None = None
     review_note: str = ""
+    review_count: int = 0
 
 
 class AuditReview(RequestBody, frozen=True):

@@ -8,6 +8,7 @@ import msgspec
 import numpy as np
 
 from lattice_exchange.audit.parameters import MAX_ROW_COUNT
+from lattice_exchange.datasets.feature_order import align_features
 from lattice_exchange.datasets.labels import encode_labels
 from lattice_exchange.datasets.reader import stream_table
 from lattice_exchange.datasets.schema import Schema
@@ -97,14 +98,15 @@ def read_blocks(source: SourceFile, schema: Schema, key: bytes) -> Iterator[tupl
             raise LatticeError(
                 ErrorCode.LIMIT_EXCEEDED, f"a file may have at most {MAX_FILE_ROW_COUNT} rows"
             )
-        metadata = np.zeros(len(block.features), METADATA_DTYPE)
+        features = align_features(block, schema.input_width, schema.feature_names).features
+        metadata = np.zeros(len(features), METADATA_DTYPE)
         metadata["label"] = encode_labels(
             block.labels, schema.class_names, first_row_index=block.first_row_index
         )
-        metadata["fingerprint"] = fingerprint_records(block.features, key)
+        metadata["fingerprint"] = fingerprint_records(features, key)
         if block.patients is not None:
             metadata["patient"] = fingerprint_patients(block.patients, key)
-        yield projection.quantize_features(block.features), metadata
+        yield projection.quantize_features(features), metadata
 
 
 def check_file(state: SellerState, source: SourceFile) -> FileReport:

@@ -80,6 +80,7 @@ def fit_schema(request: SchemaRequest) -> Schema:
         features,
         np.array(request.class_names)[labels],
         class_names=request.class_names,
+        feature_names=request.feature_names,
         encoder=request.encoder,
         encoder_version=request.encoder_version,
         max_dimension=request.max_dimension,
@@ -95,6 +96,7 @@ def describe_schema(schema: Schema) -> SchemaInfo:
         class_names=list(schema.class_names),
         input_width=schema.input_width,
         dimension=schema.dimension,
+        feature_names=list(schema.feature_names),
     )
 
 

@@ -1,0 +1,84 @@
+"""Which column is which of the encoder's features.
+
+Arrays and numbered columns state their own order. Other columns are matched to the schema by name.
+"""
+
+import dataclasses
+import re
+from collections.abc import Sequence
+
+from lattice_exchange.datasets.columns import normalize_name
+from lattice_exchange.datasets.table import Table, build_file_error
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+
+
+def sort_feature_indices(names: Sequence[str], indices: Sequence[int]) -> list[int]:
+    """Order columns such as f0, f10, f2 by their numbers. Other names keep the file's order."""
+    numbers = _parse_column_numbers([names[index] for index in indices]) or indices
+    return [index for _, index in sorted(zip(numbers, indices, strict=True))]
+
+
+def list_feature_names(names: Sequence[str], widths: Sequence[int]) -> tuple[str, ...]:
+    """Return `Table.feature_names` for the columns `names`, which hold `widths` features each."""
+    if len(names) < 2 or _parse_column_numbers(names):
+        return ()
+    return tuple(
+        name if width == 1 else f"{name}[{index}]"
+        for name, width in zip(names, widths, strict=True)
+        for index in range(width)
+    )
+
+
+def index_feature_names(names: Sequence[str]) -> dict[str, int]:
+    """Return the index of each normalized name, or raise `invalid_file` if two are equal."""
+    indices: dict[str, int] = {}
+    for index, name in enumerate(names):
+        if (first_index := indices.setdefault(normalize_name(name), index)) != index:
+            raise build_file_error(
+                f"feature columns {names[first_index]!r} and {name!r} have the same name, "
+                "ignoring letter case and punctuation"
+            )
+    return indices
+
+
+def align_features(table: Table, input_width: int, schema_names: Sequence[str]) -> Table:
+    """Return `table` with its features in the order of `schema_names`.
+
+    Raises:
+        LatticeError: `table` names its features, and the schema does not have the same names.
+    """
+    names = table.feature_names
+    if not names:
+        return table
+    if len(names) != input_width:
+        raise LatticeError(
+            ErrorCode.WRONG_WIDTH, f"expected {input_width} features, got {len(names)}"
+        )
+    indices = index_feature_names(names)
+    if not schema_names:
+        raise build_file_error(
+            f"the schema names no features, so the order of the columns {names[0]!r} to "
+            f"{names[-1]!r} cannot be checked: number them in the encoder's order (f0, f1, ...)"
+        )
+    order = []
+    for name in schema_names:
+        if (index := indices.get(normalize_name(name))) is None:
+            raise build_file_error(
+                f"found no column for the schema's feature {name!r}: use the schema's names, or "
+                "number the columns in the schema's order (f0, f1, ...)"
+            )
+        order.append(index)
+    return dataclasses.replace(table, features=table.features.take(order, axis=1), feature_names=())
+
+
+def _parse_column_numbers(names: Sequence[str]) -> list[int]:
+    """Return the number that alone distinguishes each of `names`, or [] if there is none."""
+    # Text and numbers alternate: "vit16_f3" has the parts "vit", "16", "_f", "3" and "".
+    parts = [re.split(r"(\d{1,9})", normalize_name(name)) for name in names]
+    if len(set(map(len, parts))) != 1:
+        return []
+    varying_parts = [part for part in zip(*parts, strict=True) if len(set(part)) > 1]
+    if len(varying_parts) != 1 or not all(map(str.isdecimal, varying_parts[0])):
+        return []
+    numbers = list(map(int, varying_parts[0]))
+    return numbers if len(set(numbers)) == len(numbers) else []
