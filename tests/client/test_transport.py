@@ -167,20 +167,13 @@ def test_slow_request_stays_at_a_node_that_answers_probes():
     assert (observed_probes, len(ports)) == ([True, True], 1)
 
 
-@pytest.mark.parametrize(
-    ("client_type", "send_request"),
-    [
-        (Client, lambda client: client.create_task(train=ROWS, validation=ROWS)),
-        (OperatorClient, lambda client: client.review_audit("a", "uphold")),
-    ],
-)
-def test_upload_or_audit_review_is_sent_only_to_a_node_that_answered_a_probe(
-    network, client_type, send_request
-):
+def test_upload_is_sent_only_to_a_node_that_answered_a_probe(network):
     outcomes = (httpx.ReadTimeout("paused"), httpx.Response(200), build_refusal(400, "wrong_width"))
 
     with pytest.raises(InputError):
-        send_request(network.create_client(*outcomes, client_type=client_type, timeout_seconds=99))
+        network.create_client(*outcomes, timeout_seconds=99).create_task(
+            train=ROWS, validation=ROWS
+        )
 
     failed_probe, answered_probe, request = network.requests
     assert (failed_probe.url.path, answered_probe.url.path) == ("/health", "/health")
@@ -199,6 +192,28 @@ def test_operator_change_whose_response_was_lost_is_repeated_under_a_new_version
 
     changes = [request for request in network.requests if request.method == "PATCH"]
     assert [request.url.params["directory_version"] for request in changes] == ["7", "7", "8"]
+
+
+def test_audit_review_whose_response_was_lost_is_repeated_under_a_new_review_count(network):
+    report = dict.fromkeys(
+        ("audit_id", "seller_id", "commitment_id", "kind", "outcome", "reason"), ""
+    )
+    unreviewed, reviewed = (
+        httpx.Response(200, json=report | {"created_at": 0, "review_count": count})
+        for count in (0, 1)
+    )
+    outcomes = [
+        unreviewed,
+        RESPONSE_LOST,
+        build_refusal(409, "version_conflict"),
+        reviewed,
+        reviewed,
+    ]
+
+    network.create_client(*outcomes, client_type=OperatorClient).review_audit("a", "uphold")
+
+    reviews = [request for request in network.requests if request.method == "POST"]
+    assert [request.url.params["review_count"] for request in reviews] == ["0", "0", "1"]
 
 
 def test_lost_response_is_retried_with_the_same_generated_key(network):

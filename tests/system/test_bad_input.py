@@ -91,7 +91,7 @@ def test_bad_dataset_is_refused_by_the_sdk_and_by_the_exchange(
     messages = [
         assert_refused(expected_code, client.create_task, **sources),
         assert_refused(
-            expected_code, client.transport.call_route, api_routes.CREATE_TASK, unchecked_request
+            expected_code, client._transport.call_route, api_routes.CREATE_TASK, unchecked_request
         ),
     ]
 

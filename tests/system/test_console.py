@@ -1,6 +1,7 @@
 """The web console in headless Chromium, against a real cluster."""
 
 import os
+import re
 import shutil
 from concurrent import futures
 from pathlib import Path
@@ -81,6 +82,10 @@ def open_http_session(cluster, api_key):
 
 def get_csrf_field(session):
     return {"csrf_token": derive_csrf_token(session.cookies[SESSION_COOKIE_NAME])}
+
+
+def read_hidden_fields(session, path):
+    return dict(re.findall(r'type="hidden" name="(\w+)" value="(\w*)"', session.get(path).text))
 
 
 def test_buyer_creates_a_task_pays_for_a_quote_and_downloads_the_model(cluster, page, tmp_path):
@@ -191,9 +196,17 @@ def test_operator_sees_the_cluster_and_reviews_a_failed_audit(cluster, page):
     page.get_by_role("link", name="Ledger").click()
     expect(page.get_by_role("row", name=payment.payment_id).first).to_contain_text("audit failed")
     page.get_by_role("link", name="Audits").click()
+    session = open_http_session(cluster, cluster.state.operator_api_key)
+    delayed_form = read_hidden_fields(session, "/audits") | {"decision": "reinstate"}
     page.get_by_role("row", name="s0002").get_by_role("button", name="Uphold").click()
+    expect(page.get_by_role("button", name="Uphold")).to_have_count(0)
+    with cluster.create_operator_client() as operator:
+        (audit,) = operator.iterate_failed_audits()
+        assert session.post(f"/audits/{audit.audit_id}", data=delayed_form).status_code == 409
+        assert operator.get_failed_audit(audit.audit_id).review_decision == "uphold"
+        assert operator.review_audit(audit.audit_id, "uphold", "again").review_count == 2
     page.get_by_role("link", name="Actions").click()
-    expect(page.get_by_role("row", name="review audit")).to_contain_text("uphold")
+    expect(page.get_by_role("row", name="review audit").first).to_contain_text("uphold")
     expect(page.get_by_role("row", name="update party s0001")).to_have_count(2)
 
 
@@ -230,7 +243,8 @@ def test_pages_of_another_party_or_role_are_refused(cluster, purchase):
 def test_form_needs_the_sessions_token_and_the_consoles_origin(cluster):
     session = open_http_session(cluster, cluster.state.operator_api_key)
     other_session = open_http_session(cluster, cluster.state.operator_api_key)
-    form, other_origin = {"settlement_paused": "true"}, {"Origin": "https://localhost:1"}
+    form = read_hidden_fields(session, "/") | {"settlement_paused": "true", "csrf_token": ""}
+    other_origin = {"Origin": "https://localhost:1"}
 
     responses = [
         session.post("/settings", data=form),
@@ -245,10 +259,25 @@ def test_form_needs_the_sessions_token_and_the_consoles_origin(cluster):
     with cluster.create_operator_client() as operator:
         assert not operator.get_settings().settlement_paused
         for is_paused in (True, False):
-            session.post(
-                "/settings", data={"settlement_paused": is_paused} | get_csrf_field(session)
-            )
+            form = read_hidden_fields(session, "/") | {"settlement_paused": is_paused}
+            session.post("/settings", data=form)
             assert operator.get_settings().settlement_paused is is_paused
+
+
+@pytest.mark.parametrize(
+    ("page_path", "form_path", "field_name"),
+    [("/", "/settings", "settlement_paused"), ("/sellers", "/sellers/s0000", "paused")],
+)
+def test_delayed_form_does_not_undo_a_later_one(cluster, page_path, form_path, field_name):
+    session = open_http_session(cluster, cluster.state.operator_api_key)
+    form = read_hidden_fields(session, page_path)
+
+    later, delayed = (
+        session.post(form_path, data=form | {field_name: is_paused}) for is_paused in (False, True)
+    )
+
+    assert (later.status_code, delayed.status_code) == (303, 409)
+    assert "Resume" not in session.get(page_path).text
 
 
 def test_session_works_on_every_node_until_sign_out_or_revocation(cluster):

@@ -1,4 +1,7 @@
-"""The SDK: one client for each role, typed errors and offline verification."""
+"""The SDK: one client for each role, their types, typed errors and offline verification.
+
+These names and those of the package root are the public API. Other modules may change.
+"""
 
 from lattice_exchange.client.buyer import Client
 from lattice_exchange.client.errors import (
@@ -14,19 +17,62 @@ from lattice_exchange.client.operator import OperatorClient
 from lattice_exchange.client.quote import Quote, verify_quote, verify_receipt
 from lattice_exchange.client.seller import SellerClient
 from lattice_exchange.models.export import load_estimator
+from lattice_exchange.protocol.api import CatalogueEntry, Health, Identity, SchemaInfo
+from lattice_exchange.protocol.api_operator import (
+    Admission,
+    AuditReport,
+    ClusterStatus,
+    MarketSettings,
+    OperatorAction,
+    Party,
+    Quota,
+    SellerStatus,
+    SettingsUpdate,
+)
+from lattice_exchange.protocol.api_payments import (
+    Account,
+    Delivery,
+    Payment,
+    Receipt,
+    StatementEntry,
+)
+from lattice_exchange.protocol.api_quotes import Ranking, Task, ValuationJob
 from lattice_exchange.protocol.formatting import write_statement_csv
+from lattice_exchange.protocol.signatures import SignedDocument
 
 __all__ = [
     "AccessError",
+    "Account",
+    "Admission",
+    "AuditReport",
+    "CatalogueEntry",
     "Client",
+    "ClusterStatus",
+    "Delivery",
+    "Health",
+    "Identity",
     "InputError",
+    "MarketSettings",
+    "OperatorAction",
     "OperatorClient",
     "OutcomeUnknownError",
+    "Party",
+    "Payment",
     "PaymentError",
+    "Quota",
     "Quote",
+    "Ranking",
     "RateLimitError",
+    "Receipt",
+    "SchemaInfo",
     "SellerClient",
+    "SellerStatus",
+    "SettingsUpdate",
+    "SignedDocument",
+    "StatementEntry",
+    "Task",
     "UnavailableError",
+    "ValuationJob",
     "build_model_spec",
     "load_estimator",
     "verify_quote",

@@ -8,7 +8,7 @@ import httpx
 
 from lattice_exchange.client.transport import Transport
 from lattice_exchange.protocol import api_routes
-from lattice_exchange.protocol.api import Identity, SchemaInfo
+from lattice_exchange.protocol.api import Health, Identity, SchemaInfo
 from lattice_exchange.protocol.api_payments import Account, StatementEntry
 
 
@@ -39,7 +39,7 @@ class BaseClient:
         public_key: bytes | None = None,
         http_transport: httpx.BaseTransport | None = None,
     ) -> None:
-        self.transport = Transport(
+        self._transport = Transport(
             api_urls,
             api_key=api_key,
             ca_file=ca_file,
@@ -57,20 +57,24 @@ class BaseClient:
 
     def close(self) -> None:
         """Close the pooled connections."""
-        self.transport.close()
+        self._transport.close()
+
+    def check_readiness(self) -> Health:
+        """Return the ID and version of a node that can serve requests, or raise `unavailable`."""
+        return self._transport.call_route(api_routes.GET_READINESS)
 
     def get_identity(self) -> Identity:
         """Return the role and ID of the API key's owner."""
-        return self.transport.call_route(api_routes.GET_IDENTITY)
+        return self._transport.call_route(api_routes.GET_IDENTITY)
 
     def get_schema(self) -> SchemaInfo:
         """Return the encoder, feature width and class names that datasets must have."""
-        return self.transport.call_route(api_routes.GET_SCHEMA)
+        return self._transport.call_route(api_routes.GET_SCHEMA)
 
     def get_public_key(self) -> bytes:
         """Return the raw key that verifies quotes and receipts. Store it to verify offline."""
         if self._public_key is None:
-            self._public_key = self.transport.call_route(api_routes.GET_SIGNING_KEY).public_key
+            self._public_key = self._transport.call_route(api_routes.GET_SIGNING_KEY).public_key
         return self._public_key
 
 
@@ -79,8 +83,8 @@ class AccountHolderClient(BaseClient):
 
     def get_account(self) -> Account:
         """Return the current balance."""
-        return self.transport.call_route(api_routes.GET_ACCOUNT)
+        return self._transport.call_route(api_routes.GET_ACCOUNT)
 
     def iterate_statement(self) -> Iterator[StatementEntry]:
         """Yield the account's debits and credits, newest first."""
-        return self.transport.iterate_items(api_routes.LIST_STATEMENT)
+        return self._transport.iterate_items(api_routes.LIST_STATEMENT)

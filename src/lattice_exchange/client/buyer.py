@@ -48,7 +48,7 @@ class Client(AccountHolderClient):
 
     def list_sellers(self) -> list[CatalogueEntry]:
         """Return the listed sellers, with their audited sizes and classes."""
-        return list(self.transport.iterate_items(api_routes.LIST_SELLERS))
+        return list(self._transport.iterate_items(api_routes.LIST_SELLERS))
 
     def create_task(
         self,
@@ -76,22 +76,22 @@ class Client(AccountHolderClient):
         """
         with classify_errors():
             train_set, validation_set = read_task_datasets(
-                train, validation, label_column, group_column
+                train, validation, self.get_schema, label_column, group_column
             )
         if model is None:
             model = ModelSpec()
         elif not isinstance(model, ModelSpec):
             model = build_model_spec(model, train_row_count=len(train_set.labels))
         request = TaskRequest(train_set, validation_set, model, metric, weighting, name)
-        return self.transport.call_route(api_routes.CREATE_TASK, request)
+        return self._transport.call_route(api_routes.CREATE_TASK, request)
 
     def get_task(self, task_id: str) -> Task:
         """Return a stored task."""
-        return self.transport.call_route(api_routes.GET_TASK, task_id=task_id)
+        return self._transport.call_route(api_routes.GET_TASK, task_id=task_id)
 
     def iterate_tasks(self) -> Iterator[Task]:
         """Yield the buyer's tasks."""
-        return self.transport.iterate_items(api_routes.LIST_TASKS)
+        return self._transport.iterate_items(api_routes.LIST_TASKS)
 
     def request_quote(
         self,
@@ -116,22 +116,22 @@ class Client(AccountHolderClient):
         request = _build_quote_request(
             task, seller_ids, max_seller_count, budget_cents, require_all, excluded_seller_ids
         )
-        return self._verify_quote(self.transport.call_route(api_routes.CREATE_QUOTE, request))
+        return self._verify_quote(self._transport.call_route(api_routes.CREATE_QUOTE, request))
 
     def get_quote(self, quote_id: str) -> Quote:
         """Return a stored quote. Unsold quotes are purged some time after they expire."""
         return self._verify_quote(
-            self.transport.call_route(api_routes.GET_QUOTE, quote_id=quote_id)
+            self._transport.call_route(api_routes.GET_QUOTE, quote_id=quote_id)
         )
 
     def iterate_quotes(self) -> Iterator[Quote]:
         """Yield the buyer's stored quotes."""
-        return map(self._verify_quote, self.transport.iterate_items(api_routes.LIST_QUOTES))
+        return map(self._verify_quote, self._transport.iterate_items(api_routes.LIST_QUOTES))
 
     def rank_sellers(self, task: Task | str, seller_ids: Iterable[str] | None = None) -> Ranking:
         """Value each seller alone, best first. `seller_ids` defaults to all listed sellers."""
         request = RankingRequest(_get_id(task, "task_id"), _list_seller_ids(seller_ids))
-        return self.transport.call_route(api_routes.RANK_SELLERS, request)
+        return self._transport.call_route(api_routes.RANK_SELLERS, request)
 
     def submit_quote_job(
         self,
@@ -149,7 +149,7 @@ class Client(AccountHolderClient):
             task, seller_ids, max_seller_count, budget_cents, require_all, excluded_seller_ids
         )
         job_request = ValuationJobRequest(_ensure_key(idempotency_key), quote=request)
-        return self.transport.call_route(api_routes.SUBMIT_VALUATION, job_request)
+        return self._transport.call_route(api_routes.SUBMIT_VALUATION, job_request)
 
     def submit_ranking_job(
         self,
@@ -161,11 +161,11 @@ class Client(AccountHolderClient):
         """Start `rank_sellers` as a job that survives the loss of the client or of a node."""
         request = RankingRequest(_get_id(task, "task_id"), _list_seller_ids(seller_ids))
         job_request = ValuationJobRequest(_ensure_key(idempotency_key), ranking=request)
-        return self.transport.call_route(api_routes.SUBMIT_VALUATION, job_request)
+        return self._transport.call_route(api_routes.SUBMIT_VALUATION, job_request)
 
     def get_job(self, job: ValuationJob | str) -> ValuationJob:
         """Return the current state of a submitted job."""
-        return self.transport.call_route(api_routes.GET_VALUATION, job_id=_get_id(job, "job_id"))
+        return self._transport.call_route(api_routes.GET_VALUATION, job_id=_get_id(job, "job_id"))
 
     def wait_for_job(
         self, job: ValuationJob | str, *, timeout_seconds: float = DEFAULT_WAIT_SECONDS
@@ -224,11 +224,11 @@ class Client(AccountHolderClient):
             quote = quote.signed
         request = PaymentRequest(quote, _ensure_key(idempotency_key))
         query = {"wait_seconds": wait_seconds}
-        return self.transport.call_route(api_routes.CREATE_PAYMENT, request, query=query)
+        return self._transport.call_route(api_routes.CREATE_PAYMENT, request, query=query)
 
     def get_payment(self, payment: Payment | str, *, wait_seconds: int = 0) -> Payment:
         """Return the current state of a payment, after up to `wait_seconds` while it is held."""
-        return self.transport.call_route(
+        return self._transport.call_route(
             api_routes.GET_PAYMENT,
             query={"wait_seconds": wait_seconds},
             payment_id=_get_id(payment, "payment_id"),
@@ -236,11 +236,11 @@ class Client(AccountHolderClient):
 
     def iterate_payments(self) -> Iterator[Payment]:
         """Yield the buyer's payments, newest first."""
-        return self.transport.iterate_items(api_routes.LIST_PAYMENTS)
+        return self._transport.iterate_items(api_routes.LIST_PAYMENTS)
 
     def get_delivery(self, payment: Payment | str) -> Delivery:
         """Return the progress of a settled payment's model, and its realized gain when done."""
-        return self.transport.call_route(
+        return self._transport.call_route(
             api_routes.GET_DELIVERY, payment_id=_get_id(payment, "payment_id")
         )
 
@@ -254,7 +254,7 @@ class Client(AccountHolderClient):
     def download_model(self, payment: Payment | str, path: str | Path) -> Delivery:
         """Wait for delivery, then write the model to `path`. Read it with `load_estimator`."""
         delivery = self.wait_for_delivery(payment)
-        content = self.transport.call_route(api_routes.GET_MODEL, payment_id=delivery.payment_id)
+        content = self._transport.call_route(api_routes.GET_MODEL, payment_id=delivery.payment_id)
         write_private_file(Path(path), content)
         return delivery
 
@@ -262,7 +262,7 @@ class Client(AccountHolderClient):
         """Wait for delivery, and return the model as a fitted scikit-learn estimator."""
         payment_id = self.wait_for_delivery(payment).payment_id
         return load_estimator(
-            self.transport.call_route(api_routes.GET_MODEL, payment_id=payment_id)
+            self._transport.call_route(api_routes.GET_MODEL, payment_id=payment_id)
         )
 
     def _verify_quote(self, signed: SignedDocument) -> Quote:

@@ -1,6 +1,6 @@
 """The operator's SDK: the schema, parties, funds, settings and audits."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Literal
 
 import numpy as np
@@ -46,10 +46,12 @@ class OperatorClient(BaseClient):
     ) -> SchemaInfo:
         """Fit the public transform on `reference`, whose labels are the default classes."""
         with classify_errors():
-            dataset = read_reference_dataset(reference)
+            dataset, feature_names = read_reference_dataset(reference)
         class_names = class_names or infer_class_names(np.asarray(dataset.labels))
-        request = SchemaRequest(dataset, list(class_names), encoder, encoder_version, max_dimension)
-        return self.transport.call_route(api_routes.PUBLISH_SCHEMA, request)
+        request = SchemaRequest(
+            dataset, list(class_names), encoder, encoder_version, max_dimension, feature_names
+        )
+        return self._transport.call_route(api_routes.PUBLISH_SCHEMA, request)
 
     def admit_party(
         self,
@@ -64,7 +66,7 @@ class OperatorClient(BaseClient):
         A repeat also disconnects a seller until it joins again, unless `keep_seller_key` is set.
         """
         request = AdmissionRequest(party_id, role, display_name, keep_seller_key)
-        return self._apply_change(api_routes.ADMIT_PARTY, request)
+        return self._apply_change(api_routes.ADMIT_PARTY, request, self._get_directory_precondition)
 
     def update_party(
         self,
@@ -76,71 +78,90 @@ class OperatorClient(BaseClient):
     ) -> Party:
         """Suspend, reactivate or revoke a party, pause a seller, or set a buyer's quota."""
         update = PartyUpdate(status, paused, quota)
-        return self._apply_change(api_routes.UPDATE_PARTY, update, party_id=party_id)
+        return self._apply_change(
+            api_routes.UPDATE_PARTY, update, self._get_directory_precondition, party_id=party_id
+        )
 
     def list_parties(self) -> list[Party]:
         """Return every admitted buyer and seller."""
-        return list(self.transport.iterate_items(api_routes.LIST_PARTIES))
+        return list(self._transport.iterate_items(api_routes.LIST_PARTIES))
 
     def get_account(self, party_id: str) -> Account:
         """Return the balance of a buyer or seller."""
-        return self.transport.call_route(api_routes.GET_PARTY_ACCOUNT, party_id=party_id)
+        return self._transport.call_route(api_routes.GET_PARTY_ACCOUNT, party_id=party_id)
 
     def iterate_statement(self, party_id: str) -> Iterator[StatementEntry]:
         """Yield the changes to the balances of a buyer or seller, newest first."""
-        return self.transport.iterate_items(api_routes.LIST_PARTY_STATEMENT, party_id=party_id)
+        return self._transport.iterate_items(api_routes.LIST_PARTY_STATEMENT, party_id=party_id)
 
     def get_payment(self, payment_id: str) -> Payment:
         """Return any buyer's payment."""
-        return self.transport.call_route(api_routes.GET_PAYMENT, payment_id=payment_id)
+        return self._transport.call_route(api_routes.GET_PAYMENT, payment_id=payment_id)
 
     def record_deposit(self, party_id: str, amount_cents: int, *, idempotency_key: str) -> Account:
         """Credit money that entered the market. A repeat with the same key changes nothing."""
         request = TransferRequest(party_id, amount_cents, idempotency_key)
-        return self.transport.call_route(api_routes.RECORD_DEPOSIT, request)
+        return self._transport.call_route(api_routes.RECORD_DEPOSIT, request)
 
     def record_withdrawal(
         self, party_id: str, amount_cents: int, *, idempotency_key: str
     ) -> Account:
         """Debit money that left the market. A repeat with the same key changes nothing."""
         request = TransferRequest(party_id, amount_cents, idempotency_key)
-        return self.transport.call_route(api_routes.RECORD_WITHDRAWAL, request)
+        return self._transport.call_route(api_routes.RECORD_WITHDRAWAL, request)
 
     def get_settings(self) -> MarketSettings:
         """Return the tariff, the default quota and the settlement switch."""
-        return self.transport.call_route(api_routes.GET_SETTINGS)
+        return self._transport.call_route(api_routes.GET_SETTINGS)
 
     def update_settings(self, update: SettingsUpdate) -> MarketSettings:
         """Change the settings that `update` sets."""
-        return self._apply_change(api_routes.UPDATE_SETTINGS, update)
+        return self._apply_change(
+            api_routes.UPDATE_SETTINGS, update, self._get_directory_precondition
+        )
 
     def iterate_failed_audits(self) -> Iterator[AuditReport]:
         """Yield the failed audits, reviewed or not."""
-        return self.transport.iterate_items(api_routes.LIST_FAILED_AUDITS)
+        return self._transport.iterate_items(api_routes.LIST_FAILED_AUDITS)
+
+    def get_failed_audit(self, audit_id: str) -> AuditReport:
+        """Return one failed audit, with its latest review."""
+        return self._transport.call_route(api_routes.GET_FAILED_AUDIT, audit_id=audit_id)
 
     def review_audit(
         self, audit_id: str, decision: Literal["uphold", "reinstate"], note: str = ""
     ) -> AuditReport:
         """Record a decision on a failed audit."""
-        review = AuditReview(decision, note)
-        return self.transport.call_route(api_routes.REVIEW_AUDIT, review, audit_id=audit_id)
+        return self._apply_change(
+            api_routes.REVIEW_AUDIT,
+            AuditReview(decision, note),
+            lambda: {"review_count": self.get_failed_audit(audit_id).review_count},
+            audit_id=audit_id,
+        )
 
     def iterate_actions(self) -> Iterator[OperatorAction]:
         """Yield the log of operator actions."""
-        return self.transport.iterate_items(api_routes.LIST_ACTIONS)
+        return self._transport.iterate_items(api_routes.LIST_ACTIONS)
 
     def get_cluster_status(self) -> ClusterStatus:
         """Return the state of every node, replica and seller."""
-        return self.transport.call_route(api_routes.GET_CLUSTER_STATUS)
+        return self._transport.call_route(api_routes.GET_CLUSTER_STATUS)
 
-    def _apply_change(self, route: Route[ResponseT], body: RequestBody, **path: str) -> ResponseT:
+    def _get_directory_precondition(self) -> dict[str, int]:
+        directory = self._transport.call_route(api_routes.GET_DIRECTORY_VERSION)
+        return {"directory_version": directory.version}
+
+    def _apply_change(
+        self,
+        route: Route[ResponseT],
+        body: RequestBody,
+        get_precondition: Callable[[], dict[str, int]],
+        **path: str,
+    ) -> ResponseT:
         """Send `body` with a precondition, so that an attempt that timed out cannot apply later."""
         while True:
-            version = self.transport.call_route(api_routes.GET_DIRECTORY_VERSION).version
             try:
-                return self.transport.call_route(
-                    route, body, query={"directory_version": version}, **path
-                )
+                return self._transport.call_route(route, body, query=get_precondition(), **path)
             except LatticeError as error:
                 if error.code is not ErrorCode.VERSION_CONFLICT:
                     raise

@@ -12,8 +12,8 @@ class SellerClient(AccountHolderClient):
 
     def get_status(self) -> SellerStatus:
         """Return the seller's listing, connection and remaining privacy budget."""
-        return self.transport.call_route(api_routes.GET_SELLER_STATUS)
+        return self._transport.call_route(api_routes.GET_SELLER_STATUS)
 
     def iterate_audits(self) -> Iterator[AuditReport]:
         """Yield the results of the seller's audits."""
-        return self.transport.iterate_items(api_routes.LIST_SELLER_AUDITS)
+        return self._transport.iterate_items(api_routes.LIST_SELLER_AUDITS)

@@ -41,13 +41,6 @@ INITIAL_BACKOFF_SECONDS = 0.1
 MAX_BACKOFF_SECONDS = 2.0
 PAGE_SIZE = 500
 
-# These are never abandoned early. Another node would repeat the minutes that an upload can take,
-# and a node that resumes could apply an operator's abandoned review over a later one.
-_UNMONITORED_ROUTES = (
-    api_routes.CREATE_TASK,
-    api_routes.PUBLISH_SCHEMA,
-    api_routes.REVIEW_AUDIT,
-)
 _FUND_MOVING_ROUTES = (
     api_routes.CREATE_PAYMENT,
     api_routes.RECORD_DEPOSIT,
@@ -190,7 +183,7 @@ class Transport:
         try:
             if not has_untried_node:
                 response = self._connections.send_request(http_request)
-            elif request.route in _UNMONITORED_ROUTES:
+            elif request.route.is_upload:  # It can delay its own probes, and is slow to repeat.
                 self._connections.probe_node(api_url)
                 response = self._connections.send_request(http_request)
             else:

@@ -39,6 +39,11 @@ class Route(Generic[ResponseT]):
     request_type: type[api.RequestBody] | None = None
     is_upload: bool = False
 
+    @property
+    def may_apply_on_failure(self) -> bool:
+        """Whether a call that ends with `unavailable` may have paid or changed the market."""
+        return self is CREATE_PAYMENT or (self.method != "GET" and self.roles == OPERATOR)
+
     def format_path(self, **parameters: str) -> str:
         """Return `path` with the percent-encoded `parameters` substituted."""
         for name, text in parameters.items():
@@ -127,6 +132,10 @@ UPDATE_SETTINGS = Route(
 LIST_FAILED_AUDITS = Route(
     "GET", "/v1/operator/failed-audits", OPERATOR, Page[api_operator.AuditReport]
 )
+GET_FAILED_AUDIT = Route(
+    "GET", "/v1/operator/failed-audits/{audit_id}", OPERATOR, api_operator.AuditReport
+)
+# REVIEW_AUDIT takes the report's `review_count` as a query parameter, and is refused if it differs.
 REVIEW_AUDIT = Route(
     "POST",
     "/v1/operator/failed-audits/{audit_id}/review",

@@ -172,7 +172,7 @@ def test_request_and_response_match_the_description(api, description, valid_bodi
 
     response = api.send_request(route, route.roles[0] if route.roles else None, body, node_index=1)
 
-    assert response.status_code == (404 if name == "REVIEW_AUDIT" else 200), response.text
+    assert response.status_code == (404 if "{audit_id}" in route.path else 200), response.text
     content = operation["responses"][str(response.status_code)]["content"]
     assert response.headers["content-type"].split(";")[0] in content
     assert ("security" in operation) == bool(route.roles)

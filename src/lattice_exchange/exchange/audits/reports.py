@@ -10,7 +10,7 @@ from lattice_exchange.exchange.paging import scan_page
 from lattice_exchange.protocol.api import Page
 from lattice_exchange.protocol.api_operator import AuditReport, AuditReview
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.store.base import Put, Store
+from lattice_exchange.store.base import Document, Put, Store
 
 _PASSED_RETENTION_SECONDS = 90 * 86_400
 _FAILURE_PREFIX = "audit/failure/"
@@ -48,7 +48,7 @@ def build_report_puts(report: AuditReport, *, counts_against_seller: bool = True
 
 
 async def count_failures(store: Store, seller_id: str) -> int:
-    """Return the number of audits that `seller_id` has failed since it was last reinstated."""
+    """Return the number of audits that `seller_id` has failed after the latest reinstated one."""
     return len(await store.scan_documents(_build_counted_prefix(seller_id)))
 
 
@@ -64,20 +64,47 @@ async def list_failed_reports(store: Store, cursor: str | None, limit: int) -> P
     return await _list_reports(store, _FAILURE_PREFIX, cursor, limit)
 
 
-async def review_failure(store: Store, audit_id: str, review: AuditReview) -> AuditReport:
-    """Record `review`. Reinstating resets the seller's failure count, so that it can enroll."""
-    stored = await store.get_object(_FAILURE_PREFIX + audit_id, _StoredReport)
-    if stored is None:
-        raise LatticeError(ErrorCode.NOT_FOUND, f"no failed audit has {audit_id=}")
+async def get_failed_report(store: Store, audit_id: str) -> AuditReport:
+    """Return a failed audit, or raise `not_found`."""
+    return (await _get_failure_document(store, audit_id)).decode(_StoredReport).report
+
+
+async def review_failure(
+    store: Store, audit_id: str, review: AuditReview, review_count: int | None = None
+) -> AuditReport:
+    """Record `review`, unless the audit has had other than `review_count` reviews.
+
+    Reinstating stops counting this failure and the seller's earlier ones, so that it can enroll.
+    A delayed request can therefore undo neither a later review nor a later failure.
+    """
+    document = await _get_failure_document(store, audit_id)
+    previous = document.decode(_StoredReport).report
     report = msgspec.structs.replace(
-        stored.report, review_decision=review.decision, review_note=review.note
+        previous,
+        review_decision=review.decision,
+        review_note=review.note,
+        review_count=previous.review_count + 1,
     )
     deletes = []
     if review.decision == "reinstate":
-        failures = await store.scan_documents(_build_counted_prefix(report.seller_id))
-        deletes = [document.key for document in failures]
-    await store.write_documents(build_report_puts(report, counts_against_seller=False), deletes)
+        prefix = _build_counted_prefix(report.seller_id)
+        failures = await store.scan_documents(prefix)
+        deletes = [failure.key for failure in failures if failure.key <= prefix + audit_id]
+    if review_count not in (None, previous.review_count) or not await store.write_documents(
+        build_report_puts(report, counts_against_seller=False),
+        deletes,
+        expected_revisions={document.key: document.revision},
+    ):
+        raise LatticeError(
+            ErrorCode.VERSION_CONFLICT, f"{audit_id=} has been reviewed since {review_count=}"
+        )
     return report
+
+
+async def _get_failure_document(store: Store, audit_id: str) -> Document:
+    if (document := await store.get_document(_FAILURE_PREFIX + audit_id)) is None:
+        raise LatticeError(ErrorCode.NOT_FOUND, f"no failed audit has {audit_id=}")
+    return document
 
 
 async def _list_reports(

@@ -71,9 +71,10 @@ async def create_task(page: PageContext) -> Redirect:
     page.require_access(api_routes.CREATE_TASK)
     model = page.convert_form(ModelSpec)
     files = await _read_upload(page, "train"), await _read_upload(page, "validation")
+    schema = await page.call_api(api_routes.GET_SCHEMA)
     async with admit_buyer_request(page.call) as buyer_id:
         train, validation = await page.call.node.workers.run_for_buyer(
-            buyer_id, None, parse_uploads, *files
+            buyer_id, None, parse_uploads, *files, schema
         )
     request = page.convert_form(TaskRequest, model=model, train=train, validation=validation)
     task = await page.call_api(api_routes.CREATE_TASK, data=request)

@@ -63,7 +63,13 @@ class PageContext:
     async def call_api(self, route: Route[ResponseT], **arguments: object) -> ResponseT:
         """Run the API's handler of `route` as the signed-in party."""
         self.require_access(route)
-        return cast(ResponseT, await _HANDLERS[route](self.call, **arguments))
+        try:
+            return cast(ResponseT, await _HANDLERS[route](self.call, **arguments))
+        except LatticeError as error:
+            if error.code is ErrorCode.UNAVAILABLE and route.may_apply_on_failure:
+                message = f"{error.message}; the form may have taken effect, so reload its page"
+                raise LatticeError(ErrorCode.OUTCOME_UNKNOWN, message) from None
+            raise
 
     def convert_form(self, struct_type: type[StructT], **overrides: object) -> StructT:
         """Build `struct_type` from the non-empty form fields of the same names, and `overrides`."""

@@ -2,6 +2,7 @@
 
 import asyncio
 
+import msgspec
 from litestar import Response, get, post
 from litestar.response import Redirect
 
@@ -14,37 +15,67 @@ from lattice_exchange.protocol.api_operator import AuditReview, PartyUpdate, Set
 _SELLER_PAGE_SIZE = 100
 
 
+class _DirectoryForm(msgspec.Struct):
+    """The version that a page showed, so that its form cannot undo a later change."""
+
+    directory_version: int
+
+
+class _ReviewForm(msgspec.Struct):
+    """The reviews that a page showed, so that its form cannot undo a later one."""
+
+    review_count: int
+
+
 async def render_overview(page: PageContext) -> Response[str]:
     """Show the nodes, the replicas and the market's totals."""
+    version = (await page.call_api(api_routes.GET_DIRECTORY_VERSION)).version
     status, settings, head = await asyncio.gather(
         page.call_api(api_routes.GET_CLUSTER_STATUS),
         page.call_api(api_routes.GET_SETTINGS),
         page.call.node.ledger.get_head(),
     )
-    return page.render_page("operator_overview.html", status=status, settings=settings, head=head)
+    return page.render_page(
+        "operator_overview.html",
+        status=status,
+        settings=settings,
+        head=head,
+        directory_version=version,
+    )
 
 
 @post("/settings")
 async def update_settings(page: PageContext) -> Redirect:
     """Pause or resume settlement."""
-    await page.call_api(api_routes.UPDATE_SETTINGS, data=page.convert_form(SettingsUpdate))
+    await page.call_api(
+        api_routes.UPDATE_SETTINGS,
+        data=page.convert_form(SettingsUpdate),
+        directory_version=page.convert_form(_DirectoryForm).directory_version,
+    )
     return build_redirect()
 
 
 @get("/sellers")
 async def show_sellers(page: PageContext, cursor: Cursor = None) -> Response[str]:
     """Show each seller's state, connection and spent privacy budget."""
+    version = (await page.call_api(api_routes.GET_DIRECTORY_VERSION)).version
     status = await page.call_api(api_routes.GET_CLUSTER_STATUS)
     parties = {party.party_id: party for party in page.call.node.directory.list_parties()}
     sellers = slice_page(status.sellers, lambda seller: seller.seller_id, cursor, _SELLER_PAGE_SIZE)
-    return page.render_page("operator_sellers.html", sellers=sellers, parties=parties)
+    return page.render_page(
+        "operator_sellers.html", sellers=sellers, parties=parties, directory_version=version
+    )
 
 
 @post("/sellers/{seller_id:str}")
 async def update_seller(page: PageContext, seller_id: str) -> Redirect:
     """Pause or resume one seller."""
-    update = page.convert_form(PartyUpdate)
-    await page.call_api(api_routes.UPDATE_PARTY, party_id=seller_id, data=update)
+    await page.call_api(
+        api_routes.UPDATE_PARTY,
+        party_id=seller_id,
+        data=page.convert_form(PartyUpdate),
+        directory_version=page.convert_form(_DirectoryForm).directory_version,
+    )
     return build_redirect("/sellers")
 
 
@@ -58,8 +89,12 @@ async def show_failed_audits(page: PageContext, cursor: Cursor = None) -> Respon
 @post("/audits/{audit_id:str}")
 async def review_audit(page: PageContext, audit_id: str) -> Redirect:
     """Record a decision on a failed audit."""
-    review = page.convert_form(AuditReview)
-    await page.call_api(api_routes.REVIEW_AUDIT, audit_id=audit_id, data=review)
+    await page.call_api(
+        api_routes.REVIEW_AUDIT,
+        audit_id=audit_id,
+        data=page.convert_form(AuditReview),
+        review_count=page.convert_form(_ReviewForm).review_count,
+    )
     return build_redirect("/audits")
 
 

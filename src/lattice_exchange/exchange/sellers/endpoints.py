@@ -1,10 +1,18 @@
 """HTTP handlers for a seller's status, and for audit reports and their review."""
 
+from typing import Annotated
+
+from litestar.params import Parameter
+
 from lattice_exchange.exchange.audits import reports
 from lattice_exchange.exchange.endpoints import ApiCall, Cursor, PageSize, implement_route
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import Page
 from lattice_exchange.protocol.api_operator import AuditReport, AuditReview, SellerStatus
+
+ReviewCount = Annotated[
+    int | None, Parameter(ge=0, description="Refuse unless the report has this `review_count`.")
+]
 
 
 @implement_route(api_routes.GET_SELLER_STATUS)
@@ -30,14 +38,28 @@ async def list_failed_audits(
     return await reports.list_failed_reports(call.node.store, cursor, limit)
 
 
+@implement_route(api_routes.GET_FAILED_AUDIT)
+async def get_failed_audit(call: ApiCall, audit_id: str) -> AuditReport:
+    """Return one failed audit, with its latest review."""
+    return await reports.get_failed_report(call.node.store, audit_id)
+
+
 @implement_route(api_routes.REVIEW_AUDIT)
-async def review_audit(call: ApiCall, audit_id: str, data: AuditReview) -> AuditReport:
+async def review_audit(
+    call: ApiCall, audit_id: str, data: AuditReview, review_count: ReviewCount = None
+) -> AuditReport:
     """Uphold a failed audit, or reinstate its seller so that it can enroll a new commitment."""
-    report = await reports.review_failure(call.node.store, audit_id, data)
+    report = await reports.review_failure(call.node.store, audit_id, data, review_count)
     await call.node.directory.log_action(
         "review_audit", report.seller_id, audit_id=audit_id, decision=data.decision
     )
     return report
 
 
-SELLER_ENDPOINTS = [get_seller_status, list_seller_audits, list_failed_audits, review_audit]
+SELLER_ENDPOINTS = [
+    get_seller_status,
+    list_seller_audits,
+    list_failed_audits,
+    get_failed_audit,
+    review_audit,
+]

@@ -7,7 +7,6 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from lattice_exchange.client import OperatorClient, UnavailableError
-from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api_operator import SellerStatus
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.simulation.cluster import processes
@@ -128,7 +127,7 @@ def _is_seller_ready(status: SellerStatus, options: ClusterOptions) -> bool:
 
 def _is_node_ready(client: OperatorClient) -> bool:
     try:
-        client.transport.call_route(api_routes.GET_READINESS)
+        client.check_readiness()
     except UnavailableError:
         return False
     return True
