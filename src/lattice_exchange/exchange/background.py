@@ -25,6 +25,9 @@ async def run_periodically(
             _logger.warning("periodic_call_refused", call=function.__qualname__, error=str(error))
         except Exception:
             _logger.exception("periodic_call_failed", call=function.__qualname__)
+        # An exception in a `finally` block replaces a cancellation, and so does `asyncio.wait_for`.
+        if (task := asyncio.current_task()) is not None and task.cancelling():
+            raise asyncio.CancelledError
         await asyncio.sleep(interval_seconds)
 
 

@@ -34,7 +34,7 @@ from lattice_exchange.protocol.tls import create_client_context
 from lattice_exchange.simulation.cluster.ports import LOOPBACK_HOST, reserve_port
 from lattice_exchange.store.config import SqliteConfig, open_store
 from tests.audit.harness import arrange_honestly, generate_records
-from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS
+from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, await_with_timeout
 
 BUYER_ID = "buyer"
 DEPOSIT_CENTS = 1_000_000
@@ -58,14 +58,11 @@ def run_with_market(node_count=1, **settings):
     def decorate_test(test):
         @functools.wraps(test)
         def run_test(tmp_path, **arguments):
-            async def run_test():
-                async with (
-                    asyncio.timeout(DEFAULT_TIMEOUT_SECONDS),
-                    open_market(tmp_path, node_count, settings) as market,
-                ):
+            async def run_in_market():
+                async with open_market(tmp_path, node_count, settings) as market:
                     await test(market, **arguments)
 
-            asyncio.run(run_test())
+            asyncio.run(await_with_timeout(run_in_market()))
 
         market, *others = inspect.signature(test).parameters.values()
         run_test.__signature__ = inspect.Signature([market.replace(name="tmp_path"), *others])
