@@ -7,11 +7,12 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.enrollment.measurement import NOISE, RANDOMNESS
-from lattice_exchange.audit.duplicate_test import compute_excesses, draw_projections
+from lattice_exchange.audit.duplicate_test import draw_projections
 from lattice_exchange.audit.header import ManifestHeader
-from lattice_exchange.audit.parameters import DEFAULT_DUPLICATE_ALLOWANCE, get_excess_bound
+from lattice_exchange.audit.parameters import DEFAULT_DUPLICATE_ALLOWANCE
 from lattice_exchange.audit.table import Table, arrange_table
 from lattice_exchange.audit.transcript import Transcript
+from lattice_exchange.audit.verdict import compute_pass_probability
 from lattice_exchange.audit.witness import Witness
 from lattice_exchange.datasets.labels import encode_labels
 from lattice_exchange.datasets.reader import read_table, stream_table
@@ -36,8 +37,8 @@ def load_table(path: Path, schema: Schema) -> Table:
     )
 
 
-def measure_statistic(table: Table) -> float:
-    """Return the statistic for fresh projections, as a share of its limit."""
+def measure_refusal_probability(table: Table) -> float:
+    """Return the probability that the seller refuses to prove, for fresh projections."""
     dimension, class_count = table.rows.shape[1], len(table.class_ids)
     header = ManifestHeader(
         seller_id="s0000",
@@ -51,9 +52,8 @@ def measure_statistic(table: Table) -> float:
         nonce_hash=bytes(32),
     )
     projections = draw_projections(Transcript("benchmark", os.urandom(32)), class_count, dimension)
-    grams = Witness(header, table.rows, np.zeros(0, int), projections).residue_grams
-    excesses, _ = compute_excesses(header, np.diagonal(grams, axis1=1, axis2=2))
-    return (excesses**2).sum() / get_excess_bound(class_count)
+    statistic = Witness(header, table.rows, np.zeros(0, int), projections).duplicate_statistic
+    return 1 - compute_pass_probability(header, statistic, records_per_unit=1)
 
 
 def main() -> None:
@@ -61,21 +61,19 @@ def main() -> None:
     parser.add_argument("markets", type=Path, nargs="+")
     parser.add_argument("--trial-count", type=int, default=10)
     arguments = parser.parse_args()
-    print(
-        "| Market | Sellers | Largest | Trials | Failed | Median | Worst |\n" + "| --- " * 7 + "|"
-    )
+    print("| Market | Sellers | Largest | Trials | Mean refusal probability | Worst |")
+    print("| --- " * 6 + "|")
     for market in map(MarketDirectory, arguments.markets):
         reference = read_table(market.reference_path)
         schema = build_schema(reference.features, reference.labels)
-        statistics, row_counts = [], []
+        probabilities, row_counts = [], []
         for seller_id in market.list_seller_ids():
             table = load_table(market.get_seller_path(seller_id), schema)
             row_counts.append(len(table.rows))
-            statistics += [measure_statistic(table) for _ in range(arguments.trial_count)]
+            probabilities += map(measure_refusal_probability, [table] * arguments.trial_count)
         print(
-            f"| {market.root.name} | {len(row_counts)} | {max(row_counts):,} | {len(statistics)} "
-            f"| {sum(value > 1 for value in statistics)} | {np.median(statistics):.2f} "
-            f"| {max(statistics):.2f} |",
+            f"| {market.root.name} | {len(row_counts)} | {max(row_counts):,} "
+            f"| {len(probabilities)} | {np.mean(probabilities):.1e} | {max(probabilities):.1e} |",
             flush=True,
         )
 

@@ -14,7 +14,7 @@ import numpy as np
 from benchmarks.seller.ingestion import CLASS_COUNT, create_node, sample_records
 from lattice_exchange.models.network import Architecture, initialize_parameters
 from lattice_exchange.protocol import seller_messages as messages
-from lattice_exchange.seller.documents import TrainingSession
+from lattice_exchange.seller.documents import Commitment, TrainingSession
 from lattice_exchange.seller.engine import Engine
 from lattice_exchange.seller.jobs import CommitJob
 
@@ -30,7 +30,10 @@ def write_records(path: Path, row_count: int, width: int) -> None:
 
 def enroll_file(engine: Engine) -> None:
     engine.ingest_records(engine.state.directory.parent / "records.npz")
-    engine.commit_records(CommitJob("s0", 1, (1,), affordable_rho=0.48, duplicate_allowance=1.25))
+    job = CommitJob("s0", 1, (1,), affordable_rho=0.48, duplicate_allowance=1.25)
+    result = engine.commit_records(job)
+    commitment = Commitment(1, "", result.class_ids, result.unit_counts, result.moment_rho)
+    engine.state.put_document(commitment, 1)
     if engine.prove_enrollment(1, os.urandom(32)) is None:
         raise RuntimeError("the enrollment proof failed its self-check")
 

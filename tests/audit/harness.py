@@ -111,13 +111,13 @@ class Prover:
         return self.verify_answer(self.prove_without_self_check(**edits))
 
 
-def create_prover(table, *, sample_noise=None, **header_fields) -> Prover:
+def create_prover(table, *, sample_noise=None, random_seed=7, **header_fields) -> Prover:
     manifest, opening = commit_table(
         table,
         seller_id="s0001",
         sequence_number=1,
         schema_hash="schema",
-        random_bytes=create_random_bytes(7),
+        random_bytes=create_random_bytes(random_seed),
         sample_noise=sample_noise or create_noise_sampler(8),
         **header_fields,
     )

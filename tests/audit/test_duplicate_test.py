@@ -6,7 +6,6 @@ import pytest
 from lattice_exchange.audit.duplicate_test import draw_projections
 from lattice_exchange.audit.header import ManifestHeader
 from lattice_exchange.audit.padding import compute_squared_norm
-from lattice_exchange.audit.parameters import get_excess_bound
 from lattice_exchange.audit.transcript import Transcript
 from lattice_exchange.audit.witness import Witness
 from lattice_exchange.datasets.transform import quantize_rows
@@ -37,7 +36,7 @@ def compute_rejection_rate(table):
     for trial in range(TRIAL_COUNT):
         projections = draw_projections(Transcript(f"trial {trial}"), CLASS_COUNT, DIMENSION)
         excesses = Witness(header, table.rows, np.zeros(0, int), projections).excess_vectors
-        rejection_count += compute_squared_norm(excesses.ravel()) > get_excess_bound(CLASS_COUNT)
+        rejection_count += compute_squared_norm(excesses.ravel()) > header.compute_excess_bound()
     return rejection_count / TRIAL_COUNT
 
 
@@ -45,25 +44,25 @@ def compute_rejection_rate(table):
     ("copy_count", "jitter", "minimum_rate", "maximum_rate"),
     [
         (1, 0, 0, 0),
-        (2, 0, 0, 0.25),
-        (3, 0, 0.6, 1),
-        (5, 0, 1, 1),
+        (3, 0, 0, 0),
+        (5, 0, 0.25, 0.85),
+        (8, 0, 1, 1),
         (100, 0.1, 1, 1),
         (100, 0.25, 0, 0),
     ],
 )
 def test_rejection_rate_by_copy_count_and_jitter(copy_count, jitter, minimum_rate, maximum_rate):
     records = harness.copy_records(
-        *generate_records(8_000 // copy_count), copy_count, jitter=jitter
+        *generate_records(20_000 // copy_count), copy_count, jitter=jitter
     )
     rate = compute_rejection_rate(harness.arrange_without_deduplication(*records))
     assert minimum_rate <= rate <= maximum_rate
 
 
-def test_one_class_of_100_copies_is_rejected():
-    rows, labels = generate_records(8_000)
-    rows[labels == 0] = np.repeat(rows[labels == 0][:10], 100, axis=0)
-    assert compute_rejection_rate(harness.arrange_without_deduplication(rows, labels)) == 1
+def test_one_class_of_100_copies_is_usually_rejected():
+    rows, labels = generate_records(20_000)
+    rows[labels == 0] = np.repeat(rows[labels == 0][:25], 100, axis=0)
+    assert compute_rejection_rate(harness.arrange_without_deduplication(rows, labels)) >= 0.9
 
 
 def test_identical_blank_images_pass_only_after_deduplication():

@@ -86,7 +86,7 @@ def test_answer_is_bound_to_its_seed():
 def test_self_check_withholds_a_failing_duplicate_proof():
     records = harness.copy_records(*harness.generate_records(20), 100)
     prover = harness.create_prover(harness.arrange_without_deduplication(*records))
-    with pytest.raises(SelfCheckError, match="duplicate proof"):
+    with pytest.raises(SelfCheckError, match="too many near copies"):
         prover.prove_honestly()
 
 

@@ -15,8 +15,6 @@ from lattice_exchange.audit.opening import derive_blindings
 from lattice_exchange.audit.opening_batch import OpeningBatch
 from lattice_exchange.audit.parameters import (
     RESIDUE_VARIANCE,
-    compute_excess_step,
-    get_excess_bound,
 )
 from lattice_exchange.audit.pedersen import commit_integer_vectors
 from lattice_exchange.audit.range_proof import verify_range
@@ -186,9 +184,14 @@ def test_one_row_just_above_the_norm_bound_is_rejected(row_index):
         create_prover(table).enroll_without_self_check()
 
 
+def build_constant_excesses(prover, excess):
+    bound = prover.manifest.header.compute_excess_bound()
+    return build_excess_vectors(np.full((2, 32), excess), bound, harness.VECTOR_LENGTH)
+
+
 def test_understated_excess_is_rejected():
     def substitute_honest_excesses(witness):
-        witness.excess_vectors = build_excess_vectors(np.zeros((2, 32), int), harness.VECTOR_LENGTH)
+        witness.excess_vectors = build_constant_excesses(prover, 0)
 
     prover = create_unfiltered_prover(*copy_records(*generate_records(20), 100))
     with pytest.raises(LatticeError, match="duplicate proof"):
@@ -207,21 +210,23 @@ def build_wrapped_noise_attack():
 def build_wrapped_excess_attack():
     def wrap_excesses(witness):
         witness.excess_vectors = witness.excess_vectors.astype(object)
-        wrap_squared_norm(witness.excess_vectors[0], get_excess_bound(2))
+        wrap_squared_norm(witness.excess_vectors[0], prover.manifest.header.compute_excess_bound())
 
-    return create_unfiltered_prover(*copy_records(*generate_records(20), 100)), wrap_excesses
+    prover = create_unfiltered_prover(*copy_records(*generate_records(20), 100))
+    return prover, wrap_excesses
 
 
 def build_wrapped_slack_attack():
     def wrap_slacks(witness):
         # Claims an excess of 1 everywhere, which needs negative slacks.
-        limit = 1_000 * RESIDUE_VARIANCE + compute_excess_step(1_000, 1.25)
-        witness.excess_vectors = build_excess_vectors(np.ones((2, 32), int), harness.VECTOR_LENGTH)
+        limit = 1_000 * RESIDUE_VARIANCE + prover.manifest.header.compute_excess_steps()[0]
+        witness.excess_vectors = build_constant_excesses(prover, 1)
         witness.slack_vectors = np.zeros((64, harness.VECTOR_LENGTH), object)
         for vector, square_sum in zip(witness.slack_vectors, get_square_sums(witness), strict=True):
             wrap_squared_norm(vector, limit - square_sum)
 
-    return create_unfiltered_prover(*copy_records(*generate_records(20), 100)), wrap_slacks
+    prover = create_unfiltered_prover(*copy_records(*generate_records(20), 100))
+    return prover, wrap_slacks
 
 
 @pytest.mark.parametrize(

@@ -32,7 +32,7 @@ def test_honest_sum_noise_is_almost_never_redrawn(class_count, dimension):
 
 
 @pytest.mark.parametrize("class_count", range(1, parameters.MAX_CLASS_COUNT + 1, 9))
-def test_excess_bound_matches_its_definition(class_count):
+def test_honest_bound_matches_its_definition(class_count):
     excess_count = parameters.PROJECTION_COUNT * class_count
     positive_counts = np.arange(1, excess_count + 1)
     weights = stats.binom.pmf(positive_counts, excess_count, 0.5)
@@ -42,4 +42,4 @@ def test_excess_bound_matches_its_definition(class_count):
     )
 
     expected = math.floor((64 * threshold**0.5 + excess_count**0.5) ** 2)
-    assert parameters.get_excess_bound(class_count) == expected
+    assert parameters.get_honest_bound(class_count) == expected

@@ -291,7 +291,6 @@ class NodeProcess:
             (self.directory / "data.checkpoint.json").unlink()
         shutil.rmtree(self.data_directory)
         shutil.copytree(self.directory / "backup", self.data_directory)
-        self.start()
 
     def open_clinic(self):
         return closing(Clinic(self.config))

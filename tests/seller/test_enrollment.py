@@ -18,7 +18,7 @@ from lattice_exchange.privacy.accounting import get_rho
 from lattice_exchange.protocol import certificates
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.seller_messages import RefusalCode
-from tests.seller.harness import WIDTH
+from tests.seller.harness import WIDTH, sample_records
 from tests.support.waiting import wait_until
 
 
@@ -45,7 +45,24 @@ def test_manifest_is_answered_for_one_seed_and_charged_once_across_a_crash(node,
     assert gateway.send_request(other_seed) == RefusalCode.CONFLICT
     assert gateway.send_request(challenge) == answer
     (spending,) = gateway.checkpoint.spending
-    assert get_rho(spending.divergences, 4) == pytest.approx(0.25 + 1e-4)
+    assert get_rho(spending.divergences, 4) == pytest.approx(0.25 + 1e-4 + 0.01008, rel=1e-4)
+
+
+def test_duplicate_verdict_is_withheld_until_the_exchange_holds_its_charge(node, gateway):
+    features, labels = sample_records(20, seed=1)
+    jitter = np.random.default_rng(0).normal(scale=0.02, size=(3_000, WIDTH))
+    np.savez(node.data_file, features=features.repeat(150, 0) + jitter, labels=labels.repeat(150))
+    node.start()
+    manifest_hash = messages.hash_manifest(gateway.wait_for_manifest(1))
+    challenge = messages.EnrollmentChallenge(manifest_hash, bytes(32))
+
+    gateway.stores_checkpoints = False
+    assert gateway.send_request(challenge) == RefusalCode.UNAVAILABLE
+    gateway.stores_checkpoints = True
+    assert gateway.send_request(challenge) == RefusalCode.SELF_CHECK_FAILED
+
+    (spending,) = gateway.checkpoint.spending
+    assert get_rho(spending.divergences, 4) > 0.26
 
 
 def test_changed_record_fails_the_self_check_and_retires_the_commitment(

@@ -8,15 +8,23 @@ from lattice_exchange.privacy.accounting import compute_gaussian_curve, get_rho
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.seller_messages import RefusalCode
-from lattice_exchange.seller.accountant import Accountant
-from lattice_exchange.seller.checkpoint_file import RESTORE_PAUSE_REASON
+from lattice_exchange.seller.accountant import RESTORE_PAUSE_REASON, Accountant
 from lattice_exchange.seller.erasure import erase_records
 from lattice_exchange.seller.ingestion import SourceFile, ingest_file
 from tests.seller.harness import build_open_request, build_round_request, write_records
+from tests.support.waiting import wait_until
 
 
 def wait_for_budget(gateway):
     return gateway.wait_for_heartbeat(lambda heartbeat: True).budget
+
+
+def restore_node(node, gateway, witness, checkpoint_at_backup):
+    """Restore the node's disk and start it, with only the checkpoint of `witness` up to date."""
+    node.restore_disk(keeps_checkpoint_file=witness == "checkpoint_file")
+    if witness != "exchange":
+        gateway.checkpoint = checkpoint_at_backup
+    node.start()
 
 
 def test_second_seed_is_refused_even_if_the_exchange_withholds_its_checkpoint(node, gateway):
@@ -24,9 +32,10 @@ def test_second_seed_is_refused_even_if_the_exchange_withholds_its_checkpoint(no
     manifest_hash = messages.hash_manifest(gateway.wait_for_manifest(1))
     node.back_up_disk()
     gateway.send_request(messages.EnrollmentChallenge(manifest_hash, bytes(32)))
-    gateway.checkpoint = None
 
     node.restore_disk(keeps_checkpoint_file=False)
+    gateway.checkpoint = None
+    node.start()
 
     second_seed = messages.EnrollmentChallenge(manifest_hash, b"x" * 32)
     assert gateway.send_request(second_seed) == RefusalCode.UNKNOWN_COMMITMENT
@@ -43,10 +52,8 @@ def test_spent_budget_is_recovered(node, gateway, commitment_id, witness):
     gateway.send_request(build_round_request(0, "after"))
     with node.open_clinic() as clinic:
         (expected,) = clinic.list_budgets()
-    if witness != "exchange":
-        gateway.checkpoint = checkpoint_at_backup
 
-    node.restore_disk(keeps_checkpoint_file=witness != "exchange")
+    restore_node(node, gateway, witness, checkpoint_at_backup)
 
     assert wait_for_budget(gateway).pilot_rho == expected.pilot_rho
     assert gateway.heartbeat.commitment_id == commitment_id
@@ -54,25 +61,27 @@ def test_spent_budget_is_recovered(node, gateway, commitment_id, witness):
     assert gateway.send_request(build_round_request(0, "before")) == RefusalCode.UNKNOWN_PILOT
 
 
-def test_answered_round_is_not_computed_again_for_a_dishonest_exchange(
-    node, gateway, commitment_id
-):
+@pytest.mark.parametrize("witness", ["exchange", "checkpoint_file"])
+def test_answered_round_is_not_computed_again(node, gateway, commitment_id, witness):
     gateway.send_request(build_open_request(commitment_id))
     gateway.send_request(build_round_request(0))
     node.back_up_disk()
     checkpoint_at_backup = gateway.checkpoint
     assert isinstance(gateway.send_request(build_round_request(1)), messages.TrainingUpdate)
-    assert gateway.checkpoint == checkpoint_at_backup
 
-    node.restore_disk()
+    restore_node(node, gateway, witness, checkpoint_at_backup)
 
     assert gateway.send_request(build_round_request(1)) == RefusalCode.UNKNOWN_PILOT
     gateway.send_request(build_open_request(commitment_id, "next"))
     assert isinstance(gateway.send_request(build_round_request(0, "next")), messages.TrainingUpdate)
 
 
-def test_disk_from_before_an_erasure_pauses_the_node(node, gateway, commitment_id, tmp_path):
+@pytest.mark.parametrize("witness", ["exchange", "checkpoint_file"])
+def test_disk_from_before_an_erasure_pauses_the_node(
+    node, gateway, commitment_id, tmp_path, witness
+):
     node.back_up_disk()
+    checkpoint_at_backup = gateway.checkpoint
     erased_source = SourceFile(write_records(tmp_path / "erased.npz", 3_000, seed=1))
     with node.open_clinic() as clinic:
         ingest_file(clinic.state, SourceFile(write_records(tmp_path / "new.npz", 1_500, seed=2)))
@@ -80,14 +89,46 @@ def test_disk_from_before_an_erasure_pauses_the_node(node, gateway, commitment_i
         clinic.request_enrollment()
     gateway.enroll_node(2)
 
-    node.restore_disk()
+    restore_node(node, gateway, witness, checkpoint_at_backup)
 
-    heartbeat = gateway.wait_for_heartbeat(lambda heartbeat: heartbeat.is_enrolling)
-    assert heartbeat.policy.paused
+    assert gateway.wait_for_heartbeat(lambda heartbeat: True).policy.paused
     with node.open_clinic() as clinic:
         assert clinic.get_status().pause_reason == RESTORE_PAUSE_REASON
         clinic.update_policy(paused=False)
         assert clinic.get_status().pause_reason is None
+    gateway.wait_for_heartbeat(lambda heartbeat: not heartbeat.policy.paused)
+    node.restart()
+    assert not gateway.wait_for_heartbeat(lambda heartbeat: True).policy.paused
+
+
+def test_decision_on_a_restored_machine_does_not_hide_a_lost_one(node, gateway, commitment_id):
+    node.back_up_disk()
+    with node.open_clinic() as clinic:
+        clinic.set_ceiling(3.0)
+    wait_until(lambda: gateway.checkpoint.decision_count, "the exchange stores the decision")
+
+    node.restore_disk(keeps_checkpoint_file=False)
+    with node.open_clinic() as clinic:
+        clinic.update_policy(approved_buyer_ids=["b0"])
+        clinic.update_policy(approved_buyer_ids=["b1"])
+    node.start()
+
+    assert gateway.wait_for_heartbeat(lambda heartbeat: True).policy.paused
+
+
+def test_heartbeat_withholds_an_outcome_until_the_exchange_holds_its_charge(node, gateway):
+    write_records(node.data_file, 10, seed=1)
+    gateway.stores_checkpoints = False
+    node.start()
+    wait_until(lambda: "no class has enough" in node.log_file.read_text(), "the commit fails")
+    frame_count = len(gateway.frames)
+    wait_until(lambda: len(gateway.frames) > frame_count + 10, "10 more frames arrive")
+    assert not gateway.heartbeat.has_enrollment_problem
+
+    gateway.stores_checkpoints = True
+
+    gateway.wait_for_heartbeat(lambda heartbeat: heartbeat.has_enrollment_problem)
+    assert gateway.checkpoint.spending
 
 
 @pytest.mark.parametrize(
@@ -163,7 +204,7 @@ def test_records_ingested_again_on_an_empty_disk_keep_their_spending(node, gatew
 
     assert gateway.enroll_node(2) != commitment_id
     assert gateway.heartbeat.budget.pilot_rho == before.pilot_rho
-    assert gateway.heartbeat.budget.sketch_rho == pytest.approx(before.sketch_rho - 0.1251)
+    assert gateway.heartbeat.budget.sketch_rho == pytest.approx(before.sketch_rho - 0.1301, 1e-3)
 
 
 def test_commitment_that_the_disk_lost_is_replaced(node, gateway, commitment_id, tmp_path):
@@ -176,6 +217,7 @@ def test_commitment_that_the_disk_lost_is_replaced(node, gateway, commitment_id,
         expected = clinic.list_budgets()[1]
 
     node.restore_disk()
+    node.start()
 
     assert gateway.enroll_node(3) not in (commitment_id, lost_id)
     with node.open_clinic() as clinic:

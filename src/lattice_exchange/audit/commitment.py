@@ -35,7 +35,7 @@ def commit_table(
     """Return the public manifest of `table` and its secret opening.
 
     Before the manifest is sent, the caller durably stores the table and the opening, and charges
-    `manifest.header.rho` and `ENROLLMENT_DELTA` to the privacy budget.
+    the noisy counts and `ENROLLMENT_DELTA` to the privacy budget.
     """
     nonce = random_bytes(SEED_SIZE)
     header = ManifestHeader(

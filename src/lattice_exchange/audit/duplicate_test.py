@@ -13,13 +13,7 @@ import numpy as np
 from lattice_exchange.audit.header import ManifestHeader
 from lattice_exchange.audit.layout import Block
 from lattice_exchange.audit.padding import pad_to_squared_norm
-from lattice_exchange.audit.parameters import (
-    PROJECTION_COUNT,
-    RESIDUE_MODULUS,
-    RESIDUE_VARIANCE,
-    compute_excess_step,
-    get_excess_bound,
-)
+from lattice_exchange.audit.parameters import PROJECTION_COUNT, RESIDUE_MODULUS, RESIDUE_VARIANCE
 from lattice_exchange.audit.transcript import Transcript
 from lattice_exchange.protocol.arrays import IntArray
 
@@ -63,10 +57,10 @@ def draw_projections(transcript: Transcript, class_count: int, dimension: int) -
     return Projections((terms - _TERM_BOUND).sum(axis=0), offsets)
 
 
-def compute_excess_steps(header: ManifestHeader) -> IntArray:
-    """Return the unit of each class's excesses."""
-    allowance = header.duplicate_allowance
-    return np.array([compute_excess_step(count, allowance) for count in header.tested_counts])
+def compute_statistic(header: ManifestHeader, square_sums: IntArray) -> float:
+    """Return the norm of the excesses of `square_sums`, in steps and before rounding."""
+    deviations, steps = _compute_deviations(header, square_sums)
+    return float(np.linalg.norm(np.maximum(deviations, 0) / steps))
 
 
 def compute_excesses(header: ManifestHeader, square_sums: IntArray) -> tuple[IntArray, IntArray]:
@@ -76,15 +70,14 @@ def compute_excesses(header: ManifestHeader, square_sums: IntArray) -> tuple[Int
         The non-negative excesses, in steps and rounded up, and the slacks
         `mean + step * excess - square_sum`. Both have the shape of `square_sums`.
     """
-    deviations = square_sums - RESIDUE_VARIANCE * np.array(header.tested_counts)[:, None]
-    steps = compute_excess_steps(header)[:, None]
+    deviations, steps = _compute_deviations(header, square_sums)
     excesses = np.maximum(-(-deviations // steps), 0)
     return excesses, steps * excesses - deviations
 
 
-def build_excess_vectors(excesses: IntArray, vector_length: int) -> IntArray:
-    """Return the vectors that show the squared norm of `excesses` to be within its bound."""
-    return pad_to_squared_norm(excesses.ravel(), get_excess_bound(len(excesses)), vector_length)
+def build_excess_vectors(excesses: IntArray, bound: int, vector_length: int) -> IntArray:
+    """Return the vectors that show the squared norm of `excesses` to be within `bound`."""
+    return pad_to_squared_norm(excesses.ravel(), bound, vector_length)
 
 
 def build_slack_vectors(slacks: IntArray, vector_length: int) -> IntArray:
@@ -93,3 +86,9 @@ def build_slack_vectors(slacks: IntArray, vector_length: int) -> IntArray:
     return np.concatenate(
         [pad_to_squared_norm(no_values, int(slack), vector_length) for slack in slacks.flat]
     )
+
+
+def _compute_deviations(header: ManifestHeader, square_sums: IntArray) -> tuple[IntArray, IntArray]:
+    """Return `square_sums` minus their means, and the column of each class's step."""
+    means = RESIDUE_VARIANCE * np.array(header.tested_counts)[:, None]
+    return square_sums - means, np.array(header.compute_excess_steps())[:, None]

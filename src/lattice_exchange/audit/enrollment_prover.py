@@ -12,7 +12,12 @@ from lattice_exchange.audit.enrollment_verifier import verify_enrollment
 from lattice_exchange.audit.errors import SelfCheckError
 from lattice_exchange.audit.layout import Layout
 from lattice_exchange.audit.manifest import Manifest
-from lattice_exchange.audit.opening import Opening, check_table, derive_blindings
+from lattice_exchange.audit.opening import (
+    Opening,
+    check_table,
+    derive_blindings,
+    derive_verdict_noise,
+)
 from lattice_exchange.audit.pedersen import commit_integer_vectors
 from lattice_exchange.audit.range_proof import prove_range
 from lattice_exchange.audit.scalars import draw_uniform_scalars
@@ -20,8 +25,9 @@ from lattice_exchange.audit.sketch import SKETCH_ENTRY_TYPE, Sketch, build_sketc
 from lattice_exchange.audit.statements import DuplicateStatement, MomentStatement, NormStatement
 from lattice_exchange.audit.sum_of_squares import SumOfSquaresProver
 from lattice_exchange.audit.types import RandomBytes, RowSource, ScalarArray
+from lattice_exchange.audit.verdict import compute_pass_probability
 from lattice_exchange.audit.witness import DuplicateGrid, MomentGrid, NormGrid, Witness
-from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 
 @dataclass(frozen=True)
@@ -33,37 +39,44 @@ class EnrollmentAnswer:
 
 
 def prove_enrollment(
-    manifest: Manifest, opening: Opening, rows: RowSource, seed: bytes, *, random_bytes: RandomBytes
+    manifest: Manifest,
+    opening: Opening,
+    rows: RowSource,
+    seed: bytes,
+    *,
+    random_bytes: RandomBytes,
+    records_per_unit: int = 1,
 ) -> EnrollmentAnswer:
     """Release the sketch of `rows` with its proofs, after verifying them.
 
-    The caller stores `seed` first and never answers another seed for this manifest: two sketches
-    with the same noise under different signs reveal the exact moments.
+    The caller first stores `seed`, and charges the sketch and the verdict. It never answers another
+    seed for this manifest: two sketches with the same noise under different signs reveal the exact
+    moments.
+
+    Args:
+        records_per_unit: The most rows that one privacy unit can have.
 
     Raises:
-        SelfCheckError: The table has changed, or it fails the duplicate test.
+        SelfCheckError: The table has changed, or it fails the noisy duplicate test.
     """
-    check_table(rows, Layout(manifest.header), opening)
-    encoded = build_unchecked_answer(manifest, opening, rows, seed, random_bytes=random_bytes)
-    try:
-        sketch = verify_enrollment(manifest, seed, encoded, random_bytes=random_bytes)
-    except LatticeError as error:
-        raise SelfCheckError(error.code, error.message) from None
-    return EnrollmentAnswer(encoded, sketch.commitment_id)
-
-
-def build_unchecked_answer(
-    manifest: Manifest, opening: Opening, rows: RowSource, seed: bytes, *, random_bytes: RandomBytes
-) -> bytes:
-    """Return an answer that is zero knowledge only if it verifies; see `prove_enrollment`."""
+    header = manifest.header
+    check_table(rows, Layout(header), opening)
     challenge = derive_challenge(manifest, seed, opening.nonce)
-    witness = Witness(manifest.header, rows, opening.get_noise_vectors(), challenge.projections)
+    witness = Witness(header, rows, opening.get_noise_vectors(), challenge.projections)
+    probability = compute_pass_probability(header, witness.duplicate_statistic, records_per_unit)
+    if derive_verdict_noise(opening.blinding_key) > probability:
+        raise SelfCheckError(ErrorCode.AUDIT_FAILED, "the table has too many near copies")
     sums, second_moments = (
         entries.astype(SKETCH_ENTRY_TYPE).tobytes()
         for entries in witness.compute_noisy_moments(challenge.noise_signs)
     )
     sketch = build_sketch(manifest, seed, sums, second_moments)
-    return encode_message(prove_sketch(sketch, witness, opening, challenge, random_bytes))
+    encoded = encode_message(prove_sketch(sketch, witness, opening, challenge, random_bytes))
+    try:
+        verify_enrollment(manifest, seed, encoded, random_bytes=random_bytes)
+    except LatticeError as error:
+        raise SelfCheckError(error.code, error.message) from None
+    return EnrollmentAnswer(encoded, sketch.commitment_id)
 
 
 def prove_sketch(
@@ -73,7 +86,7 @@ def prove_sketch(
     challenge: EnrollmentChallenge,
     random_bytes: RandomBytes,
 ) -> AnswerMessage:
-    """Run the prover's side of the transcript, from the sketch to the last proof."""
+    """Return an answer that is zero knowledge only if it verifies; see `prove_enrollment`."""
     layout, transcript = witness.layout, challenge.transcript
     answer_blindings = draw_uniform_scalars(random_bytes, layout.answer_commitment_count)
     commitments = _commit_answer_vectors(witness, answer_blindings)

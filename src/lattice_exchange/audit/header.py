@@ -18,7 +18,7 @@ class ManifestHeader(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     Attributes:
         sequence_number: Increases with each of the seller's commitments.
         schema_hash: Identifies the public transform and the class list.
-        rho: The zCDP cost of the sketch, counts included.
+        rho: The zCDP cost of the sketch, with its counts and without the duplicate verdict.
         class_ids: The enrolled classes, as strictly increasing indices into the class list.
         tested_counts: For each enrolled class, its noisy row count minus `count_margin`.
         duplicate_allowance: The mean number of copies of a row that the duplicate test accepts.
@@ -68,6 +68,19 @@ class ManifestHeader(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def compute_noise_parameters(self) -> parameters.NoiseParameters:
         """Return the variances and bounds of this table's sketch noise."""
         return parameters.compute_noise_parameters(self.rho, len(self.class_ids), self.dimension)
+
+    def compute_excess_steps(self) -> list[int]:
+        """Return the unit of each class's excesses in the duplicate test."""
+        return parameters.compute_excess_steps(self.tested_counts, self.duplicate_allowance)
+
+    def compute_verdict_deviation(self) -> int:
+        """Return the standard deviation, in steps, of the noise on the duplicate statistic."""
+        return parameters.compute_verdict_deviation(min(self.compute_excess_steps()), self.rho)
+
+    def compute_excess_bound(self) -> int:
+        """Return the duplicate test's bound on the squared norm of all excesses."""
+        deviation = self.compute_verdict_deviation()
+        return parameters.compute_excess_bound(len(self.class_ids), deviation)
 
 
 def _check_choice(name: str, value: float, choices: tuple[float, ...]) -> None:

@@ -21,7 +21,7 @@ class Opening(VersionedMessage, frozen=True):
 
     Attributes:
         nonce: Preimage of the header's `nonce_hash`; revealed in the enrollment answer.
-        blinding_key: Key from which the blinding factor of each manifest commitment is derived.
+        blinding_key: Key of the manifest's blinding factors, and of the verdict's noise.
         table_hash: BLAKE3 hash of the table's rows.
         noise: The padded noise vectors, as little-endian int64.
     """
@@ -57,6 +57,12 @@ def derive_blindings(blinding_key: bytes, commitment_indices: Iterable[int]) -> 
     return reduce_uniform_bytes(
         b"".join(key_stream.digest(size, seek=size * index) for index in commitment_indices)
     )
+
+
+def derive_verdict_noise(blinding_key: bytes) -> float:
+    """Return a uniform value in (0, 1]. A repeated proof reuses it, and so has the same verdict."""
+    digest = blake3(b"lattice-exchange/verdict", key=blinding_key).digest(8)
+    return (int.from_bytes(digest) + 1) / 2**64
 
 
 def compute_table_hash(rows: RowSource) -> bytes:

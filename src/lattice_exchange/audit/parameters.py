@@ -23,7 +23,9 @@ MAX_ANSWER_SIZE = 32 * 2**20
 COUNT_RHO_SHARE = Fraction(4, 100)
 SUM_RHO_SHARE = Fraction(32, 100)
 MOMENT_RHO_SHARE = Fraction(64, 100)
-# Covers the truncation of the noise and the verdict of the duplicate test.
+# The duplicate test's verdict costs this share in addition; see `verdict`.
+VERDICT_RHO_SHARE = Fraction(4, 100)
+# Covers the truncation of the noise, and a table that fails although its noisy verdict passed.
 ENROLLMENT_DELTA = 3e-8
 
 PROJECTION_COUNT = 32
@@ -32,12 +34,18 @@ RESIDUE_VARIANCE = (RESIDUE_MODULUS**2 - 1) // 12
 DUPLICATE_ALLOWANCES = (1.25, 2.5, 5.0, 10.0)
 DEFAULT_DUPLICATE_ALLOWANCE = DUPLICATE_ALLOWANCES[0]
 EXCESS_STEPS_PER_DEVIATION = 64
+# An upper bound on the variance of the square of a uniform residue.
+_SQUARED_RESIDUE_VARIANCE = Fraction(RESIDUE_MODULUS**4, 180)
+# In deviations of the verdict's noise: from an honest table's statistic to the threshold of the
+# seller's decision, and from there to the limit that the proof enforces.
+_THRESHOLD_DEVIATION_COUNT = 5
+_LIMIT_DEVIATION_COUNT = 6
 
-# Entry C - 1 bounds the squared norm of the m = 32 C quantized excesses by
+# Entry C - 1 bounds the squared norm of an honest table's m = 32 C quantized excesses by
 # floor((64 sqrt(T) + sqrt(m))^2), where the squared positive parts of m standard normals sum to
 # more than T with probability 1e-8. A table keeps floating point out of the protocol.
 # fmt: off
-_EXCESS_BOUNDS = (
+_HONEST_BOUNDS = (
     313_774, 442_700, 557_836, 665_759, 769_046, 869_029, 966_501, 1_061_982,
     1_155_833, 1_248_319, 1_339_638, 1_429_945, 1_519_365, 1_607_997, 1_695_925, 1_783_216,
     1_869_930, 1_956_118, 2_041_821, 2_127_078, 2_211_921, 2_296_380, 2_380_481, 2_464_247,
@@ -106,21 +114,50 @@ def compute_noise_parameters(rho: float, class_count: int, dimension: int) -> No
     )
 
 
-def compute_excess_step(tested_count: int, duplicate_allowance: float) -> int:
-    """Return the unit of a class's excess: 1/64 of the allowed deviation of a residue sum."""
-    # The square of a uniform residue has variance RESIDUE_MODULUS**4 / 180.
-    variance = Fraction(duplicate_allowance) * tested_count * RESIDUE_MODULUS**4 / 180
-    return _compute_ceiling_root(math.ceil(variance / EXCESS_STEPS_PER_DEVIATION**2))
+def compute_excess_steps(tested_counts: tuple[int, ...], duplicate_allowance: float) -> list[int]:
+    """Return the unit of each class's excesses: 1/64 of the allowed deviation of a residue sum.
+
+    A class below the mean size gets the unit of the mean size, which bounds one row's influence.
+    """
+    mean_count = Fraction(sum(tested_counts), len(tested_counts))
+    row_variance = Fraction(duplicate_allowance) * _SQUARED_RESIDUE_VARIANCE
+    counts = [max(mean_count, Fraction(count)) for count in tested_counts]
+    step_variance = row_variance / EXCESS_STEPS_PER_DEVIATION**2
+    return [_compute_ceiling_root(step_variance * count) for count in counts]
 
 
-def get_excess_bound(class_count: int) -> int:
-    """Return the duplicate test's limit on the squared norm of all excesses."""
-    return _EXCESS_BOUNDS[class_count - 1]
+def compute_verdict_deviation(min_excess_step: int, rho: float) -> int:
+    """Return the standard deviation, in steps, of the noise on the duplicate statistic.
+
+    It is calibrated to the mean squared change of a class's excesses when one row is replaced.
+    """
+    squared_change = PROJECTION_COUNT * 2 * _SQUARED_RESIDUE_VARIANCE / min_excess_step**2
+    return _compute_ceiling_root(squared_change / (2 * VERDICT_RHO_SHARE * _convert_decimal(rho)))
+
+
+def compute_statistic_limit(class_count: int, verdict_deviation: int) -> int:
+    """Return the norm of the excesses, before rounding, up to which a proof always succeeds."""
+    excess_count = PROJECTION_COUNT * class_count
+    honest_mean = _compute_ceiling_root(EXCESS_STEPS_PER_DEVIATION**2 * excess_count // 2)
+    honest_bound = math.isqrt(get_honest_bound(class_count)) - _compute_ceiling_root(excess_count)
+    threshold = max(honest_bound, honest_mean + _THRESHOLD_DEVIATION_COUNT * verdict_deviation)
+    return threshold + _LIMIT_DEVIATION_COUNT * verdict_deviation
+
+
+def compute_excess_bound(class_count: int, verdict_deviation: int) -> int:
+    """Return the proven bound on the squared norm of all excesses, each rounded up."""
+    rounding_norm = _compute_ceiling_root(PROJECTION_COUNT * class_count)
+    return (compute_statistic_limit(class_count, verdict_deviation) + rounding_norm) ** 2
+
+
+def get_honest_bound(class_count: int) -> int:
+    """Return the squared norm that an honest table's excesses exceed with probability 1e-8."""
+    return _HONEST_BOUNDS[class_count - 1]
 
 
 def _convert_decimal(value: float) -> Fraction:
     return Fraction(str(value))
 
 
-def _compute_ceiling_root(value: int) -> int:
-    return math.isqrt(value - 1) + 1
+def _compute_ceiling_root(value: int | Fraction) -> int:
+    return math.isqrt(math.ceil(value) - 1) + 1

@@ -8,7 +8,7 @@ from collections.abc import Iterable, Sequence
 
 import numpy as np
 
-from lattice_exchange.audit.duplicate_test import Projections, compute_excess_steps
+from lattice_exchange.audit.duplicate_test import Projections
 from lattice_exchange.audit.header import ManifestHeader
 from lattice_exchange.audit.layout import Block, Layout
 from lattice_exchange.audit.padding import split_into_vectors
@@ -17,7 +17,6 @@ from lattice_exchange.audit.parameters import (
     PROJECTION_COUNT,
     RESIDUE_MODULUS,
     RESIDUE_VARIANCE,
-    get_excess_bound,
 )
 from lattice_exchange.audit.scalars import (
     GROUP_ORDER,
@@ -153,14 +152,14 @@ class DuplicateStatement:
         scalars = transcript.draw_scalars(layout.class_count * PROJECTION_COUNT)
         self.projection_scalars = scalars.reshape(layout.class_count, PROJECTION_COUNT)
         squares = self.projection_scalars**2
-        half_steps = compute_excess_steps(header).astype(object) * pow(2, -1, GROUP_ORDER)
+        half_steps = build_scalars(header.compute_excess_steps()) * pow(2, -1, GROUP_ORDER)
         offsets = (-squares * half_steps[:, None]).ravel() % GROUP_ORDER
         self.excess_offsets: ScalarArray = split_into_vectors(offsets, layout.vector_length)
         self.row_count = len(layout.tested_blocks) + layout.class_count + len(self.excess_offsets)
         means = RESIDUE_VARIANCE * build_scalars(header.tested_counts)
         self.claimed_sum = (
             compute_dot_product(squares.sum(axis=1), means)
-            + get_excess_bound(layout.class_count)
+            + header.compute_excess_bound()
             + compute_dot_product(offsets, offsets)
         )
 

@@ -30,6 +30,7 @@ class Witness:
 
     Attributes:
         residue_grams: Inner products between each class's residue columns: (class_count, 32, 32).
+        duplicate_statistic: See `duplicate_test.compute_statistic`.
     """
 
     def __init__(
@@ -48,9 +49,10 @@ class Witness:
         for block in self.layout.tested_blocks:
             self.residue_grams[block.class_index] += _compute_gram(self.divide_block(block)[1])
         square_sums = np.diagonal(self.residue_grams, axis1=1, axis2=2)
+        self.duplicate_statistic = duplicate_test.compute_statistic(header, square_sums)
         excesses, slacks = duplicate_test.compute_excesses(header, square_sums)
         self.excess_vectors = duplicate_test.build_excess_vectors(
-            excesses, self.layout.vector_length
+            excesses, header.compute_excess_bound(), self.layout.vector_length
         )
         self.slack_vectors = duplicate_test.build_slack_vectors(slacks, self.layout.vector_length)
 

@@ -15,7 +15,7 @@ DEFAULT_DELTA = 1e-6
 DEFAULT_ORDER = 4  # The result of `select_order(DEFAULT_EPSILON, DEFAULT_DELTA)`.
 MIN_NOISE_MULTIPLIER = 0.3
 
-# The part of delta that covers the enrollment's noise redraws and its duplicate verdict.
+# The part of delta that covers each enrollment's `ENROLLMENT_DELTA`.
 RESERVED_DELTA_SHARE = 0.5
 
 Curve = tuple[float, ...]

@@ -47,6 +47,7 @@ class RefusalCode(StrEnum):
 
     INVALID_REQUEST = "invalid_request"
     UNAUTHENTICATED = "unauthenticated"
+    TOKEN_EXPIRED = "token_expired"
     RATE_LIMITED = "rate_limited"
     UNAVAILABLE = "unavailable"
     INTERNAL_ERROR = "internal_error"
@@ -129,15 +130,22 @@ class Spending(Part, frozen=True):
 
 
 class Checkpoint(Message, frozen=True):
-    """The seller's total spending, which the exchange keeps in case the seller's disk is lost.
+    """What must never decrease, which the exchange keeps in case the seller's disk is restored.
 
-    As a request, it precedes every release. The gateway durably stores it if `counter` exceeds the
-    stored one, and in either case replies with the `Checkpoint` that is then stored.
+    As a request, it precedes every release and follows each of the clinic's decisions. The gateway
+    durably stores it if `counter` exceeds the stored one, and in either case replies with the
+    `Checkpoint` that is then stored.
+
+    Attributes:
+        answered_round_count: The training updates that were computed for release.
+        decision_count: The clinic's erasures, retirements and changes of policy or ceiling.
     """
 
     counter: Count
     manifest_sequence: Count
     spending: Annotated[tuple[Spending, ...], Meta(max_length=3 * MAX_BATCH_COUNT)]
+    answered_round_count: Count = 0
+    decision_count: Count = 0
 
 
 # Requests from the seller

@@ -1,14 +1,14 @@
 """The durable privacy accountant.
 
 A release takes three steps: `charge_batches` in the transaction that records the release, then
-`SpendingReplicator.confirm_spending` so that the total also exists off this disk, and only then
+`SpendingReplicator.confirm_checkpoint` so that the total also exists off this disk, and only then
 sending.
 """
 
 import logging
 from collections.abc import Iterable, Mapping
 
-import msgspec
+from msgspec.structs import replace
 
 from lattice_exchange.privacy.accounting import DEFAULT_DELTA, ORDERS, Curve
 from lattice_exchange.privacy.budget import PrivacyBudget, merge_spending
@@ -20,7 +20,11 @@ from lattice_exchange.seller.state import SellerState
 
 # Far enough below the protocol's limit that a stored checkpoint always decodes.
 _MAX_ADOPTED_VALUE = 2**48
-_EMPTY_CHECKPOINT = Checkpoint(counter=0, manifest_sequence=0, spending=())
+EMPTY_CHECKPOINT = Checkpoint(counter=0, manifest_sequence=0, spending=())
+RESTORE_PAUSE_REASON = (
+    "the data directory is older than an erasure, a retirement or a change of policy; "
+    "repeat those, then run `lattice seller resume`"
+)
 
 _logger = logging.getLogger(__name__)
 
@@ -33,7 +37,7 @@ class Accountant:
 
     def get_checkpoint(self) -> Checkpoint:
         """Return the total spending."""
-        return self._state.get_document(Checkpoint) or _EMPTY_CHECKPOINT
+        return self._state.get_document(Checkpoint) or EMPTY_CHECKPOINT
 
     def get_budget(self) -> PrivacyBudget:
         """Return the current ceiling and spending."""
@@ -86,38 +90,66 @@ class Accountant:
             budget = self.get_budget()
             for batch_id, cost in costs.items():
                 budget = budget.charge_batch(batch_id, purpose, cost, release_count=release_count)
-            self._advance_checkpoint(budget.spending)
+            self._advance_checkpoint(spending=budget.spending)
 
     def record_manifest_sequence(self, sequence_number: int) -> None:
         """Mark `sequence_number` as used. Call this in the transaction that charges for it."""
-        checkpoint = self.get_checkpoint()
-        self._state.put_document(
-            msgspec.structs.replace(checkpoint, manifest_sequence=sequence_number)
-        )
+        self._state.put_document(replace(self.get_checkpoint(), manifest_sequence=sequence_number))
+
+    def record_answered_round(self) -> None:
+        """Count a training update. Call this in the transaction that stores it."""
+        round_count = self.get_checkpoint().answered_round_count
+        self._advance_checkpoint(answered_round_count=round_count + 1)
+
+    def record_decisions(self) -> None:
+        """Copy the clinic's decision count into the checkpoint.
+
+        Call this only after merging the exchange's checkpoint. Otherwise a decision that was made
+        on a restored disk would be taken for the one that the restore has lost.
+        """
+        with self._state.open_transaction():
+            decision_count = self._state.get_settings().decision_count
+            if decision_count > self.get_checkpoint().decision_count:
+                self._advance_checkpoint(decision_count=decision_count)
 
     def merge_checkpoint(self, other: Checkpoint) -> None:
-        """Adopt any spending in the untrusted `other` that this disk does not know about."""
+        """Adopt whatever the untrusted `other` holds and this disk has lost."""
         _validate_checkpoint(other)
         with self._state.open_transaction():
             local = self.get_checkpoint()
-            spending = merge_spending(local.spending, other.spending)
-            if other == local or (spending == local.spending and other.counter < local.counter):
+            merged = Checkpoint(
+                counter=local.counter,
+                manifest_sequence=max(local.manifest_sequence, other.manifest_sequence),
+                spending=merge_spending(local.spending, other.spending),
+                answered_round_count=max(local.answered_round_count, other.answered_round_count),
+                decision_count=max(local.decision_count, other.decision_count),
+            )
+            if other == local or (merged == local and other.counter < local.counter):
                 return
             _logger.warning("the disk is behind checkpoint counter=%d", other.counter)
-            sequence_number = max(local.manifest_sequence, other.manifest_sequence)
-            counter = max(local.counter, other.counter) + 1
-            self._state.put_document(Checkpoint(counter, sequence_number, spending))
+            self._state.put_document(replace(merged, counter=max(local.counter, other.counter) + 1))
             self._record_lost_spending(local, other)
             # The lost history may have used what this disk still shows as paid for and unused.
             close_sessions(self._state)
             abandon_enrollment(self._state)
+            if other.decision_count > local.decision_count:
+                self.pause_for_lost_decisions(other.decision_count)
+
+    def pause_for_lost_decisions(self, decision_count: int) -> None:
+        """Pause the node, whose disk lacks some of the clinic's `decision_count` decisions."""
+        _logger.warning("paused: %s", RESTORE_PAUSE_REASON)
+        with self._state.edit_settings() as settings:
+            settings.decision_count = max(settings.decision_count, decision_count)
+            settings.policy = replace(settings.policy, paused=True)
+            settings.pause_reason = RESTORE_PAUSE_REASON
 
     def inherit_lost_spending(self, batch_id: int) -> None:
         """Raise the spending of `batch_id` to that of the batches that a restore has lost."""
         with self._state.open_transaction():
             if (lost := self._state.get_document(LostSpending)) is not None:
                 inherited = _assign_batch(lost.spending, batch_id)
-                self._advance_checkpoint(merge_spending(self.get_checkpoint().spending, inherited))
+                spending = merge_spending(self.get_checkpoint().spending, inherited)
+                self._advance_checkpoint(spending=spending)
 
     def _record_lost_spending(self, local: Checkpoint, other: Checkpoint) -> None:
         """Keep the largest spending of the lost batches, whose records may return in any batch."""
@@ -132,19 +164,18 @@ class Accountant:
             if batch.batch_id not in charged_ids:
                 self.inherit_lost_spending(batch.batch_id)
 
-    def _advance_checkpoint(self, spending: tuple[Spending, ...]) -> None:
+    def _advance_checkpoint(self, **changes: object) -> None:
         previous = self.get_checkpoint()
-        self._state.put_document(
-            Checkpoint(previous.counter + 1, previous.manifest_sequence, spending)
-        )
+        self._state.put_document(replace(previous, counter=previous.counter + 1, **changes))
 
 
 def _assign_batch(spending: Iterable[Spending], batch_id: int) -> list[Spending]:
-    return [msgspec.structs.replace(entry, batch_id=batch_id) for entry in spending]
+    return [replace(entry, batch_id=batch_id) for entry in spending]
 
 
 def _validate_checkpoint(checkpoint: Checkpoint) -> None:
     values: list[float] = [checkpoint.counter, checkpoint.manifest_sequence]
+    values += [checkpoint.answered_round_count, checkpoint.decision_count]
     for entry in checkpoint.spending:
         if len(entry.divergences) != len(ORDERS):
             raise LatticeError(

@@ -4,7 +4,6 @@ A file outside the data directory holds what must never decrease. If the file is
 database, the database has been restored from a backup.
 """
 
-import logging
 from pathlib import Path
 
 import msgspec
@@ -14,23 +13,14 @@ from lattice_exchange.protocol.files import write_private_file
 from lattice_exchange.protocol.formats import decode_record
 from lattice_exchange.protocol.seller_messages import Checkpoint
 from lattice_exchange.seller.accountant import Accountant
-from lattice_exchange.seller.commitments import close_sessions
 from lattice_exchange.seller.config import SellerConfig
 from lattice_exchange.seller.state import SellerState
 
-RESTORE_PAUSE_REASON = (
-    "the data directory is older than an erasure, a retirement or a change of policy; "
-    "repeat those, then run `lattice seller resume`"
-)
-
-_logger = logging.getLogger(__name__)
-
 
 class _SellerCheckpoint(msgspec.Struct, frozen=True):
-    """The spending, and the counters of the same names in `Settings`."""
+    """`decision_count` is that of `Settings`, and ahead of the checkpoint's while offline."""
 
     checkpoint: Checkpoint
-    answered_round_count: int
     decision_count: int
     format_version: int = 1
 
@@ -68,20 +58,10 @@ class CheckpointFile:
         return decode_record(self._path.read_bytes(), _SellerCheckpoint, msgspec.json.decode)
 
     def _build_content(self) -> _SellerCheckpoint:
-        settings, checkpoint = self._state.get_settings(), self._accountant.get_checkpoint()
-        return _SellerCheckpoint(checkpoint, settings.answered_round_count, settings.decision_count)
+        decision_count = self._state.get_settings().decision_count
+        return _SellerCheckpoint(self._accountant.get_checkpoint(), decision_count)
 
     def _adopt_content(self, stored: _SellerCheckpoint) -> None:
         self._accountant.merge_checkpoint(stored.checkpoint)
-        local = self._build_content()
-        if stored.answered_round_count > local.answered_round_count:
-            _logger.warning("the disk has lost answered rounds; closing all training sessions")
-            close_sessions(self._state)
-            with self._state.edit_settings() as settings:
-                settings.answered_round_count = stored.answered_round_count
-        if stored.decision_count > local.decision_count:
-            _logger.warning("paused: %s", RESTORE_PAUSE_REASON)
-            with self._state.edit_settings() as settings:
-                settings.decision_count = stored.decision_count
-                settings.policy = msgspec.structs.replace(settings.policy, paused=True)
-                settings.pause_reason = RESTORE_PAUSE_REASON
+        if stored.decision_count > self._state.get_settings().decision_count:
+            self._accountant.pause_for_lost_decisions(stored.decision_count)

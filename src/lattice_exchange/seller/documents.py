@@ -13,7 +13,7 @@ from lattice_exchange.protocol.seller_messages import (
     TrainingPurpose,
 )
 
-# offered: the manifest is paid for. challenged: its seed is stored and its sketch is paid for.
+# offered: the manifest is paid for. challenged: its seed is stored and its answer is paid for.
 CommitmentState = Literal["offered", "challenged", "listed", "replaced", "retired", "rejected"]
 PENDING_STATES: tuple[CommitmentState, ...] = ("offered", "challenged")
 
@@ -25,7 +25,6 @@ class Settings(msgspec.Struct):
         fingerprint_key: The secret key of record and patient fingerprints.
         erasure_count: Increases with each erasure, which invalidates a commitment in progress.
         decision_count: Increases with each erasure, retirement and change of policy or ceiling.
-        answered_round_count: Increases with each training update that is stored for release.
         pause_reason: Why the node paused itself.
         enrollment_problem: Why the last enrollment did not lead to a listing.
     """
@@ -36,7 +35,6 @@ class Settings(msgspec.Struct):
     schema_hash: str | None = None
     erasure_count: int = 0
     decision_count: int = 0
-    answered_round_count: int = 0
     pause_reason: str | None = None
     is_enrollment_requested: bool = False
     is_statement_requested: bool = False
@@ -73,7 +71,7 @@ class Commitment(msgspec.Struct):
     Attributes:
         sequence_number: Increases with each manifest, and names the commitment's directory.
         unit_counts: The noisy number of privacy units of each committed batch, by `batch_id`.
-        moment_rho: The per-record cost of answering the enrollment challenge.
+        moment_rho: The per-record cost of the sketch's sums and second moments.
         commitment_ids: The ID that the enrollment produced, then one more for each reissue.
         pending_request: What the exchange has yet to acknowledge.
     """

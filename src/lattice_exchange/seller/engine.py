@@ -4,7 +4,6 @@ Nothing here checks a budget or a policy: the node does that before it asks, and
 a result.
 """
 
-import ssl
 from pathlib import Path
 
 import numpy as np
@@ -31,6 +30,7 @@ from lattice_exchange.seller import commitments
 from lattice_exchange.seller.documents import TrainingSession
 from lattice_exchange.seller.ingestion import SourceFile, ingest_file
 from lattice_exchange.seller.jobs import CommitJob, CommitResult
+from lattice_exchange.seller.random_stream import RandomStream
 from lattice_exchange.seller.record_store import NO_LABEL, OrderedRows, RecordStore, load_schema
 from lattice_exchange.seller.state import SellerState
 from lattice_exchange.seller.trainer import Trainer
@@ -47,8 +47,7 @@ class Engine:
         self.state = SellerState(data_directory)
         self.schema = load_schema(self.state)
         self.store = RecordStore(self.state, self.schema.dimension)
-        # OpenSSL's generator, which the system reseeds, is several times faster than os.urandom.
-        self.random_bytes = ssl.RAND_bytes
+        self.random_bytes = RandomStream()
         self.sample_noise = sample_discrete_gaussian
         self._trainers: dict[OpenTraining, Trainer] = {}
 
@@ -58,6 +57,7 @@ class Engine:
 
     def commit_records(self, job: CommitJob) -> CommitResult:
         """Arrange and commit to a table, and durably store its manifest, opening and row order."""
+        self.random_bytes.bind_request(job)
         unit_counts = {batch_id: self._release_unit_count(batch_id) for batch_id in job.batch_ids}
         rho = select_sketch_rho(sum(unit_counts.values()), job.affordable_rho)
         count_rho = float(COUNT_RHO_SHARE) * rho
@@ -112,9 +112,14 @@ class Engine:
 
     def prove_enrollment(self, sequence_number: int, seed: bytes) -> str | None:
         """Store the answer to `seed` and return the commitment ID; None if a self-check fails."""
+        self.random_bytes.bind_request(sequence_number, seed)
+        batches = map(self.state.get_batch, self.state.get_commitment(sequence_number).unit_counts)
         try:
             answer = prove_enrollment(
-                *self.load_commitment(sequence_number), seed, random_bytes=self.random_bytes
+                *self.load_commitment(sequence_number),
+                seed,
+                random_bytes=self.random_bytes,
+                records_per_unit=max(batch.records_per_unit for batch in batches),
             )
         except SelfCheckError:
             return None
@@ -124,6 +129,7 @@ class Engine:
 
     def prove_possession(self, sequence_number: int, request: PossessionChallenge) -> bytes | None:
         """Return the proof that `request` asks for, or None if its self-check fails."""
+        self.random_bytes.bind_request(request)
         challenge = possession.PossessionChallenge(
             request.commitment_id, request.audit_id, request.seed
         )
@@ -136,6 +142,7 @@ class Engine:
 
     def train_round(self, session: TrainingSession, request: TrainingRound) -> bytes:
         """Return the encoded parameters after the round's private steps."""
+        self.random_bytes.bind_request(session.request, request)
         trainer = self._trainers.pop(session.request, None)
         trainer = trainer or Trainer(session, self.schema, self.store, self.random_bytes)
         self._trainers[session.request] = trainer

@@ -3,10 +3,13 @@
 import asyncio
 import logging
 import time
+from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 
-from lattice_exchange.privacy.accounting import Curve, compute_gaussian_curve
+from lattice_exchange.audit.parameters import COUNT_RHO_SHARE
+from lattice_exchange.audit.verdict import compute_verdict_curve
+from lattice_exchange.privacy.accounting import Curve, add_curves, compute_gaussian_curve
 from lattice_exchange.privacy.sketch_budget import (
     MAX_ENROLLMENTS_PER_BATCH,
     MIN_SKETCH_RHO,
@@ -98,9 +101,9 @@ class Enroller:
     ) -> EnrollmentAnswer:
         """Return the stored answer, proving it first if this is the manifest's first seed."""
         sequence_number = self._accept_seed(request)
+        await self._replicator.confirm_checkpoint(channel)  # A refusal releases the verdict too.
         # A lost connection must not discard minutes of proving.
         await asyncio.shield(self._store_answer(sequence_number, request.seed))
-        await self._replicator.confirm_spending(channel)
         self._accept_seed(request)  # The clinic may have paused or erased records meanwhile.
         directory = self._state.get_commitment_directory(sequence_number)
         return EnrollmentAnswer((directory / commitments.ANSWER_FILE).read_bytes())
@@ -147,15 +150,19 @@ class Enroller:
         budget = self._accountant.get_budget()
         affordable_rhos = {}
         for batch in self._state.get_all(Batch):
-            remaining_rho = budget.compute_remaining_rho(batch.batch_id, "sketch") - ROW_COUNT_RHO
-            affordable_rho = remaining_rho / batch.records_per_unit**2
+            group_factor = batch.records_per_unit**2
+            min_cost = add_curves(
+                compute_gaussian_curve(MIN_SKETCH_RHO * group_factor + ROW_COUNT_RHO),
+                compute_verdict_curve(MIN_SKETCH_RHO * group_factor),
+            )
             enrollment_count = budget.get_spending(batch.batch_id, "sketch").release_count
             if (
                 not batch.is_withdrawn
-                and affordable_rho > MIN_SKETCH_RHO
+                and budget.can_afford(batch.batch_id, "sketch", min_cost)
                 and enrollment_count < MAX_ENROLLMENTS_PER_BATCH
             ):
-                affordable_rhos[batch.batch_id] = affordable_rho
+                remaining_rho = budget.compute_remaining_rho(batch.batch_id, "sketch")
+                affordable_rhos[batch.batch_id] = (remaining_rho - ROW_COUNT_RHO) / group_factor
         if not affordable_rhos:
             return None
         return CommitJob(
@@ -178,7 +185,10 @@ class Enroller:
                 or self._plan_commitment() != job
             ):
                 return None  # Nothing was released, so a commitment that is out of date is free.
-            costs = self._compute_costs(job.batch_ids, result.count_rho, ROW_COUNT_RHO)
+            costs = {
+                batch_id: compute_gaussian_curve(unit_rho + ROW_COUNT_RHO)
+                for batch_id, unit_rho in self._scale_rho(job.batch_ids, result.count_rho).items()
+            }
             self._accountant.charge_batches(costs, "sketch")
             if result.manifest_hash is None:
                 self._cancel_request("no class has enough records")
@@ -204,7 +214,7 @@ class Enroller:
             is_same = (last_channel, sequence_number) == (channel, commitment.sequence_number)
             if is_same and (is_recent or self._proof_lock.locked()):
                 return True
-        await self._replicator.confirm_spending(channel)
+        await self._replicator.confirm_checkpoint(channel)
         if self._state.get_commitment(commitment.sequence_number).state not in PENDING_STATES:
             return False  # The clinic has retired it meanwhile.
         directory = self._state.get_commitment_directory(commitment.sequence_number)
@@ -228,7 +238,7 @@ class Enroller:
         raise RefusedError(RefusalCode.UNKNOWN_COMMITMENT)
 
     def _accept_seed(self, request: EnrollmentChallenge) -> int:
-        """Durably bind the manifest to `request.seed` and pay for the sketch, once."""
+        """Durably bind the manifest to `request.seed` and pay for the answer, once."""
         with self._state.open_transaction():
             commitment = self._find_by_manifest(request.manifest_hash)
             if commitment.state not in (*PENDING_STATES, "listed"):
@@ -239,7 +249,8 @@ class Enroller:
                 raise RefusedError(RefusalCode.PAUSED)
             if commitment.seed is not None:
                 return commitment.sequence_number
-            costs = self._compute_costs(tuple(commitment.unit_counts), commitment.moment_rho)
+            unit_rhos = self._scale_rho(commitment.unit_counts, commitment.moment_rho)
+            costs = {key: _compute_answer_cost(unit_rho) for key, unit_rho in unit_rhos.items()}
             try:
                 self._accountant.charge_batches(costs, "sketch", release_count=0)
             except LatticeError as error:
@@ -268,16 +279,10 @@ class Enroller:
             with self._state.edit_commitment(sequence_number) as commitment:
                 commitment.commitment_ids = (commitment_id,)
 
-    def _compute_costs(
-        self, batch_ids: tuple[int, ...], record_rho: float, unit_rho: float = 0.0
-    ) -> dict[int, Curve]:
-        """Return each batch's cost: a unit of k records bears k^2 times `record_rho`."""
-        return {
-            batch.batch_id: compute_gaussian_curve(
-                record_rho * batch.records_per_unit**2 + unit_rho
-            )
-            for batch in map(self._state.get_batch, batch_ids)
-        }
+    def _scale_rho(self, batch_ids: Iterable[int], record_rho: float) -> dict[int, float]:
+        """Return each batch's rho: a unit of k records bears k^2 times `record_rho`."""
+        batches = map(self._state.get_batch, batch_ids)
+        return {batch.batch_id: record_rho * batch.records_per_unit**2 for batch in batches}
 
     def _reject_commitment(self, commitment: Commitment, problem: str) -> None:
         _logger.warning(
@@ -293,3 +298,9 @@ class Enroller:
         _logger.warning("cannot commit: %s", problem)
         with self._state.edit_settings() as settings:
             settings.is_enrollment_requested, settings.enrollment_problem = False, problem
+
+
+def _compute_answer_cost(moment_rho: float) -> Curve:
+    """Return the cost of a sketch's moments and of its duplicate verdict."""
+    sketch_rho = moment_rho / float(1 - COUNT_RHO_SHARE)
+    return add_curves(compute_gaussian_curve(moment_rho), compute_verdict_curve(sketch_rho))

@@ -49,11 +49,17 @@ async def join_market(
                 return await _join_through(url, config, state, token, directory / CONFIG_FILE_NAME)
             except (OSError, WebSocketException, RefusedError) as error:
                 if isinstance(error, RefusedError) and error.code not in TRANSIENT_REFUSALS:
-                    raise LatticeError(
-                        ErrorCode.UNAUTHENTICATED, "the token is unknown, used or revoked"
-                    ) from None
+                    raise _build_token_error(error.code) from None
                 problems.append(f"{url}: {error}")
     raise LatticeError(ErrorCode.UNAVAILABLE, "; ".join(problems))
+
+
+def _build_token_error(code: RefusalCode) -> LatticeError:
+    cause = "has expired" if code is RefusalCode.TOKEN_EXPIRED else "is unknown, used or revoked"
+    return LatticeError(
+        ErrorCode.UNAUTHENTICATED,
+        f"the token {cause}; the operator issues a new one with `lattice operator admit seller`",
+    )
 
 
 def _prepare_directory(directory: Path, ca_file: Path, gateway_urls: Sequence[str]) -> SellerConfig:

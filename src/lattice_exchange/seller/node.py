@@ -160,7 +160,7 @@ class SellerNode:
 
     async def _run_session(self, channel: Channel, is_recovered: asyncio.Event) -> None:
         welcome = await membership.start_session(self.state, channel)
-        self.replicator.recover_spending(welcome.checkpoint)
+        self.replicator.recover_checkpoint(welcome.checkpoint)
         await self.listing.reconcile_listing(welcome.commitment_id, channel)
         is_recovered.set()
         self._channel, self._session_start_time = channel, time.monotonic()
@@ -171,14 +171,17 @@ class SellerNode:
 
     async def _send_heartbeats(self, channel: Channel, interval_seconds: float) -> None:
         """Send heartbeats, and notice each time whether the clinic has changed the database."""
-        state_version = None
+        state_version, heartbeat = None, None
         while True:
             if state_version != self.state.get_version():
-                self._checkpoint_file.synchronize_state()  # A heartbeat discloses the spending.
-                state_version, heartbeat = self.state.get_version(), self.build_heartbeat()
+                self._checkpoint_file.synchronize_state()
+                # A heartbeat discloses the outcome of a charged step, so it waits like a release.
+                if self.replicator.is_spending_confirmed():
+                    state_version, heartbeat = self.state.get_version(), self.build_heartbeat()
                 self._changes.notify_waiters()
             version = self._changes.version
-            await channel.send_notification(heartbeat)
+            if heartbeat is not None:
+                await channel.send_notification(heartbeat)
             delay_seconds = compute_tick_delay(min(interval_seconds, _MAX_POLL_SECONDS))
             await self._changes.wait_for_change(version, delay_seconds)
 
@@ -206,6 +209,7 @@ class SellerNode:
         return OFFER_INTERVAL_SECONDS if self.enroller.is_enrolling() else None
 
     async def _update_listing(self, channel: Channel) -> None:
+        await self.replicator.confirm_checkpoint(channel)
         await self.listing.send_pending_requests(channel)
 
     async def _run_maintenance(self, channel: Channel) -> float:

@@ -67,9 +67,10 @@ class TrainingService:
             if request.round_index + 1 != session.next_round_index:
                 _validate_round(request, session)
                 await self._store_update(session, request)
-            await self._replicator.confirm_spending(channel)
-            # The clinic may have paused the node or erased records meanwhile.
-            return TrainingUpdate(self._get_open_session(request.pilot_id).latest_update)
+            update = self._get_open_session(request.pilot_id).latest_update
+        await self._replicator.confirm_checkpoint(channel)
+        self._get_open_session(request.pilot_id)  # The clinic may have paused or erased meanwhile.
+        return TrainingUpdate(update)
 
     def close_session(self, request: CloseTraining) -> Acknowledgement:
         """End a session. Once it has started, its cost is not refunded."""
@@ -101,13 +102,13 @@ class TrainingService:
             if error.code is ErrorCode.INVALID_REQUEST:
                 raise RefusedError(RefusalCode.INVALID_REQUEST) from None
             raise
-        with self._state.edit_settings() as settings:
+        with self._state.open_transaction():
             # The clinic may have closed the session during the round.
             session = self._get_open_session(request.pilot_id)
             self._charge_reservation(request.pilot_id)
             session.next_round_index, session.latest_update = request.round_index + 1, update
             self._state.put_document(session, request.pilot_id)
-            settings.answered_round_count += 1
+            self._accountant.record_answered_round()
 
     def _get_open_session(self, pilot_id: str) -> TrainingSession:
         session = self._state.get_document(TrainingSession, pilot_id)

@@ -1,0 +1,63 @@
+"""A worker whose generators were rolled back reuses no mask and no noise for another request."""
+
+import os
+import ssl
+from contextlib import closing
+
+import numpy as np
+import pytest
+
+from lattice_exchange.audit.encoding import decode_message
+from lattice_exchange.audit.possession import MAX_PROOF_SIZE, PossessionProof
+from lattice_exchange.protocol.seller_messages import PossessionChallenge
+from lattice_exchange.seller.documents import TrainingSession
+from lattice_exchange.seller.engine import Engine
+from lattice_exchange.seller.jobs import CommitJob
+from lattice_exchange.seller.random_stream import RandomStream
+from tests.seller.harness import build_open_request, build_round_request, write_records
+
+
+@pytest.fixture
+def run_after_rollback(state, tmp_path, monkeypatch):
+    """Return a function that runs one job, each time from the same state of all generators."""
+
+    def run_job(method_name, *arguments):
+        random_bytes = np.random.default_rng(0).bytes
+        monkeypatch.setattr(os, "urandom", random_bytes)
+        monkeypatch.setattr(ssl, "RAND_bytes", random_bytes)
+        engine = Engine(state.directory)
+        with closing(engine.state):
+            return getattr(engine, method_name)(*arguments)
+
+    run_job("ingest_records", write_records(tmp_path / "table.npz", 600, seed=1))
+    return run_job
+
+
+def test_possession_masks_differ_between_challenges(run_after_rollback):
+    run_after_rollback("commit_records", CommitJob("s0", 1, (1,), 0.48, 1.25))
+
+    proofs = [
+        run_after_rollback("prove_possession", 1, PossessionChallenge("c", "a", bytes([seed]) * 32))
+        for seed in (0, 0, 1)
+    ]
+
+    masks = [decode_message(proof, PossessionProof, MAX_PROOF_SIZE).mask for proof in proofs]
+    assert masks[0] == masks[1] != masks[2]
+
+
+def test_training_noise_differs_between_sessions(run_after_rollback):
+    updates = []
+    for pilot_id in ("first", "first", "second"):
+        session = TrainingSession(build_open_request("c", pilot_id), (1,), (0, 1), 600, rho=0.0)
+        updates.append(run_after_rollback("train_round", session, build_round_request(0, pilot_id)))
+
+    assert updates[0] == updates[1] != updates[2]
+
+
+def test_stream_repeats_neither_between_reads_nor_for_the_same_request():
+    stream, blocks = RandomStream(), []
+    for _ in range(2):
+        stream.bind_request("request")
+        blocks += [stream(16), stream(16)]
+
+    assert len(set(blocks)) == 4
