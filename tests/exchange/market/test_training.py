@@ -7,13 +7,15 @@ import pytest
 
 from lattice_exchange.exchange.sellers.presence import Presence
 from lattice_exchange.exchange.sellers.router import SellerRouter
-from lattice_exchange.exchange.training import rounds
+from lattice_exchange.exchange.training import rounds, slots
+from lattice_exchange.exchange.training import runner as runner_module
 from lattice_exchange.exchange.training.runner import PilotJob, PilotRunner, build_candidate
 from lattice_exchange.models.network import Architecture
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.valuation.pilots import Participant, PilotPlan, decode_parameters
 from tests.exchange.market.harness import BUDGET, DIMENSION, reply_with, run_with_market, wait_until
+from tests.support.waiting import await_with_timeout
 
 ROUND_COUNT = 8
 
@@ -113,6 +115,47 @@ async def test_pilot_without_a_quorum_is_not_evidence(market):
 
     assert result.checkpoints == ()
     assert market.nodes[0].evidence.get_joint_pilot_ids() == ()
+
+
+@run_with_market(max_concurrent_pilots=1, round_timeout_seconds=1e6)
+async def test_stalled_seller_loses_its_slot_and_keeps_its_pilots(market, monkeypatch):
+    monkeypatch.setattr(slots, "_MAX_HOLD_SECONDS", 0.2)
+    stalled, healthy = await market.add_listed_seller(), await market.add_listed_seller()
+    evidence, resumed = market.nodes[0].evidence, stalled.block_requests(messages.TrainingRound)
+    stalled.policy = messages.Policy()
+    await wait_until(lambda: stalled.list_requests(messages.TrainingRound))
+
+    healthy.policy = messages.Policy()
+
+    await wait_until(lambda: len(evidence.get_solo_pilot_ids(healthy.commitment_id)) == 2)
+    resumed.set()
+    await wait_until(lambda: len(evidence.get_solo_pilot_ids(stalled.commitment_id)) == 2)
+    assert sum(stalled.computed_rounds.values()) == sum(healthy.computed_rounds.values())
+
+
+def test_slot_is_released_once_whether_or_not_it_expires(monkeypatch):
+    async def hold_twice():
+        semaphore = asyncio.BoundedSemaphore(1)
+        async with slots.limit_hold_time(semaphore):
+            assert semaphore.locked()
+        monkeypatch.setattr(slots, "_MAX_HOLD_SECONDS", 0)
+        async with slots.limit_hold_time(semaphore):
+            await semaphore.acquire()
+        assert semaphore.locked()
+
+    asyncio.run(await_with_timeout(hold_twice()))
+
+
+@run_with_market(round_timeout_seconds=0.5)
+async def test_job_ends_at_its_deadline_if_a_seller_never_answers(market, monkeypatch):
+    monkeypatch.setitem(runner_module._MAX_ROUND_ATTEMPT_COUNTS, "joint", 10**9)
+    seller = await market.add_listed_seller()
+    seller.block_requests(messages.TrainingRound)
+
+    result = await run_stored_job(market, build_job([seller], quorum=1))
+
+    assert result.checkpoints == ()
+    await wait_until(lambda: seller.list_requests(messages.CloseTraining))
 
 
 @run_with_market()

@@ -8,6 +8,7 @@ from its stored update at no further privacy cost.
 import asyncio
 import math
 from collections.abc import Container
+from contextlib import suppress
 from functools import partial
 
 import msgspec
@@ -155,18 +156,11 @@ class PilotRunner:
 
     async def _run_under_lease(self, job: PilotJob, fence: Fence) -> None:
         store, evidence, plan = self._node.store, self._node.evidence, job.plan
-        state_key = _build_state_key(plan.pilot_id)
         federation = Federation(self._node, self._router, plan, job.buyer_id)
         await evidence.refresh_index()
         if evidence.get_pilot_entry(plan.pilot_id) is None:
-            state = await store.get_object(state_key, pilots.PilotState) or pilots.start_pilot(plan)
             try:
-                while state.round_index < plan.round_count:
-                    if (next_state := await _run_round(job, state, federation)) is None:
-                        break
-                    if _should_store_state(plan, state, next_state):
-                        await store.put_object(state_key, next_state, fence=fence)
-                    state = next_state
+                state = await self._run_rounds(job, federation, fence)
             finally:
                 await federation.cancel_requests()
             await evidence.record_pilot(job.kind, pilots.finish_pilot(plan, state), fence)
@@ -177,7 +171,28 @@ class PilotRunner:
                 refusals=federation.refusals,
             )
         await federation.close_sessions()
-        await store.write_documents(deletes=[job.key, state_key], fence=fence)
+        await store.write_documents(deletes=[job.key, _build_state_key(plan.pilot_id)], fence=fence)
+
+    async def _run_rounds(
+        self, job: PilotJob, federation: Federation, fence: Fence
+    ) -> pilots.PilotState:
+        """Return the state after the last round that has a quorum and meets the job's deadline."""
+        store, plan = self._node.store, job.plan
+        state_key = _build_state_key(plan.pilot_id)
+        state = await store.get_object(state_key, pilots.PilotState) or pilots.start_pilot(plan)
+        timeout_seconds = plan.round_count * self._node.config.market.round_timeout_seconds
+        deadline = asyncio.get_running_loop().time() + timeout_seconds
+        while state.round_index < plan.round_count:
+            next_state = None
+            with suppress(TimeoutError):
+                async with asyncio.timeout_at(deadline):
+                    next_state = await _run_round(job, state, federation)
+            if next_state is None:
+                break
+            if _should_store_state(plan, state, next_state):
+                await store.put_object(state_key, next_state, fence=fence)
+            state = next_state
+        return state
 
 
 async def _run_round(

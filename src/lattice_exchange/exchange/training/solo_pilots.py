@@ -6,6 +6,7 @@ from lattice_exchange.exchange.node_context import NodeContext
 from lattice_exchange.exchange.sellers.router import SellerRouter
 from lattice_exchange.exchange.sellers.session import SellerSession
 from lattice_exchange.exchange.training.runner import PilotJob, PilotRunner, build_candidate
+from lattice_exchange.exchange.training.slots import limit_hold_time
 from lattice_exchange.valuation.pilot_planning import plan_solo_pilots
 
 SCHEDULE_INTERVAL_SECONDS = 0.25
@@ -52,7 +53,7 @@ class SoloPilotScheduler:
             if evidence.get_pilot_entry(plan.pilot_id) is None:
                 await self._runner.submit_job(PilotJob("solo", plan))
         if jobs := await self._runner.list_jobs("solo", session.seller_id):
-            async with self._slots:
+            async with limit_hold_time(self._slots):
                 for job in sorted(jobs, key=lambda job: job.plan.architecture.hidden_units):
                     await self._runner.run_job(job)
         session.update_presence(piloted_commitment_id=commitment_id)
