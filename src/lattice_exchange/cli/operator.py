@@ -57,7 +57,7 @@ def admit_party(
     display_name: Annotated[str, typer.Option("--name")] = "",
     as_json: JsonOption = False,
 ) -> None:
-    """Issue an API key, and a join token to a seller. A repeat replaces both."""
+    """Issue an API key, and a 7-day join token to a seller. A repeat replaces both."""
     admission = connect_client(context, OperatorClient).admit_party(party_id, role, display_name)
     print_result(admission, as_json=as_json, text_fields=("api_key", "join_token"))
 

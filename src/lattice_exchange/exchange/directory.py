@@ -14,7 +14,6 @@ import msgspec
 from msgspec.structs import replace
 
 from lattice_exchange.exchange.api_keys import generate_secret, hash_secret
-from lattice_exchange.exchange.background import CoalescedCall
 from lattice_exchange.exchange.paging import scan_page
 from lattice_exchange.protocol.api import Identity, Page
 from lattice_exchange.protocol.api_operator import (
@@ -29,19 +28,29 @@ from lattice_exchange.protocol.api_operator import (
 )
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.base import Put, Store
-from lattice_exchange.store.batching import Batcher
+from lattice_exchange.store.batching import Batcher, CoalescedCall
 
 OPERATOR_IDENTITY = Identity(role="operator", party_id="operator")
+
+JOIN_TOKEN_LIFETIME_SECONDS = 7 * 86_400
 
 _LOG_PREFIX = "directory/log/"
 _HISTORY_PREFIX = "directory/action/"
 _REVOKED_KEY_HASH = "revoked"  # It is the hash of no key.
 
 
+class ExpiredTokenError(LatticeError):
+    """The join token is genuine, and past its lifetime."""
+
+    def __init__(self) -> None:
+        super().__init__(ErrorCode.UNAUTHENTICATED, "the join token has expired")
+
+
 class _PartyRecord(msgspec.Struct, frozen=True):
     """A party and the hashes of its secrets.
 
     Attributes:
+        join_token_expires_at: The Unix time from which the token is refused, even for its own key.
         seller_key_hash: The only key that may connect as this seller. None, after a first
             admission, also allows a certificate that the operator has issued without a token.
     """
@@ -49,6 +58,7 @@ class _PartyRecord(msgspec.Struct, frozen=True):
     party: Party
     api_key_hash: str
     join_token_hash: str | None = None
+    join_token_expires_at: float | None = None
     is_join_token_redeemed: bool = False
     seller_key_hash: str | None = None
 
@@ -135,6 +145,7 @@ class Directory:
         """Create a party, or replace an existing one's secrets and revoke its seller key."""
         api_key = generate_secret("lxk")
         join_token = generate_secret("lxj") if request.role == "seller" else None
+        expires_at = time.time() + JOIN_TOKEN_LIFETIME_SECONDS if join_token else None
 
         def build_entry() -> _LogEntry:
             party = self.get_party(request.party_id) or Party(
@@ -151,12 +162,13 @@ class Directory:
                 party=replace(party, display_name=request.display_name or party.display_name),
                 api_key_hash=hash_secret(api_key),
                 join_token_hash=join_token and hash_secret(join_token),
+                join_token_expires_at=expires_at,
                 seller_key_hash=_REVOKED_KEY_HASH if is_key_revoked else key_hash,
             )
             return _LogEntry(_build_action("admit_party", party.party_id, role=party.role), record)
 
         await self._append_entry(build_entry, version)
-        return Admission(self.require_party(request.party_id), api_key, join_token)
+        return Admission(self.require_party(request.party_id), api_key, join_token, expires_at)
 
     async def update_party(
         self, party_id: str, update: PartyUpdate, version: int | None = None
@@ -186,8 +198,13 @@ class Directory:
         return self.settings
 
     async def redeem_join_token(self, join_token: str, public_key_hash: str) -> str:
-        """Bind the token to one key and return its seller's ID. That key may repeat the call."""
-        token_hash = hash_secret(join_token)
+        """Bind the token to one key and return its seller's ID. That key may repeat the call.
+
+        Raises:
+            ExpiredTokenError: The token is older than `JOIN_TOKEN_LIFETIME_SECONDS`.
+            LatticeError: The token is unknown, replaced, or bound to another key.
+        """
+        token_hash, request_time = hash_secret(join_token), time.time()
 
         def find_record() -> _PartyRecord:
             for record in self._records.values():
@@ -199,6 +216,8 @@ class Directory:
                         or record.seller_key_hash == public_key_hash
                     )
                 ):
+                    if request_time >= (record.join_token_expires_at or 0):
+                        raise ExpiredTokenError
                     return record
             raise LatticeError(ErrorCode.UNAUTHENTICATED, "the join token is unknown or used")
 

@@ -17,7 +17,7 @@ from lattice_exchange.exchange.sellers.token_bucket import TokenBucket
 from lattice_exchange.protocol import certificates
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.api_operator import AdmissionRequest, PartyUpdate
-from lattice_exchange.protocol.errors import ErrorCode
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.seller_channel import Channel, RefusedError
 from lattice_exchange.protocol.tls import create_anonymous_context
 from lattice_exchange.seller.joining import join_market
@@ -138,6 +138,17 @@ async def test_each_token_gives_a_node_a_new_key_and_a_retry_does_not(market):
 
     assert keys[0] == keys[1] != keys[2] == keys[3]
     assert not any(keys[0] == path.read_bytes() for path in (directory / "tls").iterdir())
+
+
+@run_with_market()
+async def test_expired_token_is_refused_with_its_cause(market, monkeypatch):
+    monkeypatch.setattr("lattice_exchange.exchange.directory.JOIN_TOKEN_LIFETIME_SECONDS", 0)
+    config = market.nodes[0].config
+    options = {"ca_file": Path(config.ca_file), "gateway_urls": [config.gateway_url]}
+    admission = await market.nodes[0].directory.admit_party(AdmissionRequest("s", "seller"))
+
+    with pytest.raises(LatticeError, match="unauthenticated: the token has expired"):
+        await join_market(market.directory / "clinic", token=admission.join_token, **options)
 
 
 @run_with_market()

@@ -1,12 +1,13 @@
 """Two nodes' directories on one store."""
 
 import asyncio
+import time
 from unittest.mock import AsyncMock
 
 import pytest
 
 from lattice_exchange.exchange.api_keys import hash_secret
-from lattice_exchange.exchange.directory import Directory
+from lattice_exchange.exchange.directory import Directory, ExpiredTokenError
 from lattice_exchange.protocol.api_operator import AdmissionRequest, PartyUpdate, SettingsUpdate
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.store.config import SqliteConfig, open_store
@@ -136,6 +137,24 @@ def test_join_token_binds_exactly_one_key(run_scenario):
         assert first.get_seller_key_hash("s") == accepted_key
 
     run_scenario(redeem_concurrently)
+
+
+@pytest.mark.parametrize("is_redeemed", [False, True])
+def test_join_token_expires_and_a_new_admission_replaces_it(run_scenario, monkeypatch, is_redeemed):
+    async def redeem_late(_, first, second):
+        admission = await first.admit_party(AdmissionRequest("s", "seller"))
+        if is_redeemed:
+            monkeypatch.setattr(time, "time", lambda: admission.join_token_expires_at - 1)
+            assert await second.redeem_join_token(admission.join_token, "key") == "s"
+        monkeypatch.setattr(time, "time", lambda: admission.join_token_expires_at)
+
+        with pytest.raises(ExpiredTokenError):
+            await second.redeem_join_token(admission.join_token, "key")
+
+        renewed = await first.admit_party(AdmissionRequest("s", "seller"))
+        assert await second.redeem_join_token(renewed.join_token, "key") == "s"
+
+    run_scenario(redeem_late)
 
 
 def test_store_holds_no_secret(run_scenario):

@@ -10,6 +10,7 @@ from pathlib import Path
 from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
+from lattice_exchange.exchange.directory import ExpiredTokenError
 from lattice_exchange.exchange.node_context import NodeContext
 from lattice_exchange.protocol.certificates import CertificateAuthority
 from lattice_exchange.protocol.seller_channel import RefusedError
@@ -45,7 +46,10 @@ class SellerCredentials:
         """Certify the key in `request` for the seller that its one-time token names."""
         # Signing validates the request, so that a malformed one does not use up the token.
         _, key_hash = self._sign_request(request.signing_request, "unassigned")
-        seller_id = await self._node.directory.redeem_join_token(request.token, key_hash)
+        try:
+            seller_id = await self._node.directory.redeem_join_token(request.token, key_hash)
+        except ExpiredTokenError:
+            raise RefusedError(RefusalCode.TOKEN_EXPIRED) from None
         return self._sign_request(request.signing_request, seller_id)[0]
 
     def renew_certificate(
