@@ -44,12 +44,14 @@ class ApiClient:
         encode = msgspec.msgpack.encode if route.is_upload else msgspec.json.encode
         content = b"" if body is None else encode(body)
         key = derive_task_id(content) if route.is_upload else getattr(body, "task_id", party_id)
+        path = route.format_path(**path_parameters)
         router, deadline = self._routers[party_id], time.monotonic() + TIMEOUT_SECONDS
         while time.monotonic() < deadline:
             api_url = router.order_nodes(key)[0]
-            url = api_url + route.format_path(**path_parameters)
             with router.track_request(api_url):
-                status, response = await self._send_once(party_id, route, url, content, query)
+                status, response = await self._send_once(
+                    party_id, route.method, api_url, path, content, query
+                )
             if status == 200:
                 return msgspec.json.decode(response, type=route.response_type)
             if status != 503:
@@ -71,19 +73,22 @@ class ApiClient:
     async def get_metrics(self, api_url: str) -> str:
         """Return one node's Prometheus metrics, or an empty string if it is down."""
         route = api_routes.GET_METRICS
-        status, response = await self._send_once("operator", route, api_url + route.path, b"", None)
+        status, response = await self._send_once("operator", route.method, api_url, route.path)
         return response.decode() if status == 200 else ""
 
-    async def _send_once(self, party_id, route, url, content, query) -> tuple[int, bytes]:
+    async def _send_once(
+        self, party_id, method, api_url, path, content=b"", query=None
+    ) -> tuple[int, bytes]:
         headers = {"Authorization": f"Bearer {self._api_keys[party_id]}"}
         try:
             async with self._session.request(
-                route.method, url, data=content, params=query, headers=headers
+                method, api_url + path, data=content, params=query, headers=headers
             ) as response:
                 received = await response.read()
         except (aiohttp.ClientError, TimeoutError):
             return 503, b""
         if response.status == 429 and "Retry-After" not in response.headers:
             raise LatticeError(ErrorCode.INTERNAL_ERROR, "HTTP 429 has no Retry-After")
+        self._routers[party_id].record_load(api_url, response.headers)
         self.transferred_bytes += len(content) + len(received)
         return response.status, received

@@ -10,7 +10,6 @@ from litestar.exceptions import HTTPException
 
 from lattice_exchange.exchange.errors import RateLimitError, get_http_status
 from lattice_exchange.protocol.api import ErrorResponse
-from lattice_exchange.protocol.api_routes import CREATE_PAYMENT, OPERATOR
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 # Litestar reports a client that hangs up during its request as a server error, with this text.
@@ -50,7 +49,7 @@ def _may_have_written(request: Request[Any, Any, Any]) -> bool:
     if "user" not in request.scope or request.method == "GET":
         return False
     route = request.route_handler.opt.get("route")
-    return route is not None and (route is CREATE_PAYMENT or route.roles == OPERATOR)
+    return route is not None and route.may_apply_on_failure
 
 
 def _convert_exception(request: Request[Any, Any, Any], exception: Exception) -> LatticeError:
