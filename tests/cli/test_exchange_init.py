@@ -5,6 +5,7 @@ from pathlib import Path
 import pytest
 
 from lattice_exchange.exchange.config import load_config
+from lattice_exchange.exchange.provisioning import MarketKeys
 from tests.support.cli import run_lattice
 
 
@@ -19,6 +20,13 @@ def initialize_node(tmp_path):
     store_option = ("--store", tmp_path / "store" / "client" / "store.toml")
     assert run_command("node-0", *store_option, "--api-port", "9443").returncode == 0
     return run_command
+
+
+def test_operator_key_survives_the_newline_that_an_editor_adds(tmp_path):
+    api_key = MarketKeys.load_or_create(tmp_path).operator_api_key
+    (tmp_path / "operator-api-key").write_text(f"{api_key}\n")
+
+    assert MarketKeys.load_or_create(tmp_path).operator_api_key == api_key
 
 
 def test_repeated_init_renews_the_certificate_and_keeps_edits(initialize_node, tmp_path):

@@ -14,6 +14,7 @@ from lattice_exchange.protocol.api_payments import StatementEntry
 from lattice_exchange.protocol.api_quotes import OmittedSeller, Quote, QuoteLine
 from lattice_exchange.protocol.formatting import format_cents
 from lattice_exchange.protocol.signatures import DocumentSigner
+from tests.support.cli import run_lattice_json
 
 SIGNER = DocumentSigner(Ed25519PrivateKey.generate())
 SIGNED_QUOTE = SIGNER.sign_document(
@@ -43,6 +44,18 @@ SIGNED_QUOTE = SIGNER.sign_document(
         validation_defect="few_rows",
     )
 )
+
+
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-8-sig", "utf-16"])
+def test_saved_quote_verifies_as_a_shell_or_an_editor_encodes_it(tmp_path, encoding):
+    text = msgspec.json.encode({"signed": SIGNED_QUOTE}).decode()
+    (tmp_path / "quote.json").write_text(text, encoding=encoding)
+
+    quote = run_lattice_json(
+        "buyer", "verify", tmp_path / "quote.json", "--public-key", SIGNER.public_key.hex()
+    )
+
+    assert quote["price_cents"] == 123_456
 
 
 def test_quote_text_states_negative_gain_price_and_omissions():

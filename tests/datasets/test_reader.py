@@ -39,6 +39,7 @@ CSV_TEXTS = {
     "title above numbered columns": "Diagnosis, all\n" + CLEAN_TEXT.replace("f", ""),
     "separator hint": "sep=;\n" + FRAME.to_csv(index=False, sep=";"),
     "empty rows": CLEAN_TEXT.replace("\n", "\n\n  \n" + "," * 12 + "\n"),
+    "total row": FRAME.to_csv() + "Total" + ",1" * 13 + "\n",
     "index column": FRAME.to_csv(),
     "saved index column": FRAME.reset_index(names="Unnamed: 0").to_csv(),
     "row names without a header field": FRAME.to_csv(index_label=False),
@@ -76,6 +77,15 @@ def test_csv_encoding_equals_clean_rows(tmp_path, encoding):
     path.write_bytes(CSV_TEXTS["label first"].encode(encoding))
 
     assert_expected_rows(read_table(path))
+
+
+def test_valid_utf8_is_never_read_as_another_encoding(tmp_path):
+    path = tmp_path / "table.csv"
+    path.write_text("f0,f1,label\n\N{MINUS SIGN}0.25,3,a\n2,1,b\N{MINUS SIGN}\n", encoding="utf-8")
+
+    table = read_table(path)
+
+    assert (table.features[0, 0], table.labels[1]) == (-0.25, "b\N{MINUS SIGN}")
 
 
 def build_structured_array():

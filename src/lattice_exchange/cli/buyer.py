@@ -1,5 +1,6 @@
 """`lattice buyer`: tasks, quotes, payments and models."""
 
+import json
 from itertools import islice
 from pathlib import Path
 from typing import Annotated, Literal
@@ -247,8 +248,9 @@ def verify_file(
 ) -> None:
     """Verify a saved quote or receipt offline, and print what was signed."""
     try:
-        saved = msgspec.json.decode(file.read_bytes(), type=SavedResult)
-    except msgspec.DecodeError as error:
+        # Unlike msgspec, `json` reads the UTF-16 that a redirection in PowerShell writes.
+        saved = msgspec.convert(json.loads(file.read_bytes()), SavedResult)
+    except (ValueError, RecursionError, msgspec.ValidationError) as error:
         raise LatticeError(ErrorCode.INVALID_FILE, f"{file}: {error}") from None
     if saved.signed is not None:
         _print_valuation(verify_quote(saved.signed, public_key), as_json=as_json)

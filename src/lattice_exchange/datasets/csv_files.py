@@ -36,6 +36,7 @@ _DELIMITERS = ",;\t| "
 _ENCODINGS = ["utf_8", "utf_16", "cp1252"]
 _NUMBER_PATTERN = re.compile(r"[+\-\N{MINUS SIGN}]?[.,]?\d[\d.,]*([eE][+-]?\d+)?")
 _GROUPED_INTEGER_PATTERN = re.compile(r"[+-]?[1-9]\d{0,2}[.,]\d{3}")
+_TOTAL_ROW_PATTERN = r"(?i)^\s*((grand )?totals?|sum):?\s*$"
 _GZIP_SIGNATURE = b"\x1f\x8b"
 
 
@@ -95,7 +96,7 @@ def _parse_batches(path: Path, encoding: str, layout: _Layout) -> Iterator[pa.Re
                 ),
                 pyarrow.csv.ConvertOptions(column_types=dict.fromkeys(field_names, pa.string())),
             )
-            yield from map(_remove_empty_rows, batches)
+            yield from map(_remove_empty_rows, map(_remove_total_rows, batches))
     except (pa.ArrowException, UnicodeError):
         # Arrow's own message quotes the row.
         problems.append(
@@ -130,7 +131,9 @@ def _read_sample(path: Path) -> tuple[str, str]:
     # A sample that is cut inside a character is valid in no encoding.
     is_cut = len(content) == MAX_LINE_BYTES
     probe = content[: content.rfind(b"\n") // 2 * 2] if is_cut else content
-    match = charset_normalizer.from_bytes(probe, cp_isolation=_ENCODINGS, threshold=1.0).best()
+    matches = charset_normalizer.from_bytes(probe, cp_isolation=_ENCODINGS, threshold=1.0)
+    # `best` ranks by plausibility of the text, and can prefer Windows-1252 for valid UTF-8.
+    match = min(matches, key=lambda match: _ENCODINGS.index(match.encoding), default=None)
     if match is None or "\0" in str(match):
         raise build_file_error("the file is not NPZ, NPY, Parquet or CSV text")
     return match.encoding.replace("utf_8", "utf8"), str(match)
@@ -209,6 +212,11 @@ def _find_decimal_separator(
             "no thousands separators"
         )
     return "," if has_decimal_commas else "."
+
+
+def _remove_total_rows(batch: pa.RecordBatch) -> pa.RecordBatch:
+    is_total = pc.match_substring_regex(batch.column(0), _TOTAL_ROW_PATTERN)
+    return batch.filter(pc.invert(is_total)) if pc.any(is_total).as_py() else batch
 
 
 def _remove_empty_rows(batch: pa.RecordBatch) -> pa.RecordBatch:

@@ -44,7 +44,7 @@ class MarketKeys:
         operator_key_file = directory / "operator-api-key"
         if not operator_key_file.exists():
             write_private_file(operator_key_file, generate_secret("lxk").encode())
-        return cls(directory, authority, operator_key_file.read_text())
+        return cls(directory, authority, operator_key_file.read_text().strip())
 
 
 def provision_node(
