@@ -102,15 +102,15 @@ def ignore_settlement_pause() -> None:
 
 def release_before_delivery() -> None:
     """Half of the payments unlock their credits `BUILD_DELAY_SECONDS` before their model."""
-    queue_delivery = DeliveryService._queue_delivery
+    deliver_payment = DeliveryService._deliver_payment
 
-    async def release_then_deliver(service: DeliveryService, payment, flow_id) -> None:
+    async def release_then_deliver(service: DeliveryService, payment) -> bool:
         if payment.payment_id[-1] < "8":
             await service._node.ledger.release_credits(payment.payment_id)
             await asyncio.sleep(BUILD_DELAY_SECONDS)
-        await queue_delivery(service, payment, flow_id)
+        return await deliver_payment(service, payment)
 
-    patch.object(DeliveryService, "_queue_delivery", release_then_deliver).start()
+    patch.object(DeliveryService, "_deliver_payment", release_then_deliver).start()
 
 
 def export_wrong_model() -> None:
