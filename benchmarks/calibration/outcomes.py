@@ -4,7 +4,7 @@ import numpy as np
 
 from benchmarks.calibration.markets import CalibrationMarket, Request
 from lattice_exchange.protocol.arrays import FloatArray
-from lattice_exchange.valuation.task import train_and_predict
+from lattice_exchange.valuation.baseline import train_and_predict
 
 
 def train_request(market: CalibrationMarket, request: Request) -> FloatArray:
@@ -26,6 +26,5 @@ def train_request(market: CalibrationMarket, request: Request) -> FloatArray:
         np.concatenate([y for _, y in sources]),
         (validation - center) / deviations,
         class_count=market.class_count,
-        seed_count=1,
         row_weights=row_weights,
-    )[0]
+    )

@@ -39,24 +39,23 @@ async def open_node_with_buyer(directory, **settings):
 def test_creation_outlives_its_caller_and_a_retry_does_not_prepare_again(tmp_path):
     async def cancel_and_retry():
         async with open_node_with_buyer(tmp_path) as node:
-            run_job, is_submitted, job_count = node.workers.run_for_buyer, asyncio.Event(), 0
+            run_job, is_submitted, job_names = node.workers.run_for_buyer, asyncio.Event(), []
 
-            async def count_job(*arguments):
-                nonlocal job_count
-                job_count += 1
+            async def record_job(*arguments):
+                job_names.append(arguments[2].__name__)
                 is_submitted.set()
                 return await run_job(*arguments)
 
-            node.workers.run_for_buyer = count_job
+            node.workers.run_for_buyer = record_job
             first = asyncio.create_task(node.tasks.create_task("buyer", REQUEST))
             await is_submitted.wait()
             first.cancel()
             with pytest.raises(asyncio.CancelledError):
                 await first
             task = await node.tasks.create_task("buyer", REQUEST)
-            return task.validation_row_count, job_count
+            return task.validation_row_count, job_names
 
-    assert asyncio.run(cancel_and_retry()) == (400, 1)
+    assert asyncio.run(cancel_and_retry()) == (400, ["fit_baseline", "fit_baseline", "write_task"])
 
 
 def test_expired_task_is_not_quoted_until_it_is_retained_but_can_be_audited(tmp_path):

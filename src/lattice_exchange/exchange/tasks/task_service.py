@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections import OrderedDict
 from dataclasses import dataclass
+from pathlib import Path
 
 import msgspec
 
@@ -20,16 +21,18 @@ from lattice_exchange.exchange.tasks.task_store import (
     build_task_key,
     is_expired,
 )
-from lattice_exchange.exchange.workers import worker_jobs
 from lattice_exchange.exchange.workers.cache_files import CacheDirectory, CacheFile
+from lattice_exchange.exchange.workers.worker_jobs import TaskUpload, fit_baseline, write_task
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.ledger.reader import LedgerReader
 from lattice_exchange.protocol.api import Page
 from lattice_exchange.protocol.api_quotes import Task, TaskRequest, derive_task_id
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.store.base import Store
+from lattice_exchange.valuation.baseline import list_baseline_fits
 
-_MAX_CACHED_TASK_COUNT = 1_024
+_MAX_CACHED_TASK_COUNT = 4_096
 
 
 @dataclass(frozen=True)
@@ -114,7 +117,7 @@ class TaskService:
             return existing
         self._check_validation_size(len(request.validation.labels))
         await self._quota.check_quota(buyer_id, task_id)
-        file, group_names = await self._prepare_task(buyer_id, encoded_request)
+        file, group_names = await self._prepare_task(buyer_id, encoded_request, request.model)
         await self._quota.charge_quota(buyer_id, task_id)
         created_at = time.time()
         task = Task(
@@ -152,22 +155,30 @@ class TaskService:
         await self._schemas.require_schema()
         key, file = build_task_key(buyer_id, task_id), self._cache_directory.allocate_file("task")
         if not await self._prepared_tasks.fetch_file(key, file):
-            file, _ = await self._prepare_task(buyer_id, await self._task_store.get_request(task))
+            encoded_request = await self._task_store.get_request(task)
+            file, _ = await self._prepare_task(buyer_id, encoded_request, task.model)
             await self._prepared_tasks.publish_file(key, file)
         return self._cache_task(CachedTask(task, file))
 
     async def _prepare_task(
-        self, buyer_id: str, encoded_request: bytes
+        self, buyer_id: str, encoded_request: bytes, model: ModelSpec
     ) -> tuple[CacheFile, list[str]]:
+        """Train the baseline's fits in parallel. Return the prepared task and its group names."""
         context_file = await self._market_cache.get_context_file()
-        schema, file = self._schemas.get_schema(), self._cache_directory.allocate_file("task")
-        group_names = await self._workers.run_for_buyer(
-            buyer_id,
-            None,
-            worker_jobs.write_task,
-            *(context_file, schema.input_width, schema.class_names, encoded_request, file),
+        request_file, task_file = map(self._cache_directory.allocate_file, ("request", "task"))
+        await asyncio.to_thread(Path(request_file).write_bytes, encoded_request)
+        schema = self._schemas.get_schema()
+        upload = TaskUpload(request_file, context_file, schema.input_width, schema.class_names)
+        predictions = await asyncio.gather(
+            *(
+                self._workers.run_for_buyer(buyer_id, None, fit_baseline, upload, fit)
+                for fit in list_baseline_fits(model, schema.input_width)
+            )
         )
-        return file, group_names
+        group_names = await self._workers.run_for_buyer(
+            buyer_id, None, write_task, upload, predictions, task_file
+        )
+        return task_file, group_names
 
     def _cache_task(self, cached: CachedTask) -> CachedTask:
         key = build_task_key(cached.task.buyer_id, cached.task.task_id)

@@ -1,6 +1,8 @@
 """The valuation jobs that a node runs in its workers."""
 
 from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
 
 import msgspec
 
@@ -16,10 +18,12 @@ from lattice_exchange.exchange.workers.worker_state import (
     load_valuator,
 )
 from lattice_exchange.protocol.api_quotes import TaskRequest
+from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.valuation.baseline import BaselineFit, train_baseline
 from lattice_exchange.valuation.pilot_start import initialize_plan
 from lattice_exchange.valuation.pilots import PilotPlan
 from lattice_exchange.valuation.task import prepare_task
-from lattice_exchange.valuation.types import Tariff, Valuation, ValuationRequest
+from lattice_exchange.valuation.types import Tariff, TaskData, Valuation, ValuationRequest
 
 
 def initialize_worker(cache_descriptor: int) -> None:
@@ -27,17 +31,34 @@ def initialize_worker(cache_descriptor: int) -> None:
     attach_shared_cache(cache_descriptor)
 
 
+@dataclass(frozen=True)
+class TaskUpload:
+    """The file of an encoded, untrusted `TaskRequest`, and the schema that it must fit."""
+
+    request_file: FilePath
+    context_file: FilePath
+    input_width: int
+    class_names: Sequence[str]
+
+    def decode_request(self) -> tuple[TaskData, list[str]]:
+        """Return the task's data and its subgroup names."""
+        request = msgspec.msgpack.decode(Path(self.request_file).read_bytes(), type=TaskRequest)
+        return decode_task(request, self.input_width, self.class_names)
+
+
+def fit_baseline(upload: TaskUpload, fit: BaselineFit) -> FloatArray:
+    """Validate the task, and return the predictions of one of its baseline's fits."""
+    data, _ = upload.decode_request()
+    return train_baseline(load_shared_object(upload.context_file), data, fit)
+
+
 def write_task(
-    context_file: FilePath,
-    input_width: int,
-    class_names: Sequence[str],
-    encoded_request: bytes,
-    output_file: FilePath,
+    upload: TaskUpload, predictions: Sequence[FloatArray], output_file: FilePath
 ) -> list[str]:
-    """Validate a `TaskRequest`, train its baseline, and return its subgroup names."""
-    request = msgspec.msgpack.decode(encoded_request, type=TaskRequest)
-    data, group_names = decode_task(request, input_width, class_names)
-    save_object(prepare_task(load_shared_object(context_file), data), output_file)
+    """Prepare the task from the results of `fit_baseline`, and return its subgroup names."""
+    data, group_names = upload.decode_request()
+    context = load_shared_object(upload.context_file)
+    save_object(prepare_task(context, data, predictions), output_file)
     return group_names
 
 

@@ -1,0 +1,42 @@
+"""The baseline's fits, which a node runs as separate jobs."""
+
+import numpy as np
+import pytest
+
+from lattice_exchange.datasets.transform import fit_transform
+from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.protocol.specs import ModelSpec
+from lattice_exchange.valuation.baseline import list_baseline_fits, train_baseline
+from lattice_exchange.valuation.context import build_context
+from lattice_exchange.valuation.task import prepare_task
+from lattice_exchange.valuation.types import TaskData
+
+MLP = ModelSpec("mlp", hidden_units=16)
+
+
+def draw_rows(row_count, seed, class_count=3):
+    rng = np.random.default_rng(seed)
+    labels = rng.integers(class_count, size=row_count)
+    return (rng.normal(size=(row_count, 6)) + 4 * np.eye(6)[labels]).astype(np.float32), labels
+
+
+REFERENCE, VALIDATION = draw_rows(600, 0), draw_rows(600, 1)
+CONTEXT = build_context(fit_transform(*REFERENCE), *REFERENCE, 3)
+
+
+def test_only_the_reference_fit_learns_a_class_that_the_buyer_lacks():
+    data = TaskData(*draw_rows(60, 2, class_count=2), *VALIDATION, MLP)
+    predictions = [train_baseline(CONTEXT, data, fit) for fit in list_baseline_fits(MLP, 6)]
+
+    task = prepare_task(CONTEXT, data, predictions)
+
+    assert task.baseline_score == pytest.approx(100 * np.mean(VALIDATION[1] < 2), abs=2)
+    assert task.baseline_score + task.reference_gain > 97
+    assert len({seed.tobytes() for seed in task.baseline_probabilities}) == 3
+
+
+def test_every_fit_refuses_an_invalid_task():
+    data = TaskData(*draw_rows(60, 2, class_count=1), *VALIDATION, MLP)
+    for fit in list_baseline_fits(MLP, 6):
+        with pytest.raises(LatticeError, match="train must have at least 2 classes"):
+            train_baseline(CONTEXT, data, fit)
