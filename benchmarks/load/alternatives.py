@@ -20,15 +20,13 @@ from benchmarks.accuracy.projektor import get_projektor_gains
 from benchmarks.accuracy.workload import BenchmarkTask
 from benchmarks.load.workload import MODELS
 from lattice_exchange.datasets.transform import fit_transform, quantize_rows
-from lattice_exchange.simulation.evidence import simulate_evidence
+from lattice_exchange.simulation.evidence import build_simulated_market, simulate_evidence
 from lattice_exchange.simulation.market_directory import MarketDirectory
 from lattice_exchange.simulation.truth_cache import TruthCache
 from lattice_exchange.valuation.context import MarketContext, build_context
 from lattice_exchange.valuation.distance import compute_distance, embed_moments
-from lattice_exchange.valuation.market import Market, build_market
+from lattice_exchange.valuation.market import Market
 from lattice_exchange.valuation.moments import ClassMoments, measure_moments
-from lattice_exchange.valuation.prior import fit_market_prior
-from lattice_exchange.valuation.profile import build_seller_profile
 from lattice_exchange.valuation.task import prepare_task
 from lattice_exchange.valuation.types import Tariff, TaskData, ValuationRequest
 from lattice_exchange.valuation.valuator import Valuator
@@ -44,7 +42,7 @@ def measure_call(function: Callable, *arguments):
     return function(*arguments), time.process_time() - started_at
 
 
-def build_simulated_market(truth: TruthCache) -> tuple[MarketContext, Market]:
+def simulate_market(truth: TruthCache) -> tuple[MarketContext, Market]:
     """Return a market of the first `SELLER_COUNT` sellers, with privacy noise and pilots."""
     features, labels = truth.load_rows(truth.market.reference_path)
     features, class_count = features.astype(np.float32), int(labels.max()) + 1
@@ -54,20 +52,7 @@ def build_simulated_market(truth: TruthCache) -> tuple[MarketContext, Market]:
         features, labels = truth.load_rows(truth.market.get_seller_path(seller_id))
         rows = quantize_rows(context.transform.project_rows(features.astype(np.float32)))
         evidence[seller_id] = simulate_evidence(context, seller_id, (rows, labels), random)
-    prior = fit_market_prior(context, [sketch for sketch, _ in evidence.values()])
-    profiles = [
-        build_seller_profile(
-            context,
-            prior,
-            seller_id=seller_id,
-            commitment_id=seller_id,
-            listing_sequence=index,
-            sketch=sketch,
-            pilots=pilots,
-        )
-        for index, (seller_id, (sketch, pilots)) in enumerate(evidence.items())
-    ]
-    return context, build_market(profiles, [])
+    return context, build_simulated_market(context, evidence)
 
 
 def compute_all_distances(context: MarketContext, sellers: list, validation_sets: list) -> list:

@@ -9,14 +9,11 @@ from sklearn.linear_model import LogisticRegression
 from lattice_exchange.datasets.transform import fit_transform, quantize_rows
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.specs import ModelSpec
-from lattice_exchange.simulation.evidence import simulate_evidence
+from lattice_exchange.simulation.evidence import build_simulated_market, simulate_evidence
 from lattice_exchange.simulation.ground_truth import measure_true_gain
 from lattice_exchange.valuation.context import build_context
 from lattice_exchange.valuation.delivery import build_deliverable_model, compute_model_gain
-from lattice_exchange.valuation.market import build_market
 from lattice_exchange.valuation.pilot_consistency import compute_share_error
-from lattice_exchange.valuation.prior import fit_market_prior
-from lattice_exchange.valuation.profile import build_seller_profile
 from lattice_exchange.valuation.task import prepare_task
 from lattice_exchange.valuation.types import Tariff, TaskData, ValuationRequest
 from lattice_exchange.valuation.valuator import Valuator
@@ -68,20 +65,7 @@ def build_test_market(tables):
         )
         for seller_id, (x, y) in tables.items()
     }
-    prior = fit_market_prior(CONTEXT, [sketch for sketch, _ in evidence.values()])
-    profiles = [
-        build_seller_profile(
-            CONTEXT,
-            prior,
-            seller_id=seller_id,
-            commitment_id=seller_id,
-            listing_sequence=sequence,
-            sketch=sketch,
-            pilots=pilots,
-        )
-        for sequence, (seller_id, (sketch, pilots)) in enumerate(evidence.items())
-    ]
-    return build_market(profiles, [])
+    return build_simulated_market(CONTEXT, evidence)
 
 
 @pytest.fixture(scope="module")

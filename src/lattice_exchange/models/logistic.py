@@ -3,7 +3,7 @@
 import numpy as np
 from scipy.optimize import minimize
 
-from lattice_exchange.models.network import MIN_LOG_PROBABILITY, compute_log_softmax
+from lattice_exchange.models.network import compute_softmax_pair
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 
 
@@ -16,9 +16,8 @@ def compute_summed_loss(
     weights: FloatArray, inputs: FloatArray, labels: IntArray, row_weights: FloatArray | None = None
 ) -> tuple[float, FloatArray]:
     """Return the summed cross-entropy of `inputs` (with a bias column) and its gradient."""
-    log_probabilities = compute_log_softmax(weights @ inputs.T)
+    residuals, log_probabilities = compute_softmax_pair(weights @ inputs.T)
     targets = (labels, np.arange(len(labels)))
-    residuals = np.exp(np.maximum(log_probabilities, MIN_LOG_PROBABILITY))
     residuals[targets] -= 1
     losses = -log_probabilities[targets]
     if row_weights is not None:

@@ -12,7 +12,7 @@ Layer = tuple[FloatArray, FloatArray]
 MatrixProduct = Callable[[FloatArray, FloatArray], FloatArray]
 
 # Keeps probabilities out of the subnormal float32 range, where arithmetic is many times slower.
-MIN_LOG_PROBABILITY = -35.0
+_MIN_LOG_PROBABILITY = -35.0
 
 
 class Architecture(msgspec.Struct, frozen=True):
@@ -54,6 +54,11 @@ def initialize_parameters(architecture: Architecture, rng: np.random.Generator) 
     return np.concatenate(blocks).astype(np.float32)
 
 
+def _raise_to_floor(values: FloatArray, floor: float) -> FloatArray:
+    """Replace `values` below `floor` in place. `np.maximum` with a scalar is 3 times slower."""
+    return values.clip(floor, np.inf, out=values)
+
+
 def compute_activations(
     layers: list[Layer], features: FloatArray, multiply: MatrixProduct = np.matmul
 ) -> list[FloatArray]:
@@ -62,7 +67,7 @@ def compute_activations(
     for weights, biases in layers[:-1]:
         hidden = multiply(activations[-1], weights)
         hidden += biases
-        activations.append(np.maximum(hidden, 0, out=hidden))
+        activations.append(_raise_to_floor(hidden, 0))
     return activations
 
 
@@ -86,19 +91,25 @@ def compute_logits(
 
 def compute_softmax(logits: FloatArray, axis: int = 0) -> FloatArray:
     """Return the softmax of `logits` over the class axis."""
-    shifted = logits - logits.max(axis=axis, keepdims=True)
-    probabilities: FloatArray = np.exp(np.maximum(shifted, MIN_LOG_PROBABILITY))
+    shifted = _raise_to_floor(logits - logits.max(axis=axis, keepdims=True), _MIN_LOG_PROBABILITY)
+    probabilities: FloatArray = np.exp(shifted, out=shifted)
     probabilities /= probabilities.sum(axis=axis, keepdims=True)
     return probabilities
 
 
 def compute_log_softmax(logits: FloatArray, axis: int = 0) -> FloatArray:
     """Return the logarithm of the softmax of `logits` over the class axis."""
-    shifted: FloatArray = logits - logits.max(axis=axis, keepdims=True)
-    shifted -= np.log(
-        np.exp(np.maximum(shifted, MIN_LOG_PROBABILITY)).sum(axis=axis, keepdims=True)
-    )
-    return shifted
+    return compute_softmax_pair(logits, axis)[1]
+
+
+def compute_softmax_pair(logits: FloatArray, axis: int = 0) -> tuple[FloatArray, FloatArray]:
+    """Return the softmax of `logits` and its logarithm, from one pass of exponentials."""
+    shifted = logits - logits.max(axis=axis, keepdims=True)
+    exponentials = np.exp(shifted.clip(_MIN_LOG_PROBABILITY, np.inf))
+    totals = exponentials.sum(axis=axis, keepdims=True)
+    exponentials /= totals
+    shifted -= np.log(totals)
+    return exponentials, shifted
 
 
 def compute_gradient_sum(

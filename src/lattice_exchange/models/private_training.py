@@ -8,6 +8,7 @@ from lattice_exchange.models.input_map import InputMap
 from lattice_exchange.models.network import Architecture, compute_gradient_sum
 from lattice_exchange.privacy.sampling import snap_to_grid
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
+from lattice_exchange.protocol.seller_messages import MAX_MAGNITUDE
 
 # Activations of this many rows fit a core's L2 cache.
 _CHUNK_ROW_COUNT = 512
@@ -47,6 +48,9 @@ def run_private_steps(
     with np.errstate(all="ignore"):
         velocity = np.zeros_like(parameters)
         for step, learning_rate in enumerate(learning_rates, start=1):
+            # No gradient overflows within this range. An overflow takes a slower branch, which
+            # would let a round's duration reveal the record that caused it.
+            np.clip(parameters, -MAX_MAGNITUDE, MAX_MAGNITUDE, out=parameters)
             rows, labels = sample_batch()
             total = _sum_clipped_gradients(
                 parameters, architecture, input_map, rows, labels, clip_norm

@@ -18,6 +18,7 @@ from lattice_exchange.models.private_training import run_private_steps
 from lattice_exchange.privacy.sketch_budget import get_published_rho
 from lattice_exchange.protocol.arrays import IntArray
 from lattice_exchange.valuation.context import MarketContext
+from lattice_exchange.valuation.market import Market, build_market
 from lattice_exchange.valuation.pilot_planning import PilotCandidate, plan_solo_pilots
 from lattice_exchange.valuation.pilot_start import initialize_plan
 from lattice_exchange.valuation.pilots import (
@@ -32,10 +33,13 @@ from lattice_exchange.valuation.pilots import (
     finish_pilot,
     start_pilot,
 )
+from lattice_exchange.valuation.prior import fit_market_prior
+from lattice_exchange.valuation.profile import build_seller_profile
 from lattice_exchange.valuation.types import ReleasedSketch
 
 Table = tuple[IntArray, IntArray]
 """Quantized rows and their class indices."""
+SellerEvidence = tuple[ReleasedSketch, list[PilotResult]]
 RoundHandler = Callable[[PilotPlan, Participant, RoundRequest, Table, np.random.Generator], bytes]
 """Returns a seller's update. The default is `answer_round`, an unmodified node."""
 
@@ -49,7 +53,7 @@ def simulate_evidence(
     table: Table,
     rng: np.random.Generator,
     handler: RoundHandler | None = None,
-) -> tuple[ReleasedSketch, list[PilotResult]]:
+) -> SellerEvidence:
     """Return the sketch and solo pilots of `table`. `seller_id` is also the commitment ID."""
     sketch = simulate_sketch(table, context.class_count, rng)
     rows, labels = table
@@ -59,6 +63,26 @@ def simulate_evidence(
     plans = plan_solo_pilots(candidate, dimension=rows.shape[1], class_count=context.class_count)
     plans = [initialize_plan(context, plan, sketch) for plan in plans]
     return sketch, [simulate_pilot(plan, tables, rng, handler) for plan in plans]
+
+
+def build_simulated_market(
+    context: MarketContext, evidence: Mapping[str, SellerEvidence]
+) -> Market:
+    """Return the market of the sellers in `evidence`, listed in its order."""
+    prior = fit_market_prior(context, [sketch for sketch, _ in evidence.values()])
+    profiles = [
+        build_seller_profile(
+            context,
+            prior,
+            seller_id=seller_id,
+            commitment_id=seller_id,
+            listing_sequence=sequence,
+            sketch=sketch,
+            pilots=pilots,
+        )
+        for sequence, (seller_id, (sketch, pilots)) in enumerate(evidence.items())
+    ]
+    return build_market(profiles, [])
 
 
 def simulate_sketch(table: Table, class_count: int, rng: np.random.Generator) -> ReleasedSketch:

@@ -131,10 +131,10 @@ def assess_evidence(task: PreparedTask, evidence: Evidence) -> Assessment:
     consensus = compute_consensus(evidence, Calibration.load_file())
     anchor = build_anchor(scorer, evidence, consensus, baseline_score)
     surrogate_gain = scorer.compute_score(np.exp(predictions.linear)) - baseline_score
-    teacher = max(
-        list_teachers(evidence, consensus, task.reference_probabilities), key=scorer.compute_score
-    )
-    evidence_gain = scorer.compute_score(teacher) - baseline_score
+    teachers = list_teachers(evidence, consensus, task.reference_probabilities)
+    teacher_scores = [*map(scorer.compute_score, teachers)]
+    teacher = teachers[np.argmax(teacher_scores)]
+    evidence_gain = max(teacher_scores) - baseline_score
     if evidence.stage != "logistic":
         evidence_gain -= _estimate_distillation_loss(task, evidence_gain - surrogate_gain)
     row_accuracies = None

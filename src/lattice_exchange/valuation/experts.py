@@ -90,9 +90,9 @@ class ExpertPanel:
 
     def _build_expert(self, profile: SellerProfile) -> Expert:
         if (pilot := get_pilot(profile, self._model)) is not None:
-            return Expert(self._compute_gate(profile), self.predict_pilot(pilot))
+            return Expert(self._get_gate(profile), self.predict_pilot(pilot))
         probabilities = compute_softmax(self.predict_linear(profile.linear_weights))
-        return Expert(self._compute_gate(profile), np.stack([probabilities] * CHECKPOINT_COUNT))
+        return Expert(self._get_gate(profile), np.stack([probabilities] * CHECKPOINT_COUNT))
 
     def _compute_votes(self, profile: SellerProfile) -> FloatArray:
         logits = self.predict_linear(profile.linear_weights)
@@ -101,12 +101,15 @@ class ExpertPanel:
             logits += _PILOT_VOTE_SHARE * (pilot_logits - logits)
         # Prices follow these votes, so rows that may be declared copies do not count.
         row_count = np.float32(profile.row_count)
-        votes: FloatArray = compute_softmax(logits) * (self._compute_gate(profile) * row_count)
+        votes: FloatArray = compute_softmax(logits) * (self._get_gate(profile) * row_count)
         return votes
 
-    def _compute_gate(self, profile: SellerProfile) -> FloatArray:
-        log_ratio = profile.density.compute_log_density(self.inputs) - self._buyer_log_density
-        return np.exp(np.clip(DENSITY_EXPONENT * log_ratio, -_MAX_LOG_GATE, _MAX_LOG_GATE))
+    def _get_gate(self, profile: SellerProfile) -> FloatArray:
+        def compute_gate() -> FloatArray:
+            log_ratio = profile.density.compute_log_density(self.inputs) - self._buyer_log_density
+            return np.exp(np.clip(DENSITY_EXPONENT * log_ratio, -_MAX_LOG_GATE, _MAX_LOG_GATE))
+
+        return self._cache.get_or_compute(("gate", profile.evidence_id), compute_gate)
 
 
 def get_pilot(profile: SellerProfile, model: ModelSpec) -> PilotCurve | None:

@@ -5,6 +5,7 @@ from typing import Self
 
 import numpy as np
 from scipy.linalg import cholesky
+from scipy.linalg.blas import strmm
 from scipy.linalg.lapack import strtri
 
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
@@ -33,7 +34,7 @@ class SiteDensity:
 
     def compute_log_density(self, inputs: FloatArray) -> FloatArray:
         """Return the log density of each row under its most likely class."""
-        whitened = inputs @ self.whitening
+        whitened = _multiply_triangular(inputs, self.whitening)
         joint = self.whitened_means @ whitened.T + self.offsets[:, None]
         log_density: FloatArray = joint.max(axis=0) - np.vecdot(whitened, whitened) / 2
         return log_density
@@ -44,7 +45,7 @@ def compute_class_log_densities(moments: ClassMoments, inputs: FloatArray) -> Fl
     densities = np.full((len(moments.counts), len(inputs)), _ABSENT_LOG_DENSITY, dtype=np.float32)
     for label in np.flatnonzero(moments.counts):
         whitening, log_scale = _compute_whitening(moments.covariances[label])
-        whitened = inputs @ whitening
+        whitened = _multiply_triangular(inputs, whitening)
         whitened -= moments.means[label] @ whitening
         densities[label] = (
             np.log(moments.shares[label]) + log_scale - np.vecdot(whitened, whitened) / 2
@@ -61,9 +62,14 @@ def draw_gaussian_rows(moments: ClassMoments, labels: IntArray, normals: FloatAr
     factors = np.linalg.cholesky(covariances + floor).astype(np.float32)
     for label, start, count, factor in zip(classes, starts, counts, factors, strict=True):
         block = slice(start, start + count)
-        np.matmul(normals[block], factor.T, out=rows[block])
-        rows[block] += moments.means[label]
+        rows[block] = _multiply_triangular(normals[block], factor.T) + moments.means[label]
     return rows
+
+
+def _multiply_triangular(rows: FloatArray, upper: FloatArray) -> FloatArray:
+    """Return `rows @ upper` in float32, skipping the zeros of the triangular matrix."""
+    products: FloatArray = strmm(1.0, upper, rows.T, trans_a=1).T
+    return products
 
 
 def _compute_whitening(covariance: FloatArray) -> tuple[FloatArray, float]:

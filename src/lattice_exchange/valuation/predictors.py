@@ -12,7 +12,7 @@ from lattice_exchange.valuation.gaussian import compute_class_log_densities
 from lattice_exchange.valuation.mix import Mix
 from lattice_exchange.valuation.moments import ClassMoments, pool_moments
 from lattice_exchange.valuation.pilots import CHECKPOINT_COUNT
-from lattice_exchange.valuation.profile import PilotCurve, SellerProfile
+from lattice_exchange.valuation.profile import PilotCurve
 from lattice_exchange.valuation.surrogate import compute_gaussian_loss, train_surrogate
 from lattice_exchange.valuation.task import PreparedTask
 
@@ -90,29 +90,13 @@ def _average_pilot_offsets(mix: Mix, moments: ClassMoments) -> FloatArray:
     # A mix's optimum differs from each member's, so their offsets say less about it.
     factor = _OFFSET_FACTOR * np.linalg.norm(mix.seller_masses) / mix.seller_masses.sum()
     for profile, row_weight in zip(mix.profiles, mix.row_weights, strict=True):
-        if (pilot := profile.logistic_pilot) is None:
+        if profile.logistic_offset is None:
             continue
         counts = profile.moments.counts
         shares = counts * row_weight / np.maximum(moments.counts, 1e-9)
         class_factors = factor * shares * counts / (counts + _OFFSET_ROW_COUNT)
-        offsets += class_factors[:, None] * _compute_pilot_offset(profile, pilot)
+        offsets += class_factors[:, None] * profile.logistic_offset
     return offsets
-
-
-def _compute_pilot_offset(profile: SellerProfile, pilot: PilotCurve) -> FloatArray:
-    """Return the pilot's weights minus the surrogate's, at an equal variance of the logits.
-
-    Clipping makes a pilot overconfident, most of all on wrong labels, which is no evidence about
-    the real optimum.
-    """
-    shares, (_, covariance) = profile.moments.shares, profile.moments.compute_total_moments()
-    pair = np.stack([pilot.parameters[-1].reshape(-1, len(shares)).T, profile.linear_weights])
-    pair -= (shares @ pair)[:, None]
-    slopes = pair[:, :, :-1]
-    pilot_variance, surrogate_variance = np.vecdot(slopes @ covariance, slopes) @ shares
-    scale = math.sqrt(surrogate_variance / max(pilot_variance, 1e-9))
-    offset: FloatArray = scale * pair[0] - pair[1]
-    return offset
 
 
 def compute_predictions(

@@ -1,5 +1,6 @@
 """From a priced gain to integer cents a seller."""
 
+import functools
 import itertools
 import math
 from collections.abc import Callable, Sequence
@@ -30,19 +31,22 @@ def compute_shapley_values(
     The values are exact for up to five players. Beyond that they average a fixed set of orders and
     their reverses (Mitchell et al., 2022), so equal inputs always give equal values.
     """
-    player_count = len(contributions)
-    scores = {frozenset[int](): score(base)}
-    values = np.zeros(player_count)
-    orders = _list_orders(player_count)
+    # Coalitions are bit masks. Each sum extends one that is already known.
+    sums, scores = {0: base}, {0: score(base)}
+    values = [0.0] * len(contributions)
+    orders = _list_orders(len(contributions))
     for order in orders:
-        for position, player in enumerate(order):
-            members = frozenset(order[: position + 1])
+        members = 0
+        for player in order:
+            previous, members = members, members | 1 << player
             if members not in scores:
-                scores[members] = score(sum((contributions[m] for m in sorted(members)), base))
-            values[player] += scores[members] - scores[members - {player}]
-    return values / len(orders)
+                sums[members] = sums[previous] + contributions[player]
+                scores[members] = score(sums[members])
+            values[player] += scores[members] - scores[previous]
+    return np.asarray(np.divide(values, len(orders)))
 
 
+@functools.cache
 def _list_orders(player_count: int) -> list[tuple[int, ...]]:
     if player_count <= _MAX_EXACT_PLAYER_COUNT:
         return list(itertools.permutations(range(player_count)))

@@ -1,6 +1,8 @@
 """Everything known about one commitment, in the form that valuations read."""
 
+import functools
 import hashlib
+import math
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from typing import Self
@@ -84,6 +86,25 @@ class SellerProfile:
     pilot_share_errors: dict[ModelKind, float]
     logistic_pilot: PilotCurve | None
     mlp_pilot: PilotCurve | None
+
+    @functools.cached_property
+    def logistic_offset(self) -> FloatArray | None:
+        """The logistic pilot's weights minus the surrogate's, at an equal variance of the logits.
+
+        Clipping makes a pilot overconfident, most of all on wrong labels, which is no evidence
+        about the real optimum.
+        """
+        if self.logistic_pilot is None:
+            return None
+        shares, (_, covariance) = self.moments.shares, self.moments.compute_total_moments()
+        pilot_weights = self.logistic_pilot.parameters[-1].reshape(-1, len(shares)).T
+        pair = np.stack([pilot_weights, self.linear_weights])
+        pair -= (shares @ pair)[:, None]
+        slopes = pair[:, :, :-1]
+        pilot_variance, surrogate_variance = np.vecdot(slopes @ covariance, slopes) @ shares
+        scale = math.sqrt(surrogate_variance / max(pilot_variance, 1e-9))
+        offset: FloatArray = scale * pair[0] - pair[1]
+        return offset
 
 
 def build_seller_profile(

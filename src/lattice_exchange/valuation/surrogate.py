@@ -13,7 +13,7 @@ from scipy.linalg import eigh
 from scipy.special import ndtri
 
 from lattice_exchange.models.logistic import append_bias_column, compute_summed_loss
-from lattice_exchange.models.network import MIN_LOG_PROBABILITY, compute_log_softmax
+from lattice_exchange.models.network import compute_softmax_pair
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.valuation.moments import ClassMoments
@@ -63,10 +63,9 @@ def compute_gaussian_loss(
     factors = np.linalg.cholesky(covariances + 1e-5 * (1 + covariances.max()) * identity)
     points = _get_quadrature_points(len(weights))
     logits = factors.astype(np.float32) @ points + (means @ weights.T)[:, :, None]
-    log_probabilities = compute_log_softmax(logits, axis=1)
+    probabilities, log_probabilities = compute_softmax_pair(logits, axis=1)
     loss = -float(shares @ np.einsum("ccq->cq", log_probabilities).mean(axis=1))
 
-    probabilities = np.exp(np.maximum(log_probabilities, MIN_LOG_PROBABILITY))
     expected = probabilities.mean(axis=2)
     hessians = expected[:, :, None] * identity
     hessians -= probabilities @ probabilities.transpose(0, 2, 1) / points.shape[1]
