@@ -5,6 +5,7 @@ import os
 import numpy as np
 import pytest
 
+from lattice_exchange.models import network
 from lattice_exchange.models.network import Architecture
 from lattice_exchange.protocol.seller_messages import MAX_MAGNITUDE
 from lattice_exchange.seller import trainer as trainer_module
@@ -93,6 +94,32 @@ def test_padding_has_no_gradient(state, tmp_path):
     update = trainer.run_round(build_round_request(0))
 
     assert np.abs(np.frombuffer(update, "<f4")).max() < 1e-8
+
+
+def test_no_request_makes_a_gradient_overflow(state, tmp_path, monkeypatch):
+    ingest_file(state, SourceFile(write_records(tmp_path / "table.npz", 200, seed=1)))
+    generator, clip_rows, finite_flags = np.random.default_rng(0), network._clip_rows, []
+
+    def record_finiteness(activations, deltas, clip_norm):
+        finite_activations = clip_rows(activations, deltas, clip_norm)
+        finite_flags.append(finite_activations is activations)
+        return finite_activations
+
+    monkeypatch.setattr(network, "_clip_rows", record_finiteness)
+    input_map = generator.choice([-32_767, 32_767], (WIDTH + 1, WIDTH)).astype("<i2").tobytes()
+    trainer = build_trainer(state, (1,), hidden_units=512, sampling_rate=0.5, input_map=input_map)
+    signs = generator.choice([-1, 1], Architecture(WIDTH, 512, CLASS_COUNT).parameter_count)
+
+    trainer.run_round(
+        build_round_request(
+            0,
+            parameters=(MAX_MAGNITUDE * signs).astype("<f4").tobytes(),
+            learning_rates=(MAX_MAGNITUDE,) * 4,
+            weight_decay=MAX_MAGNITUDE,
+        )
+    )
+
+    assert finite_flags == [True] * 4
 
 
 def test_steps_run_without_subnormal_numbers(state, tmp_path, monkeypatch):
