@@ -59,7 +59,7 @@ def run_exchange(handler, scenario):
 
 def send_requests(client, commitment_ids):
     requests = (
-        client.request(messages.Retire(name), messages.Retire, timeout_seconds=60)
+        client.send_request(messages.Retire(name), messages.Retire, timeout_seconds=60)
         for name in commitment_ids
     )
     return asyncio.gather(*requests, return_exceptions=True)
