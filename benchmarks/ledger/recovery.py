@@ -31,7 +31,7 @@ HEALTHY_SECONDS = 2.0
 
 
 class FaultInjector:
-    """Each `inject` method ends with every supervisor running, and spoils at most one disk."""
+    """Each `inject` method ends with every supervisor running, and corrupts at most one disk."""
 
     def __init__(self, replica_set: ReplicaSet, seed: int) -> None:
         self._set = replica_set
@@ -41,13 +41,13 @@ class FaultInjector:
         leader = self._set.wait_for_primary()
         self._set.kill_replicas(leader)
         time.sleep(OUTAGE_SECONDS)
-        self._spoil_disk(leader)
+        self._corrupt_disk(leader)
         self._set.start_replicas(leader)
 
     def inject_leader_restart(self) -> None:
         leader = self._set.wait_for_primary()
         self._set.kill_replicas(leader)
-        self._spoil_disk(leader)
+        self._corrupt_disk(leader)
         self._set.start_replicas(leader)
 
     def inject_leader_pause(self) -> None:
@@ -59,15 +59,15 @@ class FaultInjector:
     def inject_follower_restart(self) -> None:
         follower = self._choose_follower()
         self._set.kill_replicas(follower)
-        self._spoil_disk(follower)
+        self._corrupt_disk(follower)
         self._set.start_replicas(follower)
 
     def inject_full_restart(self) -> None:
-        laggard = self._choose_follower()
-        self._set.pause_replicas(laggard)
+        lagging_index = self._choose_follower()
+        self._set.pause_replicas(lagging_index)
         time.sleep(1)
         self._set.kill_all()
-        self._spoil_disk(self._random.choice(REPLICA_INDEXES))
+        self._corrupt_disk(self._random.choice(REPLICA_INDEXES))
         self._set.start_replicas(*REPLICA_INDEXES)
 
     def inject_second_failure(self) -> None:
@@ -79,14 +79,14 @@ class FaultInjector:
         self._set.start_replicas(second)
         wait_until(lambda: second in self._set.list_voters(), "the second replica votes")
         self._set.wait_for_primary()
-        self._spoil_disk(first)
+        self._corrupt_disk(first)
         self._set.start_replicas(first)
 
     def inject_interrupted_recovery(self) -> None:
         """Kill random replicas at random moments of a recovery."""
         victims = self._random.sample(REPLICA_INDEXES, self._random.randint(1, 3))
         self._set.kill_replicas(*victims)
-        self._spoil_disk(victims[0])
+        self._corrupt_disk(victims[0])
         self._set.start_replicas(*victims)
         for _ in range(3):
             time.sleep(self._random.uniform(0.5, 6))
@@ -97,7 +97,7 @@ class FaultInjector:
     def _choose_follower(self) -> int:
         return self._random.choice(sorted({*REPLICA_INDEXES} - {self._set.wait_for_primary()}))
 
-    def _spoil_disk(self, index: int) -> None:
+    def _corrupt_disk(self, index: int) -> None:
         actions = [self._set.save_disk, self._set.erase_disk, self._set.damage_disk]
         if self._set.has_saved_disk(index):
             actions += [self._set.restore_disk] * 2

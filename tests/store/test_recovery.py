@@ -8,8 +8,9 @@ import pytest
 from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.store.base import StoreError
 from lattice_exchange.store.config import open_store
+from lattice_exchange.store.replication.provisioning import provision_replica_set
 from tests.support.cli import run_lattice, run_lattice_json
-from tests.support.replica_set import REPLICA_INDEXES
+from tests.support.replica_set import REPLICA_INDEXES, create_loopback_endpoints
 from tests.support.waiting import wait_until
 
 
@@ -31,18 +32,18 @@ def assign_roles(replica_set):
     return leader, *sorted({*REPLICA_INDEXES} - {leader})
 
 
-def test_old_disk_and_laggard_wait_for_only_complete_replica(replica_set):
+def test_old_disk_and_lagging_peer_wait_for_only_complete_replica(replica_set):
     """Without supervision these two form a majority, which discards the acknowledged writes."""
-    leader, forgetful, laggard = assign_roles(replica_set)
-    replica_set.pause_replicas(forgetful)
-    replica_set.save_disk(forgetful)
-    replica_set.resume_replicas(forgetful)
-    replica_set.kill_replicas(laggard)
+    leader, restored_index, lagging_index = assign_roles(replica_set)
+    replica_set.pause_replicas(restored_index)
+    replica_set.save_disk(restored_index)
+    replica_set.resume_replicas(restored_index)
+    replica_set.kill_replicas(lagging_index)
     replica_set.write_documents()
-    replica_set.kill_replicas(leader, forgetful)
-    replica_set.restore_disk(forgetful)
+    replica_set.kill_replicas(leader, restored_index)
+    replica_set.restore_disk(restored_index)
 
-    replica_set.start_replicas(forgetful, laggard)
+    replica_set.start_replicas(restored_index, lagging_index)
     wait_for_error(replica_set, f"waiting for replicas [{leader}]")
     assert replica_set.list_voters() == []
 
@@ -65,6 +66,25 @@ def test_two_survivors_recover_without_excluded_replica(replica_set):
     replica_set.write_documents()
     assert_no_write_is_lost(replica_set)
     replica_set.start_replicas(dead)
+
+
+def test_empty_replacement_at_new_address_ends_the_wait_for_a_lost_replica(replica_set):
+    """The two intact disks cannot prove that they are intact, so the operator must act."""
+    lost_index, *intact_indexes = assign_roles(replica_set)
+    replica_set.write_documents()
+    replica_set.kill_all()
+    replica_set.start_replicas(*intact_indexes)
+    wait_for_error(replica_set, "run an empty replacement")
+
+    replica_set.kill_all()
+    replica_set.erase_disk(lost_index)
+    replica_set.endpoints[lost_index] = create_loopback_endpoints(1)[0]
+    files = provision_replica_set(replica_set.directory, replica_set.endpoints)
+    replica_set.store_config = files.store_config
+    replica_set.start_replicas(*REPLICA_INDEXES)
+
+    replica_set.wait_until_healthy()
+    assert replica_set.list_local_keys(lost_index) >= replica_set.acknowledged_keys
 
 
 def test_minority_refuses_reads_and_writes(replica_set):
@@ -98,11 +118,11 @@ def test_minority_refuses_reads_and_writes(replica_set):
 
 
 @pytest.mark.parametrize("fault_name", ["erase_disk", "damage_disk"])
-def test_full_restart_with_lost_disk_and_laggard(replica_set, fault_name):
+def test_full_restart_with_lost_disk_and_lagging_peer(replica_set, fault_name):
     """The second-best log belongs to a replica without a vote, so the round must force one."""
-    leader, follower, laggard = assign_roles(replica_set)
-    replica_set.kill_replicas(laggard)
-    replica_set.wait_for_exclusion(laggard)
+    leader, follower, lagging_index = assign_roles(replica_set)
+    replica_set.kill_replicas(lagging_index)
+    replica_set.wait_for_exclusion(lagging_index)
     replica_set.write_documents()
     replica_set.kill_replicas(leader, follower)
     getattr(replica_set, fault_name)(leader)

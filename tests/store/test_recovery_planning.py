@@ -16,10 +16,14 @@ def build_report(seconds, *, term=1, excluded_index=None, replica_set_id="set", 
 
 def test_first_starter_has_acknowledged_write_after_any_one_disk_fault():
     old_disks = [EMPTY, *[build_report(1, excluded_index=index) for index in (None, 0, 1, 2)]]
-    for (intact, spoiled, laggard), old_disk in itertools.product(
+    for (intact_index, corrupted_index, lagging_index), old_disk in itertools.product(
         itertools.permutations(range(3)), old_disks
     ):
-        reports = {intact: build_report(9), spoiled: old_disk, laggard: build_report(5)}
+        reports = {
+            intact_index: build_report(9),
+            corrupted_index: old_disk,
+            lagging_index: build_report(5),
+        }
         assert plan_recovery(reports).starter_indexes[0] == intact
 
 

@@ -169,6 +169,28 @@ class ReplicaSet:
             oplog = client.local["oplog.rs"]
             return [oplog.find_one(sort=[("$natural", order)])["ts"] for order in (1, -1)]
 
+    def get_settings(self, index: int) -> dict[str, object]:
+        with self._connect_directly(index) as client:
+            return client.admin.command("replSetGetConfig")["config"]["settings"]
+
+    def override_settings(self, leader: int, **settings: object) -> None:
+        """Change the set's settings, and pause the leader's supervisor, which would undo that."""
+        psutil.Process(self._processes[leader].pid).suspend()
+        with self._connect_directly(leader) as client:
+            set_config = client.admin.command("replSetGetConfig")["config"]
+            set_config["settings"].update(settings)
+            set_config["version"] += 1
+            client.admin.command("replSetReconfig", set_config)
+        for index in REPLICA_INDEXES:
+            wait_until(
+                lambda index=index: self.get_settings(index).items() >= settings.items(),
+                f"replica {index} has {settings=}",
+            )
+
+    def get_election_metrics(self, index: int) -> dict[str, object]:
+        with self._connect_directly(index) as client:
+            return client.admin.command("serverStatus")["electionMetrics"]
+
     def count_keepalive_entries(self) -> int:
         with self._connect_directly(self.wait_for_primary()) as client:
             return client.local["oplog.rs"].count_documents({"o.msg": "keepalive"})

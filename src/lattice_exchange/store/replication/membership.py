@@ -1,4 +1,4 @@
-"""Barriers, and changes to a replica's vote, through the primary.
+"""Barriers, and changes to a replica's vote or the set's settings, through the primary.
 
 A replica leaves in two configuration changes: it loses its vote, and then gets an exclusion tag.
 It returns in the reverse order. MongoDB starts a change only after the previous one is on a
@@ -47,14 +47,21 @@ def build_set_config(config: ReplicaConfig, voter_indexes: Collection[int]) -> B
             for index, endpoint in enumerate(config.endpoints)
         ],
         "writeConcernMajorityJournalDefault": True,
-        "settings": {
-            "electionTimeoutMillis": 2000,
-            # After a primary goes silent, acknowledgements travel only in heartbeats for a while.
-            "heartbeatIntervalMillis": 150,
-            "heartbeatTimeoutSecs": 1,
-            "catchUpTimeoutMillis": 500,
-            "chainingAllowed": False,
-        },
+        "settings": build_set_settings(has_silent_voter=False),
+    }
+
+
+def build_set_settings(*, has_silent_voter: bool) -> BsonDocument:
+    """Return the timeouts of the replica set. journal/replica-failover.md has their effects."""
+    return {
+        "electionTimeoutMillis": 2000,
+        # A secondary's progress report to a silent primary blocks for 30 s. Until then its
+        # acknowledgements reach the new primary only in heartbeats, so each write waits for one.
+        "heartbeatIntervalMillis": 25 if has_silent_voter else 75,
+        "heartbeatTimeoutSecs": 1,
+        # A new primary has every acknowledged write, and would only wait for the silent replica.
+        "catchUpTimeoutMillis": 0,
+        "chainingAllowed": False,
     }
 
 
@@ -104,6 +111,13 @@ class Membership:
         await self._update_member(index, {"tags": {}})
         await self._update_member(index, _build_vote(True), required={"tags": {}})
 
+    async def update_settings(self, settings: BsonDocument) -> None:
+        """Apply `settings` to the replica set. No vote or tag changes."""
+        async with asyncio.timeout(_COMMAND_TIMEOUT_SECONDS):
+            set_config = await self._wait_for_committed_config()
+            set_config["settings"].update(settings)
+            await self._commit_config(set_config)
+
     async def create_schema(self) -> None:
         """Create the store's collections, index and user, unless they exist."""
         fields = {"$setOnInsert": {"format_version": STORE_FORMAT_VERSION}}
@@ -144,12 +158,15 @@ class Membership:
             member.update(fields)
             if len(get_voter_indexes(set_config)) < QUORUM_SIZE:
                 raise ReplicationError(f"replica {index} is one of only two voters")
-            # The version is a compare-and-swap, which also cancels delayed earlier changes.
-            set_config["version"] += 1
-            set_config.pop("term", None)
-            call = self._client.admin.command("replSetReconfig", set_config)
-            await run_driver_call(call, _COMMAND_TIMEOUT_SECONDS)
-            await self._wait_for_committed_config()
+            await self._commit_config(set_config)
+
+    async def _commit_config(self, set_config: BsonDocument) -> None:
+        # The version is a compare-and-swap, which also cancels delayed earlier changes.
+        set_config["version"] += 1
+        set_config.pop("term", None)
+        call = self._client.admin.command("replSetReconfig", set_config)
+        await run_driver_call(call, _COMMAND_TIMEOUT_SECONDS)
+        await self._wait_for_committed_config()
 
     async def _wait_for_committed_config(self) -> BsonDocument:
         while True:

@@ -41,7 +41,7 @@ def plan_recovery(
     if missing_indexes := ALL_INDEXES - reports.keys():
         raise ReplicationError(
             f"waiting for replicas {sorted(missing_indexes)}, which may hold the only intact "
-            "copy of an acknowledged write"
+            "copy of an acknowledged write; if one is lost, run an empty replacement for it"
         )
     _require_enough_disks(reports, reports[ranking[0]], accepts_data_loss)
     return _plan_from_ranking(reports, ranking)

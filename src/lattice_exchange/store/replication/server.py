@@ -47,7 +47,7 @@ _SERVER_PARAMETERS = {
     # By default, a secondary waits 6 s on a silent primary and reconnects to it once, and until
     # then acknowledges nothing for the new one. Its timeout must still follow the failure of the
     # heartbeats, or it chooses the silent primary again. This value needs the keepalive entries
-    # of `Upkeep` for that. See journal/replica-failover.md.
+    # of `ReplicaMaintenance` for that. See journal/replica-failover.md.
     "oplogNetworkTimeoutBufferSeconds": 1,
     "oplogFetcherSteadyStateMaxFetcherRestarts": 0,
     # By default, a copy whose source has died waits a day for it to return.

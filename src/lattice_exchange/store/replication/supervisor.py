@@ -19,6 +19,7 @@ from pymongo.errors import PyMongoError
 from lattice_exchange.store.replication.config import ReplicaConfig
 from lattice_exchange.store.replication.data_directory import DataDirectory
 from lattice_exchange.store.replication.installation import locate_mongod
+from lattice_exchange.store.replication.maintenance import ReplicaMaintenance
 from lattice_exchange.store.replication.membership import Membership
 from lattice_exchange.store.replication.messages import (
     CommitPlan,
@@ -38,7 +39,6 @@ from lattice_exchange.store.replication.recovery import RecoveryCoordinator
 from lattice_exchange.store.replication.server import MongodServer
 from lattice_exchange.store.replication.set_creation import apply_plan
 from lattice_exchange.store.replication.transport import SupervisorClient, start_listener
-from lattice_exchange.store.replication.upkeep import Upkeep
 from lattice_exchange.store.replication.wall_clock import WallClockMonitor
 
 _STEP_INTERVAL_SECONDS = 0.25
@@ -75,7 +75,7 @@ class Supervisor:
         self._wall_clock = WallClockMonitor()
         self._phase = Phase.STOPPED
         self._round: _Round | None = None
-        self._upkeep: Upkeep | None = None
+        self._maintenance: ReplicaMaintenance | None = None
         self._step_task: asyncio.Task[None] | None = None
         self._start_time = 0.0
         self._is_too_stale = False
@@ -105,13 +105,15 @@ class Supervisor:
         return Response(self._get_status())
 
     def _get_status(self) -> SupervisorStatus:
-        upkeep = self._upkeep if self._server.is_running else None
+        maintenance = self._maintenance if self._server.is_running else None
         return SupervisorStatus(
             index=self._config.index,
             phase=self._phase,
-            is_primary=upkeep is not None and upkeep.is_primary,
-            is_serving=upkeep is not None and upkeep.is_primary and upkeep.has_schema,
-            excluded_index=upkeep.excluded_index if upkeep else None,
+            is_primary=maintenance is not None and maintenance.is_primary,
+            is_serving=maintenance is not None
+            and maintenance.is_primary
+            and maintenance.has_schema,
+            excluded_index=maintenance.excluded_index if maintenance else None,
             round_id=self._round.round_id if self._round else None,
             is_round_active=self._measure_round_idle_time() < _ROUND_IDLE_SECONDS,
             report=self._round.report if self._round else None,
@@ -133,7 +135,7 @@ class Supervisor:
             raise ReplicationError("it is in a round with precedence")
         self._round = _Round(round_id, time.monotonic())
         self._phase = Phase.INSPECTING
-        self._upkeep = None
+        self._maintenance = None
         if self._step_task is not None:
             self._step_task.cancel()
 
@@ -155,7 +157,7 @@ class Supervisor:
         coordinator = RecoveryCoordinator(self._peers, self._config.index)
         while True:
             await asyncio.sleep(_COORDINATION_INTERVAL_SECONDS)
-            if self._upkeep is None or not self._upkeep.has_primary:
+            if self._maintenance is None or not self._maintenance.has_primary:
                 await self._attempt_step("recovery", coordinator.recover_if_needed)
             else:
                 coordinator.reset_stall_timer()
@@ -199,14 +201,14 @@ class Supervisor:
             await self._start_by_plan(current.plan)
         elif current is not None and self._phase is Phase.INSPECTING:
             await self._inspect_disk(current)
-        elif self._upkeep is not None and self._server.is_running:
-            await self._run_upkeep(self._upkeep)
+        elif self._maintenance is not None and self._server.is_running:
+            await self._run_maintenance(self._maintenance)
         else:
             await self._stop_server()
             await self._rejoin_if_primary_exists()
 
     async def _stop_server(self) -> None:
-        self._upkeep = None
+        self._maintenance = None
         self._phase = Phase.STOPPED
         await self._server.stop()
 
@@ -256,28 +258,28 @@ class Supervisor:
         self._wall_clock.reset_maximum()
         await self._server.start()
         self._start_time = time.monotonic()
-        self._upkeep = Upkeep(
+        self._maintenance = ReplicaMaintenance(
             self._config, self._server, self._membership, self._peers, is_voter=is_voter
         )
 
-    async def _can_restart_server(self, upkeep: Upkeep) -> bool:
+    async def _can_restart_server(self, maintenance: ReplicaMaintenance) -> bool:
         """Return whether every replica that a recovery round could need is running."""
         statuses = await self._peers.collect_statuses()
-        return ALL_INDEXES - statuses.keys() <= {upkeep.excluded_index}
+        return ALL_INDEXES - statuses.keys() <= {maintenance.excluded_index}
 
-    async def _run_upkeep(self, upkeep: Upkeep) -> None:
-        if self._wall_clock.has_delayed_timers and await self._can_restart_server(upkeep):
+    async def _run_maintenance(self, maintenance: ReplicaMaintenance) -> None:
+        if self._wall_clock.has_delayed_timers and await self._can_restart_server(maintenance):
             _logger.warning("server_restarting", cause="the wall clock stepped back")
             await self._stop_server()
             return
         if time.monotonic() - self._start_time > _STABLE_UPTIME_SECONDS:
             self._server.crash_count = 0
         try:
-            await upkeep.run_step()
+            await maintenance.run_step()
         finally:
-            if self._upkeep is upkeep:
-                self._phase = Phase.VOTING if upkeep.is_voter else Phase.CATCHING_UP
-        if upkeep.is_too_stale:
+            if self._maintenance is maintenance:
+                self._phase = Phase.VOTING if maintenance.is_voter else Phase.CATCHING_UP
+        if maintenance.is_too_stale:
             self._is_too_stale = True
             await self._stop_server()
         self._directory.rotate_log()

@@ -1,14 +1,15 @@
-"""Periodic work while the server runs: regain the vote, and exclude a peer that is down."""
+"""Periodic work while the server runs: regain the vote, and react to a peer that is down."""
 
 import time
 from datetime import timedelta
 
 import structlog
 
-from lattice_exchange.store.mongodb_client import REPLICA_COUNT, BsonDocument
+from lattice_exchange.store.mongodb_client import QUORUM_SIZE, REPLICA_COUNT, BsonDocument
 from lattice_exchange.store.replication.config import ReplicaConfig
 from lattice_exchange.store.replication.membership import (
     Membership,
+    build_set_settings,
     get_excluded_index,
     get_voter_indexes,
     parse_position,
@@ -24,7 +25,30 @@ _MAX_LOG_IDLE_TIME = timedelta(milliseconds=200)
 _logger = structlog.get_logger()
 
 
-class Upkeep:
+def choose_early_candidate(voters: list[BsonDocument]) -> int | None:
+    """Return the replica that should call an election before the timeout, if there is no primary.
+
+    The timeout protects a primary that is merely slow, which a stopped one is not. One candidate
+    avoids a split vote. The election's own rules still decide whether it wins.
+
+    Args:
+        voters: The voting `members` of `replSetGetStatus`, in order of index.
+    """
+    secondaries = [member for member in voters if member["stateStr"] == "SECONDARY"]
+    if len(secondaries) < QUORUM_SIZE or not any(map(_is_stopped, voters)):
+        return None
+    return int(max(secondaries, key=lambda member: parse_position(member["optime"]))["_id"])
+
+
+def _is_stopped(member: BsonDocument) -> bool:
+    return not member["health"] and "Connection refused" in member["lastHeartbeatMessage"]
+
+
+def _is_silent(member: BsonDocument) -> bool:
+    return not member["health"] and not _is_stopped(member)
+
+
+class ReplicaMaintenance:
     """The state of one run of the server, as of the latest `run_step`.
 
     Attributes:
@@ -66,6 +90,7 @@ class Upkeep:
         members = {member["_id"]: member for member in status["members"]}
         state = members[self._config.index]["stateStr"]
         voter_indexes = get_voter_indexes(set_config)
+        voters = [members[index] for index in sorted(voter_indexes & members.keys())]
         self.is_primary = state == "PRIMARY"
         self.has_primary = any(member["stateStr"] == "PRIMARY" for member in members.values())
         self.is_too_stale = bool(status.get("tooStale"))
@@ -74,12 +99,15 @@ class Upkeep:
         self.is_voter = self._config.index in voter_indexes and not self._needs_admission
         if self.is_primary:
             await self._append_keepalive_entry(status)
+            await self._update_settings(set_config["settings"], voters)
             await self._run_primary_step(members, voter_indexes)
         elif state == "SECONDARY":
             self._silence_start_times.clear()
             await self._restore_sync_source(status)
             if not self.is_voter:
                 await self._seek_admission(parse_position(status["optimes"]["durableOpTime"]))
+            elif not self.has_primary and choose_early_candidate(voters) == self._config.index:
+                await self._server.run_command("replSetStepUp")
 
     async def _append_keepalive_entry(self, status: BsonDocument) -> None:
         """Restart the secondaries' fetch timeouts, which run from the last entry they received.
@@ -89,6 +117,11 @@ class Upkeep:
         if abs(status["date"] - status["optimes"]["lastAppliedWallTime"]) > _MAX_LOG_IDLE_TIME:
             note = {"msg": "keepalive"}
             await self._server.run_command("appendOplogNote", data=note, writeConcern={"w": 1})
+
+    async def _update_settings(self, current: BsonDocument, voters: list[BsonDocument]) -> None:
+        settings = build_set_settings(has_silent_voter=any(map(_is_silent, voters)))
+        if not current.items() >= settings.items():
+            await self._membership.update_settings(settings)
 
     async def _run_primary_step(
         self, members: dict[int, BsonDocument], voter_indexes: frozenset[int]

@@ -1,0 +1,72 @@
+"""What shortens the pause after the loss of the primary. `benchmarks.ledger.recovery` times it."""
+
+import pytest
+from bson import Timestamp
+
+from lattice_exchange.store.replication.maintenance import choose_early_candidate
+from tests.support.replica_set import REPLICA_INDEXES
+from tests.support.waiting import wait_until
+
+ONE_HOUR_MILLISECONDS = 3_600_000
+STOPPED = "Error connecting to db0:27017 :: caused by :: Connection refused"
+SILENT = "Couldn't get a connection within the time limit"
+
+
+def build_voter(index, state):
+    """Return a secondary whose log ends at the second `state`, or a peer with that error."""
+    if isinstance(state, str):
+        return {"_id": index, "health": 0, "stateStr": "DOWN", "lastHeartbeatMessage": state}
+    optime = {"t": 1, "ts": Timestamp(state, 1)}
+    return {"_id": index, "health": 1, "stateStr": "SECONDARY", "optime": optime}
+
+
+@pytest.mark.parametrize(
+    ("states", "expected_index"),
+    [
+        ((STOPPED, 10, 11), 2),
+        ((STOPPED, 10, 10), 1),
+        ((SILENT, 10, 11), None),
+        ((STOPPED, STOPPED, 10), None),
+        ((10, 10, 10), None),
+    ],
+)
+def test_only_the_best_survivor_of_a_stopped_peer_is_an_early_candidate(states, expected_index):
+    voters = [build_voter(index, state) for index, state in enumerate(states)]
+
+    assert choose_early_candidate(voters) == expected_index
+
+
+def test_killed_primary_is_replaced_without_the_election_timeout(replica_set):
+    replica_set.wait_until_healthy()
+    leader = replica_set.wait_for_primary()
+    replica_set.write_documents()
+    replica_set.override_settings(leader, electionTimeoutMillis=ONE_HOUR_MILLISECONDS)
+
+    replica_set.kill_replicas(leader)
+
+    successor = replica_set.wait_for_primary()
+    assert replica_set.list_local_keys(successor) >= replica_set.acknowledged_keys
+    assert replica_set.get_settings(successor)["electionTimeoutMillis"] < ONE_HOUR_MILLISECONDS
+    replica_set.start_replicas(leader)
+
+
+def test_successor_of_a_silent_primary_skips_catch_up_and_sends_more_heartbeats(replica_set):
+    replica_set.wait_until_healthy()
+    leader = replica_set.wait_for_primary()
+    followers = sorted({*REPLICA_INDEXES} - {leader})
+
+    def get_heartbeat_interval():
+        return replica_set.get_settings(followers[0])["heartbeatIntervalMillis"]
+
+    def count_skipped_catch_ups():
+        metrics = map(replica_set.get_election_metrics, followers)
+        return sum(item["numCatchUpsSkipped"] for item in metrics)
+
+    usual_interval, initial_skip_count = get_heartbeat_interval(), count_skipped_catch_ups()
+
+    replica_set.pause_replicas(leader)
+
+    wait_until(lambda: get_heartbeat_interval() < usual_interval, "heartbeats are more frequent")
+    assert count_skipped_catch_ups() > initial_skip_count
+    replica_set.resume_replicas(leader)
+    wait_until(lambda: get_heartbeat_interval() == usual_interval, "heartbeats are as before")
