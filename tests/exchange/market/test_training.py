@@ -119,7 +119,7 @@ async def test_pilot_without_a_quorum_is_not_evidence(market):
 
 @run_with_market(max_concurrent_pilots=1, round_timeout_seconds=1e6)
 async def test_stalled_seller_loses_its_slot_and_keeps_its_pilots(market, monkeypatch):
-    monkeypatch.setattr(slots, "_MAX_HOLD_SECONDS", 0.2)
+    monkeypatch.setattr(slots, "MAX_HOLD_SECONDS", 0.2)
     stalled, healthy = await market.add_listed_seller(), await market.add_listed_seller()
     evidence, resumed = market.nodes[0].evidence, stalled.block_requests(messages.TrainingRound)
     stalled.policy = messages.Policy()
@@ -138,7 +138,7 @@ def test_slot_is_released_once_whether_or_not_it_expires(monkeypatch):
         semaphore = asyncio.BoundedSemaphore(1)
         async with slots.limit_hold_time(semaphore):
             assert semaphore.locked()
-        monkeypatch.setattr(slots, "_MAX_HOLD_SECONDS", 0)
+        monkeypatch.setattr(slots, "MAX_HOLD_SECONDS", 0)
         async with slots.limit_hold_time(semaphore):
             await semaphore.acquire()
         assert semaphore.locked()

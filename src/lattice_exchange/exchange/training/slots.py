@@ -5,18 +5,18 @@ from collections.abc import AsyncIterator
 from contextlib import AbstractAsyncContextManager, AsyncExitStack, asynccontextmanager
 
 # Longer than both solo pilots of the largest table on an idle core.
-_MAX_HOLD_SECONDS = 30.0
+MAX_HOLD_SECONDS = 30.0
 
 
 @asynccontextmanager
 async def limit_hold_time(slot: AbstractAsyncContextManager[object]) -> AsyncIterator[None]:
-    """Enter `slot`, and leave it when the block ends or after `_MAX_HOLD_SECONDS`.
+    """Enter `slot`, and leave it when the block ends or after `MAX_HOLD_SECONDS`.
 
     The block is not interrupted, because its sellers have already paid for the training.
     """
 
     async def release_after_timeout() -> None:
-        await asyncio.sleep(_MAX_HOLD_SECONDS)
+        await asyncio.sleep(MAX_HOLD_SECONDS)
         await stack.aclose()
 
     async with AsyncExitStack() as stack:
