@@ -24,7 +24,7 @@ def test_first_starter_has_acknowledged_write_after_any_one_disk_fault():
             corrupted_index: old_disk,
             lagging_index: build_report(5),
         }
-        assert plan_recovery(reports).starter_indexes[0] == intact
+        assert plan_recovery(reports).starter_indexes[0] == intact_index
 
 
 def test_higher_term_outranks_later_timestamp():
