@@ -60,3 +60,21 @@ Merging by maximum was not enough by itself. A restored disk shows sessions as p
 that the lost history had answered, so any merge that adds spending also closes every session.
 
 A later [review](privacy-review.md) made the file the default, and moved the rounding to each step.
+
+## A restored machine
+
+Restoring a whole machine rolls the file back too. The exchange's copy returned the spending, but not
+the answered rounds or the clinic's decisions: a restored node used erased records again.
+
+| Option | Outcome |
+| --- | --- |
+| Pause and end all sessions at every start | Each crash would need the clinic, and forfeit a pilot |
+| Send the clinic's decision count as it is | A decision on the restored disk, before it connects, raises the count and hides the lost one |
+| Copy that count into the checkpoint only after merging the exchange's | Chosen |
+| Count answered rounds in the checkpoint | Chosen. It adds a round trip and a store write to each round, 32 for a seller's solo pilots. That was not timed by itself |
+
+The last option was rejected [earlier](privacy-review.md#options-for-a-restore-during-a-session) as a
+replacement for the file. Beside the file, it covers the one case that the file cannot.
+
+A heartbeat also waits for the exchange to store a charge, since it shows that a commit found too few
+records.

@@ -115,13 +115,36 @@ Having the gateway send pings, and the seller only changes, would save one more 
 built, because on a slow link the pings wait behind a round's download, and the seller would be
 reported unresponsive.
 
+## A second review
+
+Another model that had not written the code read `audit/` and every release again. It found no
+unchecked length and no value missing from a transcript. Each fix below was reverted, and its test
+failed. The [duplicate verdict](duplicate-verdict.md) and the
+[restore of a machine](privacy-accounting.md#a-restored-machine) have their own entries.
+
+| Fault | Evidence | Fix |
+| --- | --- | --- |
+| Weight decay could grow the weights within a round until one chosen record's gradient overflowed, which takes a slower branch | That record made a round 11 to 16% slower, and 0 to 2% faster after the fix (three alternating runs, medians of 100 rounds each) | The parameters are clamped to the accepted range before each step |
+| A worker in a reverted virtual machine could reuse a possession mask for a new challenge, or a round's noise. The first reveals features, and no checkpoint would notice it | Test, with generators that repeat | A BLAKE3 stream of a fresh key and the request. A normal value takes 4.6 to 5.3 ns, against 5.3 to 5.5 with OpenSSL |
+| A join token never expired, and its key could use it to get new certificates for ever | Reading | Seven days, for the bound key too |
+| A slow seller held a pilot slot for up to 240 timeouts in each round | Test | The slot is released after 30 s, and a job has a deadline |
+
+Removing the weight-decay rule in the first review is what had opened the first fault.
+
+### Options for slow sellers
+
+| Option | Outcome |
+| --- | --- |
+| End a slow pilot early | The seller has paid for all of its rounds, so only the distant deadline does this |
+| A slot for each round | All waiting pilots would interleave, and keep every seller's worker in memory. Not built |
+| A limit for each seller | A job on several sellers would hold the healthy sellers' shares while it waits. Not built |
+| Release the slot after a fixed time, and continue | Chosen. Slow work can exceed the slot count, by at most that count every 30 s |
+
 ## Left open
 
-- A restore of the whole machine, with the default `checkpoint_file`, relies on an honest exchange, and
-  loses the clinic's later decisions.
-- The duplicate test's verdict is within delta only for well-spread tables, and the exchange's
-  transform can make a table clustered. It is one bit, at most 16 times.
+- A restore of the whole machine relies on the exchange's checkpoint, unless `checkpoint_file` is
+  elsewhere.
+- An erasure is visible when it matches a record. Retiring the commitment after every `erase` would
+  hide that, but a mistyped patient ID would then cost half of the remaining sketch budget.
 - Floating-point training has no proof, and nothing is constant-time in the strict sense.
-- A seller that answers rounds slowly can hold one of a node's 16 solo-pilot slots for hours.
-- A join token does not expire.
 - No one outside the project has reviewed any of this.
