@@ -20,8 +20,9 @@ counted them. Reserving half costs 2.6% of rho (1.518 to 1.478) and covers the 1
 | Box-Muller on OpenSSL's generator | 5.7 ns |
 
 Single runs on a shared machine. A sketch has 17,000 entries at 64 dimensions and 8 classes, so the exact
-sampler costs 0.3 s. A pilot needs ten million values, so it uses the third. Poisson samples use
-geometric gaps: 12 ns for each sampled row, whatever the table's size.
+sampler costs 0.3 s. A pilot needs ten million values, so it uses the third, now on a
+[keyed stream](privacy-review.md#a-second-review). Poisson samples use geometric gaps: 12 ns for each
+sampled row, whatever the table's size.
 
 ## Floating-point noise leaked
 

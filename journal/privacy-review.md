@@ -129,8 +129,6 @@ failed. The [duplicate verdict](duplicate-verdict.md) and the
 | A join token never expired, and its key could use it to get new certificates for ever | Reading | Seven days, for the bound key too |
 | A slow seller held a pilot slot for up to 240 timeouts in each round | Test | The slot is released after 30 s, and a job has a deadline |
 
-Removing the weight-decay rule in the first review is what had opened the first fault.
-
 ### Options for slow sellers
 
 | Option | Outcome |
