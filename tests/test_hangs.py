@@ -33,9 +33,10 @@ def test_failure_before_hanging_teardown(hanging_teardown):
 def test_hung_test_is_reported(tmp_path, name):
     (tmp_path / "test_example.py").write_text(HANGING_TESTS)
     options = f"-c pyproject.toml -n 1 --dist loadgroup -o faulthandler_timeout=1 -k {name}".split()
+    plugin_options = ["--disable-plugin-autoload", "-p", "xdist.plugin", "-p", "no:cacheprovider"]
 
     process = subprocess.run(
-        [sys.executable, "-m", "pytest", "-p", "no:cacheprovider", *options, tmp_path],
+        [sys.executable, "-m", "pytest", *plugin_options, *options, tmp_path],
         cwd=REPOSITORY_DIRECTORY,
         capture_output=True,
         text=True,
@@ -44,7 +45,7 @@ def test_hung_test_is_reported(tmp_path, name):
 
     assert process.returncode == pytest.ExitCode.TESTS_FAILED
     assert f"{name}'" in process.stdout.partition("crashed while running")[2]
-    assert "in wait_forever" in process.stderr
+    assert process.stderr.count("in wait_forever") == 1
 
 
 def test_hung_coroutine_is_reported_with_its_innermost_frame():
