@@ -1,98 +1,135 @@
-"""Hold many mutual-TLS sessions that only send heartbeats, and measure the cost to the nodes."""
+"""Idle sellers: their cost to the nodes, mass reconnection, and the delay to omit a frozen one."""
 
 import argparse
-import asyncio
-import random
+import json
+import multiprocessing
+import os
 import resource
-import ssl
+import signal
 import tempfile
 import time
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 
 import psutil
-from websockets.asyncio.client import connect
 
-from lattice_exchange.exchange.background import run_in_background
+from benchmarks.gateway.sessions import run_sessions
 from lattice_exchange.exchange.provisioning import MarketKeys
-from lattice_exchange.protocol import seller_messages as messages
-from lattice_exchange.protocol.seller_channel import Channel
-from lattice_exchange.protocol.tls import create_client_context
+from lattice_exchange.protocol.tls import TlsFiles
 from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
 from lattice_exchange.simulation.generation import MarketSpec, generate_market
 
-HEARTBEAT = messages.Heartbeat(
-    None, messages.Policy(), messages.Budget(4, 0.25, 0.75, 0.2, 0.75, 0.2, 3.5, 10.0, 1e-6)
-)
-CONCURRENT_HANDSHAKE_COUNT = 64
-SELLER_ID_PREFIX = "idle-"
+CLIENT_PROCESS_COUNT = 2
+TIMEOUT_SECONDS = 120.0
 
 
-async def hold_session(url: str, context: ssl.SSLContext, handshakes: asyncio.Semaphore) -> None:
-    """Behave like an idle seller's node, with its ping interval."""
-    async with handshakes:
-        connection = await connect(
-            url, ssl=context, proxy=None, compression=None, ping_interval=2, ping_timeout=None
-        )
-    channel = Channel(connection)
-    async with connection, run_in_background(channel.serve_requests(None, print)):
-        welcome = await channel.send_request(messages.Hello(), messages.Welcome, timeout_seconds=60)
-        await asyncio.sleep(random.random() * welcome.heartbeat_interval_seconds)
-        while True:
-            await channel.send_notification(HEARTBEAT)
-            await asyncio.sleep(welcome.heartbeat_interval_seconds)
-
-
-async def wait_for_online_count(cluster: LocalCluster, expected_count: int) -> float:
-    """Return the seconds until the cluster's status shows `expected_count` idle sellers online."""
-    started_at = time.monotonic()
-    with cluster.create_operator_client() as operator:
-        while True:
-            sellers = (await asyncio.to_thread(operator.get_cluster_status)).sellers
-            idle_sellers = [s for s in sellers if s.seller_id.startswith(SELLER_ID_PREFIX)]
-            if sum(seller.online for seller in idle_sellers) == expected_count:
-                return time.monotonic() - started_at
-            await asyncio.sleep(0.5)
-
-
-async def measure_nodes(cluster: LocalCluster, duration_seconds: float) -> tuple[float, float]:
-    """Return the cores and the MiB that the nodes' event loop processes use together."""
-    nodes = [psutil.Process(record.pid) for record in cluster.state.list_processes("exchange")]
-    start_seconds = sum(sum(node.cpu_times()[:2]) for node in nodes)
-    await asyncio.sleep(duration_seconds)
-    cpu_seconds = sum(sum(node.cpu_times()[:2]) for node in nodes) - start_seconds
-    return cpu_seconds / duration_seconds, sum(node.memory_info().rss for node in nodes) / 2**20
-
-
-async def run_sessions(cluster: LocalCluster, contexts: list[ssl.SSLContext], seconds: float):
-    urls, handshakes = cluster.state.gateway_urls, asyncio.Semaphore(CONCURRENT_HANDSHAKE_COUNT)
-    print("no sessions: {:.2f} cores, {:.0f} MiB".format(*await measure_nodes(cluster, seconds)))
-    sessions = [hold_session(urls[i % len(urls)], c, handshakes) for i, c in enumerate(contexts)]
-    async with run_in_background(*sessions):
-        print(f"all online after {await wait_for_online_count(cluster, len(contexts)):.1f} s")
-        core_count, mebibytes = await measure_nodes(cluster, seconds)
-        print(f"{len(contexts)} sessions: {core_count:.2f} cores, {mebibytes:.0f} MiB")
-    print(f"all offline after {await wait_for_online_count(cluster, 0):.1f} s")
-
-
-def admit_sellers(cluster: LocalCluster, seller_count: int) -> list[ssl.SSLContext]:
+def admit_sellers(cluster: LocalCluster, seller_count: int) -> list[TlsFiles]:
+    """Admit sellers that have no table, and return their keys."""
     authority = MarketKeys.load_or_create(cluster.state_directory / "keys").authority
-    with cluster.create_operator_client() as operator, ThreadPoolExecutor(8) as pool:
+    with cluster.create_operator_client() as operator, ThreadPoolExecutor(64) as pool:
 
-        def admit_seller(index: int) -> ssl.SSLContext:
-            seller_id = f"{SELLER_ID_PREFIX}{index}"
+        def admit_seller(index: int) -> TlsFiles:
+            seller_id = f"idle-{index}"
             operator.admit_party(seller_id, "seller")
-            directory = cluster.state_directory / seller_id
-            return create_client_context(authority.issue_files(directory, "seller", seller_id))
+            return authority.issue_files(cluster.state_directory / seller_id, "seller", seller_id)
 
         return list(pool.map(admit_seller, range(seller_count)))
 
 
+@contextmanager
+def start_sessions(urls: list[str], tls_files: list[TlsFiles]) -> Iterator[None]:
+    """Run the sessions in other processes while the context is open. All of them dial at once."""
+    context, count = multiprocessing.get_context("spawn"), CLIENT_PROCESS_COUNT
+    barrier = context.Barrier(count + 1)
+    clients = [
+        context.Process(target=run_sessions, args=(urls, tls_files[index::count], barrier))
+        for index in range(count)
+    ]
+    for client in clients:
+        client.start()
+    try:
+        barrier.wait()
+        yield
+    finally:
+        for client in clients:
+            client.kill()
+
+
+def measure_delay(is_done: Callable[[], bool], interval_seconds: float) -> float | None:
+    """Return the seconds until `is_done` returns True, or None after `TIMEOUT_SECONDS`."""
+    started_at = time.monotonic()
+    while not is_done():
+        if time.monotonic() - started_at > TIMEOUT_SECONDS:
+            return None
+        time.sleep(interval_seconds)
+    return round(time.monotonic() - started_at, 1)
+
+
+def measure_connection(cluster: LocalCluster, expected_count: int) -> dict:
+    """Return the seconds until `expected_count` sellers are online, and the count at the end."""
+    with cluster.create_operator_client(retry_seconds=TIMEOUT_SECONDS) as operator:
+
+        def count_online() -> int:
+            return sum(seller.online for seller in operator.get_cluster_status().sellers)
+
+        seconds = measure_delay(lambda: count_online() == expected_count, interval_seconds=1)
+        return {"seconds": seconds, "online": count_online()}
+
+
+def measure_nodes(cluster: LocalCluster, duration_seconds: float) -> dict:
+    """Return the cores and the MiB that the nodes' event loop processes use together."""
+    nodes = [psutil.Process(record.pid) for record in cluster.state.list_processes("exchange")]
+    start_seconds = sum(sum(node.cpu_times()[:2]) for node in nodes)
+    time.sleep(duration_seconds)
+    cpu_seconds = sum(sum(node.cpu_times()[:2]) for node in nodes) - start_seconds
+    memory_mib = sum(node.memory_info().rss for node in nodes) // 2**20
+    return {"cores": round(cpu_seconds / duration_seconds, 3), "mib": memory_mib}
+
+
+def measure_freeze(cluster: LocalCluster) -> dict:
+    """Freeze the one real seller, and return the seconds until each node omits it."""
+    (seller,) = cluster.state.list_processes("seller")
+
+    def wait_for_omission(api_url: str) -> float | None:
+        with cluster.create_seller_client(seller.id, api_urls=[api_url]) as client:
+            return measure_delay(lambda: not client.get_status().online, interval_seconds=0.1)
+
+    os.kill(seller.pid, signal.SIGSTOP)
+    with ThreadPoolExecutor() as pool:
+        delays = list(pool.map(wait_for_omission, cluster.state.api_urls))
+    os.kill(seller.pid, signal.SIGCONT)
+    return {"seconds": delays}
+
+
+def restart_nodes(cluster: LocalCluster) -> None:
+    """Kill all exchange nodes, and start them again."""
+    for action in (cluster.kill_process, cluster.start_process):
+        for record in cluster.state.list_processes("exchange"):
+            action(record.id)
+
+
+def run_steps(cluster: LocalCluster, seller_count: int, duration_seconds: float) -> Iterator[dict]:
+    """Yield the figures of each step."""
+    tls_files = admit_sellers(cluster, seller_count)
+    wait_for_all = partial(measure_connection, cluster, seller_count + 1)
+    yield {"no_sessions": measure_nodes(cluster, duration_seconds)}
+    with start_sessions(cluster.state.gateway_urls, tls_files):
+        yield {"first_connection": wait_for_all()}
+        yield {"idle": measure_nodes(cluster, duration_seconds)}
+        yield {"frozen_seller": measure_freeze(cluster)}
+        restart_nodes(cluster)
+        yield {"restart": wait_for_all()}
+
+
 def main() -> None:
+    """Print one JSON line for each step."""
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seller-count", type=int, default=4_000)
-    parser.add_argument("--node-count", type=int, default=4)
-    parser.add_argument("--duration-seconds", type=float, default=20)
+    parser.add_argument("--node-count", type=int, default=1)
+    parser.add_argument("--duration-seconds", type=float, default=10)
     arguments = parser.parse_args()
     _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
@@ -101,8 +138,8 @@ def main() -> None:
         spec = MarketSpec(seller_count=1, max_seller_rows=20_000, buyer_count=1)
         generate_market(Path(directory, "market"), spec)
         with LocalCluster(Path(directory, "market"), Path(directory, "state"), options) as cluster:
-            contexts = admit_sellers(cluster, arguments.seller_count)
-            asyncio.run(run_sessions(cluster, contexts, arguments.duration_seconds))
+            for figures in run_steps(cluster, arguments.seller_count, arguments.duration_seconds):
+                print(json.dumps(figures), flush=True)
 
 
 if __name__ == "__main__":

@@ -1,8 +1,8 @@
 """Runs one host's share of a market that spans many machines (docs/scaling.md).
 
 Every host runs `start` with the same host lists. A host may have any of the roles: one replica, one
-exchange node, every n-th seller, and the tables and keys of every n-th buyer. Run again with a longer or
-shorter list of `--node-hosts`, it starts or stops nodes. Sellers keep the list of the first run.
+exchange node, every n-th seller, and the tables and keys of every n-th buyer. Run again with more
+or fewer `--node-hosts`, it starts or stops nodes. Sellers keep the list of the first run.
 """
 
 import argparse
@@ -33,7 +33,7 @@ from lattice_exchange.simulation.cluster.configuration import (
     add_process,
     provision_seller,
 )
-from lattice_exchange.simulation.cluster.options import get_core_count
+from lattice_exchange.simulation.cluster.options import compute_total_worker_count, get_core_count
 from lattice_exchange.simulation.cluster.state import STATE_FILE_NAME, write_state
 from lattice_exchange.simulation.generation import MarketSpec, SyntheticMarket
 from lattice_exchange.simulation.market_directory import MarketDirectory
@@ -141,7 +141,7 @@ def configure_servers(arguments: argparse.Namespace, state: ClusterState) -> Non
             NodeEndpoint(host, API_PORT, GATEWAY_PORT, listen_host=host),
             MarketKeys.load_or_create(directory / "keys"),
             files.store_config,
-            {"worker_count": get_core_count()},
+            {"worker_count": compute_total_worker_count(arguments.sellers)},
         )
         add_process(state, "exchange", node_id, config_file, config_file.with_name("data"))
 

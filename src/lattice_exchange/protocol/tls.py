@@ -29,6 +29,7 @@ def create_server_context(files: TlsFiles, verify_mode: ssl.VerifyMode) -> ssl.S
     context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH, cafile=files.ca_file)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     context.verify_mode = verify_mode
+    context.num_tickets = 0  # No client resumes a session, and two tickets cost 0.7 ms.
     context.load_cert_chain(files.certificate_file, files.key_file)
     return context
 

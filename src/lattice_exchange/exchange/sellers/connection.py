@@ -1,9 +1,10 @@
 """The gateway's end of a websocket, with the limits that apply before a message is decoded."""
 
+from collections.abc import Callable
 from typing import Any
 
 from websockets.asyncio.server import ServerConnection
-from websockets.frames import CTRL_OPCODES, Frame
+from websockets.frames import CTRL_OPCODES, Frame, Opcode
 from websockets.protocol import Event
 
 from lattice_exchange.exchange.sellers.token_bucket import TokenBucket
@@ -15,6 +16,7 @@ ANONYMOUS_FRAME_BYTES = 32 * 1024
 _FRAMES_PER_SECOND = 50.0
 _MAX_FRAME_BURST = 400.0
 _BYTES_PER_TOKEN = 256 * 1024
+_MAX_REPEATED_BYTES = 4 * 1024
 _CONTROL_FRAMES_PER_SECOND = 10.0
 # The pings that wait behind an upload on a slow link arrive together.
 _MAX_CONTROL_FRAME_BURST = 1_000.0
@@ -25,11 +27,15 @@ class GatewayConnection(ServerConnection):
 
     Attributes:
         has_received_data: Set when bytes arrive, since heartbeats queue behind a large upload.
+        accept_repeated_message: Called with a short message that equals the previous one. If it
+            returns True, the message is not queued, which saves most of its cost.
     """
 
     def __init__(self, *args: Any, **kwargs: Any) -> None:
         super().__init__(*args, **kwargs)
         self.has_received_data = False
+        self.accept_repeated_message: Callable[[bytes], bool] = lambda _: False
+        self._previous_message: bytes | None = None
         self._frame_tokens = TokenBucket(_FRAMES_PER_SECOND, _MAX_FRAME_BURST)
         self._control_tokens = TokenBucket(_CONTROL_FRAMES_PER_SECOND, _MAX_CONTROL_FRAME_BURST)
 
@@ -52,7 +58,19 @@ class GatewayConnection(ServerConnection):
         if not isinstance(event, Frame):
             if self.get_identity() is not None:
                 self.protocol.max_message_size = MAX_FRAME_BYTES
-        elif event.opcode in CTRL_OPCODES and not self._control_tokens.try_take_token():
+        elif event.opcode not in CTRL_OPCODES:
+            if self._consume_repetition(event):
+                return
+        elif not self._control_tokens.try_take_token():
             # The library answers pings without backpressure, even if the client never reads.
             self.transport.abort()
         super().process_event(event)
+
+    def _consume_repetition(self, frame: Frame) -> bool:
+        """Return whether `accept_repeated_message` has handled the data frame `frame`."""
+        is_short = frame.opcode is Opcode.BINARY and len(frame.data) <= _MAX_REPEATED_BYTES
+        message = bytes(frame.data) if is_short and frame.fin else None
+        if message is None or message != self._previous_message:
+            self._previous_message = message
+            return False
+        return self._frame_tokens.try_take_token() and self.accept_repeated_message(message)

@@ -16,12 +16,15 @@ import structlog
 from cryptography import x509
 from websockets.asyncio.server import Server, ServerConnection, serve
 from websockets.exceptions import ConnectionClosed
+from websockets.server import ServerProtocol
 
 from lattice_exchange.exchange.audits.possession import PossessionAuditor
 from lattice_exchange.exchange.node_context import NodeContext
 from lattice_exchange.exchange.sellers import relay_messages
 from lattice_exchange.exchange.sellers.connection import ANONYMOUS_FRAME_BYTES, GatewayConnection
 from lattice_exchange.exchange.sellers.credentials import SellerCredentials, hash_certificate_key
+from lattice_exchange.exchange.sellers.interval_timer import IntervalTimer
+from lattice_exchange.exchange.sellers.listener import PacedListener
 from lattice_exchange.exchange.sellers.requests import SellerRequestHandler
 from lattice_exchange.exchange.sellers.router import (
     SellerRouter,
@@ -45,9 +48,6 @@ _JOIN_TIMEOUT_SECONDS = 30.0
 _DISCONNECT_SILENCE_SECONDS = 60.0
 # Longer than an election of the store, and well below the default audit timeout.
 _MAX_ISOLATION_SECONDS = 10.0
-# A queued connection must be accepted within the seller's open timeout. With a longer queue, a mass
-# reconnection fills it with abandoned connections and never ends.
-_LISTEN_BACKLOG = 128
 _REFUSAL_CODES = {
     ErrorCode.INVALID_REQUEST: RefusalCode.INVALID_REQUEST,
     ErrorCode.UNAUTHENTICATED: RefusalCode.UNAUTHENTICATED,
@@ -72,23 +72,26 @@ class Gateway:
         self._connections: dict[SellerSession, GatewayConnection] = {}
         self._roster_published_at = 0.0
         self._isolated_seconds = 0.0
+        self._monitor_timer = IntervalTimer(node.config.market.presence_timeout_seconds / 2)
 
     def create_server(self) -> Server:
         """Return the listener, which runs while it is entered as an asynchronous context."""
-        return serve(
-            self._serve_connection,
-            self._node.config.listen_host,
-            self._node.config.gateway_port,
-            ssl=create_server_context(get_node_tls_files(self._node), ssl.CERT_OPTIONAL),
-            backlog=_LISTEN_BACKLOG,
-            compression=None,
-            max_size=ANONYMOUS_FRAME_BYTES,
-            max_queue=2,
-            ping_interval=None,  # Sellers send heartbeats, and nodes ping the nodes they dial.
-            close_timeout=1.0,
-            logger=_websockets_logger,
-            create_connection=GatewayConnection,
-        )
+        server = serve(self._serve_connection, logger=_websockets_logger)
+
+        def create_connection() -> GatewayConnection:
+            protocol = ServerProtocol(max_size=ANONYMOUS_FRAME_BYTES, logger=_websockets_logger)
+            # Sellers send heartbeats, and nodes ping the nodes they dial.
+            return GatewayConnection(
+                protocol, server, ping_interval=None, close_timeout=1.0, max_queue=2
+            )
+
+        async def start_listener() -> asyncio.Server:
+            address = self._node.config.listen_host, self._node.config.gateway_port
+            context = create_server_context(get_node_tls_files(self._node), ssl.CERT_OPTIONAL)
+            return cast(asyncio.Server, PacedListener(address, context, create_connection))
+
+        server.create_server = start_listener
+        return server
 
     async def monitor_sessions(self) -> None:
         """Act on silence, revocation and isolation. Call it every `MONITOR_INTERVAL_SECONDS`."""
@@ -96,8 +99,9 @@ class Gateway:
         config = self._node.config.market
         max_silence_seconds = max(_DISCONNECT_SILENCE_SECONDS, 2 * config.presence_timeout_seconds)
         upload_seconds = config.heartbeat_interval_seconds + 2 * MONITOR_INTERVAL_SECONDS
+        interval_seconds = self._monitor_timer.measure_interval()
         for session, connection in self._connections.items():
-            session.silent_seconds += MONITOR_INTERVAL_SECONDS
+            session.silent_seconds += interval_seconds
             is_uploading = connection.has_received_data and session.silent_seconds > upload_seconds
             connection.has_received_data = False
             is_authorized = self._credentials.is_authorized(session.seller_id, session.key_hash)
@@ -113,7 +117,7 @@ class Gateway:
                 session.update_presence(is_responsive=False)
 
     def _detect_isolation(self) -> bool:
-        """Return True after each long spell without the store, when sellers should fail over."""
+        """Return True after each `_MAX_ISOLATION_SECONDS` without the store."""
         self._isolated_seconds += MONITOR_INTERVAL_SECONDS
         is_isolated = self._isolated_seconds > _MAX_ISOLATION_SECONDS
         if is_isolated or self._node.presence.published_at != self._roster_published_at:
@@ -156,6 +160,7 @@ class Gateway:
             superseded.withdraw_presence()
             self._connections[superseded].transport.abort()
         self._router.sessions[seller_id], self._connections[session] = session, connection
+        connection.accept_repeated_message = session.accept_repeated_heartbeat
         try:
             await _serve_channel(session.channel, partial(self._handle_seller_message, session))
         finally:

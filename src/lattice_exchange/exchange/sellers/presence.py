@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 
 import msgspec
 
+from lattice_exchange.exchange.sellers.interval_timer import IntervalTimer
 from lattice_exchange.protocol.seller_messages import Heartbeat
 from lattice_exchange.store.base import Document, Put, Store
 
@@ -62,7 +63,7 @@ class _Roster(msgspec.Struct, frozen=True):
 @dataclass
 class _RemoteNode:
     revision: str
-    unchanged_poll_count: int
+    silent_seconds: float = 0.0
     change_numbers: dict[str, int] = field(default_factory=dict)
     sellers: dict[str, Presence] = field(default_factory=dict)
 
@@ -79,9 +80,8 @@ class PresenceView:
         self._store = store
         self._node_id = node_id
         self._timeout_seconds = timeout_seconds
-        # Silence is counted in successful polls, so that a store outage or a pause of this process
-        # does not make every other node look dead.
-        self._max_poll_count = math.ceil(timeout_seconds / POLL_INTERVAL_SECONDS)
+        # After a store outage, the other nodes need most of the timeout to write again.
+        self._poll_timer = IntervalTimer(timeout_seconds / 4)
         self._local: dict[str, Presence] = {}
         self._published: dict[str, tuple[Presence, int]] = {}
         self.published_at = -math.inf
@@ -158,27 +158,29 @@ class PresenceView:
 
     async def poll_rosters(self) -> None:
         """Read the other nodes' rosters. Call it every `POLL_INTERVAL_SECONDS`."""
-        for document in await self._store.scan_documents(_ROSTER_PREFIX, allow_stale=True):
+        documents = await self._store.scan_documents(_ROSTER_PREFIX, allow_stale=True)
+        interval_seconds = self._poll_timer.measure_interval()
+        for document in documents:
             node_id = document.key.removeprefix(_ROSTER_PREFIX)
             if node_id != self._node_id:
-                await self._read_roster(node_id, document)
+                await self._read_roster(node_id, document, interval_seconds)
 
-    async def _read_roster(self, node_id: str, document: Document) -> None:
+    async def _read_roster(self, node_id: str, document: Document, interval_seconds: float) -> None:
         node = self._remote_nodes.get(node_id)
         if node is not None and node.revision == document.revision:
-            node.unchanged_poll_count += 1
-            if node.unchanged_poll_count == self._max_poll_count:
+            node.silent_seconds += interval_seconds
+            if node.silent_seconds >= self._timeout_seconds:
                 await self._update_node(node_id, node, {})
             return
         roster = document.decode(_Roster)
         if node is None:
-            node = self._remote_nodes[node_id] = _RemoteNode("", 0)
+            node = self._remote_nodes[node_id] = _RemoteNode("")
             if time.time() - roster.published_at > self._timeout_seconds:
                 # A dead node, or a skewed clock. In the second case the roster soon changes.
                 node.revision = document.revision
                 return
         await self._update_node(node_id, node, roster.change_numbers)
-        node.revision, node.unchanged_poll_count = document.revision, 0
+        node.revision, node.silent_seconds = document.revision, 0.0
 
     async def _update_node(self, node_id: str, node: _RemoteNode, numbers: dict[str, int]) -> None:
         if numbers == node.change_numbers:

@@ -10,7 +10,7 @@ from lattice_exchange.exchange.node_context import NodeContext
 from lattice_exchange.exchange.sellers.presence import Presence
 from lattice_exchange.exchange.sellers.token_bucket import TokenBucket
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.protocol.seller_channel import Channel, RefusedError, ReplyT
+from lattice_exchange.protocol.seller_channel import Channel, RefusedError, ReplyT, encode_frame
 from lattice_exchange.protocol.seller_messages import (
     TRANSIENT_REFUSALS,
     Heartbeat,
@@ -71,6 +71,7 @@ class SellerSession:
         self.silent_seconds = 0.0
         self.is_audit_overdue = False
         self.is_closed = False
+        self._encoded_heartbeat = b""
         self._request_tokens = TokenBucket(_REQUESTS_PER_SECOND, _MAX_REQUEST_BURST)
         self.tasks: KeyedTasks[None] = KeyedTasks(f"seller {seller_id}")
 
@@ -82,6 +83,7 @@ class SellerSession:
     def record_heartbeat(self, heartbeat: Heartbeat) -> None:
         """Publish the status in `heartbeat`, and mark the seller responsive."""
         self.silent_seconds = 0.0
+        self._encoded_heartbeat = encode_frame("notification", 0, heartbeat)
         self.presence = self.presence or Presence(
             seller_id=self.seller_id,
             node_id=self._node.config.node_id,
@@ -91,6 +93,13 @@ class SellerSession:
             heartbeat=heartbeat,
         )
         self.update_presence(is_responsive=True, heartbeat=heartbeat)
+
+    def accept_repeated_heartbeat(self, frame: bytes) -> bool:
+        """Reset `silent_seconds` and return True if that is all that `frame` would change."""
+        is_responsive = self.presence is not None and self.presence.is_responsive
+        if is_repeated := is_responsive and frame == self._encoded_heartbeat:
+            self.silent_seconds = 0.0
+        return is_repeated
 
     def set_audit_overdue(self, is_overdue: bool) -> None:
         """Withhold the seller from quotes, or offer it again."""
