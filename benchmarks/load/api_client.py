@@ -18,16 +18,25 @@ from lattice_exchange.simulation.cluster import ClusterState
 
 TIMEOUT_SECONDS = 60.0
 _RETRY_DELAY_SECONDS = 0.1
+_MAX_HANDSHAKE_COUNT = 8
 
 
 class ApiClient:
-    """One connection pool for all parties. Each party has its own router, as its SDK would."""
+    """One connection pool for all parties. Each party has its own router, as its SDK would.
+
+    The pool is unlimited, but opens few connections to a node at once. A request that finds none
+    idle takes the first that becomes free, and that wait counts towards its latency.
+    """
 
     def __init__(self, state: ClusterState) -> None:
         context = ssl.create_default_context(cafile=state.ca_file)
+        self._connection_slots = defaultdict(lambda: asyncio.Semaphore(_MAX_HANDSHAKE_COUNT))
+        tracing = aiohttp.TraceConfig()
+        tracing.on_connection_create_end.append(_add_connection_slot)
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=context, limit=0, keepalive_timeout=60),
             timeout=aiohttp.ClientTimeout(total=TIMEOUT_SECONDS),
+            trace_configs=[tracing],
         )
         self._api_keys = {"operator": state.operator_api_key, **state.buyer_api_keys}
         self._routers = defaultdict(lambda: NodeRouter(state.api_urls))
@@ -80,10 +89,19 @@ class ApiClient:
         self, party_id, method, api_url, path, content=b"", query=None
     ) -> tuple[int, bytes]:
         headers = {"Authorization": f"Bearer {self._api_keys[party_id]}"}
+        url, slots = api_url + path, self._connection_slots[api_url]
         try:
-            async with self._session.request(
-                method, api_url + path, data=content, params=query, headers=headers
-            ) as response:
+            async with (
+                slots,
+                self._session.request(
+                    method,
+                    url,
+                    data=content,
+                    params=query,
+                    headers=headers,
+                    trace_request_ctx=slots,
+                ) as response,
+            ):
                 received = await response.read()
         except (aiohttp.ClientError, TimeoutError):
             return 503, b""
@@ -92,3 +110,7 @@ class ApiClient:
         self._routers[party_id].record_load(api_url, response.headers)
         self.transferred_bytes += len(content) + len(received)
         return response.status, received
+
+
+async def _add_connection_slot(_session, context, _parameters) -> None:
+    context.trace_request_ctx.release()

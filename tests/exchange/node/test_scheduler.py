@@ -2,6 +2,7 @@
 
 from lattice_exchange.exchange.workers.scheduler import (
     AFFINITY_CACHE_SIZE,
+    BURST_ALLOWANCE_SECONDS,
     MAX_BURST_SECONDS,
     RESERVATION_SECONDS,
     Job,
@@ -24,11 +25,31 @@ def run_jobs(scheduler, count, worker_index=0):
     return flow_ids
 
 
-def test_new_flow_overtakes_a_flood():
+def test_new_flow_overtakes_a_flood_after_at_most_the_burst_allowance():
     scheduler = Scheduler(worker_count=1)
     enqueue_jobs(scheduler, "flood", 100)
     run_jobs(scheduler, 10)
 
+    enqueue_jobs(scheduler, "light")
+
+    assert "light" in run_jobs(scheduler, round(BURST_ALLOWANCE_SECONDS / 0.05) + 2)
+
+
+def test_burst_within_the_allowance_is_served_in_order_of_arrival():
+    scheduler = Scheduler(worker_count=1)
+    flow_ids = ["busy"] * 5 + ["light", "busy", "other"]
+    for index, flow_id in enumerate(flow_ids):
+        scheduler.enqueue_job(Job(0.05, flow_id, queued_at=index * 1e-3))
+
+    assert run_jobs(scheduler, len(flow_ids)) == flow_ids
+
+
+def test_refused_flow_has_no_burst_allowance():
+    scheduler = Scheduler(worker_count=1)
+    enqueue_jobs(scheduler, "flood", 100)
+    run_jobs(scheduler, 10)
+
+    scheduler.throttle_flow("flood", start_time=0.0)
     enqueue_jobs(scheduler, "light")
 
     assert run_jobs(scheduler, 1) == ["light"]
@@ -135,7 +156,7 @@ def mark_buyer_active(scheduler, now):
 def test_flood_is_throttled_to_half_of_the_workers_while_another_buyer_is_active():
     scheduler = Scheduler(worker_count=8)
     enqueue_jobs(scheduler, "flood", 64)
-    mark_buyer_active(scheduler, now=0.0)
+    mark_buyer_active(scheduler, now=MAX_BURST_SECONDS)
 
     assert start_jobs(scheduler, now=MAX_BURST_SECONDS) == ["flood"] * 4
     enqueue_jobs(scheduler, "regular", 4)
@@ -147,7 +168,7 @@ def test_flood_gets_all_workers_when_no_other_buyer_is_active():
     enqueue_jobs(scheduler, "flood", 8)
     mark_buyer_active(scheduler, now=0.0)
 
-    assert len(start_jobs(scheduler, now=RESERVATION_SECONDS)) == 8
+    assert len(start_jobs(scheduler, now=MAX_BURST_SECONDS + RESERVATION_SECONDS)) == 8
 
 
 def test_burst_is_not_throttled_before_it_becomes_a_standing_backlog():
@@ -174,6 +195,7 @@ def test_each_throttled_buyer_keeps_one_worker_however_busy_the_others_are():
     scheduler = Scheduler(worker_count=8)
     enqueue_jobs(scheduler, "regular", 4)
     start_jobs(scheduler, now=0.0)
+    mark_buyer_active(scheduler, now=MAX_BURST_SECONDS)
     for flow_id in ("first", "second"):
         enqueue_jobs(scheduler, flow_id, 64)
 
@@ -183,7 +205,7 @@ def test_each_throttled_buyer_keeps_one_worker_however_busy_the_others_are():
 def test_load_counts_running_jobs_and_the_queues_of_unthrottled_buyers():
     scheduler = Scheduler(worker_count=8)
     enqueue_jobs(scheduler, "flood", 64)
-    mark_buyer_active(scheduler, now=0.0)
+    mark_buyer_active(scheduler, now=MAX_BURST_SECONDS)
     start_jobs(scheduler, now=MAX_BURST_SECONDS)
     enqueue_jobs(scheduler, "regular", 2)
     enqueue_jobs(scheduler, "profiles", 100, kind="background")

@@ -1,9 +1,10 @@
 """Fair queueing: decides which job an idle worker runs next.
 
 A flow is a buyer's valuations, a buyer's uploads, or one function of the node's own work. Urgent
-flows go first, and then the flow that has received the least worker time. Equal shares alone would
-let one buyer's flood keep every worker busy, which slows all jobs, so a flow with a standing
-backlog is throttled. The scheduler does no I/O and is given the time.
+flows go first. Buyers within their burst allowance follow in order of arrival, which spreads the
+delay of a burst evenly, and then the flow that has received the least worker time. Equal shares
+would still let one buyer's flood keep every worker busy, which slows all jobs, so a flow with a
+standing backlog is throttled. The scheduler does no I/O and is given the time.
 """
 
 import math
@@ -18,8 +19,11 @@ JobKind = Literal["urgent", "valuation", "upload", "background"]
 AFFINITY_CACHE_SIZE = 24
 # For this long after a valuation, half of the workers are closed to long jobs and throttled flows.
 RESERVATION_SECONDS = 5.0
-# A buyer is throttled once its valuations have outnumbered half of the workers for this long.
-MAX_BURST_SECONDS = 1.0
+# A buyer whose valuations outnumber half of the workers is throttled after this long, or as soon as
+# one of its requests is refused.
+MAX_BURST_SECONDS = 5.0
+# An unthrottled buyer may lead the least served flow by this many seconds of every worker.
+BURST_ALLOWANCE_SECONDS = 0.5
 _LONG_JOB_KINDS: tuple[JobKind, ...] = ("upload", "background")
 _SMOOTHING_FACTOR = 0.02
 
@@ -99,8 +103,13 @@ class Scheduler(Generic[PayloadT]):
         if job.kind == "valuation":
             flow.last_queued_at = max(flow.last_queued_at, job.queued_at)
             self._last_valuation_at = max(self._last_valuation_at, job.queued_at)
-            if flow.count_unfinished_jobs() > self._unreserved_count:
-                flow.throttled_from = min(flow.throttled_from, job.queued_at + MAX_BURST_SECONDS)
+            self.throttle_flow(job.flow_id, job.queued_at + MAX_BURST_SECONDS)
+
+    def throttle_flow(self, flow_id: str, start_time: float) -> None:
+        """Throttle the flow from `start_time` until its backlog ends, if it has a backlog."""
+        flow = self._flows.get(flow_id)
+        if flow is not None and flow.count_unfinished_jobs() > self._unreserved_count:
+            flow.throttled_from = min(flow.throttled_from, start_time)
 
     def is_queued(self, job: Job[PayloadT]) -> bool:
         """Return whether `job` is waiting for a worker."""
@@ -127,7 +136,7 @@ class Scheduler(Generic[PayloadT]):
             return None
         min_service_seconds = min(flow.service_seconds for flow in flows)
         self._virtual_seconds = max(self._virtual_seconds, min_service_seconds)
-        flow = min(flows, key=lambda flow: (flow.kind != "urgent", flow.service_seconds))
+        flow = min(flows, key=lambda flow: self._compute_rank(flow, now))
         job = flow.jobs[0]
         flow.running_count += 1
         self.remove_job(job)
@@ -149,6 +158,12 @@ class Scheduler(Generic[PayloadT]):
     def clear_worker_cache(self, worker_index: int) -> None:
         """Record that the worker restarted with an empty cache."""
         self._cached_keys[worker_index].clear()
+
+    def _compute_rank(self, flow: _Flow[PayloadT], now: float) -> tuple[bool, float, float]:
+        lead_seconds = flow.service_seconds - self._virtual_seconds
+        if flow.kind == "valuation" and now < flow.throttled_from:
+            lead_seconds -= BURST_ALLOWANCE_SECONDS * self._worker_count
+        return flow.kind != "urgent", max(lead_seconds, 0.0), flow.jobs[0].queued_at
 
     def _update_throttle(self, flow: _Flow[PayloadT]) -> None:
         if flow.count_unfinished_jobs() <= self._unreserved_count:
