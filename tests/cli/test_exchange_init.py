@@ -6,16 +6,16 @@ import pytest
 
 from lattice_exchange.exchange.config import load_config
 from lattice_exchange.exchange.provisioning import MarketKeys
-from tests.support.cli import run_lattice
+from tests.support.cli import call_lattice
 
 
 @pytest.fixture
 def initialize_node(tmp_path):
-    run_lattice("replica", "provision", "--directory", tmp_path / "store", "db0", "db1", "db2")
+    call_lattice("replica", "provision", "--directory", tmp_path / "store", "db0", "db1", "db2")
 
     def run_command(node_id, *options, host="node0"):
         arguments = ("exchange", "init", node_id, "--directory", tmp_path, "--host", host)
-        return run_lattice(*arguments, *options, check=False)
+        return call_lattice(*arguments, *options)
 
     store_option = ("--store", tmp_path / "store" / "client" / "store.toml")
     assert run_command("node-0", *store_option, "--api-port", "9443").returncode == 0

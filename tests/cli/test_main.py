@@ -8,12 +8,12 @@ import pytest
 
 from lattice_exchange.cli.main import COMMAND_GROUPS
 from lattice_exchange.cli.output import print_result
-from tests.support.cli import run_lattice
+from tests.support.cli import call_lattice, run_lattice
 
 
 @pytest.mark.parametrize("group_name", COMMAND_GROUPS)
 def test_every_group_has_commands(group_name):
-    assert "Commands" in run_lattice(group_name, "--help").stdout
+    assert "Commands" in call_lattice(group_name, "--help").stdout
 
 
 def test_root_help_imports_no_group_and_no_heavy_library():

@@ -1,9 +1,16 @@
-"""Runs the `lattice` command in a subprocess."""
+"""Runs the `lattice` command in a subprocess, or in this one."""
 
+import io
 import json
 import os
 import subprocess
 import sys
+from contextlib import redirect_stderr, redirect_stdout
+from unittest.mock import patch
+
+import pytest
+
+from lattice_exchange.cli.main import main
 
 COMMAND_TIMEOUT_SECONDS = 900
 
@@ -20,6 +27,22 @@ def run_lattice(*arguments, check=True, environment=None):
     if check:
         assert process.returncode == 0, f"lattice {arguments} failed:\n{process.stderr}"
     return process
+
+
+def call_lattice(*arguments):
+    """Like `run_lattice` with `check=False`, but without the cost of a new interpreter."""
+    command, stdout, stderr = ["lattice", *map(str, arguments)], io.StringIO(), io.StringIO()
+    with (
+        patch.object(sys, "argv", command),
+        patch.object(sys, "excepthook"),  # Typer installs its own.
+        redirect_stdout(stdout),
+        redirect_stderr(stderr),
+        pytest.raises(SystemExit) as exit_info,
+    ):
+        main()
+    return subprocess.CompletedProcess(
+        command, exit_info.value.code, stdout.getvalue(), stderr.getvalue()
+    )
 
 
 def run_lattice_json(*arguments, environment=None):

@@ -39,6 +39,11 @@ def install_package(directory, requirement):
     }
 
 
+def build_installed_environment(directory):
+    """Packages are installed uncompiled, so let the first import of a module cache its bytecode."""
+    return build_environment({"PYTHONDONTWRITEBYTECODE": "", "PYTHONPATH": ""}, directory / "bin")
+
+
 @pytest.fixture(scope="module")
 def directory(tmp_path_factory):
     directory = tmp_path_factory.mktemp("installation")
@@ -68,7 +73,7 @@ def buyer_exports(directory, source_directory):
     (wheel,) = directory.glob("*.whl")
     install_package(directory / "server", f"{wheel}[all]")
     write_buyer_files(generate_test_market(directory / "market", seller_count=2), directory)
-    environment = build_environment({}, directory / "server" / "bin")
+    environment = build_installed_environment(directory / "server")
     try:
         start_command = "lattice cluster up --market market --state state --replicas 1 --workers 1"
         run_code(start_command, "sh", directory, environment)
@@ -78,7 +83,7 @@ def buyer_exports(directory, source_directory):
 
 
 def test_wheel_runs_the_main_job_and_serves_the_console(directory, buyer_exports):
-    environment = build_environment({}, directory / "server" / "bin")
+    environment = build_installed_environment(directory / "server")
     state = read_state(directory / "state")
 
     payment = json.loads(run_code(buyer_exports + MAIN_JOB, "sh", directory, environment))
@@ -93,7 +98,7 @@ def test_git_install_runs_the_main_job_without_server_dependencies(
     directory, source_directory, buyer_exports
 ):
     git_url = f"git+{source_directory.as_uri()}"
-    environment = build_environment({}, directory / "buyer" / "bin")
+    environment = build_installed_environment(directory / "buyer")
 
     base_packages = install_package(directory / "buyer", git_url)
     payment = json.loads(run_code(buyer_exports + MAIN_JOB, "sh", directory, environment))
