@@ -10,7 +10,9 @@ import msgspec
 
 from lattice_exchange.exchange.errors import WorkerCrashError
 from lattice_exchange.exchange.node_context import NodeContext
+from lattice_exchange.exchange.workers.cache_files import load_object
 from lattice_exchange.protocol.api_operator import PartyUpdate
+from lattice_exchange.protocol.seller_messages import Policy, Reissue
 from tests.exchange.market.harness import BUYER_ID, NO_PILOTS, run_with_market, wait_until
 
 
@@ -81,6 +83,20 @@ async def test_a_replaced_commitment_rebuilds_one_profile_and_deletes_the_old_fi
     assert counts["write_profile"] == 1
     assert snapshot.profiles["seller-0"].inputs.commitment_id == commitment_id
     assert old_path not in set(old_path.parent.iterdir())
+
+
+@run_with_market()
+async def test_a_profile_keeps_its_pilots_after_a_reissue_of_its_commitment(market):
+    node, seller = market.nodes[0], await market.add_listed_seller(policy=Policy())
+    await wait_until(lambda: len(node.evidence.get_solo_pilot_ids(seller.commitment_id)) == 2)
+    await seller.send_request(Reissue(seller.commitment_id))
+
+    purchased_ids = {seller.seller_id: seller.commitment_id}
+    snapshot = await node.market_cache.get_purchase_snapshot(purchased_ids)
+
+    profile = load_object(snapshot.profiles[seller.seller_id].file)
+    assert profile.commitment_id != node.evidence.get_latest_id(seller.commitment_id)
+    assert None not in (profile.logistic_pilot, profile.mlp_pilot)
 
 
 @run_with_market()

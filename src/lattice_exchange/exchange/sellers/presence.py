@@ -45,10 +45,10 @@ class Presence(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def has_pilots_due(self) -> bool:
         """Whether the seller permits pilots on a commitment whose solo pilots have not ended."""
+        if self.heartbeat.commitment_id in (None, self.piloted_commitment_id):
+            return False
         policy = self.heartbeat.policy
-        is_permitted = not policy.paused and "pilot" in policy.approved_purposes
-        is_piloted = self.heartbeat.commitment_id in (None, self.piloted_commitment_id)
-        return is_permitted and not is_piloted
+        return not policy.paused and "pilot" in policy.approved_purposes
 
 
 class _Roster(msgspec.Struct, frozen=True):
