@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import random
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable, Sequence
@@ -60,7 +61,8 @@ _SNAPSHOT = ReadConcern("snapshot")
 _LOCK_ID = 0
 _SNAPSHOT_PAGE_SIZE = 1000
 _READ_RETRY_DELAY_SECONDS = 0.05
-_RETRY_DELAY_RANGE_SECONDS = (0.002, 0.012)
+_COMMIT_RETRY_DELAY_SECONDS = 0.01
+_FIRST_CONFLICT_DELAY_RANGE_SECONDS = (0.032, 0.048)
 _STATUS_TIMEOUT_SECONDS = 2.0
 _PURGE_BATCH_SIZE = 1000
 _ROLES = {"RSPrimary": "primary", "RSSecondary": "secondary"}
@@ -297,10 +299,11 @@ class MongoStore(Store):
     async def _commit_transaction(
         self, body: Callable[[AsyncClientSession], Awaitable[None]]
     ) -> None:
-        # `with_transaction` backs off exponentially, which starves a writer behind a busy one.
+        # MongoDB has no queue for a conflicting write. Shrinking delays let the writer that has
+        # waited longest go first, whereas the growing ones of `with_transaction` starve it.
         deadline = time.monotonic() + self._timeout_seconds
         async with self._client.start_session() as session:
-            while True:
+            for attempt_count in itertools.count(1):
                 await session.start_transaction(_SNAPSHOT, _MAJORITY)
                 try:
                     await body(session)
@@ -312,7 +315,8 @@ class MongoStore(Store):
                     is_transient = error.has_error_label("TransientTransactionError")
                     if not is_transient or time.monotonic() >= deadline:
                         raise
-                await asyncio.sleep(random.uniform(*_RETRY_DELAY_RANGE_SECONDS))
+                first_delay_seconds = random.uniform(*_FIRST_CONFLICT_DELAY_RANGE_SECONDS)
+                await asyncio.sleep(first_delay_seconds / attempt_count)
 
     async def _read_in_transaction(
         self, session: AsyncClientSession, keys: list[str], field_name: str
@@ -356,7 +360,7 @@ async def _commit_until_decided(session: AsyncClientSession, deadline: float) ->
             is_unknown = error.has_error_label("UnknownTransactionCommitResult")
             if not is_unknown or time.monotonic() >= deadline:
                 raise
-        await asyncio.sleep(random.uniform(*_RETRY_DELAY_RANGE_SECONDS))
+        await asyncio.sleep(_COMMIT_RETRY_DELAY_SECONDS)
 
 
 def _is_permanent(error: PyMongoError) -> bool:
