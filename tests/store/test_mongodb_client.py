@@ -3,13 +3,15 @@ import os
 import subprocess
 import sys
 from pathlib import Path
+from types import SimpleNamespace
 
+import msgspec
 import pytest
 from pymongo import AsyncMongoClient
-from pymongo.errors import ServerSelectionTimeoutError
+from pymongo.errors import OperationFailure, ServerSelectionTimeoutError
 
 from lattice_exchange.protocol.certificates import CertificateAuthority
-from lattice_exchange.protocol.errors import ErrorCode
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.simulation.cluster.ports import LOOPBACK_HOST, reserve_port
 from lattice_exchange.store import mongodb
 from lattice_exchange.store.base import Put, StoreError
@@ -22,6 +24,7 @@ from lattice_exchange.store.mongodb_client import (
     run_driver_call,
 )
 from lattice_exchange.store.replication import server
+from lattice_exchange.store.replication.installation import locate_mongod
 
 HANG_TIMEOUT_SECONDS = 60
 
@@ -115,6 +118,43 @@ async def test_read_that_outlasts_the_snapshot_window_names_the_setting(replica_
         async for _ in snapshot:
             pass
     await store.close()
+
+
+@pytest.mark.anyio
+async def test_transaction_retries_sooner_the_longer_it_has_waited(replica_set, monkeypatch):
+    """With equal delays the next holder of the ledger's lock is random, so waits have no bound."""
+    config = msgspec.structs.replace(replica_set.store_config, timeout_seconds=HANG_TIMEOUT_SECONDS)
+    store, delays = await open_store(config), []
+
+    async def record_delay(seconds):
+        delays.append(seconds)
+
+    async def conflict_eight_times(session):
+        if len(delays) < 8:
+            raise OperationFailure("conflict", 112, {"errorLabels": ["TransientTransactionError"]})
+
+    with monkeypatch.context() as patch:
+        patch.setattr(mongodb, "asyncio", SimpleNamespace(sleep=record_delay))
+        await store._commit_transaction(conflict_eight_times)
+    await store.close()
+
+    assert delays[0] > delays[1] > delays[3] > delays[7]
+    assert delays[0] > 5 * delays[7]
+
+
+@pytest.mark.parametrize(
+    ("version", "is_accepted"), [("7.0.41", True), ("8.0.23", True), ("8.3.7", False)]
+)
+def test_only_tested_server_series_are_accepted(tmp_path, version, is_accepted):
+    binary = tmp_path / "mongod"
+    binary.write_text(f"#!/bin/sh\necho db version v{version}\n")
+    binary.chmod(0o700)
+
+    if is_accepted:
+        assert locate_mongod(str(binary)) == binary
+    else:
+        with pytest.raises(LatticeError, match=version):
+            locate_mongod(str(binary))
 
 
 def test_server_is_not_bound_by_the_soft_descriptor_limit():

@@ -10,9 +10,10 @@ from filelock import FileLock
 
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
-# Supported until 2027-08-31. The 8.x builds on conda-forge refuse to start on Linux 6.19 and later
-# (SERVER-121912). See journal/store-assumptions.md.
+# Supported until 2027-08-31. conda-forge's 8.0 costs more processor time, and can refuse to start
+# on Linux 6.19 and later (SERVER-121912). See journal/mongodb-version.md.
 MONGODB_VERSION = "7.0.34"
+ACCEPTED_SERIES = ("7.0", "8.0")
 MONGOD_PATH_VARIABLE = "LATTICE_MONGOD"
 
 _ALTERNATIVES = f"set mongod_path or {MONGOD_PATH_VARIABLE}, or use the embedded store"
@@ -71,9 +72,8 @@ def _check_version(binary: Path) -> None:
     except (OSError, subprocess.CalledProcessError) as error:
         raise LatticeError(ErrorCode.UNAVAILABLE, f"cannot run {binary}: {error}") from error
     first_line = result.stdout.partition("\n")[0]
-    series = MONGODB_VERSION.rpartition(".")[0]
-    if not first_line.startswith(f"db version v{series}."):
+    if not any(first_line.startswith(f"db version v{series}.") for series in ACCEPTED_SERIES):
         raise LatticeError(
             ErrorCode.UNSUPPORTED_VERSION,
-            f"{binary} reports {first_line!r}, expected MongoDB {series}",
+            f"{binary} reports {first_line!r}, expected MongoDB {' or '.join(ACCEPTED_SERIES)}",
         )
