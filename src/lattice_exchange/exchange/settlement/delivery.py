@@ -27,6 +27,8 @@ from lattice_exchange.store.base import StoreError
 
 _LEASE_SECONDS = 4.0
 _RETRY_AFTER_SECONDS = 2.0
+# A longer job leaves its slot, so that slow sellers cannot occupy all of them.
+_MAX_JOB_HOLD_SECONDS = 30.0
 _OUTAGE_CODES = (ErrorCode.UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN, ErrorCode.RATE_LIMITED)
 # A build that still lacks memory or disk space this long after the settlement never will succeed.
 _MAX_OUTAGE_SECONDS = 86_400.0
@@ -42,7 +44,9 @@ class DeliveryService:
         self._runner = runner
         self._purchases = PurchaseStore(node.store)
         job_slot_count = node.config.market.max_concurrent_pilots
-        self._job_queue = DeliveryQueue("training job", job_slot_count, self._train_mix)
+        self._job_queue = DeliveryQueue(
+            "training job", job_slot_count, self._train_mix, _MAX_JOB_HOLD_SECONDS
+        )
         build_slot_count = 2 * node.config.worker_count
         self._build_queue = DeliveryQueue("delivery", build_slot_count, self._deliver_payment)
         self._stall_detector = StallDetector()

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import math
 import time
 from collections import Counter
 from collections.abc import Awaitable, Callable, Iterable
@@ -21,9 +22,16 @@ class DeliveryQueue:
     """
 
     def __init__(
-        self, name: str, slot_count: int, handle_payment: Callable[[Payment], Awaitable[bool]]
+        self,
+        name: str,
+        slot_count: int,
+        handle_payment: Callable[[Payment], Awaitable[bool]],
+        max_hold_seconds: float = math.inf,
     ) -> None:
+        """A handler that runs for `max_hold_seconds` continues without a slot."""
         self.slot_count = slot_count
+        self._max_hold_seconds = max_hold_seconds
+        self._slot_holders: set[asyncio.Task[None]] = set()
         self._handle_payment = handle_payment
         self._waiting: dict[str, Payment] = {}
         self._tasks: KeyedTasks[None] = KeyedTasks(name)
@@ -57,14 +65,18 @@ class DeliveryQueue:
         await self._tasks.close()
 
     def _fill_slots(self) -> None:
-        while self._waiting and len(self._tasks) < self.slot_count:
+        while self._waiting and len(self._slot_holders) < self.slot_count:
             payment = min(self._waiting.values(), key=self._get_priority)
             del self._waiting[payment.payment_id]
             self._running_counts[payment.buyer_id] += 1
             task = self._tasks.start_task(payment.payment_id, self._run_handler, payment)
-            task.add_done_callback(self._reuse_slot)
+            self._slot_holders.add(task)
+            task.add_done_callback(self._release_slot)
+            if math.isfinite(self._max_hold_seconds):
+                task.get_loop().call_later(self._max_hold_seconds, self._release_slot, task)
 
-    def _reuse_slot(self, _task: asyncio.Task[None]) -> None:
+    def _release_slot(self, task: asyncio.Task[None]) -> None:
+        self._slot_holders.discard(task)
         self._fill_slots()
 
     def _get_priority(self, payment: Payment) -> tuple[int, int, int]:

@@ -1,5 +1,7 @@
 """HTTP handlers for payments and deliveries."""
 
+from typing import Any
+
 from lattice_exchange.exchange.endpoints import (
     ApiCall,
     Cursor,
@@ -71,28 +73,23 @@ PAYMENT_ENDPOINTS = [create_payment, get_payment, list_payments, get_delivery, g
 
 def describe_payment(payment: ledger_types.Payment, signer: DocumentSigner) -> Payment:
     """Return the wire form of `payment`. Ed25519 is deterministic, so a receipt never varies."""
-    lines = [
-        PaymentLine(line.seller_id, line.commitment_id, line.amount_cents) for line in payment.lines
-    ]
+    shared_fields: dict[str, Any] = {
+        "payment_id": payment.payment_id,
+        "quote_id": payment.quote_id,
+        "buyer_id": payment.buyer_id,
+        "status": payment.status.value,
+        "amount_cents": payment.amount_cents,
+        "lines": [PaymentLine(x.seller_id, x.commitment_id, x.amount_cents) for x in payment.lines],
+    }
     receipt = Receipt(
-        payment_id=payment.payment_id,
-        quote_id=payment.quote_id,
-        buyer_id=payment.buyer_id,
-        status=payment.status.value,
-        amount_cents=payment.amount_cents,
-        lines=lines,
+        **shared_fields,
         journal_sequence=payment.receipt.journal_sequence,
         journal_hash=payment.receipt.journal_hash,
         replica_count=payment.receipt.replica_count,
     )
     is_final = payment.status is not ledger_types.PaymentStatus.HELD
     return Payment(
-        payment_id=payment.payment_id,
-        quote_id=payment.quote_id,
-        buyer_id=payment.buyer_id,
-        status=payment.status.value,
-        amount_cents=payment.amount_cents,
-        lines=lines,
+        **shared_fields,
         created_at=payment.created_at,
         void_reason=payment.void_reason,
         refunded_cents=payment.refunded_cents,

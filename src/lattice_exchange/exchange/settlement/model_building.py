@@ -21,7 +21,9 @@ async def build_model(node: NodeContext, quote: Quote) -> tuple[DeliveryResult, 
     jobs = await list_finished_jobs(node, commitment_ids.values(), await get_job_width(node, quote))
     job_ids = [job.pilot_id for job in jobs[-_MAX_SCORED_JOB_COUNT:]]
     job_results = await node.evidence.get_pilot_results(job_ids) if job_ids else []
-    snapshot = await node.market_cache.get_purchase_snapshot(commitment_ids)
+    # A reissue renames a table and its pilots, and the market's profile is that of the new name.
+    latest_ids = {key: node.evidence.get_latest_id(value) for key, value in commitment_ids.items()}
+    snapshot = await node.market_cache.get_purchase_snapshot(latest_ids)
     task_file = await node.tasks.get_task_file(quote.buyer_id, quote.task_id)
     source, gain, model = await node.workers.run_job(
         select_model, snapshot.files, task_file, list(commitment_ids), job_results
