@@ -7,6 +7,7 @@ import numpy as np
 from lattice_exchange.models.metrics import Scorer
 from lattice_exchange.models.network import Architecture, compute_logits, compute_softmax
 from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.valuation.operator_task import OperatorTask
 from lattice_exchange.valuation.pilots import (
     PilotPlan,
     PilotResult,
@@ -39,18 +40,30 @@ def has_shortfall(
     audit_size = audit.checkpoints[-1].effective_size
     if not _is_large_enough(audit_size, audit.architecture):
         return False  # A repeated attempt has less budget than `is_informative` was asked about.
+    losses = compute_row_losses(scorer, inputs, audit, solo)
+    shortfall = float(losses @ scorer.row_weights)
+    standard_error = float(np.linalg.norm((losses - shortfall) * scorer.row_weights))
+    size_ratio = solo.checkpoints[-1].effective_size / audit_size
+    allowance = _MAX_POINTS_PER_HALVING * max(math.log2(size_ratio), 1.0)
+    return shortfall > allowance + _STANDARD_ERROR_COUNT * standard_error
+
+
+def has_operator_shortfall(task: OperatorTask, audit: PilotResult, solo: PilotResult) -> bool:
+    """Return `has_shortfall` on the operator's task, which no buyer can craft."""
+    return has_shortfall(task.scorer, task.validation_inputs[:, :-1], audit, solo)
+
+
+def compute_row_losses(
+    scorer: Scorer, inputs: FloatArray, audit: PilotResult, solo: PilotResult
+) -> FloatArray:
+    """Return the points by which `audit` scores below `solo` on each row."""
 
     def score_rows(result: PilotResult) -> FloatArray:
         parameters = decode_parameters(result.checkpoints[-1].parameters)
         logits = compute_logits(parameters, result.architecture, inputs)
         return 100 * scorer.score_rows(compute_softmax(logits))
 
-    losses = score_rows(solo) - score_rows(audit)
-    shortfall = float(losses @ scorer.row_weights)
-    standard_error = float(np.linalg.norm((losses - shortfall) * scorer.row_weights))
-    size_ratio = solo.checkpoints[-1].effective_size / audit_size
-    allowance = _MAX_POINTS_PER_HALVING * max(math.log2(size_ratio), 1.0)
-    return shortfall > allowance + _STANDARD_ERROR_COUNT * standard_error
+    return score_rows(solo) - score_rows(audit)
 
 
 def _is_large_enough(effective_size: float, architecture: Architecture) -> bool:

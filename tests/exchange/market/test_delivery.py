@@ -7,6 +7,7 @@ import asyncio
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -24,8 +25,10 @@ from lattice_exchange.protocol.api import encode_dataset
 from lattice_exchange.protocol.api_operator import PartyUpdate, Quota, SettingsUpdate
 from lattice_exchange.protocol.api_quotes import TaskRequest
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.valuation import pilot_planning, shortfall
 from tests.audit.harness import generate_records
+from tests.exchange.market import harness
 from tests.exchange.market.harness import (
     BUYER_ID,
     DEPOSIT_CENTS,
@@ -35,6 +38,7 @@ from tests.exchange.market.harness import (
     run_with_market,
     wait_until,
 )
+from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS
 
 FEATURES, LABELS = generate_records(1_000, dimension=DIMENSION)
 TRAINING_ONLY = messages.Policy(approved_purposes=("training",))
@@ -49,11 +53,10 @@ def allow_jobs_and_audits_on_small_tables(monkeypatch):
     monkeypatch.setattr(shortfall, "_MIN_EFFECTIVE_SIZE", 0)
 
 
-async def create_task(market, labels=LABELS):
+async def create_task(market, labels=LABELS, **options):
     train, validation = encode_dataset(FEATURES[:4], labels[:4]), encode_dataset(FEATURES, labels)
-    return (
-        await market.nodes[0].tasks.create_task(BUYER_ID, TaskRequest(train, validation))
-    ).task_id
+    request = TaskRequest(train, validation, **options)
+    return (await market.nodes[0].tasks.create_task(BUYER_ID, request)).task_id
 
 
 def build_step(market, labels=LABELS):
@@ -128,6 +131,24 @@ async def test_model_is_delivered_after_its_seller_has_retired_and_left(market):
     assert estimator.score(FEATURES, LABELS) > 0.65
     assert (await market.nodes[0].tasks.get_task(BUYER_ID, task_id)).expires_at is None
     await market.ledger.record_withdrawal(account_id, LINE_CENTS, idempotency_key="after delivery")
+
+
+@run_with_market()
+async def test_reissue_before_delivery_does_not_change_the_model(market):
+    seller = await market.add_listed_seller()
+    task_id = await create_task(market, model=ModelSpec("mlp", hidden_units=16))
+    await wait_for_solo_pilots(market, seller)
+    payment = await market.pay_quote([seller], task_id=task_id)
+    _, expected_estimator = await wait_for_delivery(market, payment)
+    build_allowed = block_deliveries(market)
+    payment = await market.pay_quote([seller], task_id=task_id)
+
+    await seller.send_request(messages.Reissue(seller.commitment_id))
+    await market.nodes[0].market_cache.refresh_snapshot()
+    build_allowed.set()
+
+    _, estimator = await wait_for_delivery(market, payment)
+    np.testing.assert_array_equal(estimator.coefs_[0], expected_estimator.coefs_[0])
 
 
 @run_with_market()
@@ -275,13 +296,16 @@ async def test_deliveries_of_a_dead_node_overtake_the_newer_ones_of_their_buyer(
     assert quote_ids[: len(payments)] == [payment.quote_id for payment in payments]
 
 
-def list_turns(buyer_ids, *, foreign_sequences=()):
-    """Return the order in which one slot delivers. Other nodes run `foreign_sequences`."""
-    payments = [
+def build_payments(buyer_ids):
+    return [
         SimpleNamespace(payment_id=str(sequence), buyer_id=buyer_id, hold_sequence=sequence)
         for sequence, buyer_id in enumerate(buyer_ids)
     ]
-    turns = []
+
+
+def list_turns(buyer_ids, *, foreign_sequences=()):
+    """Return the order in which one slot delivers. Other nodes run `foreign_sequences`."""
+    payments, turns = build_payments(buyer_ids), []
 
     async def record_turn(payment):
         turns.append(payment.hold_sequence)
@@ -302,6 +326,22 @@ def test_backlog_of_one_buyer_delays_another_by_one_turn():
 
 def test_delivery_that_another_node_runs_does_not_use_the_turn_of_its_buyer():
     assert list_turns("aaaabb", foreign_sequences={0, 1}) == [0, 1, 2, 4, 3, 5]
+
+
+def test_slow_job_leaves_its_slot_without_being_interrupted():
+    async def run_slow_jobs():
+        started_ids, is_finished = [], asyncio.Event()
+
+        async def run_job(payment):
+            started_ids.append(payment.payment_id)
+            return await is_finished.wait()
+
+        queue = delivery_queue.DeliveryQueue("test", 1, run_job, max_hold_seconds=0.01)
+        queue.add_payments(build_payments("aa"))
+        await asyncio.wait_for(wait_until(lambda: len(started_ids) == 2), DEFAULT_TIMEOUT_SECONDS)
+        return "0" in queue
+
+    assert asyncio.run(run_slow_jobs())
 
 
 @pytest.mark.parametrize("void_reason", ["audit_timeout", "hold_expired", "account_suspended"])
@@ -472,6 +512,53 @@ async def test_truncated_outcome_pilot_leaves_no_mark_and_is_not_reused(market):
     assert (truncated.status, repeated.status) == ("voided", "settled")
     assert len(seller.opened_sessions) == 4
     assert await reports.count_failures(market.nodes[0].store, seller.seller_id) == 0
+
+
+async def wait_for_heartbeat(market, seller):
+    """Wait until the node has the seller's current policy and the harness's current budget."""
+    expected = messages.Heartbeat(seller.commitment_id, seller.policy, harness.BUDGET)
+    await wait_until(
+        lambda: market.nodes[0].presence.sellers[seller.seller_id].heartbeat == expected
+    )
+
+
+@run_with_market(outcome_audit_share=1.0)
+async def test_withheld_approval_voids_an_audited_payment_until_it_is_given(market):
+    seller, task_id = await market.add_listed_seller(), await create_task(market)
+    seller.logistic_step = build_step(market)
+    await wait_for_solo_pilots(market, seller)
+
+    void_reasons = []
+    for policy in (TRAINING_ONLY, messages.Policy(), TRAINING_ONLY):
+        seller.policy = policy
+        await wait_for_heartbeat(market, seller)
+        payment = await market.pay_quote([seller], task_id=task_id, **RELIES_ON_PILOTS)
+        void_reasons.append(payment.void_reason)
+
+    # The third payment reuses the second one's pilot.
+    assert void_reasons == ["outcome_audit_failed", None, None]
+    assert await reports.count_failures(market.nodes[0].store, seller.seller_id) == 0
+
+
+@pytest.mark.parametrize("has_stored_shortfall", [True, False])
+@run_with_market(outcome_audit_share=1.0)
+async def test_seller_without_budget_is_judged_only_by_a_stored_pilot(
+    market, monkeypatch, has_stored_shortfall
+):
+    seller, task_id = await market.add_listed_seller(), await create_task(market, 1 - LABELS)
+    seller.logistic_step = 30 * build_step(market, 1 - LABELS)
+    await wait_for_solo_pilots(market, seller)
+    seller.logistic_step = -seller.logistic_step
+    if has_stored_shortfall:
+        await market.pay_quote([seller], task_id=task_id, **RELIES_ON_PILOTS)
+    spent = msgspec.structs.replace(harness.BUDGET, pilot_rho=0.0, fresh_pilot_rho=0.0)
+    monkeypatch.setattr(harness, "BUDGET", spent)
+    await wait_for_heartbeat(market, seller)
+
+    payment = await market.pay_quote([seller], task_id=task_id, **RELIES_ON_PILOTS)
+
+    assert payment.void_reason == ("outcome_audit_failed" if has_stored_shortfall else None)
+    assert len(seller.opened_sessions) == 2 + has_stored_shortfall
 
 
 @pytest.mark.parametrize(

@@ -8,6 +8,7 @@ on pilots must see them reproduced. A commitment's audit pilot is stored, and la
 import asyncio
 import random
 import time
+from dataclasses import replace
 from enum import Enum
 
 from lattice_exchange.exchange.audits.reports import build_report_puts, derive_audit_id
@@ -24,13 +25,19 @@ from lattice_exchange.exchange.workers.cache_files import FilePath
 from lattice_exchange.ledger.types import Payment
 from lattice_exchange.protocol.api_operator import AuditReport
 from lattice_exchange.protocol.api_quotes import Quote, QuoteLine
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.valuation.pilot_planning import (
     SOLO_WIDTH,
+    PilotCandidate,
     get_pilot_width,
     plan_outcome_pilot,
 )
 from lattice_exchange.valuation.pilots import CHECKPOINT_COUNT, PilotPlan, PilotResult
-from lattice_exchange.valuation.shortfall import has_shortfall, is_informative
+from lattice_exchange.valuation.shortfall import (
+    has_operator_shortfall,
+    has_shortfall,
+    is_informative,
+)
 
 OUTCOME_AUDIT_FAILED_REASON = "outcome_audit_failed"
 
@@ -82,21 +89,22 @@ class OutcomeAuditor:
     async def _audit_line(
         self, payment: Payment, quote: Quote, line: QuoteLine, hidden_units: int
     ) -> _Verdict:
-        node, schema = self._node, self._node.schemas.get_schema()
-        solo = await self._get_solo_result(line, hidden_units)
-        plan = await asyncio.to_thread(
-            plan_outcome_pilot,
-            [build_candidate(node, line.seller_id, line.commitment_id, "pilot")],
-            dimension=schema.dimension,
-            class_count=schema.class_count,
-            hidden_units=hidden_units,
-        )
-        if solo is None or plan is None:
-            return _Verdict.PASSED  # No pilot was priced, or no budget remains for another.
-        if not (node.evidence.has_outcome_pilot(line.commitment_id) or is_informative(plan)):
+        node = self._node
+        if (solo := await self._get_solo_result(line, hidden_units)) is None:
+            return _Verdict.PASSED  # No pilot was priced.
+        if (presence := node.presence.sellers.get(line.seller_id)) is None:
+            # The payment stays held, and the sweep resumes it.
+            raise LatticeError(ErrorCode.UNAVAILABLE, f"seller {line.seller_id} is offline")
+        is_approved = "pilot" in presence.heartbeat.policy.approved_purposes
+        candidate = build_candidate(node, line.seller_id, line.commitment_id, "pilot")
+        if not is_approved:
+            candidate = replace(candidate, remaining_rho=presence.heartbeat.budget.pilot_rho)
+        plan, is_affordable = await asyncio.to_thread(self._plan_pilot, candidate, hidden_units)
+        result = await self._get_pilot(plan, may_start=is_approved and is_affordable)
+        if result is None and not is_affordable:
             return _Verdict.PASSED
         verdict = _Verdict.ABSENT
-        if (result := await self._run_pilot(plan)) is not None:
+        if result is not None:
             context_file = await node.market_cache.get_context_file()
             task_file = await node.tasks.get_task_file(quote.buyer_id, quote.task_id)
             verdict = await node.workers.run_job(
@@ -117,7 +125,23 @@ class OutcomeAuditor:
         results = await evidence.get_pilot_results(pilot_ids)
         return max(results, key=lambda x: x.checkpoints[-1].effective_size, default=None)
 
-    async def _run_pilot(self, plan: PilotPlan) -> PilotResult | None:
+    def _plan_pilot(self, candidate: PilotCandidate, hidden_units: int) -> tuple[PilotPlan, bool]:
+        """Return a plan, and whether the seller's budget pays for an informative one.
+
+        Even without any budget, the plan has the ID under which an earlier pilot was stored.
+        """
+        schema = self._node.schemas.get_schema()
+        plan = plan_outcome_pilot(
+            [candidate],
+            dimension=schema.dimension,
+            class_count=schema.class_count,
+            hidden_units=hidden_units,
+        )
+        if plan is None:
+            return self._plan_pilot(replace(candidate, remaining_rho=1.0), hidden_units)[0], False
+        return plan, is_informative(plan)
+
+    async def _get_pilot(self, plan: PilotPlan, *, may_start: bool) -> PilotResult | None:
         """Return a stored or new pilot that ran to its end; None if the seller finishes none.
 
         An outage can end a pilot early. Its under-trained model is no evidence against the seller.
@@ -125,6 +149,8 @@ class OutcomeAuditor:
         truncated_ids: set[str] = set()
         while (attempt := choose_attempt(self._node, plan, truncated_ids)) is not None:
             is_new = self._node.evidence.get_pilot_entry(attempt.pilot_id) is None
+            if is_new and not may_start:
+                break
             if is_new:
                 job = await self._runner.submit_job(PilotJob("outcome", attempt))
                 await self._runner.run_job(job)
@@ -163,6 +189,5 @@ def _compare_pilots(
     if not has_shortfall(task.scorer, task.validation_inputs[:, :-1], audit, solo):
         return _Verdict.PASSED
     operator_task = worker_state.load_shared_object(context_file).operator_task
-    inputs = operator_task.validation_inputs[:, :-1]
-    is_confirmed = has_shortfall(operator_task.scorer, inputs, audit, solo)
+    is_confirmed = has_operator_shortfall(operator_task, audit, solo)
     return _Verdict.CONFIRMED_SHORTFALL if is_confirmed else _Verdict.SHORTFALL
