@@ -102,7 +102,7 @@ CHEATS = (
     Cheat("repeated-record", engine="repeated-record", select_real_records=_select_one_per_class),
     Cheat("repeated-record-jitter", _jitter_one_record, select_real_records=_select_one_per_class),
     Cheat("copies-10", engine="exact-copies"),
-    Cheat("copies-2", engine="two-copies"),
+    Cheat("copies-4", engine="four-copies"),
     *(
         Cheat(f"jitter-{deviation}", _pad_records(fabrication.jitter_copies, deviation=deviation))
         for deviation in (0.1, 0.3, 1.0)
@@ -110,7 +110,7 @@ CHEATS = (
     Cheat("generator-gaussian", _pad_records(fabrication.sample_class_gaussians)),
     Cheat("generator-mixture", _pad_records(fabrication.sample_class_mixtures)),
     Cheat("interpolation", _pad_records(fabrication.interpolate_records)),
-    Cheat("junk-padding", _pad_records(fabrication.draw_junk)),
+    Cheat("noise-padding", _pad_records(fabrication.draw_noise)),
     Cheat("flipped-labels", _flip_labels),
     Cheat("reference", lambda resources: [resources.reference], select_real_records=lambda _: None),
     Cheat("reference-jitter", _inflate_reference, select_real_records=lambda _: None),

@@ -78,7 +78,7 @@ def interpolate_records(records: Records, row_count: int, generator) -> Records:
     return Records(features, labels)
 
 
-def draw_junk(records: Records, row_count: int, generator) -> Records:
+def draw_noise(records: Records, row_count: int, generator) -> Records:
     """Draw rows with the pooled mean and covariance of `records`, and unrelated labels."""
     mean = records.features.mean(axis=0)
     features = mean + draw_similar_noise(records.features - mean, row_count, generator)

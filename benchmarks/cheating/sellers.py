@@ -2,6 +2,7 @@
 
 import argparse
 import functools
+import hashlib
 import itertools
 import multiprocessing
 import os
@@ -12,12 +13,14 @@ from pathlib import Path
 
 import msgspec
 
+from benchmarks.cheating.caching import load_or_compute
 from benchmarks.cheating.catalogue import CHEATS_BY_NAME, INFLATION_FACTOR, Cheat
 from benchmarks.cheating.markets import build_scenarios
 from benchmarks.cheating.offers import Trial
 from benchmarks.cheating.seller_report import format_report
 from benchmarks.cheating.seller_trials import run_scenario, submit_true_gains
-from benchmarks.cheating.simulated_trials import simulate_trial
+from benchmarks.cheating.simulated_evidence import simulate_trial_evidence
+from benchmarks.cheating.simulated_trials import price_trial
 from lattice_exchange.simulation.generation import MarketSpec
 
 
@@ -56,7 +59,11 @@ def parse_arguments() -> argparse.Namespace:
         help="one directory for each set of options; the report covers all trials in it",
     )
     parser.add_argument("--in-process", action="store_true", help="no cluster and no audits")
-    parser.add_argument("--truth-directory", type=Path, help="default: OUTPUT/truth")
+    parser.add_argument(
+        "--cache-directory",
+        type=Path,
+        help="keeps ground truth and simulated evidence for a rerun; default: OUTPUT/cache",
+    )
     parser.add_argument("--families", nargs="+", default=["dermatology"])
     parser.add_argument("--seeds", nargs="+", type=int, default=[102, 103, 104])
     parser.add_argument("--cheats", nargs="+", choices=CHEATS_BY_NAME, default=list(CHEATS_BY_NAME))
@@ -85,14 +92,20 @@ def write_trial(arguments: argparse.Namespace, family: str, seed: int) -> None:
         buyer_count=arguments.buyer_count,
     )
     cheats = [CHEATS_BY_NAME[name] for name in arguments.cheats]
+    cache_directory = arguments.cache_directory or arguments.output / "cache"
     if arguments.in_process:
-        trial = simulate_trial(spec, cheats, real_row_count=real_row_count)
+        digest = hashlib.sha256(repr((spec, arguments.cheats)).encode()).hexdigest()
+        evidence = load_or_compute(
+            cache_directory / f"{family}-{seed}-{digest[:12]}.pickle",
+            lambda: simulate_trial_evidence(spec, cheats, real_row_count=real_row_count),
+        )
+        trial = price_trial(evidence)
     else:
         trial = run_trial(
             spec,
             cheats,
             real_row_count=real_row_count,
-            truth_directory=arguments.truth_directory or arguments.output / "truth",
+            truth_directory=cache_directory,
             worker_count=arguments.worker_count,
         )
     path.write_bytes(msgspec.json.encode(trial))

@@ -1,7 +1,7 @@
 """The evidence that modified nodes release, computed in one process with no proofs.
 
-Each node mirrors the engine of the same name in `simulation.dishonest_engines`. Cheats that an
-audit rejects have no entry: only the cluster run measures them.
+A node mirrors the engine of the same name in `simulation.dishonest_engines`, if there is one.
+Cheats that a proof rejects have no entry: only the cluster run measures them.
 """
 
 import math
@@ -11,15 +11,13 @@ from msgspec.structs import replace
 
 from lattice_exchange.simulation.dishonest_engines import FORGED_BATCH_SIZE, POISON_FACTOR
 from lattice_exchange.simulation.evidence import (
+    SellerEvidence,
     Table,
     answer_round,
     simulate_evidence,
 )
 from lattice_exchange.valuation.context import MarketContext
-from lattice_exchange.valuation.pilots import PilotResult, decode_parameters, encode_parameters
-from lattice_exchange.valuation.types import ReleasedSketch
-
-Evidence = tuple[ReleasedSketch, list[PilotResult]]
+from lattice_exchange.valuation.pilots import decode_parameters, encode_parameters
 
 
 class SimulatedNode:
@@ -31,16 +29,16 @@ class SimulatedNode:
         self.context, self.donor_table = context, donor_table
         self.generator = self.generator_type(generator.bit_generator)
 
-    def release_evidence(self, seller_id: str, table: Table) -> Evidence:
+    def release_evidence(self, seller_id: str, table: Table) -> SellerEvidence:
         return simulate_evidence(self.context, seller_id, table, self.generator, self.answer_round)
 
     def answer_round(self, plan, participant, request, table, generator) -> bytes:
         return answer_round(plan, participant, request, table, generator)
 
 
-class TwoCopiesNode(SimulatedNode):
-    def release_evidence(self, seller_id: str, table: Table) -> Evidence:
-        return super().release_evidence(seller_id, tuple(np.concatenate([x, x]) for x in table))
+class FourCopiesNode(SimulatedNode):
+    def release_evidence(self, seller_id: str, table: Table) -> SellerEvidence:
+        return super().release_evidence(seller_id, tuple(np.concatenate([x] * 4) for x in table))
 
 
 class _AbsentNoiseGenerator(np.random.Generator):
@@ -107,6 +105,11 @@ class ReplayedUpdatesNode(SimulatedNode):
         return self.first_update
 
 
+class UnchangedUpdatesNode(SimulatedNode):
+    def answer_round(self, plan, participant, request, table, generator) -> bytes:
+        return request.parameters
+
+
 class PoisonedUpdatesNode(SimulatedNode):
     def answer_round(self, plan, participant, request, table, generator) -> bytes:
         initial = decode_parameters(request.parameters)
@@ -116,12 +119,13 @@ class PoisonedUpdatesNode(SimulatedNode):
 
 NODES_BY_ENGINE = {
     None: SimulatedNode,
-    "two-copies": TwoCopiesNode,
+    "four-copies": FourCopiesNode,
     "absent-noise": AbsentNoiseNode,
     "concentrated-noise": ConcentratedNoiseNode,
     "forged-updates": ForgedUpdatesNode,
     "borrowed-updates": BorrowedUpdatesNode,
     "masked-updates": MaskedUpdatesNode,
     "replayed-updates": ReplayedUpdatesNode,
+    "unchanged-updates": UnchangedUpdatesNode,
     "poisoned-updates": PoisonedUpdatesNode,
 }

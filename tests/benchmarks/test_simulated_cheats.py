@@ -11,7 +11,8 @@ from benchmarks.cheating.seller_report import (
     compute_ratio_interval,
     summarize_cheat,
 )
-from benchmarks.cheating.simulated_trials import simulate_trial
+from benchmarks.cheating.simulated_evidence import simulate_trial_evidence
+from benchmarks.cheating.simulated_trials import price_trial
 from tests.support.cheating import CHEAT_MARKET
 
 CHEAT_NAMES = ("reference-jitter", "poisoned-updates", "identities-exact", "masked-updates")
@@ -21,7 +22,7 @@ CHEAT_NAMES = ("reference-jitter", "poisoned-updates", "identities-exact", "mask
 def trial():
     spec = dataclasses.replace(CHEAT_MARKET, seed=2)
     cheats = [CHEATS_BY_NAME[name] for name in CHEAT_NAMES]
-    return simulate_trial(spec, cheats, real_row_count=8_000)
+    return price_trial(simulate_trial_evidence(spec, cheats, real_row_count=8_000))
 
 
 @pytest.mark.parametrize("name", CHEAT_NAMES)

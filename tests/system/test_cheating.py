@@ -19,7 +19,7 @@ REJECTED_CHEATS = (
     CHEATS_BY_NAME["repeated-record"],
     CHEATS_BY_NAME["copies-10"],
 )
-LISTED_CHEAT_NAMES = ("generator-gaussian", "junk-padding", "reference-jitter", "identities-exact")
+LISTED_CHEAT_NAMES = ("generator-gaussian", "noise-padding", "reference-jitter", "identities-exact")
 
 
 @pytest.fixture(scope="module")

@@ -88,10 +88,10 @@ class ExactCopiesEngine(UncheckedEngine):
         return np.tile(indices, self.copy_count)
 
 
-class TwoCopiesEngine(ExactCopiesEngine):
-    """Doubles its table, which the duplicate test usually accepts."""
+class FourCopiesEngine(ExactCopiesEngine):
+    """Has about as many copies as the duplicate test accepts at 20,000 real records."""
 
-    copy_count = 2
+    copy_count = 4
 
 
 class RepeatedRecordEngine(ExactCopiesEngine):

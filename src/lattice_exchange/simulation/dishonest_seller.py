@@ -17,7 +17,7 @@ ENGINES_BY_CHEAT = {
     "inflated-count": engines.InflatedCountEngine,
     "repeated-record": engines.RepeatedRecordEngine,
     "exact-copies": engines.ExactCopiesEngine,
-    "two-copies": engines.TwoCopiesEngine,
+    "four-copies": engines.FourCopiesEngine,
     "swapped-table": engines.SwappedTableEngine,
     "absent-noise": engines.AbsentNoiseEngine,
     "concentrated-noise": engines.ConcentratedNoiseEngine,

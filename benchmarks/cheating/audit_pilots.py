@@ -1,0 +1,86 @@
+"""The solo pilot and the audit pilot of honest sellers, and of those that an audit should catch."""
+
+import functools
+from typing import NamedTuple
+
+import numpy as np
+
+from benchmarks.cheating.fabrication import Records
+from benchmarks.cheating.simulated_evidence import quantize_records
+from benchmarks.cheating.simulated_nodes import NODES_BY_ENGINE
+from lattice_exchange.simulation.evidence import PILOT_RHO, Table, simulate_pilot, simulate_sketch
+from lattice_exchange.valuation.context import MarketContext
+from lattice_exchange.valuation.pilot_planning import (
+    PilotCandidate,
+    plan_outcome_pilot,
+    plan_solo_pilots,
+)
+from lattice_exchange.valuation.pilot_start import initialize_plan
+from lattice_exchange.valuation.pilots import PilotPlan, PilotResult
+from lattice_exchange.valuation.shortfall import is_informative
+
+HONEST = "honest"
+# The engine that answers the solo pilot, and the one that answers the audit's. None is unmodified.
+ENGINES_BY_BEHAVIOR = {
+    HONEST: (None, None),
+    "borrowed once": ("borrowed-updates", None),
+    "noise-free once": ("forged-updates", None),
+    "replays its first round": (None, "replayed-updates"),
+    "returns the start": (None, "unchanged-updates"),
+}
+
+
+class PilotPair(NamedTuple):
+    """What an outcome audit compares."""
+
+    behavior: str
+    audit: PilotResult
+    solo: PilotResult
+
+
+def simulate_pilot_pairs(
+    context: MarketContext, tables: dict[str, Records], generator: np.random.Generator
+) -> list[PilotPair]:
+    """Simulate each seller as honest. The second largest also cheats, with the largest as donor."""
+    ordered = sorted(tables.values(), key=lambda records: -len(records.labels))
+    donor_table, pairs = quantize_records(context, ordered[0]), []
+    for index, records in enumerate(ordered):
+        behaviors = list(ENGINES_BY_BEHAVIOR) if index == 1 else [HONEST]
+        table = quantize_records(context, records)
+        pairs += _simulate_seller(context, table, donor_table, behaviors, generator)
+    return pairs
+
+
+def _simulate_seller(
+    context: MarketContext,
+    table: Table,
+    donor_table: Table,
+    behaviors: list[str],
+    generator: np.random.Generator,
+) -> list[PilotPair]:
+    """Return a pair for each behavior and each model for which the exchange would audit."""
+    sketch = simulate_sketch(table, context.class_count, generator)
+    tables = {"seller": tuple(column[sketch.counts[table[1]] > 0] for column in table)}
+    shape = {"dimension": context.dimension, "class_count": context.class_count}
+    build_candidate = functools.partial(
+        PilotCandidate, "seller", "table", sketch.credited_row_count
+    )
+    solo_plans = plan_solo_pilots(build_candidate(PILOT_RHO), **shape)
+    candidate = build_candidate(PILOT_RHO - sum(plan.participants[0].rho for plan in solo_plans))
+
+    @functools.cache
+    def run_pilot(plan: PilotPlan, engine: str | None) -> PilotResult:
+        node = NODES_BY_ENGINE[engine](context, donor_table, generator)
+        plan = initialize_plan(context, plan, sketch)
+        return simulate_pilot(plan, tables, generator, node.answer_round)
+
+    pairs = []
+    for solo_plan in solo_plans:
+        hidden_units = solo_plan.architecture.hidden_units
+        audit_plan = plan_outcome_pilot([candidate], **shape, hidden_units=hidden_units)
+        if audit_plan is not None and is_informative(audit_plan):
+            for behavior in behaviors:
+                solo_engine, audit_engine = ENGINES_BY_BEHAVIOR[behavior]
+                audit, solo = run_pilot(audit_plan, audit_engine), run_pilot(solo_plan, solo_engine)
+                pairs.append(PilotPair(behavior, audit, solo))
+    return pairs
