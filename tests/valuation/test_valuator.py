@@ -10,7 +10,7 @@ from lattice_exchange.datasets.transform import fit_transform, quantize_rows
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.simulation.evidence import build_simulated_market, simulate_evidence
-from lattice_exchange.simulation.ground_truth import measure_true_gain
+from lattice_exchange.simulation.ground_truth import measure_scores
 from lattice_exchange.valuation.context import build_context
 from lattice_exchange.valuation.delivery import build_deliverable_model, compute_model_gain
 from lattice_exchange.valuation.pilot_consistency import compute_share_error
@@ -85,12 +85,12 @@ def value_sellers(market, task, *seller_ids, **limits):
 
 
 def test_predictions_are_near_real_training(market, tables, task):
-    errors = []
+    errors, baseline = [], measure_scores(TRAIN, VALIDATION, (), task.model)
     for mix in [("good",), ("shifted",), ("flipped",), ("low_classes",), ("good", "shifted")]:
-        truth = measure_true_gain(TRAIN, VALIDATION, [tables[key] for key in mix], task.model)
+        combined = measure_scores(TRAIN, VALIDATION, [tables[key] for key in mix], task.model)
         valuation = value_sellers(market, task, *mix)
-        assert valuation.baseline_score == pytest.approx(truth.baseline.accuracy, abs=1)
-        errors.append(valuation.predicted_gain - truth.get_gain("accuracy"))
+        assert valuation.baseline_score == pytest.approx(baseline.accuracy, abs=1)
+        errors.append(valuation.predicted_gain - (combined.accuracy - baseline.accuracy))
 
     # The calibration has seen no market like this one; docs/estimates.md states the cost of that.
     assert np.abs(errors).mean() < (2.5 if task.model == MLP else 1.0)
