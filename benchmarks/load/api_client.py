@@ -107,7 +107,6 @@ class ApiClient:
             return 503, b""
         if response.status == 429 and "Retry-After" not in response.headers:
             raise LatticeError(ErrorCode.INTERNAL_ERROR, "HTTP 429 has no Retry-After")
-        self._routers[party_id].record_load(api_url, response.headers)
         self.transferred_bytes += len(content) + len(received)
         return response.status, received
 

@@ -9,7 +9,6 @@ import pytest
 from lattice_exchange.exchange.http.load_shedding import shed_excess_valuations
 from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
-from lattice_exchange.protocol.api import NODE_LOAD_HEADER
 from lattice_exchange.protocol.api_operator import Party, Quota
 from lattice_exchange.protocol.api_routes import CREATE_QUOTE, LIST_QUOTES
 
@@ -56,4 +55,4 @@ async def test_only_the_excess_of_an_active_buyer_is_refused_while_the_store_is_
     assert (refusal.status_code, refusal.json()["code"]) == (429, "rate_limited")
     assert refusal.headers["retry-after"] == "1"
     assert {response.status_code for response in await asyncio.gather(*pending)} == {200}
-    assert (await node.start_request("flood")).headers[NODE_LOAD_HEADER] == "0.00"
+    assert (await node.start_request("flood")).status_code == 200

@@ -190,7 +190,6 @@ class Transport:
                 response = self._connections.send_monitored_request(api_url, http_request)
         except httpx.TransportError as error:
             return _describe_transport_error(api_url, error)
-        self._router.record_load(api_url, response.headers)
         return response.content if response.is_success else _parse_failure(api_url, response)
 
 

@@ -13,8 +13,6 @@ from numpy.typing import ArrayLike, NDArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 MESSAGEPACK_MEDIA_TYPE = "application/x-msgpack"
-# On the response to a valuation: the jobs for each worker of the node, running or waiting.
-NODE_LOAD_HEADER = "lattice-node-load"
 MAX_ROW_COUNT = 200_000
 MAX_INPUT_WIDTH = 8_192
 MAX_CLASS_COUNT = 64

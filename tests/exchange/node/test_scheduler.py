@@ -200,14 +200,3 @@ def test_each_throttled_buyer_keeps_one_worker_however_busy_the_others_are():
         enqueue_jobs(scheduler, flow_id, 64)
 
     assert start_jobs(scheduler, now=MAX_BURST_SECONDS) == ["first", "second"]
-
-
-def test_load_counts_running_jobs_and_the_queues_of_unthrottled_buyers():
-    scheduler = Scheduler(worker_count=8)
-    enqueue_jobs(scheduler, "flood", 64)
-    mark_buyer_active(scheduler, now=MAX_BURST_SECONDS)
-    start_jobs(scheduler, now=MAX_BURST_SECONDS)
-    enqueue_jobs(scheduler, "regular", 2)
-    enqueue_jobs(scheduler, "profiles", 100, kind="background")
-
-    assert scheduler.compute_load(now=MAX_BURST_SECONDS) == (4 + 2) / 8

@@ -2,22 +2,21 @@
 
 Otherwise each refusal would wait for a read of the store, and nothing would bound the requests that
 wait. The key is matched against the node's cached directory, which is enough to refuse a request
-and never enough to serve one. An admitted request's response reports the node's load, so that
-clients move to another node before this one has to refuse.
+and never enough to serve one.
 """
 
 from collections import Counter
 from http import HTTPStatus
 
 import msgspec
-from litestar.types import ASGIApp, Message, Receive, Scope, Send
+from litestar.types import ASGIApp, Receive, Scope, Send
 
 from lattice_exchange.exchange.directory import Directory
 from lattice_exchange.exchange.errors import RateLimitError
 from lattice_exchange.exchange.http.requests import get_api_key
 from lattice_exchange.exchange.http.responses import build_error_headers
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
-from lattice_exchange.protocol.api import NODE_LOAD_HEADER, ErrorResponse
+from lattice_exchange.protocol.api import ErrorResponse
 from lattice_exchange.protocol.api_routes import CREATE_QUOTE, RANK_SELLERS
 
 _VALUATION_ROUTES = {(route.method, route.path) for route in (CREATE_QUOTE, RANK_SELLERS)}
@@ -41,21 +40,11 @@ def shed_excess_valuations(app: ASGIApp, directory: Directory, workers: WorkerPo
             return await _send_refusal(error, send)
         pending_counts[buyer_id] += 1
         try:
-            await app(scope, receive, _report_load(send, workers))
+            await app(scope, receive, send)
         finally:
             pending_counts[buyer_id] -= 1
 
     return handle_request
-
-
-def _report_load(send: Send, workers: WorkerPool) -> Send:
-    async def send_message(message: Message) -> None:
-        if message["type"] == "http.response.start":
-            header = NODE_LOAD_HEADER.encode(), b"%.2f" % workers.compute_load()
-            message["headers"] = [*message["headers"], header]
-        await send(message)
-
-    return send_message
 
 
 async def _send_refusal(error: RateLimitError, send: Send) -> None:

@@ -85,15 +85,6 @@ class Scheduler(Generic[PayloadT]):
         job_count = sum(min(len(flow.jobs), turn_count) for flow in self._backlogged_flows.values())
         return job_count * self._mean_job_seconds / self._worker_count
 
-    def compute_load(self, now: float) -> float:
-        """Return the jobs per worker that are running, or waiting as unthrottled valuations."""
-        queued_count = sum(
-            len(flow.jobs)
-            for flow in self._backlogged_flows.values()
-            if flow.kind == "valuation" and now < flow.throttled_from
-        )
-        return (self._running_job_counts.total() + queued_count) / self._worker_count
-
     def enqueue_job(self, job: Job[PayloadT]) -> None:
         """Append `job` to its flow. A flow earns no credit while it is idle."""
         flow = self._flows.setdefault(job.flow_id, _Flow(job.kind, self._virtual_seconds))

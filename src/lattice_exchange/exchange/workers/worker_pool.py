@@ -62,10 +62,6 @@ class WorkerPool:
         """Return the number of jobs that wait for a worker."""
         return self._scheduler.count_queued_jobs()
 
-    def compute_load(self) -> float:
-        """Return the jobs per worker. From 1, a new valuation waits."""
-        return self._scheduler.compute_load(time.monotonic())
-
     def check_admission(self, buyer_id: str, pending_count: int, max_pending_count: int) -> None:
         """Check that a buyer with `pending_count` pending requests may send another.
 
