@@ -20,6 +20,7 @@ import uvloop
 from benchmarks.load.api_client import ApiClient
 from benchmarks.load.driver import LoadDriver, Rates
 from benchmarks.load.faults import SellerFaults, kill_server, list_sellers_by_popularity
+from benchmarks.load.priority import set_seller_priority
 from benchmarks.load.report import summarize_period
 from benchmarks.load.resources import measure_resources
 from benchmarks.load.shards import DriverProcess, split_buyers
@@ -52,6 +53,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--faulty-share", type=float, default=0.05, help="share of sellers offline or slow")
     add("--truth-samples", type=int, default=0, help="quotes to compare with real training")
     add("--processes", type=int, default=1, help="driver processes, which split the buyers")
+    add("--seller-nice", type=int, help="nice value for the sellers; needs an idle Linux machine")
     add("--seed", type=int, default=0)
     add("--task-name", default=f"load-{time.time_ns()}", help="a repeated name reuses the tasks")
     add("--buyers", type=int, help="buyers of all hosts; this driver sends its share of each rate")
@@ -160,6 +162,8 @@ def main() -> int:
     _, max_descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_descriptor_count, max_descriptor_count))
     state = read_state(arguments.state)
+    if arguments.seller_nice is not None:
+        set_seller_priority(state, arguments.seller_nice)
     driver = uvloop.run(run_periods(arguments, state))
     driver.checker.check_commitments()
     result = {"violations": dict(driver.checker.violations)}

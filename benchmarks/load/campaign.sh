@@ -8,6 +8,7 @@
 #   soak RATE                 Six periods of 5 minutes. Prepare it with ENROLL_OPTIONS=--soak.
 #
 # Each step starts the cluster in DIRECTORY and stops it again. Its first period is a warm-up.
+# LOAD_OPTIONS go to the driver.
 set -euo pipefail
 step=$1 directory=$2
 shift 2
@@ -15,7 +16,8 @@ export OPENBLAS_NUM_THREADS=1
 paths=(--market "$directory/market" --state "$directory/state")
 
 run_load() {
-    python -m benchmarks.load "${paths[@]}" "$@"
+    # shellcheck disable=SC2086
+    python -m benchmarks.load "${paths[@]}" "$@" ${LOAD_OPTIONS:-}
 }
 
 trap 'lattice cluster down --state "$directory/state" >/dev/null' EXIT

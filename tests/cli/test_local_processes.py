@@ -8,7 +8,7 @@ import sys
 import pytest
 
 from lattice_exchange import LatticeError
-from lattice_exchange.simulation.cluster import ClusterState, ProcessRecord, priority, processes
+from lattice_exchange.simulation.cluster import ProcessRecord, processes
 from lattice_exchange.simulation.cluster.ports import reserve_port
 from tests.support.waiting import wait_until
 
@@ -53,21 +53,6 @@ def test_unrelated_process_that_reuses_the_pid_is_not_signalled(record):
             assert unrelated.poll() is None
         finally:
             unrelated.kill()
-
-
-@pytest.mark.parametrize(("seller_count", "expected_count"), [(31, 0), (32, 32)])
-def test_only_a_large_market_lowers_the_priority_of_its_sellers(
-    record, monkeypatch, seller_count, expected_count
-):
-    processes.start_process(record, ["-c", SLEEP], {})
-    records = [record] * seller_count
-    state = ClusterState(ca_file="", operator_api_key="", replica_count=1, processes=records)
-    lowered_pids = []
-    monkeypatch.setattr(priority, "_set_session_nice_value", lowered_pids.append)
-
-    priority.lower_seller_priority(state)
-
-    assert lowered_pids == [record.pid] * expected_count
 
 
 def test_reserved_port_is_not_handed_out_twice(monkeypatch):

@@ -14,7 +14,7 @@ from lattice_exchange.client import Client, OperatorClient, SellerClient
 from lattice_exchange.client.threads import start_daemon_call
 from lattice_exchange.protocol.api_operator import SellerStatus
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.simulation.cluster import admission, priority, processes, readiness
+from lattice_exchange.simulation.cluster import admission, processes, readiness
 from lattice_exchange.simulation.cluster.configuration import (
     REPLICA_DIRECTORY_NAME,
     configure_cluster,
@@ -90,7 +90,6 @@ class LocalCluster:
                 if not was_running:
                     _stop_all_processes(self.state)
                 raise
-        priority.lower_seller_priority(self.state)
         return [admission.add_rejection_cause(self.state, status) for status in statuses]
 
     def stop(self) -> None:
