@@ -11,19 +11,20 @@ import pytest
 
 from lattice_exchange.client import load_estimator, verify_quote, verify_receipt
 from lattice_exchange.exchange import config as exchange_config
+from lattice_exchange.exchange.market.evidence import EvidenceStore
 from lattice_exchange.ledger.backup import read_backup
+from lattice_exchange.ledger.service import Ledger
+from lattice_exchange.ledger.types import build_buyer_account_id
 from lattice_exchange.protocol import api_payments, api_quotes
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.signatures import load_signer
 from lattice_exchange.seller import config as seller_config
 from lattice_exchange.seller.state import SellerState
 from lattice_exchange.simulation.cluster.state import read_state
-from lattice_exchange.store.base import Document
 from lattice_exchange.store.config import load_store_config
 from lattice_exchange.store.replication.config import load_replica_config
 from lattice_exchange.store.sqlite import SqliteStore
-from tests.formats.fixture import SELLER_ID
-from tests.formats.record_types import DOCUMENT_TYPES, get_record_type
+from tests.formats.fixture import BUYER_ID, SELLER_ID
 from tests.support.cli import run_lattice
 
 UNKNOWN_VERSION = 999
@@ -65,16 +66,31 @@ def test_configuration_is_refused(paths, name, load_file):
         load_file(paths.state / name)
 
 
-def test_store_record_is_refused_whatever_its_other_fields(paths):
-    refused_count = 0
-    for document in asyncio.run(read_documents(paths.backup)):
-        record_type = get_record_type(DOCUMENT_TYPES, document.key)
-        if "format_version" in getattr(record_type, "__struct_fields__", ()):
-            value = msgspec.msgpack.encode({"format_version": UNKNOWN_VERSION})
-            with expect_refusal():
-                Document(document.key, value, "").decode(record_type)
-            refused_count += 1
-    assert refused_count > 20
+def test_ledger_and_evidence_log_are_refused(paths):
+    later_record = {"format_version": UNKNOWN_VERSION}
+    later_values = {
+        "ledger/head": later_record,
+        "evidence/log/*": [{"type": "sketch", **later_record}],
+    }
+    with contextlib.closing(sqlite3.connect(paths.sqlite_store)) as database, database:
+        for pattern, value in later_values.items():
+            parameters = (msgspec.msgpack.encode(value), pattern)
+            database.execute("UPDATE documents SET value = ? WHERE key GLOB ?", parameters)
+
+    async def use_store():
+        store = await SqliteStore.open(paths.sqlite_store)
+        ledger = Ledger(store)
+        with expect_refusal():
+            await ledger.get_catalogue()
+        with expect_refusal():
+            await ledger.list_journal()
+        with expect_refusal():
+            await ledger.record_deposit(build_buyer_account_id(BUYER_ID), 1, idempotency_key="new")
+        with expect_refusal():
+            await EvidenceStore(store).refresh_index()
+        await store.close()
+
+    asyncio.run(use_store())
 
 
 def test_databases_are_refused(paths):

@@ -21,6 +21,7 @@ from lattice_exchange.ledger.types import (
 )
 from lattice_exchange.ledger.validation import MAX_LINE_COUNT, validate_integer, validate_text
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.formats import decode_record
 
 
 class HoldPayment(msgspec.Struct, frozen=True):
@@ -130,7 +131,7 @@ class _PaymentCommand(msgspec.Struct, frozen=True):
         if (encoded := rows.get(payment_key)) is None:
             # If a hold in this batch creates the payment, it reads the same parties.
             return [payment_key]
-        payment = msgspec.msgpack.decode(encoded, type=Payment)
+        payment = decode_record(encoded, Payment)
         return [payment_key, *_list_party_keys(payment.buyer_id, payment.lines)]
 
     def _get_payment(self, state: LedgerState) -> Payment:

@@ -3,8 +3,6 @@
 from collections.abc import Sequence
 from typing import TypeVar
 
-import msgspec
-
 from lattice_exchange.ledger import keys
 from lattice_exchange.ledger.state import decode_head
 from lattice_exchange.ledger.types import (
@@ -19,6 +17,7 @@ from lattice_exchange.ledger.types import (
 )
 from lattice_exchange.ledger.validation import validate_integer
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.formats import decode_record
 from lattice_exchange.store.base import Document, Store
 
 T = TypeVar("T")
@@ -90,7 +89,7 @@ class LedgerReader:
     ) -> Page[JournalEntry]:
         """Return journal entries, newest first."""
         rows = await self._scan_backwards(keys.JOURNAL_PREFIX, _parse_cursor(cursor), limit)
-        entries = [msgspec.msgpack.decode(row, type=JournalEntry) for row in rows]
+        entries = [decode_record(row, JournalEntry) for row in rows]
         return _build_page([(entry.sequence, entry) for entry in entries], limit)
 
     async def _get_checked_store(self) -> Store:
@@ -106,7 +105,7 @@ class LedgerReader:
         end_sequence = _parse_cursor(cursor)
         items: list[tuple[int, T]] = []
         for row in await self._scan_backwards(prefix, end_sequence, limit):
-            decoded = msgspec.msgpack.decode(row, type=row_type)
+            decoded = decode_record(row, row_type)
             items.extend(item for item in reversed(decoded) if item[0] < end_sequence)
             if len(items) > limit:
                 break

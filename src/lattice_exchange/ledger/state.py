@@ -95,9 +95,7 @@ class LedgerState:
         """Return the current value of `key`, which the command must have declared."""
         if key not in self._values:
             encoded = self._rows[key]
-            self._values[key] = (
-                None if encoded is None else msgspec.msgpack.decode(encoded, type=value_type)
-            )
+            self._values[key] = None if encoded is None else decode_record(encoded, value_type)
         return cast(T | None, self._values[key])
 
     def put_row(self, key: str, value: object) -> None:

@@ -2,18 +2,16 @@
 
 import contextlib
 import functools
+import operator
 from collections.abc import Callable
 from typing import Any, TypeVar
 
 import msgspec
+from msgspec import inspect
 
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 T = TypeVar("T")
-
-
-class _VersionHeader(msgspec.Struct):
-    format_version: int
 
 
 def require_format_version(name: str, version: int, expected_version: int) -> None:
@@ -29,25 +27,54 @@ def require_format_version(name: str, version: int, expected_version: int) -> No
 def decode_record(
     data: bytes | str, record_type: type[T], decode: Callable[..., Any] = msgspec.msgpack.decode
 ) -> T:
-    """Decode `data`, and require the default of `record_type.format_version` if there is one.
+    """Decode `data`, and require the default `format_version` of each record in it that has one.
 
-    The version is read first, because the other fields of another version may not decode.
+    The versions are read first, because the other fields of another version may not decode.
 
     Raises:
         LatticeError: `unsupported_version`.
-        msgspec.DecodeError: `data` has the expected version or none, and is not a `record_type`.
+        msgspec.DecodeError: `data` has the expected versions or none, and is not a `record_type`.
     """
-    if (expected_version := _get_default_version(record_type)) is not None:  # type: ignore[arg-type]
+    if (header_type := _get_header_type(record_type)) is not None:  # type: ignore[arg-type]
         with contextlib.suppress(msgspec.DecodeError):
-            version = decode(data, type=_VersionHeader).format_version
-            require_format_version(record_type.__name__.lstrip("_"), version, expected_version)
+            decode(data, type=header_type)
     record: T = decode(data, type=record_type)
     return record
 
 
 @functools.cache
-def _get_default_version(record_type: Any) -> int | None:
-    if "format_version" not in getattr(record_type, "__struct_fields__", ()):
+def _get_header_type(record_type: Any) -> Any:
+    return _build_header_type(inspect.type_info(record_type))
+
+
+def _build_header_type(info: inspect.Type) -> Any:
+    """Return a type that decodes and checks only the versions in `info`, or None if it has none."""
+    if isinstance(info, inspect.StructType):
+        return _build_struct_header_type(info)
+    if isinstance(info, inspect.CollectionType):
+        item_type = _build_header_type(info.item_type)
+        return item_type and list[item_type]  # type: ignore[valid-type]
+    if isinstance(info, inspect.UnionType):
+        member_types = [item for item in map(_build_header_type, info.types) if item]
+        return functools.reduce(operator.or_, member_types, None)
+    return None
+
+
+def _build_struct_header_type(info: inspect.StructType) -> Any:
+    name = info.cls.__name__.lstrip("_")
+    fields: list[tuple[str, Any, Any]] = [
+        (field.encode_name, header_type | None, None)
+        for field in info.fields
+        if (header_type := _build_header_type(field.type))
+    ]
+    namespace = {}
+    if version := next((item for item in info.fields if item.name == "format_version"), None):
+        fields.append((version.name, int, version.default))
+        namespace["__post_init__"] = lambda header: require_format_version(
+            name, header.format_version, version.default
+        )
+    if not fields:
         return None
-    defaults = {field.name: field.default for field in msgspec.structs.fields(record_type)}
-    return int(defaults["format_version"])
+    return msgspec.defstruct(
+        name, fields, namespace=namespace, tag=info.tag, tag_field=info.tag_field
+    )

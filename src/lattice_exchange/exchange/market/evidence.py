@@ -32,7 +32,7 @@ class SketchEntry(msgspec.Struct, frozen=True, tag="sketch"):
 
     commitment_id: str
     row_count: int
-    format_version: Literal[1] = 1
+    format_version: int = 1
 
 
 class PilotEntry(msgspec.Struct, frozen=True, tag="pilot"):
@@ -43,7 +43,7 @@ class PilotEntry(msgspec.Struct, frozen=True, tag="pilot"):
     commitment_ids: tuple[str, ...]
     hidden_units: int
     has_checkpoints: bool
-    format_version: Literal[1] = 1
+    format_version: int = 1
 
 
 class ReissueEntry(msgspec.Struct, frozen=True, tag="reissue"):
@@ -51,11 +51,10 @@ class ReissueEntry(msgspec.Struct, frozen=True, tag="reissue"):
 
     original_id: str
     commitment_id: str
-    format_version: Literal[1] = 1
+    format_version: int = 1
 
 
 _Entry = SketchEntry | PilotEntry | ReissueEntry
-_RECORD_DECODER = msgspec.msgpack.Decoder(list[_Entry])
 
 
 class EvidenceStore:
@@ -192,7 +191,7 @@ class EvidenceStore:
         async for document in self._store.iterate_documents(
             _LOG_PREFIX, after=_build_log_key(self.version)
         ):
-            for entry in _RECORD_DECODER.decode(document.value):
+            for entry in document.decode(list[_Entry]):
                 self._index_entry(entry)
             self.version += 1
         return self.version
