@@ -122,19 +122,31 @@ def inject_faults(replica_set: ReplicaSet, options) -> list[tuple[str, float, fl
 
 
 async def submit_payments(replica_set: ReplicaSet, options, stop: threading.Event) -> PaymentLog:
-    async with open_ledger(replica_set.store_config) as ledger:
-        client = PaymentClient(ledger, options.seed, line_count=8)
-        await client.run_open_loop(options.rate, lambda: not stop.is_set())
-        return client.log
+    log = PaymentLog()
+
+    async def run_node(node_index: int) -> None:
+        async with open_ledger(replica_set.store_config) as ledger:
+            client = PaymentClient(ledger, options.seed * 1000 + node_index, line_count=8)
+            client.log = log
+            await client.run_open_loop(options.rate / options.nodes, lambda: not stop.is_set())
+
+    await asyncio.gather(*map(run_node, range(options.nodes)))
+    return log
 
 
 def summarize_faults(intervals: list[tuple[str, float, float]], log: PaymentLog) -> dict:
     end_times = np.sort(log.end_times)
     gap_starts, gap_seconds = end_times[:-1], np.diff(end_times)
-    summary = defaultdict(lambda: {"pause_seconds": [], "recovery_seconds": []})
+    start_times = np.array(log.start_times)
+    latencies = log.end_times - start_times
+    summary = defaultdict(lambda: defaultdict(list))
     for fault_name, start_time, end_time in intervals:
         overlaps_fault = (gap_starts + gap_seconds > start_time) & (gap_starts < end_time)
         summary[fault_name]["pause_seconds"].append(round(gap_seconds[overlaps_fault].max(), 1))
+        slowest_seconds = latencies[
+            (start_times + latencies > start_time) & (start_times < end_time)
+        ].max()
+        summary[fault_name]["slowest_payment_seconds"].append(round(slowest_seconds, 1))
         summary[fault_name]["recovery_seconds"].append(round(end_time - start_time, 1))
     return summary
 
@@ -144,6 +156,7 @@ def main() -> None:
     parser.add_argument("--faults", nargs="+", choices=FAULT_NAMES, default=FAULT_NAMES)
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--rate", type=float, default=50.0, help="payments a second")
+    parser.add_argument("--nodes", type=int, default=1, help="committers that share the lock")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--directory", type=Path, help="keeps the supervisors' logs")
     options = parser.parse_args()
