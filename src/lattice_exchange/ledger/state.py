@@ -12,10 +12,10 @@ from lattice_exchange.ledger.types import (
     Account,
     EntryKind,
     JournalEntry,
+    JournalPosition,
     LedgerHead,
     Listing,
     Posting,
-    Receipt,
     StatementLine,
 )
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
@@ -125,7 +125,7 @@ class LedgerState:
         reference: str,
         postings: Sequence[Posting] = (),
         details: dict[str, str] | None = None,
-    ) -> Receipt:
+    ) -> JournalPosition:
         """Append a balanced entry to the journal, and apply it to balances and statements."""
         if sum_postings(postings) != 0:
             raise LedgerInvariantError(f"{kind} of {reference!r} is unbalanced: {postings}")
@@ -148,7 +148,7 @@ class LedgerState:
         self.head.journal_sequence = entry.sequence
         self.head.journal_hash = hash_journal_entry(encoded)
         self.put_row(keys.HEAD_KEY, self.head)
-        return Receipt(
+        return JournalPosition(
             entry.sequence, self.head.journal_hash, self._replica_count, self._quorum_size
         )
 

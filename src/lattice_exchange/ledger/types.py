@@ -54,7 +54,7 @@ class EntryKind(StrEnum):
     PAUSE = "pause"
 
 
-class Receipt(msgspec.Struct, frozen=True):
+class JournalPosition(msgspec.Struct, frozen=True):
     """A journal position that at least `quorum_size` of `replica_count` replicas have on disk."""
 
     journal_sequence: int
@@ -110,7 +110,7 @@ class Payment(msgspec.Struct, frozen=True):
     updated_at: float
     expires_at: float
     hold_sequence: int
-    receipt: Receipt
+    receipt: JournalPosition
     void_reason: str | None = None
     is_released: bool = False
     refunds: dict[str, int] = {}
@@ -127,7 +127,7 @@ class Transfer(msgspec.Struct, frozen=True):
     kind: EntryKind
     amount_cents: int
     account: Account
-    receipt: Receipt
+    receipt: JournalPosition
 
 
 class Listing(msgspec.Struct, frozen=True):

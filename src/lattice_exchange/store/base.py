@@ -88,7 +88,7 @@ class TransactionProgram(Protocol):
         """Return the writes to commit. An absent key has the value None in `rows`."""
 
 
-class ReplicaStatus(msgspec.Struct, frozen=True):
+class ReplicaRole(msgspec.Struct, frozen=True):
     """One replica as a client sees it. `role` is primary, secondary or unavailable."""
 
     address: str
@@ -102,7 +102,7 @@ class StoreStatus(msgspec.Struct, frozen=True):
     is_available: bool
     replica_count: int
     quorum_size: int
-    replicas: tuple[ReplicaStatus, ...]
+    replicas: tuple[ReplicaRole, ...]
 
 
 def create_revision() -> str:

@@ -21,7 +21,7 @@ from lattice_exchange.store.base import (
     STORE_FORMAT_VERSION,
     Document,
     Put,
-    ReplicaStatus,
+    ReplicaRole,
     Store,
     StoreError,
     StoreStatus,
@@ -176,7 +176,7 @@ class MongoStore(Store):
             is_available = True
         servers = self._client.topology_description.server_descriptions()
         replicas = tuple(
-            ReplicaStatus(f"{host}:{port}", _ROLES.get(server.server_type_name, "unavailable"))
+            ReplicaRole(f"{host}:{port}", _ROLES.get(server.server_type_name, "unavailable"))
             for (host, port), server in sorted(servers.items())
         )
         return StoreStatus("mongodb", is_available, REPLICA_COUNT, QUORUM_SIZE, replicas)

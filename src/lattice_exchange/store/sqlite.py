@@ -18,7 +18,7 @@ from lattice_exchange.store.base import (
     STORE_FORMAT_VERSION,
     Document,
     Put,
-    ReplicaStatus,
+    ReplicaRole,
     Store,
     StoreError,
     StoreStatus,
@@ -175,8 +175,8 @@ class SqliteStore(Store):
         try:
             await self.get_document("")
         except StoreError:
-            return StoreStatus("sqlite", False, 1, 1, (ReplicaStatus("embedded", "unavailable"),))
-        return StoreStatus("sqlite", True, 1, 1, (ReplicaStatus("embedded", "primary"),))
+            return StoreStatus("sqlite", False, 1, 1, (ReplicaRole("embedded", "unavailable"),))
+        return StoreStatus("sqlite", True, 1, 1, (ReplicaRole("embedded", "primary"),))
 
     async def close(self) -> None:
         await self._batcher.close()
