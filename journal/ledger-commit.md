@@ -45,6 +45,26 @@ that MongoDB's 300 s snapshot history would slow down the hot rows. With 5 s the
 instead of 328 a second at 64 in flight, and 448 instead of 768 at 256: only noise. The window
 stayed, because backups need it.
 
+## Who gets the lock next
+
+MongoDB refuses a conflicting transaction instead of queueing it. With equal retry delays the next
+holder was random, and after a failover single transactions lost their turn for up to 2.9 s. We had
+also believed that a waiter retries every 2 to 12 ms. In fact each refused attempt then waits 22 to 30 ms
+for its `abortTransaction`, which has the transaction's majority write concern.
+
+Five nodes, 60 payments a second, alternately, three runs of 6 s each:
+
+| Delay before attempt n + 1 | p50, ms | p99, ms |
+| --- | --- | --- |
+| 2 to 12 ms | 192 to 251 | 766 to 906 |
+| 30 - 6n ms, and none from the fifth | 213 to 216 | 460 to 669 |
+| **40 ms / n** | 203 to 262 | 458 to 618 |
+| The same, without the abort | 182 to 216 | 385 to 396 |
+
+The server has already aborted the transaction, so the last row is correct, but PyMongo has no public way
+to skip the command. Skipping it alone, without the order, gave p99s of 2,371 and 1,131 ms against 1,733 and
+1,456. The delay needs no floor, because the abort paces the attempts.
+
 ## The transaction is a program, not a session
 
 An asynchronous `get`/`put`/`commit` session would hold SQLite's write lock across event-loop

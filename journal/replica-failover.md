@@ -46,8 +46,52 @@ primary again. The idle test pauses the primary at that worst moment. With keepa
 margin is about 0.35 s on an idle set and 0.85 s on a busy one. A secondary that is itself stalled for
 that long at the moment of the fault can still take the slow path, which costs time only.
 
-The election timeout of 2 s is now the limit. A shorter one would cause elections on a machine that is
-merely busy, and was not tried.
+A shorter election timeout than 2 s would cause elections on a machine that is merely busy, and was
+not tried.
+
+## A third round: the seconds after the first commit
+
+Whole purchases on separate machines still took over 5 s in 2 of 7 leader losses, and in 5 of 11 in a
+second run. Both earlier rounds had measured the first commit, from one node. The fault runs' histories
+showed reads answering again after 2.2 to 3.5 s, but three to five times slower than usual for as long as
+the old primary stayed silent. A purchase is a chain of such steps, two of them under the ledger's lock.
+
+The cause was the progress reporter of step 3. It stays blocked on the silent primary, so not only the
+first commit but every one waits for a heartbeat. One client writing in a loop, with a paused primary
+and a load average of about 35; two faults a row unless stated:
+
+| Change, with those above it unless it failed | First write, s | Twelve more, s | Later writes, ms (usually 17 to 34) | Idle cores of the three servers |
+| --- | --- | --- | --- | --- |
+| None | 2.5, 2.6 | 3.4, 4.4 | 109, 153 | 0.22 |
+| `dropConnections` to the old primary: failed | 2.5, 3.0 | 4.1, 4.3 | 115, 136 | 0.23 |
+| No catch-up phase, which waited for the silent replica | 2.2, 2.3 | 3.7, 3.7 | 118, 151 | 0.24 |
+| Heartbeat always 50 ms | 2.2, 2.2 | 2.8, 2.8 | 32, 51 | 0.37 |
+| Always 20 ms (one fault) | 2.3 | 2.7 | 22 | 0.61 |
+| 150 ms, and 25 ms while a voter is silent (four faults) | 2.3 | 3.4 to 3.5 | 26 | 0.22 |
+
+The last row is free in normal operation, but starts late: a change of configuration first waits 1 s
+for the silent replica. We kept it, and halved the usual interval to 75 ms for that first second.
+
+Two more changes were independent of these:
+
+- A *killed* primary needs no timeout, because its machine refuses connections. The survivor with the
+  best log now calls `replSetStepUp` when it sees that. It is an ordinary election, so it adds no safety
+  argument. Alone, it took the first write from about 2.2 s to 0.25 to 0.35 s in four faults. The quotes
+  that queued during those 2 s were the likely cause of the refusals at peak load.
+- Waiters for the ledger's lock were served in random order. See [ledger-commit.md](ledger-commit.md).
+
+All together, alternately with the old code, six faults of each kind
+(`benchmarks.ledger.recovery --faults leader_kill leader_pause --repeats 2 --nodes 5 --rate 25`, seeds 1 to 3):
+
+| Primary | Longest gap before | After | Slowest payment before | After |
+| --- | --- | --- | --- | --- |
+| Killed | 2.2 to 2.6 s | 0.3 to 0.4 s | 2.8 to 6.1 s | 0.7 to 2.2 s |
+| Paused | 2.3 to 3.1 s | 2.1 to 2.5 s | 5.7 to 7.7 s | 3.3 to 4.0 s |
+
+The gap alone had hidden the fault, so the benchmark now reports both.
+
+The 9.7 s case of the first run was only partly a failover. It is counted from the last settlement before
+the fault, and from 3 s before it until 3 s after, a full delivery backlog refused nearly every new payment.
 
 ## Not explained
 

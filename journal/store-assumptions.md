@@ -39,18 +39,6 @@ Found in the same reading:
 - A new replica set answers without `operationTime` for a moment. Nodes logged a `TypeError` at start-up
   until such a reply was retried.
 
-## MongoDB's version
-
-MongoDB's lifecycle page gives 31 August 2027 as the end of life of 7.0. conda-forge offers 7.0.34,
-8.0.23 and 8.3.7. Public reports say that MongoDB's 8.x builds of that time refuse to start on Linux
-6.19 and later (SERVER-121912), and that the check was later narrowed to kernels before 7.0.14
-(SERVER-125742). We did not run them. 7.0 has no such check, so it stays. MongoDB itself has released at
-least 7.0.41, which `mongod_path` accepts.
-
-Before that date, move to an 8.0 build with the narrowed check. Then repeat the failover
-measurements: `heartbeatIntervalMillis`, `oplogNetworkTimeoutBufferSeconds` and
-`oplogFetcherSteadyStateMaxFetcherRestarts` are not supported tuning settings.
-
 ## Two replicas that fail together
 
 All three must then return, or an empty replacement for the third. We looked for a way around the
@@ -58,3 +46,9 @@ argument in [replica-rejoin.md](replica-rejoin.md). The survivor could note that
 just after a heartbeat in its own term, and conclude that no other majority formed. But that peer can
 vote and acknowledge a write between the heartbeat and its death, so the rule would rest on timing.
 The limit stays.
+
+A later review asked again whether two intact disks should serve. They would be safe, but only the
+operator knows that they are intact. An empty replacement is how the operator says so: it takes the
+place of the one bad disk that the model allows. A command that only drops the third replica was
+rejected, because it would be a second path through the round for the same result. The way out had
+no test, and the supervisors' message did not name it. Both are fixed.
