@@ -14,7 +14,8 @@ from lattice_exchange.protocol.api_operator import (
     SellerStatus,
 )
 from lattice_exchange.protocol.api_payments import Account
-from lattice_exchange.protocol.api_quotes import OmittedSeller, ValuationJob
+from lattice_exchange.protocol.api_quotes import OmittedSeller, Task, ValuationJob
+from lattice_exchange.protocol.specs import ModelSpec
 from tests.faults.example_history import (
     build_call,
     build_delivery_call,
@@ -408,6 +409,25 @@ def test_refund_that_differs_from_shortfall_is_reported(realized_gain):
     history.calls[7] = build_delivery_call(50, realized_gain)
 
     assert list_broken_promises(history) == {"refund"}
+
+
+@pytest.mark.parametrize(
+    ("model_kind", "later_deliverable_gain", "expected"),
+    [
+        ("logistic_regression", 10.0, {"delivery"}),
+        ("logistic_regression", 11.0, set()),
+        ("mlp", 10.0, set()),
+    ],
+)
+def test_logistic_shortfall_is_reported_unless_the_evidence_changed(
+    model_kind, later_deliverable_gain, expected
+):
+    history = extend_history([build_quote_call(90, "q4", deliverable_gain=later_deliverable_gain)])
+    history.tasks = [
+        Task("task", "b", "", ModelSpec(model_kind), "accuracy", "pooled", 1, 1, [], 0)
+    ]
+
+    assert list_broken_promises(history) == expected
 
 
 def test_lost_admission_is_reported():

@@ -4,6 +4,7 @@ import math
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 
+from benchmarks.faults.checker.quotes import decode_quote
 from benchmarks.faults.checker.violations import Violation
 from benchmarks.faults.history import Call, History
 from lattice_exchange.protocol.api_payments import Delivery, Payment
@@ -35,6 +36,30 @@ def check_deliveries(history: History, quotes: dict[str, Quote]) -> Iterator[Vio
             yield Violation("delivery", message)
         elif results and (quote := quotes.get(payment.quote_id)):
             yield from _check_delivery(*results, payment, quote, calls)
+
+
+def check_deliverable_gains(history: History, quotes: dict[str, Quote]) -> Iterator[Violation]:
+    """A logistic model has its deliverable gain, if a later quote shows the same evidence.
+
+    The deliverable gain of an MLP is an estimate, so only its refund is checked.
+    """
+    task_ids = {task.task_id for task in history.tasks if task.model.kind == "logistic_regression"}
+    last_request_times = {
+        _identify_offer(decode_quote(call)): call.start
+        for call in history.list_calls("request_quote", outcome="success")
+    }
+    quote_ids = {payment.payment_id: payment.quote_id for payment in history.payments}
+    for call in history.list_calls("get_delivery", outcome="success"):
+        quote, gain = quotes.get(quote_ids.get(call.subject)), call.delivery.realized_gain
+        if quote is None or gain is None or quote.task_id not in task_ids:
+            continue
+        is_evidence_unchanged = last_request_times.get(_identify_offer(quote), 0.0) > call.end
+        if is_evidence_unchanged and gain < quote.deliverable_gain - ROUNDING_TOLERANCE_POINTS:
+            yield Violation("delivery", f"{call.delivery} lacks its deliverable gain")
+
+
+def _identify_offer(quote: Quote) -> tuple:
+    return quote.task_id, frozenset(line.seller_id for line in quote.lines), quote.deliverable_gain
 
 
 def _check_delivery(
