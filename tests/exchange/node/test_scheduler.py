@@ -153,8 +153,8 @@ def mark_buyer_active(scheduler, now):
     scheduler.remove_job(job)
 
 
-def test_flood_is_throttled_to_half_of_the_workers_while_another_buyer_is_active():
-    scheduler = Scheduler(worker_count=8)
+def test_flood_is_throttled_to_a_third_of_the_workers_while_another_buyer_is_active():
+    scheduler = Scheduler(worker_count=12)
     enqueue_jobs(scheduler, "flood", 64)
     mark_buyer_active(scheduler, now=MAX_BURST_SECONDS)
 

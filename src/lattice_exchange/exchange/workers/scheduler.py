@@ -17,7 +17,7 @@ PayloadT = TypeVar("PayloadT")
 JobKind = Literal["urgent", "valuation", "upload", "background"]
 
 AFFINITY_CACHE_SIZE = 24
-# For this long after a valuation, half of the workers are closed to long jobs and throttled flows.
+# For this long after a valuation, workers are reserved against long jobs and throttled flows.
 RESERVATION_SECONDS = 5.0
 # A buyer whose valuations outnumber half of the workers is throttled after this long, or as soon as
 # one of its requests is refused.
@@ -62,7 +62,7 @@ class Scheduler(Generic[PayloadT]):
 
     def __init__(self, worker_count: int) -> None:
         self._worker_count = worker_count
-        self._unreserved_count = worker_count // 2
+        self._half_worker_count = worker_count // 2
         self._flows: dict[str, _Flow[PayloadT]] = {}
         self._backlogged_flows: dict[str, _Flow[PayloadT]] = {}
         self._cached_keys: list[OrderedDict[str, None]] = [
@@ -99,7 +99,7 @@ class Scheduler(Generic[PayloadT]):
     def throttle_flow(self, flow_id: str, start_time: float) -> None:
         """Throttle the flow from `start_time` until its backlog ends, if it has a backlog."""
         flow = self._flows.get(flow_id)
-        if flow is not None and flow.count_unfinished_jobs() > self._unreserved_count:
+        if flow is not None and flow.count_unfinished_jobs() > self._half_worker_count:
             flow.throttled_from = min(flow.throttled_from, start_time)
 
     def is_queued(self, job: Job[PayloadT]) -> bool:
@@ -157,12 +157,12 @@ class Scheduler(Generic[PayloadT]):
         return flow.kind != "urgent", max(lead_seconds, 0.0), flow.jobs[0].queued_at
 
     def _update_throttle(self, flow: _Flow[PayloadT]) -> None:
-        if flow.count_unfinished_jobs() <= self._unreserved_count:
+        if flow.count_unfinished_jobs() <= self._half_worker_count:
             flow.throttled_from = math.inf
 
     def _are_idle_workers_reserved(self, now: float) -> bool:
-        """Return whether half of the workers are busy and an unthrottled buyer is active."""
-        return self._running_job_counts.total() >= self._unreserved_count and any(
+        """Return whether a third of the workers are busy and an unthrottled buyer is active."""
+        return self._running_job_counts.total() >= self._worker_count // 3 and any(
             now - flow.last_queued_at < RESERVATION_SECONDS and now < flow.throttled_from
             for flow in self._flows.values()
         )
@@ -172,7 +172,7 @@ class Scheduler(Generic[PayloadT]):
         if flow.kind not in _LONG_JOB_KINDS or self._running_job_counts[flow.kind] == 0:
             return True
         is_reserved = now - self._last_valuation_at < RESERVATION_SECONDS
-        max_count = self._unreserved_count if is_reserved else self._worker_count - 1
+        max_count = self._half_worker_count if is_reserved else self._worker_count - 1
         return sum(self._running_job_counts[kind] for kind in _LONG_JOB_KINDS) < max_count
 
     def _select_worker(self, affinity_key: str | None, idle_worker_indices: Sequence[int]) -> int:
