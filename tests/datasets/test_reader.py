@@ -39,7 +39,6 @@ CSV_TEXTS = {
     "title above numbered columns": "Diagnosis, all\n" + CLEAN_TEXT.replace("f", ""),
     "separator hint": "sep=;\n" + FRAME.to_csv(index=False, sep=";"),
     "empty rows": CLEAN_TEXT.replace("\n", "\n\n  \n" + "," * 12 + "\n"),
-    "total row": FRAME.to_csv() + "Total" + ",1" * 13 + "\n",
     "index column": FRAME.to_csv(),
     "saved index column": FRAME.reset_index(names="Unnamed: 0").to_csv(),
     "row names without a header field": FRAME.to_csv(index_label=False),
@@ -86,6 +85,12 @@ def test_valid_utf8_is_never_read_as_another_encoding(tmp_path):
     table = read_table(path)
 
     assert (table.features[0, 0], table.labels[1]) == (-0.25, "b\N{MINUS SIGN}")
+
+
+def test_rows_of_a_class_named_total_are_data(tmp_path):
+    (tmp_path / "table.csv").write_text("label,f0\ntotal,1\npartial,2\ntotal,3\n")
+
+    assert read_table(tmp_path / "table.csv").labels.tolist() == ["total", "partial", "total"]
 
 
 def build_structured_array():

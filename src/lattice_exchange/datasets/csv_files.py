@@ -36,7 +36,6 @@ _DELIMITERS = ",;\t| "
 _ENCODINGS = ["utf_8", "utf_16", "cp1252"]
 _NUMBER_PATTERN = re.compile(r"[+\-\N{MINUS SIGN}]?[.,]?\d[\d.,]*([eE][+-]?\d+)?")
 _GROUPED_INTEGER_PATTERN = re.compile(r"[+-]?[1-9]\d{0,2}[.,]\d{3}")
-_TOTAL_ROW_PATTERN = r"(?i)^\s*((grand )?totals?|sum):?\s*$"
 _GZIP_SIGNATURE = b"\x1f\x8b"
 
 
@@ -96,7 +95,7 @@ def _parse_batches(path: Path, encoding: str, layout: _Layout) -> Iterator[pa.Re
                 ),
                 pyarrow.csv.ConvertOptions(column_types=dict.fromkeys(field_names, pa.string())),
             )
-            yield from map(_remove_empty_rows, map(_remove_total_rows, batches))
+            yield from map(_remove_empty_rows, batches)
     except (pa.ArrowException, UnicodeError):
         # Arrow's own message quotes the row.
         problems.append(
@@ -212,11 +211,6 @@ def _find_decimal_separator(
             "no thousands separators"
         )
     return "," if has_decimal_commas else "."
-
-
-def _remove_total_rows(batch: pa.RecordBatch) -> pa.RecordBatch:
-    is_total = pc.match_substring_regex(batch.column(0), _TOTAL_ROW_PATTERN)
-    return batch.filter(pc.invert(is_total)) if pc.any(is_total).as_py() else batch
 
 
 def _remove_empty_rows(batch: pa.RecordBatch) -> pa.RecordBatch:
