@@ -42,6 +42,30 @@ from 79 to 27%.
 Labels copied from the public model pass every check. They describe a world in which that model is
 right, and on `dermatology` an honest logistic buyer lives in such a world.
 
+## Tying the model to the price
+
+If a crafted validation set cannot be detected, the buyer might instead receive only what it paid for.
+I tried that on nine logistic buyers of four families, each with 13 shares of public labels and 9 of
+easy rows, and scored the models on 3,000 other rows. A limited model trains on the buyer's rows, the
+reference set, and 0 to 32,000 rows that the purchased model labels. The cheats' columns give the least
+share of the honest price that still obtains 80% of the net gain.
+
+| Delivered model | Public labels | Easy rows | Why it was not kept |
+| --- | --- | --- | --- |
+| The full model (today) | 28% | 26% | |
+| The least blend with the public model that reaches the priced gain | | | The buyer can train the public model and subtract it. That recovered every prediction of the full model |
+| The most limited model that reaches the priced gain on the buyer's rows | 86% | 89% | Five of nine honest buyers lost 17 to 31% of their net gain on new rows. It also needs a search over several trainings |
+| The least limited model whose label-free gain is within the price | 61% | 26% | Only one honest buyer lost anything, but the cheat just switches to easy rows |
+
+The third row is the only rule so far that stops both cheats. Honest buyers lose the gain above their
+price, and the first model to reach it on 3,000 rows is probably a lucky one.
+
+A reserve from the market's history, at half or three quarters of what the other buyers are quoted for
+that seller, never overcharged, but kept 3 to 4% of the price: a buyer's best seller is worth nothing to
+most others. Not built: testing for a jump in the labels at the public model's decision boundary, or for
+a lack of rows near it. Both detect only these exact attacks, and sampling the labels, or dropping rows
+on which the public model errs, avoids them.
+
 ## What quotes leak
 
 | Option | Effect |
@@ -89,6 +113,9 @@ All these gains come from helping the honest small seller. Every attempt to hold
   the next round passes, but shows a lag-1 autocorrelation of -0.5 against -0.02. The tests work, yet
   both forgers now stay within the limit without them, and a round that is resent after a crash
   looks noise-free. Not shipped.
+- **Pricing less of the pilot.** On two markets, tenfold jitter earned 1.37 times its twin. With pilots
+  cut at their second checkpoint it earned 1.46 times, and with half of the vote for the public model
+  1.33. Pricing the sketch alone gives 0.80, but takes 59% of the honest twin's earnings.
 
 ## Borrowed pilots
 

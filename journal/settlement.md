@@ -56,6 +56,23 @@ own verification queue does not count. Otherwise a frozen or overloaded node wou
   and 22 of 25 MLP purchases were refunded 19% of their price in all. Logistic models matched their
   quotes. Refunds kept the buyer whole, but the fault was in the estimate. With the second
   estimator and shared jobs, on another market, 4 of 88 MLP purchases were refunded.
+- **Concurrent purchases shared no job.** One job ID for a mix would let one payment's void close the
+  session of another, and a seller never reopens a session. So each payment still reserves its own,
+  which is free until the first round, and a lease on the mix admits one. Its holder first finishes any
+  job that a dead node began. Left open: the job that runs is that of the first payment to settle, and
+  each earlier reservation has made it a quarter smaller in rho.
+- **The refunds were a bug, not the estimate.** A fault run refunded 21% of MLP purchases, and I first
+  took that for bias. On 61 priced offers of five families in one process, realized minus deliverable
+  gain was +0.07 with a deviation of 0.86, and refitting the distillation loss gave 0.59 and 0.081 for
+  the 0.6 and 0.09 in use. Terms for the mix's size or the net gain took the error on a held-out market
+  from 1.09 only to 1.01, and four changes to the student gained at most 0.2 points on new rows. The
+  clue was that 6% of logistic purchases were refunded too, although that model is exact. All of them
+  named a seller that reissues: a model built after the reissue had lost the seller's pilots.
+
+  | Purchases in that run | Logistic refunded | MLP refunded | Share of the MLPs' price |
+  | --- | --- | --- | --- |
+  | With one of the two reissuing sellers | 20% of 770 | 55% of 1,827 | 12.8% |
+  | All others | 0 of 1,935 | 6% of 3,198 | 0.4% |
 
 ## The delivery queue
 
@@ -97,3 +114,9 @@ solo pilots at equal effective size instead. That makes it a test of reproducibi
 margin: it catches a seller that no longer trains or trains much worse, not a subtle one. The
 protection against subtle cases is that the priced model is built from stored evidence and scored
 before credits unlock.
+
+A review found three ways for a seller to skip its audit: withdraw its approval of pilots, disconnect
+after the possession audit, or report an empty budget, which even overrode a stored pilot that had
+fallen short. The first two no longer pass, and a stored pilot is always compared. An empty budget
+before the first audit still passes. The exchange cannot tell it from a clinic that lowered its
+ceiling, and a modified node can already pass by repeating its forgery.

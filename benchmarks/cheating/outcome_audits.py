@@ -120,7 +120,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--cache-directory", type=Path, required=True, help="keeps the pilots")
     parser.add_argument("--families", nargs="+", default=list(FAMILIES))
-    parser.add_argument("--seeds", nargs="+", type=int, default=list(range(301, 307)))
+    parser.add_argument("--seeds", nargs="+", type=int, default=list(range(301, 306)))
     parser.add_argument("--seller-count", type=int, default=5)
     parser.add_argument("--min-seller-rows", type=int, default=20_000)
     parser.add_argument("--max-seller-rows", type=int, default=250_000)

@@ -80,7 +80,8 @@ def summarize_group(records: list[PurchaseRecord]) -> dict[str, str]:
         "deliverable": f"{columns['deliverable_gain'].mean():.1f}",
         "priced": f"{columns['priced_gain'].mean():.1f}",
         "realized": f"{realized.mean():.1f}",
-        "realized - deliverable: min, max": f"{surplus.min():+.1f}, {surplus.max():+.1f}",
+        "realized - deliverable: mean, deviation": f"{surplus.mean():+.1f}, {surplus.std():.1f}",
+        "min, max": f"{surplus.min():+.1f}, {surplus.max():+.1f}",
         "priced / realized, median": format_priced_share(columns["priced_gain"], realized),
         "net of the reference set": format_priced_share(columns["priced_gain"], net_realized),
         "refunded (share of price)": f"{(columns['refunded_cents'] > 0).sum()} "

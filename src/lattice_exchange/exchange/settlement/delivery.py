@@ -21,14 +21,13 @@ from lattice_exchange.exchange.settlement.purchases import Purchase, PurchaseSto
 from lattice_exchange.exchange.settlement.stall_detector import StallDetector
 from lattice_exchange.exchange.settlement.training_jobs import is_job_pending, plan_job, train_mix
 from lattice_exchange.exchange.training.runner import PilotRunner
+from lattice_exchange.exchange.training.slots import MAX_HOLD_SECONDS
 from lattice_exchange.ledger.types import Payment
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.base import StoreError
 
 _LEASE_SECONDS = 4.0
 _RETRY_AFTER_SECONDS = 2.0
-# A longer job leaves its slot, so that slow sellers cannot occupy all of them.
-_MAX_JOB_HOLD_SECONDS = 30.0
 _OUTAGE_CODES = (ErrorCode.UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN, ErrorCode.RATE_LIMITED)
 # A build that still lacks memory or disk space this long after the settlement never will succeed.
 _MAX_OUTAGE_SECONDS = 86_400.0
@@ -45,7 +44,7 @@ class DeliveryService:
         self._purchases = PurchaseStore(node.store)
         job_slot_count = node.config.market.max_concurrent_pilots
         self._job_queue = DeliveryQueue(
-            "training job", job_slot_count, self._train_mix, _MAX_JOB_HOLD_SECONDS
+            "training job", job_slot_count, self._train_mix, MAX_HOLD_SECONDS
         )
         build_slot_count = 2 * node.config.worker_count
         self._build_queue = DeliveryQueue("delivery", build_slot_count, self._deliver_payment)
