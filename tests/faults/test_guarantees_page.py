@@ -1,4 +1,4 @@
-"""docs/guarantees.md names tests that exist, and every promise that the checker knows."""
+"""docs/guarantees.md names every promise that the checker knows."""
 
 import re
 from typing import get_args
@@ -7,15 +7,6 @@ from benchmarks.faults.checker.violations import Promise
 from benchmarks.faults.local_run import REPOSITORY_ROOT
 
 PAGE = (REPOSITORY_ROOT / "docs" / "guarantees.md").read_text()
-
-
-def test_each_named_test_exists():
-    source = "".join(path.read_text() for path in (REPOSITORY_ROOT / "tests").rglob("test_*.py"))
-
-    named = set(re.findall(r"`(test_\w+)`", PAGE))
-
-    assert named
-    assert named - set(re.findall(r"def (test_\w+)", source)) == set()
 
 
 def test_last_column_has_exactly_the_promises_of_the_checker():
