@@ -15,7 +15,7 @@ from benchmarks.faults.history import FaultRecord, History
 # Faults after which the other two replicas must elect a leader.
 LEADER_LOSS_KINDS = (
     *("kill_leader", "pause_leader", "old_disk", "empty_disk"),
-    *("isolated_replica", "one_way_partition_replica", "power_loss_replica"),
+    *("isolated_replica", "one_way_partition_replica", "power_loss_replica", "destroyed_replica"),
 )
 # A pause of settlement this close to a loss of the leader may lengthen the gap.
 PAUSE_MARGIN_SECONDS = 6.0
