@@ -21,7 +21,8 @@ def test_a_stalled_upload_is_refused_and_frees_the_budget(monkeypatch):
         return {"type": "http.request", "body": b"rows", "more_body": False}
 
     async def upload_twice():
-        app = middleware.UploadBudget(max_upload_bytes=100, upload_count=1).wrap_app(read_body)
+        budget = middleware.UploadBudget(max_upload_bytes=100, upload_count=1)
+        app = middleware.refuse_stalled_bodies(budget.wrap_app(read_body))
         with pytest.raises(LatticeError, match="limit_exceeded: the body arrived"):
             await app(dict(SCOPE), asyncio.Event().wait, None)
         await app(dict(SCOPE), receive_body, None)

@@ -1,9 +1,13 @@
 """Fairness and affinity of the scheduler, on a simulated clock."""
 
+import itertools
+
+import pytest
+
 from lattice_exchange.exchange.workers.scheduler import (
     AFFINITY_CACHE_SIZE,
     BURST_ALLOWANCE_SECONDS,
-    MAX_BURST_SECONDS,
+    DEMAND_WINDOW_SECONDS,
     RESERVATION_SECONDS,
     Job,
     Scheduler,
@@ -25,14 +29,13 @@ def run_jobs(scheduler, count, worker_index=0):
     return flow_ids
 
 
-def test_new_flow_overtakes_a_flood_after_at_most_the_burst_allowance():
-    scheduler = Scheduler(worker_count=1)
-    enqueue_jobs(scheduler, "flood", 100)
-    run_jobs(scheduler, 10)
+def test_new_flow_overtakes_a_backlog_after_at_most_the_burst_allowance():
+    scheduler = Scheduler(worker_count=4)
+    enqueue_jobs(scheduler, "busy", 55)
 
     enqueue_jobs(scheduler, "light")
 
-    assert "light" in run_jobs(scheduler, round(BURST_ALLOWANCE_SECONDS / 0.05) + 2)
+    assert "light" in run_jobs(scheduler, round(4 * BURST_ALLOWANCE_SECONDS / 0.05) + 2)
 
 
 def test_burst_within_the_allowance_is_served_in_order_of_arrival():
@@ -44,12 +47,13 @@ def test_burst_within_the_allowance_is_served_in_order_of_arrival():
     assert run_jobs(scheduler, len(flow_ids)) == flow_ids
 
 
-def test_refused_flow_has_no_burst_allowance():
+def test_refused_requests_count_as_demand_and_end_the_burst_allowance():
     scheduler = Scheduler(worker_count=1)
-    enqueue_jobs(scheduler, "flood", 100)
-    run_jobs(scheduler, 10)
+    enqueue_jobs(scheduler, "flood", 10)
+    run_jobs(scheduler, 2)
 
-    scheduler.throttle_flow("flood", start_time=0.0)
+    for _ in range(100):
+        scheduler.record_request("flood", now=0.0)
     enqueue_jobs(scheduler, "light")
 
     assert run_jobs(scheduler, 1) == ["light"]
@@ -146,57 +150,71 @@ def test_urgent_jobs_go_first():
     assert run_jobs(scheduler, 4) == ["audit", "audit", "buyer", "buyer"]
 
 
-def mark_buyer_active(scheduler, now):
-    """Record a valuation of a regular buyer at `now`, without leaving it in the queue."""
-    job = Job(0.0, "regular", queued_at=now)
-    scheduler.enqueue_job(job)
-    scheduler.remove_job(job)
+def record_demand(scheduler, flow_id, worker_count):
+    """Record requests at time 0 that amount to `worker_count` workers, and leave none queued."""
+    for _ in range(round(worker_count * DEMAND_WINDOW_SECONDS / 0.05)):
+        job = Job(0.05, flow_id, queued_at=0.0)
+        scheduler.enqueue_job(job)
+        scheduler.remove_job(job)
 
 
-def test_flood_is_throttled_to_a_third_of_the_workers_while_another_buyer_is_active():
+@pytest.mark.parametrize(("regular_demand", "expected_count"), [(0, 12), (1, 10), (4, 4), (5.9, 1)])
+def test_flood_leaves_twice_the_other_buyers_demand_idle(regular_demand, expected_count):
     scheduler = Scheduler(worker_count=12)
+    record_demand(scheduler, "regular", regular_demand)
+    record_demand(scheduler, "flood", 12)
     enqueue_jobs(scheduler, "flood", 64)
-    mark_buyer_active(scheduler, now=MAX_BURST_SECONDS)
 
-    assert start_jobs(scheduler, now=MAX_BURST_SECONDS) == ["flood"] * 4
-    enqueue_jobs(scheduler, "regular", 4)
-    assert start_jobs(scheduler, now=MAX_BURST_SECONDS) == ["regular"] * 4
-
-
-def test_flood_gets_all_workers_when_no_other_buyer_is_active():
-    scheduler = Scheduler(worker_count=8)
-    enqueue_jobs(scheduler, "flood", 8)
-    mark_buyer_active(scheduler, now=0.0)
-
-    assert len(start_jobs(scheduler, now=MAX_BURST_SECONDS + RESERVATION_SECONDS)) == 8
+    assert len(start_jobs(scheduler, now=0.0)) == expected_count
+    enqueue_jobs(scheduler, "regular")
+    assert start_jobs(scheduler, now=0.0) == ["regular"]
 
 
-def test_burst_is_not_throttled_before_it_becomes_a_standing_backlog():
-    scheduler = Scheduler(worker_count=8)
-    enqueue_jobs(scheduler, "burst", 8)
-    mark_buyer_active(scheduler, now=0.0)
+def test_burst_of_a_buyer_that_asks_for_under_half_of_the_workers_gets_all():
+    scheduler = Scheduler(worker_count=12)
+    record_demand(scheduler, "regular", 5)
+    record_demand(scheduler, "burst", 4)
+    enqueue_jobs(scheduler, "burst", 12)
 
-    assert len(start_jobs(scheduler, now=MAX_BURST_SECONDS / 2)) == 8
-
-
-def test_throttle_ends_with_the_backlog():
-    scheduler = Scheduler(worker_count=8)
-    enqueue_jobs(scheduler, "burst", 8)
-    run_jobs(scheduler, 4)
-    now = 2 * MAX_BURST_SECONDS
-    for _ in range(4):
-        scheduler.enqueue_job(Job(0.05, "burst", queued_at=now))
-    mark_buyer_active(scheduler, now)
-
-    assert len(start_jobs(scheduler, now)) == 8
+    assert len(start_jobs(scheduler, now=0.0)) == 12
 
 
-def test_each_throttled_buyer_keeps_one_worker_however_busy_the_others_are():
-    scheduler = Scheduler(worker_count=8)
-    enqueue_jobs(scheduler, "regular", 4)
-    start_jobs(scheduler, now=0.0)
-    mark_buyer_active(scheduler, now=MAX_BURST_SECONDS)
-    for flow_id in ("first", "second"):
-        enqueue_jobs(scheduler, flow_id, 64)
+def test_throttle_ends_with_the_demand_although_a_backlog_remains():
+    scheduler = Scheduler(worker_count=12)
+    record_demand(scheduler, "regular", 5.9)
+    record_demand(scheduler, "recovering", 8)
+    enqueue_jobs(scheduler, "recovering", 12)
 
-    assert start_jobs(scheduler, now=MAX_BURST_SECONDS) == ["first", "second"]
+    assert len(start_jobs(scheduler, now=0.0)) == 1
+    assert len(start_jobs(scheduler, now=DEMAND_WINDOW_SECONDS / 2)) == 11
+
+
+def test_slow_jobs_count_for_more_demand():
+    scheduler = Scheduler(worker_count=12)
+    enqueue_jobs(scheduler, "rankings", 5, cost_seconds=4.0)
+    run_jobs(scheduler, 5)
+    record_demand(scheduler, "regular", 0.5)
+    enqueue_jobs(scheduler, "rankings", 12)
+
+    assert len(start_jobs(scheduler, now=0.0)) < 12
+
+
+def test_busiest_buyer_recovers_from_a_pause_of_all_workers_at_a_steady_load():
+    """Run 16 workers at 80% load in steps of one job's duration, with 20% of it from one buyer."""
+    scheduler, step_seconds = Scheduler(worker_count=16), 0.1
+    flow_ids = itertools.cycle(
+        x for n in range(12) for x in ("busiest", *(f"{n}{c}" for c in "abcd"))
+    )
+    running_jobs = []
+    for step in range(300):
+        now = step * step_seconds
+        for flow_id in itertools.islice(flow_ids, 13):
+            scheduler.enqueue_job(Job(None, flow_id, queued_at=now))
+        if 20 <= step < 50:
+            continue
+        while running_jobs:
+            scheduler.finish_job(running_jobs.pop(), step_seconds)
+        while len(running_jobs) < 16 and (assignment := scheduler.assign_job([0], now)):
+            running_jobs.append(assignment[0])
+
+    assert scheduler.count_queued_jobs() == 0

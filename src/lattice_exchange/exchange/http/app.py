@@ -18,7 +18,11 @@ from lattice_exchange import __version__
 from lattice_exchange.exchange.endpoints import ApiCall, Endpoint
 from lattice_exchange.exchange.http import buyer_routes, common_routes, operator_routes
 from lattice_exchange.exchange.http.load_shedding import shed_excess_valuations
-from lattice_exchange.exchange.http.middleware import UploadBudget, record_latency
+from lattice_exchange.exchange.http.middleware import (
+    UploadBudget,
+    record_latency,
+    refuse_stalled_bodies,
+)
 from lattice_exchange.exchange.http.requests import TypedRequest, authorize_request
 from lattice_exchange.exchange.http.responses import build_error_response
 from lattice_exchange.exchange.market_services import MARKET_ENDPOINTS, MarketServices
@@ -72,7 +76,8 @@ def create_app(
             ),
         ),
     )
-    return record_latency(shed_excess_valuations(app, node.directory, node.workers), node.metrics)
+    guarded_app = shed_excess_valuations(refuse_stalled_bodies(app), node.directory, node.workers)
+    return record_latency(guarded_app, node.metrics)
 
 
 def _build_handler(

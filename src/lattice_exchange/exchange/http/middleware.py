@@ -1,4 +1,4 @@
-"""ASGI middleware: latency metrics, and a bound on the memory that uploads hold."""
+"""ASGI middleware: latency metrics, and bounds on the time and memory that request bodies take."""
 
 import asyncio
 import time
@@ -10,7 +10,8 @@ from lattice_exchange.exchange.errors import RateLimitError
 from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
-# An upload must keep this average rate after the grace period, or it would hold its share for ever.
+# A body must keep this average rate after the grace period. A stalled one would otherwise hold its
+# share of the upload budget, or of its buyer's pending requests, for ever.
 MIN_UPLOAD_BYTES_PER_SECOND = 32_768
 UPLOAD_GRACE_SECONDS = 30.0
 
@@ -54,11 +55,20 @@ class UploadBudget:
                 raise RateLimitError("too many uploads are in progress", retry_after_seconds=2)
             self._free_bytes -= reserved_bytes
             try:
-                await app(scope, enforce_upload_rate(receive, UPLOAD_GRACE_SECONDS), send)
+                await app(scope, receive, send)
             finally:
                 self._free_bytes += reserved_bytes
 
         return handle_request
+
+
+def refuse_stalled_bodies(app: ASGIApp) -> ASGIApp:
+    """Return `app` with `enforce_upload_rate` on every request."""
+
+    async def handle_request(scope: Scope, receive: Receive, send: Send) -> None:
+        await app(scope, enforce_upload_rate(receive, UPLOAD_GRACE_SECONDS), send)
+
+    return handle_request
 
 
 def enforce_upload_rate(receive: Receive, grace_seconds: float) -> Receive:

@@ -3,8 +3,9 @@
 A flow is a buyer's valuations, a buyer's uploads, or one function of the node's own work. Urgent
 flows go first. Buyers within their burst allowance follow in order of arrival, which spreads the
 delay of a burst evenly, and then the flow that has received the least worker time. Equal shares
-would still let one buyer's flood keep every worker busy, which slows all jobs, so a flow with a
-standing backlog is throttled. The scheduler does no I/O and is given the time.
+would still let one buyer's flood keep every worker busy, which slows all jobs. So a buyer that asks
+for more than half of the workers is throttled: it has no allowance, and leaves workers idle for the
+others' bursts. The scheduler does no I/O and is given the time.
 """
 
 import math
@@ -17,15 +18,17 @@ PayloadT = TypeVar("PayloadT")
 JobKind = Literal["urgent", "valuation", "upload", "background"]
 
 AFFINITY_CACHE_SIZE = 24
-# For this long after a valuation, workers are reserved against long jobs and throttled flows.
+# For this long after a valuation, long jobs are limited to half of the workers.
 RESERVATION_SECONDS = 5.0
-# A buyer whose valuations outnumber half of the workers is throttled after this long, or as soon as
-# one of its requests is refused.
-MAX_BURST_SECONDS = 5.0
+# The time constant of a buyer's demand: the mean number of workers that its requests would occupy.
+DEMAND_WINDOW_SECONDS = 1.5
+# Throttled buyers leave this many times the other buyers' demand idle.
+_HEADROOM_FACTOR = 2.0
 # An unthrottled buyer may lead the least served flow by this many seconds of every worker.
 BURST_ALLOWANCE_SECONDS = 0.5
 _LONG_JOB_KINDS: tuple[JobKind, ...] = ("upload", "background")
 _SMOOTHING_FACTOR = 0.02
+_FLOW_SMOOTHING_FACTOR = 0.1
 
 
 @dataclass(eq=False)
@@ -44,17 +47,22 @@ class Job(Generic[PayloadT]):
     charged_seconds: float = 0.0
 
 
-@dataclass
+@dataclass(eq=False)
 class _Flow(Generic[PayloadT]):
     kind: JobKind
     service_seconds: float
+    mean_job_seconds: float
     jobs: deque[Job[PayloadT]] = field(default_factory=deque)
     running_count: int = 0
-    last_queued_at: float = -math.inf
-    throttled_from: float = math.inf
+    request_rate: float = 0.0
+    last_requested_at: float = -math.inf
 
-    def count_unfinished_jobs(self) -> int:
-        return len(self.jobs) + self.running_count
+    def compute_request_rate(self, now: float) -> float:
+        age_seconds = max(0.0, now - self.last_requested_at)
+        return self.request_rate * math.exp(-age_seconds / DEMAND_WINDOW_SECONDS)
+
+    def compute_demand(self, now: float) -> float:
+        return self.compute_request_rate(now) * self.mean_job_seconds
 
 
 class Scheduler(Generic[PayloadT]):
@@ -62,7 +70,6 @@ class Scheduler(Generic[PayloadT]):
 
     def __init__(self, worker_count: int) -> None:
         self._worker_count = worker_count
-        self._half_worker_count = worker_count // 2
         self._flows: dict[str, _Flow[PayloadT]] = {}
         self._backlogged_flows: dict[str, _Flow[PayloadT]] = {}
         self._cached_keys: list[OrderedDict[str, None]] = [
@@ -87,20 +94,21 @@ class Scheduler(Generic[PayloadT]):
 
     def enqueue_job(self, job: Job[PayloadT]) -> None:
         """Append `job` to its flow. A flow earns no credit while it is idle."""
-        flow = self._flows.setdefault(job.flow_id, _Flow(job.kind, self._virtual_seconds))
+        flow = self._flows.setdefault(
+            job.flow_id, _Flow(job.kind, self._virtual_seconds, self._mean_job_seconds)
+        )
         flow.service_seconds = max(flow.service_seconds, self._virtual_seconds)
         flow.jobs.append(job)
         self._backlogged_flows[job.flow_id] = flow
         if job.kind == "valuation":
-            flow.last_queued_at = max(flow.last_queued_at, job.queued_at)
             self._last_valuation_at = max(self._last_valuation_at, job.queued_at)
-            self.throttle_flow(job.flow_id, job.queued_at + MAX_BURST_SECONDS)
+            self.record_request(job.flow_id, job.queued_at)
 
-    def throttle_flow(self, flow_id: str, start_time: float) -> None:
-        """Throttle the flow from `start_time` until its backlog ends, if it has a backlog."""
-        flow = self._flows.get(flow_id)
-        if flow is not None and flow.count_unfinished_jobs() > self._half_worker_count:
-            flow.throttled_from = min(flow.throttled_from, start_time)
+    def record_request(self, flow_id: str, now: float) -> None:
+        """Add one valuation to the demand of a buyer. Call it for each refused request too."""
+        if (flow := self._flows.get(flow_id)) is not None:
+            flow.request_rate = flow.compute_request_rate(now) + 1 / DEMAND_WINDOW_SECONDS
+            flow.last_requested_at = max(flow.last_requested_at, now)
 
     def is_queued(self, job: Job[PayloadT]) -> bool:
         """Return whether `job` is waiting for a worker."""
@@ -111,7 +119,6 @@ class Scheduler(Generic[PayloadT]):
         flow = self._flows[job.flow_id]
         if job in flow.jobs:
             flow.jobs.remove(job)
-            self._update_throttle(flow)
             if not flow.jobs:
                 del self._backlogged_flows[job.flow_id]
 
@@ -120,9 +127,10 @@ class Scheduler(Generic[PayloadT]):
     ) -> tuple[Job[PayloadT], int] | None:
         """Dequeue the next job and choose its worker, or return None if no job may start."""
         flows = [flow for flow in self._backlogged_flows.values() if self._can_start(flow, now)]
-        if flows and self._are_idle_workers_reserved(now):
-            # A throttled flow keeps one worker, so that it is served at any load.
-            flows = [flow for flow in flows if now < flow.throttled_from or not flow.running_count]
+        # A throttled buyer keeps one worker, so that it is served at any load.
+        limited_flows = [x for x in flows if x.running_count and self._is_throttled(x, now)]
+        if limited_flows and self._count_spare_workers(now) <= 0:
+            flows = [flow for flow in flows if flow not in limited_flows]
         if not flows:
             return None
         min_service_seconds = min(flow.service_seconds for flow in flows)
@@ -141,7 +149,7 @@ class Scheduler(Generic[PayloadT]):
         flow = self._flows[job.flow_id]
         flow.service_seconds += elapsed_seconds - job.charged_seconds
         flow.running_count -= 1
-        self._update_throttle(flow)
+        flow.mean_job_seconds += _FLOW_SMOOTHING_FACTOR * (elapsed_seconds - flow.mean_job_seconds)
         self._running_job_counts[job.kind] -= 1
         if job.kind == "valuation":
             self._mean_job_seconds += _SMOOTHING_FACTOR * (elapsed_seconds - self._mean_job_seconds)
@@ -152,27 +160,26 @@ class Scheduler(Generic[PayloadT]):
 
     def _compute_rank(self, flow: _Flow[PayloadT], now: float) -> tuple[bool, float, float]:
         lead_seconds = flow.service_seconds - self._virtual_seconds
-        if flow.kind == "valuation" and now < flow.throttled_from:
+        if flow.kind == "valuation" and not self._is_throttled(flow, now):
             lead_seconds -= BURST_ALLOWANCE_SECONDS * self._worker_count
         return flow.kind != "urgent", max(lead_seconds, 0.0), flow.jobs[0].queued_at
 
-    def _update_throttle(self, flow: _Flow[PayloadT]) -> None:
-        if flow.count_unfinished_jobs() <= self._half_worker_count:
-            flow.throttled_from = math.inf
+    def _is_throttled(self, flow: _Flow[PayloadT], now: float) -> bool:
+        """Decide by demand. A backlog would not end while it kept its own buyer throttled."""
+        return flow.compute_demand(now) > self._worker_count / 2
 
-    def _are_idle_workers_reserved(self, now: float) -> bool:
-        """Return whether a third of the workers are busy and an unthrottled buyer is active."""
-        return self._running_job_counts.total() >= self._worker_count // 3 and any(
-            now - flow.last_queued_at < RESERVATION_SECONDS and now < flow.throttled_from
-            for flow in self._flows.values()
-        )
+    def _count_spare_workers(self, now: float) -> int:
+        """Return the number of idle workers beyond the headroom of the unthrottled buyers."""
+        flows = (flow for flow in self._flows.values() if not self._is_throttled(flow, now))
+        headroom = _HEADROOM_FACTOR * sum(flow.compute_demand(now) for flow in flows)
+        return self._worker_count - self._running_job_counts.total() - round(headroom)
 
     def _can_start(self, flow: _Flow[PayloadT], now: float) -> bool:
         """Limit the long jobs, which cannot be preempted. One of each kind may always run."""
         if flow.kind not in _LONG_JOB_KINDS or self._running_job_counts[flow.kind] == 0:
             return True
         is_reserved = now - self._last_valuation_at < RESERVATION_SECONDS
-        max_count = self._half_worker_count if is_reserved else self._worker_count - 1
+        max_count = self._worker_count // 2 if is_reserved else self._worker_count - 1
         return sum(self._running_job_counts[kind] for kind in _LONG_JOB_KINDS) < max_count
 
     def _select_worker(self, affinity_key: str | None, idle_worker_indices: Sequence[int]) -> int:

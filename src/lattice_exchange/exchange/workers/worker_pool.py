@@ -73,7 +73,7 @@ class WorkerPool:
             return
         delay_seconds = self._scheduler.estimate_delay_seconds(buyer_id)
         if pending_count >= max_pending_count or delay_seconds > self._max_queue_seconds:
-            self._scheduler.throttle_flow(buyer_id, time.monotonic())
+            self._scheduler.record_request(buyer_id, time.monotonic())
             raise RateLimitError(
                 f"{pending_count} requests of buyer {buyer_id} are pending (limit "
                 f"{max_pending_count}), with an estimated delay of {delay_seconds:.1f} s "
