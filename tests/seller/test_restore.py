@@ -1,14 +1,18 @@
 """A node restored from an old disk answers no second seed and regains no budget."""
 
 import shutil
+from contextlib import closing
 
 import pytest
 
 from lattice_exchange.privacy.accounting import compute_gaussian_curve, get_rho
 from lattice_exchange.protocol import seller_messages as messages
+from lattice_exchange.protocol.certificates import get_tls_files
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.seller_messages import RefusalCode
 from lattice_exchange.seller.accountant import RESTORE_PAUSE_REASON, Accountant
+from lattice_exchange.seller.clinic import Clinic
+from lattice_exchange.seller.config import SellerConfig
 from lattice_exchange.seller.erasure import erase_records
 from lattice_exchange.seller.ingestion import SourceFile, ingest_file
 from tests.seller.harness import build_open_request, build_round_request, write_records
@@ -243,12 +247,33 @@ def test_false_checkpoint_neither_lowers_spending_nor_damages_the_state(state):
     spending = accountant.get_checkpoint().spending
     lower_spending = (messages.Spending(1, "pilot", compute_gaussian_curve(0.1)),)
 
-    accountant.merge_checkpoint(messages.Checkpoint(100, 0, lower_spending))
+    accountant.merge_remote_checkpoint(messages.Checkpoint(100, 0, lower_spending))
     for invalid in (
         messages.Checkpoint(2**53, 0, ()),
         messages.Checkpoint(200, 0, (messages.Spending(1, "pilot", (1.0,)),)),
     ):
         with pytest.raises(LatticeError, match="invalid_request"):
-            accountant.merge_checkpoint(invalid)
+            accountant.merge_remote_checkpoint(invalid)
 
     assert accountant.get_checkpoint() == messages.Checkpoint(101, 0, spending)
+
+
+@pytest.mark.parametrize("field", ["counter", "decision_count"])
+def test_the_largest_false_checkpoint_leaves_the_clinic_usable(tmp_path, field):
+    config = SellerConfig(
+        seller_id="s",
+        data_directory=str(tmp_path / "data"),
+        gateway_urls=("wss://127.0.0.1:1",),
+        tls=get_tls_files(tmp_path),
+    )
+    values = {"counter": 1, "manifest_sequence": 0, "spending": (), field: 2**48}
+    with closing(Clinic(config)) as clinic:
+        accountant = Accountant(clinic.state)
+        accountant.merge_remote_checkpoint(messages.Checkpoint(**values))
+        clinic.update_policy(paused=False)
+        accountant.record_decisions()
+
+    with closing(Clinic(config)) as clinic:
+        accountant = Accountant(clinic.state)
+        accountant.merge_remote_checkpoint(accountant.get_checkpoint())
+        assert getattr(accountant.get_checkpoint(), field) > 2**48

@@ -112,9 +112,22 @@ class Accountant:
             if decision_count > self.get_checkpoint().decision_count:
                 self._advance_checkpoint(decision_count=decision_count)
 
+    def merge_remote_checkpoint(self, other: Checkpoint) -> None:
+        """Validate the exchange's untrusted checkpoint, and merge it."""
+        if any(len(entry.divergences) != len(ORDERS) for entry in other.spending):
+            raise LatticeError(
+                ErrorCode.INVALID_REQUEST, f"a checkpoint entry must have {len(ORDERS)} divergences"
+            )
+        # The node counts on from an adopted value, and the exchange returns those counts too.
+        max_value = max(_MAX_ADOPTED_VALUE, _find_largest_value(self.get_checkpoint()))
+        if _find_largest_value(other) > max_value:
+            raise LatticeError(
+                ErrorCode.INVALID_REQUEST, f"a checkpoint's values must be at most {max_value}"
+            )
+        self.merge_checkpoint(other)
+
     def merge_checkpoint(self, other: Checkpoint) -> None:
-        """Adopt whatever the untrusted `other` holds and this disk has lost."""
-        _validate_checkpoint(other)
+        """Adopt whatever `other` holds and this disk has lost."""
         with self._state.open_transaction():
             local = self.get_checkpoint()
             merged = Checkpoint(
@@ -173,16 +186,9 @@ def _assign_batch(spending: Iterable[Spending], batch_id: int) -> list[Spending]
     return [replace(entry, batch_id=batch_id) for entry in spending]
 
 
-def _validate_checkpoint(checkpoint: Checkpoint) -> None:
+def _find_largest_value(checkpoint: Checkpoint) -> float:
     values: list[float] = [checkpoint.counter, checkpoint.manifest_sequence]
     values += [checkpoint.answered_round_count, checkpoint.decision_count]
     for entry in checkpoint.spending:
-        if len(entry.divergences) != len(ORDERS):
-            raise LatticeError(
-                ErrorCode.INVALID_REQUEST, f"a checkpoint entry must have {len(ORDERS)} divergences"
-            )
         values += [entry.release_count, *entry.divergences]
-    if max(values) > _MAX_ADOPTED_VALUE:
-        raise LatticeError(
-            ErrorCode.INVALID_REQUEST, f"a checkpoint's values must be at most {_MAX_ADOPTED_VALUE}"
-        )
+    return max(values)

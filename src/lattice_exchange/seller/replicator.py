@@ -41,12 +41,12 @@ class SpendingReplicator:
             except (RefusedError, TimeoutError, ConnectionError):
                 raise RefusedError(RefusalCode.UNAVAILABLE, retry_after_seconds=1.0) from None
             if stored != checkpoint:
-                self._accountant.merge_checkpoint(stored)
+                self._accountant.merge_remote_checkpoint(stored)
                 raise RefusedError(RefusalCode.UNAVAILABLE, retry_after_seconds=1.0)
             self._confirmed = checkpoint
 
     def recover_checkpoint(self, stored: Checkpoint | None) -> None:
         """Catch up with the exchange's copy, before serving any request."""
         if stored is not None:
-            self._accountant.merge_checkpoint(stored)
+            self._accountant.merge_remote_checkpoint(stored)
         self._confirmed = stored or EMPTY_CHECKPOINT
