@@ -1,5 +1,7 @@
 """The trainers and metrics against scikit-learn, and the sensitivity of a private step."""
 
+from unittest.mock import Mock
+
 import numpy as np
 import pytest
 from sklearn.linear_model import LogisticRegression
@@ -42,6 +44,21 @@ def test_logistic_probabilities_match_scikit_learn(class_count, is_weighted):
 
     probabilities = compute_softmax(weights @ append_bias_column(features).T)
     np.testing.assert_allclose(probabilities.T, expected.predict_proba(features), atol=3e-3)
+
+
+@pytest.mark.parametrize("row_count", [40, 1_500])
+def test_wide_logistic_fit_decomposes_no_matrix_of_its_width(row_count, monkeypatch):
+    rows, labels = draw_rows(row_count, 5, 1)
+    rng = np.random.default_rng(0)
+    features = rows @ rng.normal(0, 0.1, (10, 1_200)) + rng.normal(size=(row_count, 1_200))
+    expected = LogisticRegression(C=1 / 30, tol=1e-8, max_iter=1000).fit(features, labels)
+    monkeypatch.setattr(np.linalg, "eigh", Mock(wraps=np.linalg.eigh))
+
+    weights = train_logistic(features, labels, 5, l2_penalty=30)
+
+    assert max(len(call.args[0]) for call in np.linalg.eigh.call_args_list) <= 256
+    probabilities = compute_softmax(weights @ append_bias_column(features).T)
+    np.testing.assert_allclose(probabilities.T, expected.predict_proba(features), atol=1e-2)
 
 
 @pytest.mark.parametrize("l2_penalty", [1.0, 30.0])
