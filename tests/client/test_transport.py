@@ -3,6 +3,7 @@
 import json
 import math
 import threading
+from types import SimpleNamespace
 
 import httpx
 import msgspec
@@ -16,6 +17,7 @@ from lattice_exchange.client import (
     PaymentError,
     RateLimitError,
     UnavailableError,
+    buyer,
     connections,
     transport,
 )
@@ -92,6 +94,19 @@ def test_failed_delivery_ends_the_wait_and_has_no_model(network):
     assert client.wait_for_delivery("p", timeout_seconds=0) == failed
     with pytest.raises(AccessError):
         client.fetch_estimator("p")
+
+
+@pytest.mark.parametrize("delivery_seconds", [1.7, 3.2, 9.0])
+def test_wait_ends_within_a_tenth_of_its_length(network, monkeypatch, delivery_seconds):
+    monkeypatch.setattr(buyer, "time", network)
+    client, delivery_time = network.create_client(), network.now + delivery_seconds
+    client.get_delivery = lambda _: SimpleNamespace(
+        status="delivered" if network.now >= delivery_time else "training"
+    )
+
+    client.wait_for_delivery("p")
+
+    assert 0 <= network.now - delivery_time <= delivery_seconds / 10
 
 
 def test_fails_over_without_delay_and_stays_with_the_working_node(network):

@@ -16,7 +16,6 @@ from lattice_exchange.client.errors import (
 )
 from lattice_exchange.client.estimators import build_model_spec
 from lattice_exchange.client.quote import Quote, require_unmodified, verify_quote
-from lattice_exchange.client.transport import iterate_backoff_delays
 from lattice_exchange.datasets.uploads import DataSource, read_task_datasets
 from lattice_exchange.models.export import load_estimator
 from lattice_exchange.protocol import api_routes
@@ -41,6 +40,8 @@ StateT = TypeVar("StateT", ValuationJob, Delivery)
 # Longer than an escrow hold, so that a payment always reaches its final state first.
 DEFAULT_WAIT_SECONDS = 900.0
 LONG_POLL_SECONDS = 10
+_MIN_POLL_SECONDS = 0.1
+_MAX_POLL_SECONDS = 2.0
 
 
 class Client(AccountHolderClient):
@@ -272,15 +273,15 @@ class Client(AccountHolderClient):
 def _poll_state(
     get_state: Callable[[], StateT], final_statuses: tuple[str, ...], timeout_seconds: float
 ) -> StateT:
-    deadline = time.monotonic() + timeout_seconds
-    delays = iterate_backoff_delays()
+    """Poll at a tenth of the elapsed time, so that the wait ends at most that much late."""
+    start_time = time.monotonic()
     while (state := get_state()).status not in final_statuses:
-        if time.monotonic() >= deadline:
+        if (elapsed_seconds := time.monotonic() - start_time) >= timeout_seconds:
             raise UnavailableError(
                 ErrorCode.UNAVAILABLE,
                 f"the status is still {state.status} after {timeout_seconds=}",
             )
-        time.sleep(next(delays))
+        time.sleep(min(max(elapsed_seconds / 10, _MIN_POLL_SECONDS), _MAX_POLL_SECONDS))
     return state
 
 

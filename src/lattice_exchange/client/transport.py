@@ -146,7 +146,7 @@ class Transport:
     def _send_with_retries(self, request: _Request) -> bytes:
         """Try each node in turn, then repeat with backoff for `retry_seconds`."""
         api_urls = self._router.order_nodes(request.affinity_key)
-        delays = iterate_backoff_delays()
+        delays = _iterate_backoff_delays()
         deadline = None
         is_ambiguous = False
         is_untrusted = True
@@ -193,7 +193,7 @@ class Transport:
         return response.content if response.is_success else _parse_failure(api_url, response)
 
 
-def iterate_backoff_delays() -> Iterator[float]:
+def _iterate_backoff_delays() -> Iterator[float]:
     """Yield exponentially growing delays in seconds, with jitter."""
     delay_seconds = INITIAL_BACKOFF_SECONDS
     while True:

@@ -93,6 +93,9 @@ class BatchConverter:
             array = array.dictionary
         if not _is_text(array.type):
             return not (pa.types.is_temporal(array.type) or pa.types.is_nested(array.type))
+        # The first value nearly always decides, and Arrow's calls are slow on 6,000 columns.
+        if len(array) and re.match(_NUMBER_PATTERN, array[0].as_py() or "", re.ASCII):
+            return True
         is_number = pc.match_substring_regex(self._clean_text(array), _NUMBER_PATTERN)
         return bool(pc.any(is_number).as_py())
 
