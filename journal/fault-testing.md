@@ -127,3 +127,41 @@ not return: 13 overtaken changes were refused with `version_conflict`.
 The first comparison of healthy sellers' latency reused one task and seed for each share of faulty
 sellers, so the later shares were answered from the result cache in half the time. It was repeated
 with new tasks.
+
+## The sixth run
+
+Commit `d99898a` ran for 13 minutes on the same machines and seed, with one cycle of the schedule and
+six more losses of the leader: 8,679 payments and 62 faults. No honest seller was marked, and the
+checker of that commit found no violation. This time each node also logged the duration of every step
+of a payment.
+
+| Finding | Evidence | Cause |
+| --- | --- | --- |
+| Failover took over 5 s in 5 of 11 cases, at most 6.3 s | Elections began after 2.0 to 2.2 s, and every node had an answer from the new primary within 0.2 s of its first write. Single ledger transactions then took up to 2.9 s | Five committers retried the lock at random, so one could lose many turns. [The fix](replica-failover.md) |
+| Delivery p99 of 420 s | Median 13 s if the settling node survived (6,804 payments), and 234 s if it restarted (1,331) | A saturated node took over one delivery a second. [The fix](settlement.md#the-delivery-queue) |
+| 23% of MLP purchases were refunded | Without the two reissuing sellers, 6% were, and none of 1,935 logistic ones | **A bug**: a model built after a reissue lost the seller's pilots |
+| Nodes were 51% idle with a full backlog | `vmstat` | Deliveries got 3 of 7 workers while any quote was arriving |
+
+Three guesses were wrong. The second run's "a proof check waits for a worker" is not what delays a
+failover. The driver seemed to find the new primary up to 1.2 s late, but it only publishes its events
+once a second. And the refunds were twice put down to the error of the deliverable gain, without
+splitting them by seller. Each refund was correct, so the checker passed. It now requires a logistic
+model to have its deliverable gain, and reports 31 violations in this history.
+
+Reading the code found that a seller could switch its outcome audit off by withdrawing its approval of
+pilots.
+
+## Do the named tests hold their promises?
+
+72 mutants each broke one promise in the source, such as a skipped check or an omitted write, and ran
+against the tests that `docs/guarantees.md` named for it, or would name.
+
+| Result | Mutants | Action |
+| --- | --- | --- |
+| Detected | 59 | |
+| Detected only by a test that the page did not name | 12 | The page names that test. Only the history checker detects unrounded gains and a receipt for the wrong entry |
+| Not detected | 1 | The store's test of serial transactions passed without the lock, because it wrote one key |
+
+The system test of a commitment that is replaced after the hold passes without the ledger's check,
+probably because the possession audit sees the replacement first. The mutants were a one-time check and are
+not kept: they are edits to single lines, which most refactorings would invalidate.
