@@ -32,6 +32,20 @@ class IncrementProgram:
         return RowChanges(updates={"ledger/count": b"%d" % (int(rows["ledger/count"]) + 1)})
 
 
+class ClaimProgram:
+    """Inserts its own key unless one of `keys` exists. Two that overlap write different keys."""
+
+    def __init__(self, keys, own_key):
+        self.keys, self.own_key = keys, own_key
+
+    def list_required_keys(self, rows):
+        return self.keys
+
+    def compute_changes(self, rows):
+        is_claimed = any(rows[key] for key in self.keys)
+        return RowChanges(inserts={} if is_claimed else {self.own_key: b"claimed"})
+
+
 class FailingProgram(IncrementProgram):
     def compute_changes(self, rows):
         raise ZeroDivisionError
@@ -182,6 +196,19 @@ async def test_transactions_of_two_clients_are_serial(store, other_store):
         *[client.run_transaction(IncrementProgram()) for client in [store, other_store] * 10]
     )
     assert (await store.get_document("ledger/count")).value == b"20"
+
+
+async def test_transactions_exclude_write_skew(store, other_store):
+    """Snapshot isolation alone would let both claims of a round commit."""
+    for round_index in range(20):
+        keys = [f"ledger/{round_index:02d}/{name}" for name in "ab"]
+
+        await asyncio.gather(
+            store.run_transaction(ClaimProgram(keys, keys[0])),
+            other_store.run_transaction(ClaimProgram(keys, keys[1])),
+        )
+
+        assert len(await store.get_many(keys)) == 1
 
 
 async def test_failed_transaction_releases_lock(store, other_store):
