@@ -58,6 +58,12 @@ def test_saved_quote_verifies_as_a_shell_or_an_editor_encodes_it(tmp_path, encod
     assert quote["price_cents"] == 123_456
 
 
+def test_quote_text_says_that_an_empty_quote_sells_nothing():
+    quote = msgspec.structs.replace(verify_quote(SIGNED_QUOTE, SIGNER.public_key), lines=[])
+
+    assert "none adds gain" in str(quote)
+
+
 def test_quote_text_states_negative_gain_price_and_omissions():
     text = str(verify_quote(SIGNED_QUOTE, SIGNER.public_key))
 

@@ -46,6 +46,7 @@ class Quote(api_quotes.Quote, frozen=True, kw_only=True):
             ("Deliverable gain", f"{self.deliverable_gain:+.1f} points"),
             ("Priced gain", f"{self.priced_gain:+.1f} points"),
             ("Price", format_cents(self.price_cents)),
+            *([] if self.lines else [("Sellers", "none adds gain within the request's limits")]),
             *([("Validation set", f"{defect}, which raises the reserve")] if defect else []),
             ("Expires", format_time(self.expires_at)),
             *(("Omitted", f"{seller.seller_id}: {seller.reason}") for seller in self.omitted),
