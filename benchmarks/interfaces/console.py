@@ -5,14 +5,14 @@ python -m benchmarks.interfaces.console [--sellers 400] [--payments 100000]
 
 import argparse
 import asyncio
-import shutil
 import statistics
 import tempfile
 import time
 from pathlib import Path
 
-from playwright.sync_api import Browser, sync_playwright
+from playwright.sync_api import Page
 
+from benchmarks.interfaces.browser import launch_browser, open_console
 from benchmarks.ledger.workload import open_ledger
 from lattice_exchange.ledger.types import PaymentLine
 from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
@@ -54,11 +54,7 @@ async def store_payments(cluster: LocalCluster, payment_count: int) -> None:
         await asyncio.gather(*map(store_share, range(CONCURRENT_PAYMENT_COUNT)))
 
 
-def time_pages(browser: Browser, api_url: str, api_key: str, paths: dict[str, str]) -> None:
-    page = browser.new_page(base_url=api_url, ignore_https_errors=True)
-    page.goto("/console")
-    page.get_by_label("API key").fill(api_key)
-    page.get_by_role("button", name="Sign in").click()
+def time_pages(page: Page, paths: dict[str, str]) -> None:
     for name, path in paths.items():
         timings = []
         for _ in range(REPEAT_COUNT):
@@ -93,14 +89,13 @@ def time_console(cluster: LocalCluster) -> None:
         f"Operator: {name}": f"/{name}" for name in ("sellers", "audits", "ledger", "actions")
     }
     print("Page | Median response, ms | Median load, ms | Slowest load, ms")
-    with sync_playwright() as playwright:
-        browser = playwright.chromium.launch(executable_path=shutil.which("chromium"))
+    with launch_browser() as browser:
         for api_key, paths in [
             (state.buyer_api_keys["b0000"], buyer_paths),
             (state.seller_api_keys["s0000"], {"Clinic: overview": ""}),
             (state.operator_api_key, operator_paths),
         ]:
-            time_pages(browser, state.api_urls[0], api_key, paths)
+            time_pages(open_console(browser, cluster, api_key), paths)
 
 
 def main() -> None:

@@ -1,4 +1,4 @@
-"""Each buyer feature through the SDK, plain HTTP and the command line, on inputs of four sizes.
+"""Each buyer feature through the SDK, plain HTTP, the command line and the console, by input size.
 
 python -m benchmarks.interfaces.features [SCENARIO ...]
 
@@ -14,19 +14,24 @@ import tempfile
 import time
 from collections import defaultdict
 from collections.abc import Iterator
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
 import httpx
 import msgspec
 import numpy as np
+import pandas as pd
+from playwright.sync_api import Page
 
+from benchmarks.interfaces.browser import launch_browser, open_console
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import MESSAGEPACK_MEDIA_TYPE, encode_dataset
 from lattice_exchange.protocol.api_quotes import TaskRequest
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.protocol.tls import create_anonymous_context
 from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
+from lattice_exchange.simulation.cluster.processes import list_live_processes
 from lattice_exchange.simulation.generation import MarketSpec, generate_market
 from lattice_exchange.simulation.market_directory import MarketDirectory
 
@@ -79,11 +84,23 @@ def write_market(directory: Path, scenario: Scenario) -> None:
         np.savez(path, features=features.astype(np.float16), labels=labels)
 
 
+def write_csv_files(market: MarketDirectory) -> None:
+    for split, path in get_buyer_files(market, ".csv").items():
+        with np.load(market.get_buyer_path(BUYER_ID, split)) as arrays:
+            frame = pd.DataFrame(arrays["features"].astype(np.float32)).add_prefix("f")
+            frame.assign(label=arrays["labels"]).to_csv(path, index=False, float_format="%.5g")
+
+
+def get_buyer_files(market: MarketDirectory, suffix: str = ".npz") -> dict[str, Path]:
+    return {split: market.get_buyer_path(BUYER_ID, split).with_suffix(suffix) for split in SPLITS}
+
+
 def use_sdk(cluster: LocalCluster, name: str) -> Iterator[str]:
     """Use each feature, and yield its name once it has finished."""
     client = cluster.create_client(BUYER_ID)
-    files = {split: cluster.market.get_buyer_path(BUYER_ID, split) for split in SPLITS}
-    task = client.create_task(**files, model=MODEL, name=name)
+    client.create_task(**get_buyer_files(cluster.market, ".csv"), name=name)
+    yield "Create a logistic task from CSV"
+    task = client.create_task(**get_buyer_files(cluster.market), model=MODEL, name=name)
     yield "Create a task"
     client.request_quote(task, MIX)
     yield "First quote, 2 sellers"
@@ -144,9 +161,16 @@ def use_command_line(cluster: LocalCluster, name: str) -> Iterator[str]:
     def run_command(*arguments: object) -> dict:
         return json.loads(subprocess.check_output([*command, *map(str, arguments), "--json"]))
 
-    files = [f"--{split}={cluster.market.get_buyer_path(BUYER_ID, split)}" for split in SPLITS]
+    def list_file_options(suffix: str) -> list[str]:
+        files = get_buyer_files(cluster.market, suffix)
+        return [f"--{split}={path}" for split, path in files.items()]
+
+    run_command("create-task", *list_file_options(".csv"), "--name", name)
+    yield "Create a logistic task from CSV"
     model = [f"--model={MODEL.kind}", f"--l2-penalty={MODEL.l2_penalty}"]
-    task_id = run_command("create-task", *files, *model, "--name", name)["task_id"]
+    task_id = run_command("create-task", *list_file_options(".npz"), *model, "--name", name)[
+        "task_id"
+    ]
     yield "Create a task"
     run_command("quote", task_id, *(f"--seller={seller_id}" for seller_id in MIX))
     yield "First quote, 2 sellers"
@@ -164,32 +188,100 @@ def use_command_line(cluster: LocalCluster, name: str) -> Iterator[str]:
     yield "Statement"
 
 
-def time_features(cluster: LocalCluster, repeat_count: int) -> None:
-    seconds = defaultdict(lambda: defaultdict(list))
+def use_console(page: Page, cluster: LocalCluster, name: str) -> Iterator[str]:
+    def click_button(label: str, expected_path: str) -> None:
+        page.get_by_role("button", name=label).click()
+        page.wait_for_load_state()
+        if page.get_by_role("alert").count() or expected_path not in page.url:
+            raise SystemExit(f"{label}: {page.get_by_role('main').inner_text()}")
+
+    def create_task(suffix: str, model: ModelSpec) -> None:
+        page.goto("/console/tasks/new")
+        page.get_by_label("Name").fill(name)
+        page.locator("[name=kind]").select_option(model.kind)
+        page.get_by_label("L2 penalty").fill(str(model.l2_penalty))
+        for split, path in get_buyer_files(cluster.market, suffix).items():
+            page.locator(f"[name={split}]").set_input_files(path)
+        click_button("Create task", "/tasks/task_")
+
+    create_task(".csv", ModelSpec())
+    yield "Create a logistic task from CSV"
+    create_task(".npz", MODEL)
+    task_url = page.url
+    yield "Create a task"
+    page.get_by_label("Most sellers").clear()
+    for seller_id in MIX:
+        page.get_by_label(seller_id).check()
+    click_button("Request quote", "/quotes/")
+    yield "First quote, 2 sellers"
+    page.goto(f"{task_url}?rank=true")
+    page.get_by_role("columnheader", name="Predicted gain").wait_for()
+    yield "Rank sellers"
+    page.get_by_label("Most sellers").fill("2")
+    click_button("Request quote", "/quotes/")
+    yield "Search"
+    click_button("Pay", "/payments/")
+    page.get_by_role("heading", level=1).get_by_text("settled").wait_for()
+    yield "Pay"
+    with page.expect_download() as download:
+        page.get_by_role("link", name="Download the model").click()
+    download.value.path()
+    yield "Deliver and download"
+    page.goto("/console/statement")
+    yield "Statement"
+
+
+def time_features(cluster: LocalCluster, page: Page, repeat_count: int) -> None:
+    interfaces = {
+        "SDK": use_sdk,
+        "HTTP": use_http,
+        "CLI": use_command_line,
+        "console": partial(use_console, page),
+    }
+    seconds = defaultdict(lambda: {name: [] for name in interfaces})
     for repeat_index in range(repeat_count):
-        for use_interface in (use_sdk, use_http, use_command_line):
+        for name, use_interface in interfaces.items():
             start_time = time.monotonic()
-            for feature in use_interface(cluster, f"{use_interface.__name__}-{repeat_index}"):
-                seconds[feature][use_interface].append(time.monotonic() - start_time)
+            for feature in use_interface(cluster, f"{name}-{repeat_index}"):
+                seconds[feature][name].append(time.monotonic() - start_time)
                 start_time = time.monotonic()
+    print(f"Step | {' / '.join(interfaces)}")
     for feature, samples in seconds.items():
-        medians = (f"{statistics.median(values):.2f}" for values in samples.values())
+        medians = (f"{statistics.median(row):.2f}" if row else "-" for row in samples.values())
         print(f"{feature} | {' / '.join(medians)}", flush=True)
+
+
+def print_peak_memory(cluster: LocalCluster) -> None:
+    """Print the highest resident set that any process of each role has had."""
+    for role in ("exchange", "replica"):
+        statuses = (
+            Path(f"/proc/{process.pid}/status").read_text()
+            for process in list_live_processes(cluster.state.list_processes(role))
+        )
+        peak_kibibytes = max(int(status.split("VmHWM:")[1].split()[0]) for status in statuses)
+        print(f"Largest {role} process, MiB | {peak_kibibytes // 1024}", flush=True)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scenarios", nargs="*", default=list(SCENARIOS), metavar="SCENARIO")
-    parser.add_argument("--repeats", type=int, default=3, help="at most 6, by the task quota")
+    parser.add_argument("--repeats", type=int, default=3)
     arguments = parser.parse_args()
     options = ClusterOptions(node_count=1, worker_count=2)
     for name in arguments.scenarios:
         with tempfile.TemporaryDirectory() as directory:
             market_directory = Path(directory, "market")
             write_market(market_directory, SCENARIOS[name])
-            with LocalCluster(market_directory, Path(directory, "state"), options) as cluster:
-                print(f"{name} | SDK / HTTP / CLI")
-                time_features(cluster, arguments.repeats)
+            write_csv_files(MarketDirectory(market_directory))
+            start_time = time.monotonic()
+            with (
+                LocalCluster(market_directory, Path(directory, "state"), options) as cluster,
+                launch_browser() as browser,
+            ):
+                print(f"\n{name}: schema and enrollment in {time.monotonic() - start_time:.0f} s")
+                page = open_console(browser, cluster, cluster.state.buyer_api_keys[BUYER_ID])
+                time_features(cluster, page, arguments.repeats)
+                print_peak_memory(cluster)
 
 
 if __name__ == "__main__":

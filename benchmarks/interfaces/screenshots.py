@@ -4,13 +4,13 @@ python -m benchmarks.interfaces.screenshots OUTPUT_DIRECTORY
 """
 
 import argparse
-import shutil
 import tempfile
 from pathlib import Path
 
 import numpy as np
-from playwright.sync_api import Browser, sync_playwright
+from playwright.sync_api import Browser
 
+from benchmarks.interfaces.browser import launch_browser, open_console
 from lattice_exchange import ModelSpec
 from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
 from lattice_exchange.simulation.dishonest_seller import build_command
@@ -43,16 +43,8 @@ def write_market(directory: Path) -> None:
 def save_pages(
     browser: Browser, cluster: LocalCluster, api_key: str, paths: dict[str, str], directory: Path
 ) -> None:
-    page = browser.new_page(
-        base_url=cluster.state.api_urls[0],
-        ignore_https_errors=True,
-        viewport={"width": 1200, "height": 700},
-        device_scale_factor=1.5,
-    )
-    page.goto("/console")
-    page.screenshot(path=directory / "sign-in.png")
-    page.get_by_label("API key").fill(api_key)
-    page.get_by_role("button", name="Sign in").click()
+    viewport = {"width": 1200, "height": 700}
+    page = open_console(browser, cluster, api_key, viewport=viewport, device_scale_factor=1.5)
     for name, path in paths.items():
         page.goto(f"/console{path}")
         page.screenshot(path=directory / f"{name}.png", full_page=True)
@@ -98,9 +90,8 @@ def main() -> None:
         write_market(Path(directory, "market"))
         with (
             LocalCluster(Path(directory, "market"), Path(directory, "state"), options) as cluster,
-            sync_playwright() as playwright,
+            launch_browser() as browser,
         ):
-            browser = playwright.chromium.launch(executable_path=shutil.which("chromium"))
             save_screenshots(cluster, browser, output_directory)
 
 
