@@ -27,9 +27,22 @@ quote. Tried:
    takes the probe interval plus the probe timeout, and a slow request stays on its node.
 
 A probe before each request was rejected: it misses a node that pauses during the request. Uploads
-and the operator's changes get only such a probe. A large upload can delay its own probes, and a
-paused node still executes an abandoned request when it resumes, which could undo a later
-suspension.
+get only such a probe, because a large one can delay its own probes.
+
+## Changes that apply late
+
+Problem: a paused node still executes an abandoned request when it resumes. The SDK's changes to
+parties and settings carried a precondition, but the console's forms and audit reviews did not.
+
+| Option | Outcome |
+| --- | --- |
+| Never abandon such a request early | The first version. It only moved the problem to the full timeout |
+| Send reviews through the directory's log | Rejected: the report is another document, so a node could pause between the two writes |
+| The first review wins | Rejected: an operator must be able to reinstate after upholding |
+| A form carries the version that its page showed, and a review the report's `review_count` | Kept. The review is one conditional write |
+
+A late reinstatement could also have cleared a failure that came after the decision. It now clears
+only the reviewed failure and earlier ones.
 
 ## Knowing which processes belong to a cluster
 
@@ -64,9 +77,47 @@ About 100 forms of input and arguments went through the SDK, and 118 variants of
 the reader. Four were misread without a message: the same named columns in another order, a data
 frame of features with its numbered columns sorted as text, points as thousands separators between
 semicolons, and a NaN budget, which JSON encodes as null and so as no budget. `numpy.savetxt` labels,
-gzip and vectors in one cell were refused. Numbered columns are now sorted everywhere; other
-differing orders are refused, because nothing says which order is the encoder's. A schema has no
-column names, so two tables that share a wrong order still pass.
+gzip and vectors in one cell were refused.
+
+The first fix compared only a task's two tables, so two tables that shared a wrong order, and every
+clinic's file, were still read by position. Options:
+
+| Option | Outcome |
+| --- | --- |
+| Compare column means with the reference set's | Not built: a shifted site would look permuted |
+| Send the names with each upload | Not built: one table in two orders would be two tasks |
+| The schema keeps the reference set's names, and the reader aligns to them | Kept |
+
+If the schema has no names, named columns are refused: any order would be a guess. Columns that differ
+in one number need no names. The earlier pattern missed a digit in the prefix, so `resnet50_10` sorted
+before `resnet50_2`.
+
+A second pass of 253 variants, over CSV, TOML and a saved quote, found that the encoding detector
+ranked Windows-1252 above valid UTF-8 on a short file. Encodings are now tried in a fixed order.
+Skipping a spreadsheet's row that starts with `Total` was a mistake, reverted within the hour: it also
+dropped every row of a class of that name. Such a row is refused through its label.
+
+## Wide inputs
+
+The interface benchmark had timed only MLP tasks. A logistic task of 6,144 features exceeded the 120 s
+request timeout, because the solver's preconditioner decomposed the whole curvature matrix.
+
+| Change, by itself | Before | After |
+| --- | --- | --- |
+| Above 1,024 features, whiten only 256 leading directions. One fit of 500 and of 2,500 rows | 67 and 61 CPU-s | 1.9 and 2.4, with an objective below scikit-learn's |
+| Classify a CSV column by its first value. 23 MB, three alternating runs | 2.5, 2.2, 2.2 CPU-s | 1.5, 2.1, 1.7 |
+| CSV blocks of 16 MiB instead of 4. 138 MB, two runs | 4.6, 5.7 CPU-s | 3.8, 3.8, for 110 MiB more. Not kept |
+
+The SDK polled a delivery with exponential backoff, and so noticed it up to 2 s late. It now waits a
+tenth of the time that has passed.
+
+## Hung tests
+
+A test of the exchange's market services hung twice and left no name. It did not hang again in 12
+runs of those 111 tests. One possible cause is closed: an exception in a `finally` block replaced a
+cancellation, and a periodic loop then ran for ever. That path was instrumented and never ran, so the
+cause remains unknown. pytest's own timer now reports a hang. It needed two additions: pytest cancels
+it after a failure, and pytest-xdist gave the hung test to each replacement worker.
 
 ## The test suite on two cores
 
@@ -76,6 +127,11 @@ replicas uses 63% of a core, so overlapping fault tests lengthen each other and 
 With Linux autogrouping, each cluster process also gets as large a share as all of pytest. Kept: two
 workers, one of which runs every test that starts MongoDB: 25 minutes, for a suite that had grown from
 1,113 to 1,476 tests and from 29 to 36 CPU-minutes. The fault runs take 14 of them on that worker.
+
+A later profile of 1,540 tests found 33 CPU-minutes: 31% in fault runs, whose workload must stay, and
+about 10% in scikit-learn's ground truth. Flushing subnormal numbers saved only 11% of one such MLP fit,
+and was not kept. Small savings were kept: compiling the sources at set-up (2.3 to 1.8 CPU-s to import
+a node, where bytecode is not cached), and running configuration commands in the test's process.
 
 ## The demo's ground truth
 
