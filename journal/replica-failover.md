@@ -76,7 +76,7 @@ Two more changes were independent of these:
 
 - A *killed* primary needs no timeout, because its machine refuses connections. The survivor with the
   best log now calls `replSetStepUp` when it sees that. It is an ordinary election, so it adds no safety
-  argument. Alone, it took the first write from about 2.2 s to 0.25 to 0.35 s in four faults. The quotes
+  argument. It took the first write from about 2.2 s to 0.25 to 0.35 s in four faults. The quotes
   that queued during those 2 s were the likely cause of the refusals at peak load.
 - Waiters for the ledger's lock were served in random order. See [ledger-commit.md](ledger-commit.md).
 
@@ -100,3 +100,7 @@ the erased disks. In 110 repeats at 20 payments a second, the pause was 2.1 to 3
 4.7 s in three. Two of those came while the whole machine was stalling. In the third, the servers
 committed again after 2.0 s, so the rest was on the client's side. The last 66 repeats traced the
 client and did not reproduce it.
+
+Since the third round, the slowest payment across a killed primary has usually taken under 1.5 s, but 2.0
+to 3.1 s in 6 of 16 faults, although other payments had resumed after 0.6 s at most. In 22 more faults
+with the client's transactions traced, it did not recur.
