@@ -5,7 +5,11 @@ import pytest
 
 from lattice_exchange.models.metrics import Scorer
 from lattice_exchange.models.network import Architecture
-from lattice_exchange.valuation.pilot_planning import PilotCandidate, plan_outcome_pilot
+from lattice_exchange.valuation.pilot_planning import (
+    PilotCandidate,
+    plan_outcome_pilot,
+    plan_solo_pilots,
+)
 from lattice_exchange.valuation.pilots import Checkpoint, PilotResult, encode_parameters
 from lattice_exchange.valuation.shortfall import has_shortfall, is_informative
 
@@ -23,6 +27,7 @@ def build_threshold_pilot(threshold, effective_size):
         (5, 8, 4000, False),
         (8, 8, 4000, True),
         (8, 8, 200, False),
+        (6, 8, 100_000, False),
         (20, 32, 4000, False),
     ],
 )
@@ -49,3 +54,13 @@ def test_a_pilot_that_is_mostly_privacy_noise_is_not_informative(row_count, hidd
     plan = plan_outcome_pilot([candidate], dimension=64, class_count=8, hidden_units=hidden_units)
 
     assert is_informative(plan) == expected
+
+
+def test_outcome_pilot_of_a_large_seller_has_under_half_the_steps_of_its_solo_pilot():
+    candidate = PilotCandidate("s", "c", 2_000_000, remaining_rho=0.15)
+
+    _, solo = plan_solo_pilots(candidate, dimension=64, class_count=8)
+    audit = plan_outcome_pilot([candidate], dimension=64, class_count=8, hidden_units=128)
+
+    assert audit.round_count * audit.steps_per_round < solo.round_count * solo.steps_per_round / 2
+    assert is_informative(audit)

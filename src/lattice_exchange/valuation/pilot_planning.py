@@ -33,7 +33,9 @@ MIN_JOINT_ROW_COUNT = 50_000
 MIN_RHO = 1e-3
 
 _ROUND_COUNT = 16
-_STEPS_PER_ROUND_RANGE = (16, 64)
+_MIN_STEPS_PER_ROUND, _MAX_STEPS_PER_ROUND = 16, 64
+# A payment waits for an outcome pilot, whose test allows for its smaller effective size.
+_MAX_OUTCOME_STEPS_PER_ROUND = 24
 # Subsampling amplifies privacy fully only at noise multipliers above about 1.5, which takes large
 # batches. At 12 epochs of 1,024 steps, the same rho needs twice the noise.
 _EPOCH_COUNT = 30
@@ -111,7 +113,8 @@ def plan_outcome_pilot(
 ) -> PilotPlan | None:
     """Plan a fresh pilot on purchased commitments; None if it is not affordable."""
     architecture = Architecture(dimension, hidden_units, class_count)
-    return _plan_training(_name_mix("outcome", candidates), "pilot", architecture, candidates, 0.25)
+    name, max_steps = _name_mix("outcome", candidates), _MAX_OUTCOME_STEPS_PER_ROUND
+    return _plan_training(name, "pilot", architecture, candidates, 0.25, max_steps=max_steps)
 
 
 def plan_training_job(
@@ -144,6 +147,7 @@ def _plan_training(
     candidates: Sequence[PilotCandidate],
     budget_share: float,
     weights: Sequence[float] | None = None,
+    max_steps: int = _MAX_STEPS_PER_ROUND,
 ) -> PilotPlan | None:
     """Plan training that costs each candidate at most `budget_share` of its remaining budget."""
     if not candidates or any(c.remaining_rho * budget_share < MIN_RHO for c in candidates):
@@ -153,10 +157,9 @@ def _plan_training(
         *(c.row_count * math.sqrt(budget_share * c.remaining_rho) for c in candidates)
     )
     signal /= math.sqrt(architecture.parameter_count)
-    min_steps, max_steps = _STEPS_PER_ROUND_RANGE
     row_count = max(c.row_count for c in candidates) if architecture.hidden_units else 0
     steps_per_round = round(_EPOCH_COUNT * row_count / (_MAX_BATCH_SIZE * _ROUND_COUNT))
-    steps_per_round = min(max(steps_per_round, min_steps), max_steps)
+    steps_per_round = min(max(steps_per_round, _MIN_STEPS_PER_ROUND), max_steps)
     step_count = _ROUND_COUNT * steps_per_round
     participants = tuple(
         _plan_participant(candidate, weight, architecture, step_count, budget_share)
@@ -166,7 +169,7 @@ def _plan_training(
     )
     # With less noise, longer steps converge further and looser clipping leaves less bias.
     step_length = min(max(1.9 * (signal / 450) ** 0.7, 0.5), 7)
-    step_length *= (min_steps / steps_per_round) ** 0.22
+    step_length *= (_MIN_STEPS_PER_ROUND / steps_per_round) ** 0.22
     clip_factor = min(max(math.sqrt(signal / 1400), 0.5), 2.0)
     total_decay = 0.4
     if not architecture.hidden_units:

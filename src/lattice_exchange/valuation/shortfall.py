@@ -19,6 +19,8 @@ from lattice_exchange.valuation.pilots import (
 # covers only the rows, not the pilots' own noise, which is why so many are allowed.
 _MAX_POINTS_PER_HALVING = 1.5
 _STANDARD_ERROR_COUNT = 5.0
+# That noise does not shrink with more rows, so neither does the standard error beyond this count.
+_MAX_ROW_COUNT = 3_000
 # With fewer effective rows than this, or than parameters, privacy noise alone fails honest pilots.
 _MIN_EFFECTIVE_SIZE = 16_000
 
@@ -43,6 +45,7 @@ def has_shortfall(
     losses = compute_row_losses(scorer, inputs, audit, solo)
     shortfall = float(losses @ scorer.row_weights)
     standard_error = float(np.linalg.norm((losses - shortfall) * scorer.row_weights))
+    standard_error *= math.sqrt(max(len(losses) / _MAX_ROW_COUNT, 1.0))
     size_ratio = solo.checkpoints[-1].effective_size / audit_size
     allowance = _MAX_POINTS_PER_HALVING * max(math.log2(size_ratio), 1.0)
     return shortfall > allowance + _STANDARD_ERROR_COUNT * standard_error
