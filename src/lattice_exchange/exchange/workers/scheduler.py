@@ -17,7 +17,8 @@ from typing import Generic, Literal, TypeVar
 PayloadT = TypeVar("PayloadT")
 JobKind = Literal["urgent", "valuation", "upload", "background"]
 
-AFFINITY_CACHE_SIZE = 24
+# Valuators that a worker keeps. Each holds a few MB, and takes about 1 ms to build.
+AFFINITY_CACHE_SIZE = 8
 # For this long after a valuation, long jobs are limited to half of the workers.
 RESERVATION_SECONDS = 5.0
 # The time constant of a buyer's demand: the mean number of workers that its requests would occupy.
