@@ -61,6 +61,19 @@ def test_wide_logistic_fit_decomposes_no_matrix_of_its_width(row_count, monkeypa
     np.testing.assert_allclose(probabilities.T, expected.predict_proba(features), atol=1e-2)
 
 
+def test_wide_logistic_fit_converges_on_correlated_features():
+    rng, width = np.random.default_rng(1), 1_100
+    labels = rng.integers(4, size=1_500)
+    factors = rng.normal(size=(1_500, width)) + 0.5 * np.eye(width)[labels]
+    features = (factors / np.sqrt(np.arange(1, width + 1))) @ rng.normal(size=(width, width))
+    features /= features.std(axis=0)
+
+    weights = train_logistic(features, labels, 4, l2_penalty=0.1)
+
+    expected = LogisticRegression(C=10, tol=1e-8, max_iter=2000).fit(features, labels)
+    np.testing.assert_allclose(weights[:, :-1], expected.coef_, atol=0.05)
+
+
 @pytest.mark.parametrize("l2_penalty", [1.0, 30.0])
 def test_mlp_differs_from_scikit_learn_about_as_much_as_another_seed(l2_penalty):
     (features, labels), (test_features, _) = draw_rows(1500, 4, 1), draw_rows(2000, 4, 2)

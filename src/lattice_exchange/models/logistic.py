@@ -73,7 +73,8 @@ def train_logistic(
         np.zeros(class_count * inputs.shape[1]),
         jac=True,
         method="L-BFGS-B",
-        options={"maxiter": 500, "gtol": 1e-4, "ftol": 1e-7},
+        # Where a direction is not whitened, a small gradient can still be far from the optimum.
+        options={"maxiter": 500, "gtol": 1e-5 if is_wide else 1e-4, "ftol": 1e-7},
     )
     return get_weights(result.x)
 
