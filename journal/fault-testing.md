@@ -160,7 +160,7 @@ against the tests that `docs/guarantees.md` named for it, or would name.
 | --- | --- | --- |
 | Detected | 59 | |
 | Detected only by a test that the page did not name | 12 | The page names that test. Only the history checker detects unrounded gains and a receipt for the wrong entry |
-| Not detected | 1 | The store's test of serial transactions passed without the lock, because it wrote one key |
+| Not detected | 1 | The store's test of serial transactions passed without the lock, because it wrote one key. A test of write skew was added |
 
 The system test of a commitment that is replaced after the hold passes without the ledger's check,
 probably because the possession audit sees the replacement first. The mutants were a one-time check and are
