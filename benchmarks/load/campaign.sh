@@ -35,7 +35,7 @@ echo "{\"restart_seconds\": $SECONDS}"
 warm_up_rate=300000
 case $step in
     steady) run_load --rate $warm_up_rate "$1" --seconds 20 "$2" --truth-samples 32 ;;
-    sweep) run_load --rate $warm_up_rate "$@" --seconds 20 30 --processes 5 ;;
+    sweep) run_load --rate $warm_up_rate "$@" --seconds 20 30 --processes 9 ;;
     faults)
         run_load --rate $warm_up_rate "$1" "$1" "$1" "$1" --seconds 20 60 \
             --events none none flood exchange leader --processes 2

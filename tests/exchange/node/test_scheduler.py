@@ -158,8 +158,10 @@ def record_demand(scheduler, flow_id, worker_count):
         scheduler.remove_job(job)
 
 
-@pytest.mark.parametrize(("regular_demand", "expected_count"), [(0, 12), (1, 10), (4, 4), (5.9, 1)])
-def test_flood_leaves_twice_the_other_buyers_demand_idle(regular_demand, expected_count):
+@pytest.mark.parametrize(("regular_demand", "expected_count"), [(0, 12), (1, 10), (4, 4), (5.9, 3)])
+def test_flood_leaves_twice_the_others_demand_idle_but_keeps_a_quarter(
+    regular_demand, expected_count
+):
     scheduler = Scheduler(worker_count=12)
     record_demand(scheduler, "regular", regular_demand)
     record_demand(scheduler, "flood", 12)
@@ -185,8 +187,8 @@ def test_throttle_ends_with_the_demand_although_a_backlog_remains():
     record_demand(scheduler, "recovering", 8)
     enqueue_jobs(scheduler, "recovering", 12)
 
-    assert len(start_jobs(scheduler, now=0.0)) == 1
-    assert len(start_jobs(scheduler, now=DEMAND_WINDOW_SECONDS / 2)) == 11
+    assert len(start_jobs(scheduler, now=0.0)) == 3
+    assert len(start_jobs(scheduler, now=DEMAND_WINDOW_SECONDS / 2)) == 9
 
 
 def test_slow_jobs_count_for_more_demand():

@@ -128,8 +128,12 @@ class Scheduler(Generic[PayloadT]):
     ) -> tuple[Job[PayloadT], int] | None:
         """Dequeue the next job and choose its worker, or return None if no job may start."""
         flows = [flow for flow in self._backlogged_flows.values() if self._can_start(flow, now)]
-        # A throttled buyer keeps one worker, so that it is served at any load.
-        limited_flows = [x for x in flows if x.running_count and self._is_throttled(x, now)]
+        # A throttled buyer keeps a quarter of the workers. With less than its real load, the
+        # retries of its refused requests would keep it throttled.
+        min_count = max(1, self._worker_count // 4)
+        limited_flows = [
+            x for x in flows if x.running_count >= min_count and self._is_throttled(x, now)
+        ]
         if limited_flows and self._count_spare_workers(now) <= 0:
             flows = [flow for flow in flows if flow not in limited_flows]
         if not flows:
