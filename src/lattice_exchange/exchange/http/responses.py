@@ -8,10 +8,29 @@ import structlog
 from litestar import Request, Response
 from litestar.exceptions import HTTPException
 
-from lattice_exchange.exchange.errors import RateLimitError, get_http_status
+from lattice_exchange.exchange.errors import RateLimitError
 from lattice_exchange.protocol.api import ErrorResponse
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
+_STATUS_BY_CODE = {
+    ErrorCode.UNAUTHENTICATED: HTTPStatus.UNAUTHORIZED,
+    ErrorCode.INSUFFICIENT_FUNDS: HTTPStatus.PAYMENT_REQUIRED,
+    ErrorCode.FORBIDDEN: HTTPStatus.FORBIDDEN,
+    ErrorCode.ACCOUNT_SUSPENDED: HTTPStatus.FORBIDDEN,
+    ErrorCode.NOT_FOUND: HTTPStatus.NOT_FOUND,
+    ErrorCode.SELLER_UNAVAILABLE: HTTPStatus.CONFLICT,
+    ErrorCode.QUOTE_EXPIRED: HTTPStatus.CONFLICT,
+    ErrorCode.COMMITMENT_REPLACED: HTTPStatus.CONFLICT,
+    ErrorCode.IDEMPOTENCY_CONFLICT: HTTPStatus.CONFLICT,
+    ErrorCode.VERSION_CONFLICT: HTTPStatus.CONFLICT,
+    ErrorCode.SETTLEMENT_PAUSED: HTTPStatus.CONFLICT,
+    ErrorCode.BODY_TOO_LARGE: HTTPStatus.REQUEST_ENTITY_TOO_LARGE,
+    ErrorCode.NUMERICAL_FAILURE: HTTPStatus.UNPROCESSABLE_ENTITY,
+    ErrorCode.RATE_LIMITED: HTTPStatus.TOO_MANY_REQUESTS,
+    ErrorCode.INTERNAL_ERROR: HTTPStatus.INTERNAL_SERVER_ERROR,
+    ErrorCode.UNAVAILABLE: HTTPStatus.SERVICE_UNAVAILABLE,
+    ErrorCode.OUTCOME_UNKNOWN: HTTPStatus.SERVICE_UNAVAILABLE,
+}
 # Litestar reports a client that hangs up during its request as a server error, with this text.
 _DISCONNECTED_DETAIL = "client disconnected prematurely"
 
@@ -27,7 +46,7 @@ def build_error_response(
         error = LatticeError(ErrorCode.OUTCOME_UNKNOWN, error.message)
     return Response(
         ErrorResponse(error.code, error.message),
-        status_code=get_http_status(error.code),
+        status_code=_STATUS_BY_CODE.get(error.code, HTTPStatus.BAD_REQUEST),
         headers=build_error_headers(error),
     )
 
