@@ -108,13 +108,16 @@ request timeout, because the solver's preconditioner decomposed the whole curvat
 | Classify a CSV column by its first value. 23 MB, three alternating runs | 2.5, 2.2, 2.2 CPU-s | 1.5, 2.1, 1.7 |
 | CSV blocks of 16 MiB instead of 4. 138 MB, two runs | 4.6, 5.7 CPU-s | 3.8, 3.8, for 110 MiB more. Not kept |
 
+Those fits stopped early on other data, so the gradient tolerance of a wide fit is now ten times
+smaller, which doubles its time.
+
 The SDK polled a delivery with exponential backoff, and so noticed it up to 2 s late. It now waits a
 tenth of the time that has passed.
 
 ## Hung tests
 
-A test of the exchange's market services hung twice and left no name. It did not hang again in 12
-runs of those 111 tests. One possible cause is closed: an exception in a `finally` block replaced a
+A test of the exchange's market services hung twice and left no name. It did not hang again in 14
+runs of those tests, two of them with 8 workers on 2 cores. One possible cause is closed: an exception in a `finally` block replaced a
 cancellation, and a periodic loop then ran for ever. That path was instrumented and never ran, so the
 cause remains unknown. pytest's own timer now reports a hang. It needed two additions: pytest cancels
 it after a failure, and pytest-xdist gave the hung test to each replacement worker.
