@@ -46,9 +46,14 @@ def build_error_response(
         error = LatticeError(ErrorCode.OUTCOME_UNKNOWN, error.message)
     return Response(
         ErrorResponse(error.code, error.message),
-        status_code=_STATUS_BY_CODE.get(error.code, HTTPStatus.BAD_REQUEST),
+        status_code=get_http_status(error.code),
         headers=build_error_headers(error),
     )
+
+
+def get_http_status(code: ErrorCode) -> HTTPStatus:
+    """Return the status for `code`. Refusals of the input are 400."""
+    return _STATUS_BY_CODE.get(code, HTTPStatus.BAD_REQUEST)
 
 
 def build_error_headers(error: LatticeError) -> dict[str, str]:
