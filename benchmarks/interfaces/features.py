@@ -252,8 +252,8 @@ def time_features(cluster: LocalCluster, page: Page, repeat_count: int) -> None:
 
 
 def print_peak_memory(cluster: LocalCluster) -> None:
-    """Print the highest resident set that any process of each role has had."""
-    for role in ("exchange", "replica"):
+    """Print the highest resident set that any process of each server role has had."""
+    for role in sorted({record.role for record in cluster.state.processes} - {"seller"}):
         statuses = (
             Path(f"/proc/{process.pid}/status").read_text()
             for process in list_live_processes(cluster.state.list_processes(role))
@@ -266,8 +266,11 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scenarios", nargs="*", default=list(SCENARIOS), metavar="SCENARIO")
     parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument(
+        "--replicas", type=int, default=3, help="6144-wide stores 9 GB a repeat on 3"
+    )
     arguments = parser.parse_args()
-    options = ClusterOptions(node_count=1, worker_count=2)
+    options = ClusterOptions(replica_count=arguments.replicas, node_count=1, worker_count=2)
     for name in arguments.scenarios:
         with tempfile.TemporaryDirectory() as directory:
             market_directory = Path(directory, "market")
