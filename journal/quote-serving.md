@@ -13,7 +13,7 @@ each seller and 1.5 MB for each task, and must not fetch them for each request.
 | Is this key or commitment current? | Each node replays numbered logs. One empty linearizable scan proves that its copy is current, and concurrent requests share a scan that starts after they arrive | A cache with a lifetime answers wrongly for that long, and keeps answering on a minority side |
 | Where do profiles live? | One file each, pickle protocol 5 with out-of-band buffers, mapped by all workers and deleted with the node's last reference | One file for the market rewrites every profile after each change. joblib maps each array separately, and Python 3.11 holds a descriptor for each mapping |
 | Do nodes agree? | The list of commitments behind the prior is in the store | A prior fitted on whatever a node has seen gives a different price on each node |
-| Who runs next? | A payment's proof check, and then the buyer with the least worker time. A job prefers an idle worker that has its task, and never waits for one | First come, first served lets one flood delay everyone. Strict affinity caps a hot task at one core. Waiting 0.1 s for affinity was used until workers shared their results |
+| Who runs next? | A payment's proof check, then bursts in order of arrival, then the buyer with the least worker time: see `overload.md`. A job prefers an idle worker that has its task, and never waits for one | First come, first served lets one flood delay everyone. Strict affinity caps a hot task at one core. Waiting 0.1 s for affinity was used until workers shared their results |
 | How many long jobs? | Task preparation and background work take half of the workers while quotes arrive, and otherwise all but one. One of each kind may always run | Without a limit on uploads, one buyer's wide tasks can hold every worker for a minute. A second pool costs 120 MB a process |
 | Where do intermediate results live? | Two ring buffers in memory that a node's workers share, with a CRC on each entry and no lock | A cache in each worker: see `throughput.md`. Files would put over 100 MB/s of write-back beside the store's journal. A lock blocks every worker while its holder is descheduled. In one ring, 100 to 300 KB arrays worth 2 to 5 ms would evict 13 KB estimates worth 10 to 260 ms |
 | Which node? | The client uses rendezvous hashing, and moves to the next node with six requests outstanding | Plain hashing: among 600 Zipf buyers the busiest sends 14% of the load, and one of 37 nodes can serve 2.7% |

@@ -57,13 +57,46 @@ parentheses the sellers' training and audit milliseconds a quote.
 
 The experiment was meant to choose a topology, and the sellers decided it instead. One outcome audit
 starts a training process at every seller of the mix. These run at nice 10, but Linux autogrouping gives
-each session an equal share, and a node with all its workers is one session. The local cluster now lowers
-the priority of the sellers' sessions. Fewer, larger nodes and the workers' nice value were adopted on
+each session an equal share, and a node with all its workers is one session. The local cluster then lowered
+the priority of the sellers' sessions; now only the benchmark does (see below). Fewer, larger nodes and the workers' nice value were adopted on
 this weak evidence and on queueing theory; their own gains are not established.
 
 With all of this and the third estimator, ten minutes on the full market served 519,000 an hour with a p99
 of 0.96 s and 92 worker milliseconds a quote. The payment p99 fell from 50 to 21 s. The slow payments
 appear together with the sellers' training time, so they are probably those with an outcome audit.
+
+## The sellers' priority
+
+Lowering it by default was unsafe: on a busy machine a seller got a 28th of a normal share, missed
+audits, and its payments were voided. Any nice value low enough to protect quotes has that fault, and
+an unprivileged process cannot raise the exchange instead. Clusters now leave it alone, and the
+benchmark has `--seller-nice`, because real sellers train on their own machines.
+
+At half scale (see `overload.md`), with four times the purchases, in alternating periods of 20 s. Each
+cell gives the p99, and the sellers' training milliseconds a quote.
+
+| Sellers' nice value | | | |
+| --- | ---: | ---: | ---: |
+| 0 | 0.91 s (29) | 0.46 s (6) | 1.52 s (85) |
+| 15 | 0.77 s (75) | 0.83 s (14) | 0.89 s (13) |
+
+The medians are close. Only the two periods with heavy training suggest a gain, of a factor of two.
+
+## Flat memory
+
+The first soak rose by 1.9 GiB in 30 minutes. It had no leak, but two bounded caches that filled slowly.
+
+- **The result cache** (4,032 MiB) was allocated page by page. Each worker now maps it with
+  `MAP_POPULATE`, so it is complete at start-up. A small local market gets a smaller one.
+- **24 valuators in each worker**, each with up to 48 estimates and a mapped task. A job prefers a worker
+  that has its task, so these lists grew slowly. Rebuilding a valuator takes 1.3 ms, and a worker now keeps 8.
+
+Accelerated soaks, one run each: 400 small sellers, 42 workers, 150,000 quotes an hour, five times the churn.
+
+| Workers' private MiB at minute | 1.5 | 2.3 | 3 | 3.8 | 4.7 | Worker ms a quote |
+| --- | ---: | ---: | ---: | ---: | ---: | --- |
+| 24 valuators | 4,324 | 4,563 | 4,753 | 4,902 | 5,103 | 147 to 162 |
+| 8 valuators | 4,192 | 4,356 | 4,426 | 4,447 | | 130 to 151 |
 
 ## Wrong guesses
 
@@ -78,8 +111,8 @@ appear together with the sellers' training time, so they are probably those with
 
 ## Next, by expected gain
 
-1. Keep a flood from taking the capacity that other buyers' bursts need: weigh a buyer's use over
-   seconds, not only while it has a queue, and refuse before authentication reads the store.
-2. Train an MLP baseline's seeds in parallel, and a wide one in the span of its rows.
-3. Let a node forward to an idle peer instead of refusing, since clients see only their own load.
-4. Share one result cache among the nodes of a machine.
+1. Share one result cache among the nodes of a machine. Recomputing evicted or foreign sellers'
+   predictions is about a sixth of a worker's time, and it is what made routing by load lose.
+2. Train the MLP surrogate in fewer steps. It is a third of a worker's time.
+3. Size the reserve against long jobs by the buyers' demand, as the throttle does. A lightly quoted node
+   now leaves half of its workers idle while deliveries wait.
