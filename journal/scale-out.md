@@ -55,7 +55,44 @@ errors below 1 is negative, so a jittered copy (0.11) could never be significant
 
 ## The cluster runs
 
-Commit `197a290`, on the machines of `docs/scaling.md`.
+### At `9261bbc`
+
+Every run, in order. Quotes an hour for each core of the nodes' machines, in the saturated period:
+
+| Market | Offered | Served | Note |
+| --- | ---: | ---: | --- |
+| 400 sellers, 32 cores | 38,000 | 21,500 | At `6dbbcf5`, whose client moved a task away from a loaded node |
+| The same | 30,000 | 21,800 | At `6dbbcf5`; 120 worker ms a quote |
+| The same | 32,000 | 26,600 | That routing removed; 95 ms. The documented reference |
+| The same | 36,000 | 27,600 | Invalid: one driver began 10 s late, and the script stopped three nodes under it |
+| 400 sellers, 8 cores | 32,000 | 21,500; 21,700 | |
+| 4,000 sellers, 16 nodes | 30,000 | 18,100 | |
+| The same | 22,500 | 19,000 | Documented |
+| 8 nodes | 24,000 | 18,600 | |
+| 4 nodes | 23,000 | 16,900 | The drivers began up to 3 s apart, which flatters it by up to 5% |
+
+The invalid run suggests that a warmer reference is a few percent higher, and the ratios that much lower.
+The cluster's time ran out before the runs with two nodes and one. Two nodes had taken 1,962 and 2,038
+sellers, and had served the first search of all 1,200 tasks with no failed check.
+
+**Wrong guess: a quote's cost grows with the market.** One process replayed the load's requests for six
+tasks, on a busy machine, one run each. CPU milliseconds a quote:
+
+| A task's requests | 400 sellers | Of which for single sellers | 4,000 sellers | Of which for single sellers |
+| --- | ---: | ---: | ---: | ---: |
+| Its first search | 385 | 270 | 508 | 311 |
+| 1 to 10 | 118 | 59 | 116 | 53 |
+| 31 to 60 | 85 | 25 | 83 | 38 |
+
+"For single sellers" is their votes, experts and screening estimates, which are cached for each task. The
+distances to all 4,000 sellers took 18 ms in the first search and 0.2 ms a quote afterwards. The cost
+follows how often a pair of task and seller repeats, so there was no scan left to remove. Not tried: a
+cheaper test of one seller than a whole screening estimate, which would change what is sold; and a larger
+result cache than the default 96 MiB a worker.
+
+### At `197a290`
+
+On 40 machines of 8 cores: 3 replicas, and 37 with a node, 108 sellers and a driver each.
 
 **Routing.** A client moves to a task's next node when it has a number of requests outstanding at one.
 One run each, in this order, each with new tasks:
@@ -100,5 +137,5 @@ run each; the figure is the number connected after 90 s.
 | That, and at most 32 greetings at a time (kept) | 1,207, still rising |
 | Both, and up to 20 s of backoff after a timeout (not kept) | 275, at the highest load average |
 
-Three quarters of the node's time went to TLS handshakes. So one node with 4,000 sellers is not solved.
-It probably needs the gateway in its own processes, or a limit on concurrent handshakes.
+Three quarters of the node's time went to TLS handshakes. [seller-gateway.md](seller-gateway.md#mass-reconnection)
+has the cause and the fix.
