@@ -22,14 +22,14 @@ from lattice_exchange.protocol.tls import TlsFiles
 from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
 from lattice_exchange.simulation.generation import MarketSpec, generate_market
 
-CLIENT_PROCESS_COUNT = 2
-TIMEOUT_SECONDS = 120.0
+CLIENT_PROCESS_COUNT = 3
+TIMEOUT_SECONDS = 150.0
 
 
 def admit_sellers(cluster: LocalCluster, seller_count: int) -> list[TlsFiles]:
     """Admit sellers that have no table, and return their keys."""
     authority = MarketKeys.load_or_create(cluster.state_directory / "keys").authority
-    with cluster.create_operator_client() as operator, ThreadPoolExecutor(64) as pool:
+    with cluster.create_operator_client() as operator, ThreadPoolExecutor(16) as pool:
 
         def admit_seller(index: int) -> TlsFiles:
             seller_id = f"idle-{index}"
