@@ -35,7 +35,7 @@ RETRY_DELAY_SECONDS = 0.25
 RATE_LIMIT_DELAY_SECONDS = 1.0
 STATEMENT_PAGE_SIZE = 5
 REISSUE_TIMEOUT_SECONDS = 30
-UNKNOWN_CODES = ("no_response", "outcome_unknown", "internal_error")
+UNKNOWN_CODES = ("no_response", "outcome_unknown", "internal_error", "malformed_response")
 RETRYABLE_CODES = (*UNKNOWN_CODES, NOT_SENT, "unavailable", "rate_limited", "version_conflict")
 TRANSFER_ROUTES = {"deposit": api_routes.RECORD_DEPOSIT, "withdrawal": api_routes.RECORD_WITHDRAWAL}
 
@@ -270,9 +270,7 @@ class Recorder:
         except (aiohttp.ClientError, TimeoutError):
             pass
         else:
-            is_success = response.status == 200
-            error = None if is_success else msgspec.json.decode(received, type=ErrorResponse)
-            call.code = error and error.code.value
+            call.code = None if response.status == 200 else _decode_error_code(received)
         finally:
             call.end = read_clock()
         if call.code is not None:
@@ -290,6 +288,13 @@ async def retry_call(make_call: Callable[..., Awaitable[Call]], *arguments) -> C
         is_limited = call.code == "rate_limited"
         await asyncio.sleep(RATE_LIMIT_DELAY_SECONDS if is_limited else RETRY_DELAY_SECONDS)
     return call
+
+
+def _decode_error_code(body: bytes) -> str:
+    try:
+        return msgspec.json.decode(body, type=ErrorResponse).code.value
+    except msgspec.DecodeError:
+        return "malformed_response"
 
 
 @functools.cache
