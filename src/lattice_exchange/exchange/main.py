@@ -4,7 +4,6 @@ import gc
 import logging
 import resource
 import signal
-import sys
 from pathlib import Path
 
 import structlog
@@ -68,6 +67,10 @@ async def _serve_node(config: ExchangeConfig) -> None:
 
 def _configure_logging(node_id: str) -> None:
     """Log JSON lines to stderr. Tracebacks omit local variables, which hold buyers' data."""
+    # Unlike structlog's own writers, the standard library's handler does not raise on a full disk.
+    logging.basicConfig(format="%(message)s")
+    logger = logging.getLogger("lattice_exchange")
+    logger.setLevel(logging.INFO)
     structlog.configure(
         processors=[
             structlog.processors.add_log_level,
@@ -77,7 +80,7 @@ def _configure_logging(node_id: str) -> None:
             structlog.processors.JSONRenderer(),
         ],
         wrapper_class=structlog.make_filtering_bound_logger(logging.INFO),
-        logger_factory=structlog.WriteLoggerFactory(sys.stderr),
+        logger_factory=lambda *_: logger,
     )
 
 

@@ -109,7 +109,8 @@ def _execute_request(request: bytes) -> bytes:
     except LatticeError as error:
         return pickle.dumps(LatticeError(error.code, error.message))
     except Exception as error:
-        traceback.print_exc()
+        with suppress(OSError):  # The log's disk may be full.
+            traceback.print_exc()
         message = f"a worker raised {type(error).__name__}; see the log of the exchange node"
         # A full disk or exhausted memory is an outage of this node, not a property of the call.
         is_outage = isinstance(error, OSError | MemoryError)
