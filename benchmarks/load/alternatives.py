@@ -184,7 +184,7 @@ def main() -> None:
     parser.add_argument("--market", type=Path, required=True)
     directory = MarketDirectory(parser.parse_args().market)
     with tempfile.TemporaryDirectory() as cache_directory:
-        context, market = build_simulated_market(TruthCache(directory, Path(cache_directory)))
+        context, market = simulate_market(TruthCache(directory, Path(cache_directory)))
         truth = TruthCache(directory, Path(cache_directory))
         print(json.dumps(compare_distances(truth, context, market)), flush=True)
     for model in MODELS:
