@@ -1,8 +1,13 @@
-"""Many sellers that connect at once do not all use the store at once."""
+"""Many sellers that connect at once saturate neither the event loop nor the store."""
 
 import asyncio
+from contextlib import AsyncExitStack
+from types import SimpleNamespace
 
-from lattice_exchange.exchange.sellers import requests
+import pytest
+
+from lattice_exchange.exchange.sellers import listener, requests
+from lattice_exchange.protocol.seller_messages import Hello, Welcome
 from tests.exchange.market.harness import run_with_market, wait_until
 
 
@@ -28,3 +33,55 @@ async def test_greetings_beyond_the_limit_wait_and_are_then_answered(market, mon
     await reconnections
 
     assert sorted(started_ids) == sorted(seller.seller_id for seller in sellers)
+
+
+@run_with_market()
+async def test_a_connection_is_accepted_only_after_the_event_loop_was_idle(market, monkeypatch):
+    first, second = [await market.add_seller() for _ in range(2)]
+    idle_periods = asyncio.Semaphore(0)
+    monkeypatch.setattr(listener, "wait_for_idle_loop", idle_periods.acquire)
+
+    await first.connect_to_gateway()
+    reconnection = asyncio.create_task(second.connect_to_gateway())
+    # An accepted connection would be greeted within a few requests of another seller.
+    for _ in range(50):
+        await first.send_request(Hello(), Welcome)
+    assert not reconnection.done()
+
+    idle_periods.release()
+    await reconnection
+
+
+@run_with_market()
+async def test_clients_that_never_start_a_handshake_do_not_block_a_seller(market, monkeypatch):
+    monkeypatch.setattr(listener, "_HANDSHAKE_TIMEOUT_SECONDS", 1e6)
+    config = market.nodes[0].config
+
+    async with AsyncExitStack() as stack:
+        for _ in range(2 * listener._BACKLOG):
+            _, writer = await asyncio.open_connection(config.listen_host, config.gateway_port)
+            stack.callback(writer.close)
+        seller = await market.add_seller()
+        await market.wait_for_reason(seller, None)
+
+    assert list(market.nodes[0].presence.sellers) == [seller.seller_id]
+
+
+@pytest.mark.parametrize(
+    ("lag_seconds", "expected_probe_count"),
+    [([0.0], 1), ([0.01, 0.003, 0.001], 3), ([0.02] * 100, 3)],
+)
+def test_waiting_for_an_idle_loop_ends_at_a_punctual_timer_or_the_deadline(
+    monkeypatch, lag_seconds, expected_probe_count
+):
+    intervals = []
+
+    async def record_interval(delay_seconds):
+        intervals.append(delay_seconds + lag_seconds[len(intervals)])
+
+    monkeypatch.setattr(listener, "time", SimpleNamespace(monotonic=lambda: sum(intervals)))
+    monkeypatch.setattr(listener, "asyncio", SimpleNamespace(sleep=record_interval))
+
+    asyncio.run(listener.wait_for_idle_loop())
+
+    assert len(intervals) == expected_probe_count
