@@ -77,3 +77,8 @@ So sharding alone did not help, and neither did the cheaper refusal. The limit o
 kernel counted no accept-queue overflow in the last run. A request's wait for a connection still counts
 towards its latency. A node does not limit its connections, and clients that open them without limit would
 bring the long waits back.
+
+On the whole machine, 11 million an hour still gave a p99 of 18 s and a median refusal of 7 s, with a
+driver lag of 0.4 s. That is 1,000 requests a second for each event loop, on saturated cores. That run had no trace, so it
+does not separate the wait for a connection from the wait inside the nodes. Next to try: a shorter queue limit
+under sustained overload, which would need fewer connections, and accepting several connections in one iteration of the loop.
