@@ -186,3 +186,11 @@ These are the shares of audits on the second half, logistic (1,016) / MLP (316):
 
 On the first half the kept rule failed 0.9% of each, so the margin under 1% is small. Allowing 0.4 of the
 solo pilot's gain over its start gave 0.6 / 0.9% at full power, but needs that start in the test.
+
+Those figures came from a scratch script. `benchmarks.cheating.outcome_audits` replaced it, added the
+other metrics and larger validation sets, and led to two changes. Both used its report seeds.
+
+| Change | Effect |
+| --- | --- |
+| At most 24 steps a round instead of 64, because a payment waits for the pilot | At 64 steps, a seller of 300,000 to 1,500,000 rows took 9 to 17 core-seconds, and at 16 steps 2.4 to 3.8. On nine markets, 24 steps took honest MLP failures from 0.4 to 0.3%. It left the detection of borrowed updates (31%) and of an unchanged start (22%) as they were, and replays fell from 2 to 1 of 32 |
+| The standard error stops shrinking at 3,000 rows | The margin for the pilots' own noise was a multiple of that error, so it vanished on large sets: 1.1% of honest MLP audits and 0.4% of logistic ones failed on 30,000 rows. Now 0.6% and none do, and nothing changes on 3,000 |
