@@ -25,14 +25,62 @@ and share a proof. Solo pilots need no relay: the seller's own node runs them.
 The first plan was one document a node with every seller's status. A clinic may approve 10,000
 buyers, so one seller could push that document over the store's size limit and take its whole node
 out of the market. A roster now holds only a change number for each seller, and a status is written
-when it changes. Silence is counted in successful polls and monitor ticks instead of seconds, so a
-store outage or a frozen observer does not declare everybody dead.
+when it changes. Silence was at first counted in successful polls and monitor ticks, so that a
+store outage or a frozen observer would not declare everybody dead.
 
-Idle cost, 4,000 sessions on 4 nodes (`python -m benchmarks.gateway`): from 0.23 cores and 571 MiB
+The first idle cost, 4,000 sessions on 4 nodes: from 0.23 cores and 571 MiB
 to 0.97 cores and 1,035 MiB. Sixty percent of a node's samples were inside the event loop's native
 code (sockets and TLS), so there is little to gain in Python; a longer heartbeat interval is the
 lever. Connecting all 4,000 took 95 s in that run, with one client process on a machine at more than
 twice its capacity. Whether the client or the nodes set that time was not established.
+
+## Quotes that sold a frozen seller
+
+With 2,000 sellers on each of two nodes, 3 of 8,400 quotes named a seller that the load driver had frozen.
+The logs hold only counts, so the three cannot be attributed. Two faults could each cause them:
+
+- **Ticks are not time.** A busy event loop runs its checks late, so eight ticks took longer than 4 s. On a
+  saturated node the old code omitted a frozen seller after 11.8 s, and the driver allows 10. Silence is now
+  elapsed time, with a cap on one interval that keeps the tolerance of a pause.
+- **Each driver froze and resumed its own host's sellers**, but checked for those of all hosts. The drivers'
+  slowest last requests took 11 to 31 s, so some resumed their sellers while others still waited. A separate
+  process now holds the faults for longer than any driver runs, and the check is unchanged.
+
+The runs with 4, 8 and 16 nodes then had no such quote, nor had 1,200 searches on two nodes with 2,000
+sellers each. The saturated run on two nodes was not repeated.
+
+## Mass reconnection
+
+libuv accepts one connection in each iteration of the loop. Handshakes lengthen the iterations, every store
+call needs many of them, and so greetings time out and their sellers dial again. 4,000 sessions dialled one
+node on a heavily loaded machine, one run each:
+
+| Variant | Result |
+| --- | --- |
+| Repeated heartbeats not decoded; accept queue of 128 | 2,403 online after 120 s; half of the node's time in handshakes |
+| Also a queue of 16, and no session tickets | 2,300 connected but 302 online after 77 s: the greetings starved |
+| Accept only after a 2 ms timer has fired on time; queue of 32 (kept) | All online after 93 s |
+
+New (`e962763`) and old (the same with the earlier gateway) then ran alternately on four shared cores. That is
+two runs each, and the other load on those cores varied widely. A count is the number online after 150 s.
+
+| | New | Old | New | Old |
+| --- | ---: | ---: | ---: | ---: |
+| First connection | 118 s | 3,253 | 71 s | 3,345 |
+| After a restart | 3,696 | 106 s | 63 s | 1,828 |
+| Frozen seller omitted after | 3.2 s | 11.8 s | 3.3 s | 4.2 s |
+
+The old node was still reconnecting when its freeze and its idle cost were measured, so the gain of not
+decoding heartbeats has no figure of its own. An idle session still costs 0.13 ms a second, mostly in
+sockets, TLS and frame parsing. Dropping the two session tickets saves 0.7 ms of a handshake.
+
+Not taken:
+
+- **Pinning X25519** saves 2.4 ms a handshake where OpenSSL prefers P-384, but overrides the host's policy and
+  would exclude newer key exchanges.
+- **A limit on concurrent handshakes** lets a few idle TCP connections block every seller.
+- **A longer heartbeat interval** leaves less slack before the timeout, and **a gateway process** of its own
+  needs the audits and pilots to cross a process boundary. These two remain for more sellers a node.
 
 ## What went wrong
 

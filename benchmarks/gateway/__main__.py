@@ -23,7 +23,7 @@ from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
 from lattice_exchange.simulation.generation import MarketSpec, generate_market
 
 CLIENT_PROCESS_COUNT = 3
-TIMEOUT_SECONDS = 150.0
+TIMEOUT_SECONDS = 300.0
 
 
 def admit_sellers(cluster: LocalCluster, seller_count: int) -> list[TlsFiles]:
