@@ -134,7 +134,8 @@ workers, one of which runs every test that starts MongoDB: 25 minutes, for a sui
 A later profile of 1,540 tests found 33 CPU-minutes: 31% in fault runs, whose workload must stay, and
 about 10% in scikit-learn's ground truth. Flushing subnormal numbers saved only 11% of one such MLP fit,
 and was not kept. Small savings were kept: compiling the sources at set-up (2.3 to 1.8 CPU-s to import
-a node, where bytecode is not cached), and running configuration commands in the test's process.
+a node, where bytecode is not cached), and running configuration commands in the test's process. The
+suite of 1,684 tests then took 22 minutes on 2 cores of a busy machine: little has changed.
 
 ## The demo's ground truth
 
