@@ -98,6 +98,9 @@ Accelerated soaks, one run each: 400 small sellers, 42 workers, 150,000 quotes a
 | 24 valuators | 4,324 | 4,563 | 4,753 | 4,902 | 5,103 | 147 to 162 |
 | 8 valuators | 4,192 | 4,356 | 4,426 | 4,447 | | 130 to 151 |
 
+The final soak rose by 0.4 GiB after minute 5, nearly all of it by minute 15. The nodes grew by 60 MiB in one
+step, when the first tasks expired, and then stayed level. We did not identify that allocation.
+
 ## Wrong guesses
 
 - **The store would limit quotes.** Two linearizable reads and a write cost 20 of 223 core-milliseconds.
