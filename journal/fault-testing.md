@@ -114,8 +114,8 @@ worker and was retried for ever.
 
 ## The fifth run
 
-[docs/guarantees.md](../docs/guarantees.md) has its figures. The ledger's stall and the dead keys did
-not return: 13 overtaken changes were refused with `version_conflict`.
+Commit `1b2b989` had 8,396 payments and 99 faults. Failover took 3.4 to 9.7 s, and the delivery p99 was
+557 s. The ledger's stall and the dead keys did not return: 13 overtaken changes were refused with `version_conflict`.
 
 | Finding | How it showed | State |
 | --- | --- | --- |
@@ -165,3 +165,27 @@ against the tests that `docs/guarantees.md` named for it, or would name.
 The system test of a commitment that is replaced after the hold passes without the ledger's check,
 probably because the possession audit sees the replacement first. The mutants were a one-time check and are
 not kept: they are edits to single lines, which most refactorings would invalidate.
+
+## Two runs of the released code, both without a history
+
+**The seventh run**, of `9d57647` with seed 2, ended after 3.5 minutes of load. On a node with a full
+disk, the handler of an `OSError` wrote a log line, structlog's writer raised, and a quote got a
+response that was not JSON. By reading, the same error could end any periodic loop. The node now logs
+through the standard library, as the supervisor already did. The recorder crashed on that response and
+lost its history, and the faults ran on for ten minutes before anyone looked. It now records
+`malformed_response`, which is a violation. `lattice ledger verify` passed on 3,035 payments.
+
+**The eighth run**, of `ec517b2` with the same seed, applied 59 faults, two full disks on that node
+among them. The machines were then left running by accident, and were released over their budget
+before the final reads, so nothing was checked. Only the logs remain:
+
+| From the logs | Result |
+| --- | --- |
+| The load | Ran for 29 minutes without a crash |
+| Errors in the exchange nodes' logs | None, but a line written on a full disk is lost |
+| A new primary after a kill or power loss (4) | Within 0.4 s, against 2.1 to 2.2 s for a kill in the sixth run |
+| A new primary after a pause or partition (5) | 1.6 to 2.1 s |
+
+Still to do: a checked run of the released code, with its failover and delivery times, and with a
+replica's machine destroyed and replaced, which no run has had. The recorder should also write its
+calls as it goes, so that a run that ends early keeps them.
