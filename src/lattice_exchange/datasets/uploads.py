@@ -1,14 +1,14 @@
 """The wire form of the tables that the SDK and the console upload. No patient ID is included."""
 
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable
+from functools import cache
 from typing import Any, TypeAlias
 
 from lattice_exchange.datasets.feature_order import align_features
 from lattice_exchange.datasets.reader import read_table
 from lattice_exchange.datasets.table import ColumnNames, Table
 from lattice_exchange.protocol.api import Dataset, SchemaInfo, encode_dataset
-from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.protocol.errors import prefix_errors
 
 DataSource: TypeAlias = Any
 """Anything that `read_table` accepts."""
@@ -23,20 +23,21 @@ def read_task_datasets(
 ) -> tuple[Dataset, Dataset]:
     """Read a task's two tables. Only `validation` needs `group_column`, and keeps its groups.
 
-    `get_schema` is called only for a table that names its features.
+    `get_schema` is called at most once, and only if a table names its features.
     """
+    get_cached_schema = cache(get_schema)
 
     def read_aligned_table(source: DataSource, columns: ColumnNames) -> Table:
         table = read_table(source, columns=columns)
         if not table.feature_names:
             return table
-        schema = get_schema()
+        schema = get_cached_schema()
         return align_features(table, schema.input_width, schema.feature_names)
 
-    with _prefix_errors("train"):
+    with prefix_errors("train"):
         train_columns = ColumnNames(label_column, group_column, optional_roles=("group",))
         train_table = read_aligned_table(train, train_columns)
-    with _prefix_errors("validation"):
+    with prefix_errors("validation"):
         table = read_aligned_table(validation, ColumnNames(label_column, group_column))
     return (
         encode_dataset(train_table.features, train_table.labels),
@@ -46,14 +47,6 @@ def read_task_datasets(
 
 def read_reference_dataset(reference: DataSource) -> tuple[Dataset, tuple[str, ...]]:
     """Return a market's reference set, and the names of its features if it has any."""
-    with _prefix_errors("reference"):
+    with prefix_errors("reference"):
         table = read_table(reference)
     return encode_dataset(table.features, table.labels), table.feature_names
-
-
-@contextmanager
-def _prefix_errors(parameter: str) -> Iterator[None]:
-    try:
-        yield
-    except LatticeError as error:
-        raise LatticeError(error.code, f"{parameter}: {error.message}") from None

@@ -1,5 +1,7 @@
 """Stable error codes and the exception that carries them."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
 from enum import StrEnum
 
 
@@ -53,3 +55,12 @@ class LatticeError(Exception):
 
     def __str__(self) -> str:
         return f"{self.code}: {self.message}"
+
+
+@contextmanager
+def prefix_errors(parameter: str) -> Iterator[None]:
+    """Name `parameter` at the start of the message of a `LatticeError` from the block."""
+    try:
+        yield
+    except LatticeError as error:
+        raise LatticeError(error.code, f"{parameter}: {error.message}") from None

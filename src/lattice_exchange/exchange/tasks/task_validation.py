@@ -8,7 +8,7 @@ from lattice_exchange.datasets.labels import encode_labels, format_label
 from lattice_exchange.protocol.api import Dataset, decode_features
 from lattice_exchange.protocol.api_quotes import TaskRequest
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
-from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError, prefix_errors
 from lattice_exchange.valuation.types import TaskData
 
 MAX_GROUP_COUNT = 64
@@ -34,10 +34,8 @@ def decode_dataset(
             f"{parameter} has a NaN or infinite value in data row {row_index + 1}, "
             f"feature {column_index + 1}",
         )
-    try:
+    with prefix_errors(parameter):
         return features, encode_labels(np.array(dataset.labels), class_names)
-    except LatticeError as error:
-        raise LatticeError(error.code, f"{parameter}: {error.message}") from None
 
 
 def decode_task(
