@@ -24,7 +24,7 @@ from keyed BLAKE3.
 
 | Fault | Evidence | Fix |
 | --- | --- | --- |
-| Ingestion projected a block with one BLAS product, under a transform that the exchange chooses | With a mean of 1e8 that the projection cancels, removing one of 1,000 records changed up to 172 other rows, and moved their sum by 7.7 times the norm bound at width 64 and 10.3 times at 1,024. That is up to 100 times the charged rho | Exact integer products in `seller/projection.py` |
+| Ingestion projected a block with one BLAS product, under a transform that the exchange chooses | With a mean of 1e8 that the projection cancels, removing one of 1,000 records changed up to 172 other rows, and moved their sum by 7.7 times the norm bound at width 64 and 10.3 times at 1,024. That is up to 100 times the charged rho | Exact integer products in `seller/records/projection.py` |
 | A round's duration depended on the values and on the table's size, and rounds with a huge noise multiplier are almost free | Weights scaled by 1e-20 made a step 7.8% slower (median of 300, in random order). The exchange can arrange that for one record only | Subnormals are flushed: 0.1% faster, which is noise. Units are padded to a public count |
 | A backup from the middle of a session let a dishonest exchange run paid rounds again, even with `checkpoint_file`. By default there was no such file, so it could also return all spent budget | Test | The file is on by default, and counts answered rounds |
 | A round that waited for the lock could be released before its session's checkpoint was stored | Reading | The confirmation comes after the computation |

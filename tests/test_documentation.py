@@ -4,7 +4,7 @@ import re
 
 import pytest
 
-from tests.support.guides import REPOSITORY_DIRECTORY
+from testing.guides import REPOSITORY_DIRECTORY
 
 PAGES = sorted([*REPOSITORY_DIRECTORY.glob("*.md"), *REPOSITORY_DIRECTORY.glob("docs/*.md")])
 parametrize_by_page = pytest.mark.parametrize("page", PAGES, ids=lambda page: page.name)

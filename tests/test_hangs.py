@@ -6,8 +6,8 @@ import sys
 
 import pytest
 
-from tests.support.guides import REPOSITORY_DIRECTORY
-from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, await_with_timeout
+from testing.guides import REPOSITORY_DIRECTORY
+from testing.waiting import DEFAULT_TIMEOUT_SECONDS, await_with_timeout
 
 HANGING_TESTS = """
 import threading

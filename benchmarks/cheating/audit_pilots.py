@@ -9,15 +9,15 @@ from benchmarks.cheating.fabrication import Records
 from benchmarks.cheating.simulated_evidence import quantize_records
 from benchmarks.cheating.simulated_nodes import NODES_BY_ENGINE
 from lattice_exchange.simulation.evidence import PILOT_RHO, Table, simulate_pilot, simulate_sketch
-from lattice_exchange.valuation.context import MarketContext
-from lattice_exchange.valuation.pilot_planning import (
+from lattice_exchange.valuation.pilots.coordinator import PilotPlan, PilotResult
+from lattice_exchange.valuation.pilots.planning import (
     PilotCandidate,
     plan_outcome_pilot,
     plan_solo_pilots,
 )
-from lattice_exchange.valuation.pilot_start import initialize_plan
-from lattice_exchange.valuation.pilots import PilotPlan, PilotResult
-from lattice_exchange.valuation.shortfall import is_informative
+from lattice_exchange.valuation.pilots.shortfall import is_informative
+from lattice_exchange.valuation.pilots.start import initialize_plan
+from lattice_exchange.valuation.statistics.context import MarketContext
 
 HONEST = "honest"
 # The engine that answers the solo pilot, and the one that answers the audit's. None is unmodified.

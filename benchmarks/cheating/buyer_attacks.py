@@ -16,7 +16,7 @@ from benchmarks.cheating.seller_trials import request_complete_quote
 from lattice_exchange import Client, LatticeError, ModelSpec
 from lattice_exchange.client.quote import Quote
 from lattice_exchange.protocol.errors import ErrorCode
-from lattice_exchange.valuation.breakdown import MAX_GROUP_COUNT
+from lattice_exchange.valuation.estimation.breakdown import MAX_GROUP_COUNT
 
 PROBE_GROUP_SIZE = 200
 SHIFT_DEVIATION = 0.5

@@ -21,7 +21,7 @@ from lattice_exchange.models.export import load_estimator
 from lattice_exchange.protocol.api_operator import MarketSettings, Quota
 from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
 from lattice_exchange.simulation.generation import MarketSpec, generate_market
-from lattice_exchange.valuation.breakdown import MAX_GROUP_COUNT
+from lattice_exchange.valuation.estimation.breakdown import MAX_GROUP_COUNT
 
 # Each attack spends an account's whole free allowance, less one honest task, at once.
 TASK_COUNT = FREE_DAY_COUNT * Quota().tasks_per_day

@@ -15,10 +15,14 @@ from lattice_exchange.datasets.transform import fit_transform, quantize_rows
 from lattice_exchange.simulation import sites
 from lattice_exchange.simulation.evidence import Table, simulate_sketch
 from lattice_exchange.simulation.families import FAMILIES
-from lattice_exchange.valuation.clones import find_copy_pairs, is_reference_copy
-from lattice_exchange.valuation.context import build_context
-from lattice_exchange.valuation.fingerprints import Fingerprint, MomentEstimates, build_fingerprint
-from lattice_exchange.valuation.sketch import decode_sketch, denoise_moments
+from lattice_exchange.valuation.statistics.clones import find_copy_pairs, is_reference_copy
+from lattice_exchange.valuation.statistics.context import build_context
+from lattice_exchange.valuation.statistics.fingerprints import (
+    Fingerprint,
+    MomentEstimates,
+    build_fingerprint,
+)
+from lattice_exchange.valuation.statistics.sketch import decode_sketch, denoise_moments
 
 SHIFT_DEVIATION = 0.15
 

@@ -25,10 +25,10 @@ from lattice_exchange.audit.manifest import decode_manifest
 from lattice_exchange.audit.parameters import NORM_BOUND
 from lattice_exchange.audit.release import build_released_sketch
 from lattice_exchange.datasets.transform import PublicTransform, fit_transform, quantize_rows
-from lattice_exchange.seller import commitments
-from lattice_exchange.seller.accountant import Accountant
-from lattice_exchange.seller.documents import Batch, TrainingSession
-from lattice_exchange.seller.state import SellerState
+from lattice_exchange.seller.state import commitments
+from lattice_exchange.seller.state.accountant import Accountant
+from lattice_exchange.seller.state.database import SellerState
+from lattice_exchange.seller.state.documents import Batch, TrainingSession
 from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
 from lattice_exchange.simulation.generation import MarketSpec, generate_market
 from lattice_exchange.simulation.market_directory import MarketDirectory

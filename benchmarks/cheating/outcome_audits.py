@@ -25,12 +25,12 @@ from lattice_exchange.models.metrics import Scorer
 from lattice_exchange.protocol.specs import Metric
 from lattice_exchange.simulation.families import FAMILIES
 from lattice_exchange.simulation.generation import MarketSpec
-from lattice_exchange.valuation.context import MarketContext
-from lattice_exchange.valuation.shortfall import (
+from lattice_exchange.valuation.pilots.shortfall import (
     compute_row_losses,
     has_operator_shortfall,
     has_shortfall,
 )
+from lattice_exchange.valuation.statistics.context import MarketContext
 
 VALIDATION_ROW_COUNTS = (3_000, 30_000)
 # A cheat matters if its solo pilot beats the pilot of its audit by this many points.

@@ -10,9 +10,9 @@ import msgspec
 
 from lattice_exchange.protocol.seller_messages import OpenTraining, TrainingRound
 from lattice_exchange.seller.config import load_config
-from lattice_exchange.seller.documents import TrainingSession
-from lattice_exchange.seller.engine import Engine
-from lattice_exchange.seller.node import run_node
+from lattice_exchange.seller.node.node import run_node
+from lattice_exchange.seller.records.engine import Engine
+from lattice_exchange.seller.state.documents import TrainingSession
 from lattice_exchange.simulation.dishonest_engines import AbsentNoiseEngine, ForgedUpdatesEngine
 
 MODULE_NAME = "benchmarks.cheating.recording_seller"

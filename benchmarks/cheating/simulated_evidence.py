@@ -21,7 +21,7 @@ from lattice_exchange.simulation.evidence import SellerEvidence, Table
 from lattice_exchange.simulation.generation import MarketSpec, generate_market
 from lattice_exchange.simulation.ground_truth import measure_true_gain
 from lattice_exchange.simulation.market_directory import MarketDirectory
-from lattice_exchange.valuation.context import MarketContext, build_context
+from lattice_exchange.valuation.statistics.context import MarketContext, build_context
 
 
 @dataclass(frozen=True)

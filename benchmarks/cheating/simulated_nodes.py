@@ -16,8 +16,8 @@ from lattice_exchange.simulation.evidence import (
     answer_round,
     simulate_evidence,
 )
-from lattice_exchange.valuation.context import MarketContext
-from lattice_exchange.valuation.pilots import decode_parameters, encode_parameters
+from lattice_exchange.valuation.pilots.coordinator import decode_parameters, encode_parameters
+from lattice_exchange.valuation.statistics.context import MarketContext
 
 
 class SimulatedNode:

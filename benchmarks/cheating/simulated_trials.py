@@ -7,10 +7,10 @@ runs, so a table that enrollment would often reject is priced all the same.
 from benchmarks.cheating.offers import MODELS, MarketOutcome, Outcome, Trial, request_offer
 from benchmarks.cheating.simulated_evidence import TrialEvidence, build_market_context
 from lattice_exchange.simulation.evidence import SellerEvidence
-from lattice_exchange.valuation.market import Market, build_market
-from lattice_exchange.valuation.prior import fit_market_prior
-from lattice_exchange.valuation.profile import SellerProfile, build_seller_profile
-from lattice_exchange.valuation.task import prepare_task
+from lattice_exchange.valuation.market.market import Market, build_market
+from lattice_exchange.valuation.market.prior import fit_market_prior
+from lattice_exchange.valuation.market.profile import SellerProfile, build_seller_profile
+from lattice_exchange.valuation.tasks.task import prepare_task
 from lattice_exchange.valuation.types import Tariff, TaskData, ValuationRequest
 from lattice_exchange.valuation.valuator import Valuator
 

@@ -13,7 +13,7 @@ from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.verification import verify_store
 from lattice_exchange.store.config import StoreConfig, open_store
 from lattice_exchange.store.sqlite import SqliteStore
-from tests.support.replica_set import run_replica_set
+from testing.replica_set import run_replica_set
 
 
 async def measure_history(config: StoreConfig, payment_count: int, directory: Path) -> dict:

@@ -14,12 +14,12 @@ from pathlib import Path
 
 import numpy as np
 
-from lattice_exchange.exchange.directory import Directory
+from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.store.base import Put
 from lattice_exchange.store.batching import Batcher
 from lattice_exchange.store.config import StoreConfig, open_store
-from tests.support.replica_set import REPLICA_INDEXES, ReplicaSet, run_replica_set
+from testing.replica_set import REPLICA_INDEXES, ReplicaSet, run_replica_set
 
 QUOTE_BYTES = 3000
 VALUATION_SECONDS = 0.1

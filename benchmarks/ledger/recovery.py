@@ -23,8 +23,8 @@ from benchmarks.ledger.workload import (
     open_ledger,
     prepare_market,
 )
-from tests.support.replica_set import REPLICA_INDEXES, ReplicaSet, run_replica_set
-from tests.support.waiting import wait_until
+from testing.replica_set import REPLICA_INDEXES, ReplicaSet, run_replica_set
+from testing.waiting import wait_until
 
 OUTAGE_SECONDS = 6.0
 HEALTHY_SECONDS = 2.0

@@ -20,7 +20,7 @@ from benchmarks.ledger.workload import (
     prepare_market,
 )
 from lattice_exchange.store.config import SqliteConfig, StoreConfig
-from tests.support.replica_set import run_replica_set
+from testing.replica_set import run_replica_set
 
 PROCESS_START_SECONDS = 3.0
 

@@ -23,11 +23,11 @@ from lattice_exchange.datasets.transform import fit_transform, quantize_rows
 from lattice_exchange.simulation.evidence import build_simulated_market, simulate_evidence
 from lattice_exchange.simulation.market_directory import MarketDirectory
 from lattice_exchange.simulation.truth_cache import TruthCache
-from lattice_exchange.valuation.context import MarketContext, build_context
-from lattice_exchange.valuation.distance import compute_distance, embed_moments
-from lattice_exchange.valuation.market import Market
-from lattice_exchange.valuation.moments import ClassMoments, measure_moments
-from lattice_exchange.valuation.task import prepare_task
+from lattice_exchange.valuation.market.market import Market
+from lattice_exchange.valuation.statistics.context import MarketContext, build_context
+from lattice_exchange.valuation.statistics.distance import compute_distance, embed_moments
+from lattice_exchange.valuation.statistics.moments import ClassMoments, measure_moments
+from lattice_exchange.valuation.tasks.task import prepare_task
 from lattice_exchange.valuation.types import Tariff, TaskData, ValuationRequest
 from lattice_exchange.valuation.valuator import Valuator
 

@@ -20,17 +20,17 @@ from benchmarks.cheating.clones import Population
 from lattice_exchange.datasets.transform import quantize_rows
 from lattice_exchange.exchange.market.market_snapshots import MarketSnapshot, SnapshotBuilder
 from lattice_exchange.exchange.market.profile_cache import CachedProfile, Prior, ProfileInputs
+from lattice_exchange.exchange.market.worker_state import load_market
 from lattice_exchange.exchange.workers.cache_files import CacheDirectory, save_object
-from lattice_exchange.exchange.workers.worker_state import load_market
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.simulation.evidence import simulate_sketch
-from lattice_exchange.valuation.distance import Embedding
-from lattice_exchange.valuation.nearest import select_nearest_ids
-from lattice_exchange.valuation.prior import fit_market_prior
-from lattice_exchange.valuation.profile import SellerProfile, build_seller_profile
+from lattice_exchange.valuation.estimation.nearest import select_nearest_ids
+from lattice_exchange.valuation.market.prior import fit_market_prior
+from lattice_exchange.valuation.market.profile import SellerProfile, build_seller_profile
+from lattice_exchange.valuation.pricing.search import NEAREST_COUNT
 from lattice_exchange.valuation.result_cache import LocalResultCache
-from lattice_exchange.valuation.search import NEAREST_COUNT
-from lattice_exchange.valuation.task import PreparedTask, prepare_task
+from lattice_exchange.valuation.statistics.distance import Embedding
+from lattice_exchange.valuation.tasks.task import PreparedTask, prepare_task
 from lattice_exchange.valuation.types import TaskData
 
 _DISPLACEMENT_DEVIATION = 0.1

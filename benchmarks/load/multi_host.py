@@ -15,13 +15,6 @@ from collections import Counter
 from contextlib import aclosing
 from pathlib import Path
 
-from benchmarks.faults.deployment import (
-    API_PORT,
-    DATABASE_PORT,
-    GATEWAY_PORT,
-    SUPERVISOR_PORT,
-    create_shared_keys,
-)
 from benchmarks.load.api_client import ApiClient
 from benchmarks.load.faults import SellerFaults, list_sellers_by_popularity
 from lattice_exchange.client import OperatorClient
@@ -41,6 +34,13 @@ from lattice_exchange.store.replication.config import ReplicaEndpoint
 from lattice_exchange.store.replication.provisioning import (
     initialize_replica_set,
     provision_replica_set,
+)
+from testing.faults.deployment import (
+    API_PORT,
+    DATABASE_PORT,
+    GATEWAY_PORT,
+    SUPERVISOR_PORT,
+    create_shared_keys,
 )
 
 _ADMISSION_BATCH_SIZE = 6

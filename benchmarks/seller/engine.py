@@ -14,9 +14,9 @@ import numpy as np
 from benchmarks.seller.ingestion import CLASS_COUNT, create_node, sample_records
 from lattice_exchange.models.network import Architecture, initialize_parameters
 from lattice_exchange.protocol import seller_messages as messages
-from lattice_exchange.seller.documents import Commitment, TrainingSession
-from lattice_exchange.seller.engine import Engine
 from lattice_exchange.seller.jobs import CommitJob
+from lattice_exchange.seller.records.engine import Engine
+from lattice_exchange.seller.state.documents import Commitment, TrainingSession
 
 EPOCH_COUNT = 3
 ROUND_COUNT = 32

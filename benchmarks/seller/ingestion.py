@@ -16,7 +16,7 @@ import numpy as np
 from lattice_exchange.datasets.schema import build_schema
 from lattice_exchange.protocol.certificates import get_tls_files
 from lattice_exchange.seller.config import SellerConfig
-from lattice_exchange.seller.state import SellerState
+from lattice_exchange.seller.state.database import SellerState
 
 CLASS_COUNT = 8
 

@@ -13,7 +13,7 @@ from benchmarks.cheating.seller_report import (
 )
 from benchmarks.cheating.simulated_evidence import simulate_trial_evidence
 from benchmarks.cheating.simulated_trials import price_trial
-from tests.support.cheating import CHEAT_MARKET
+from testing.cheating import CHEAT_MARKET
 
 CHEAT_NAMES = ("reference-jitter", "poisoned-updates", "identities-exact", "masked-updates")
 

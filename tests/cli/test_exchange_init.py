@@ -6,7 +6,7 @@ import pytest
 
 from lattice_exchange.exchange.config import load_config
 from lattice_exchange.exchange.provisioning import MarketKeys
-from tests.support.cli import call_lattice
+from testing.cli import call_lattice
 
 
 @pytest.fixture

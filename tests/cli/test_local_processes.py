@@ -10,7 +10,7 @@ import pytest
 from lattice_exchange import LatticeError
 from lattice_exchange.simulation.cluster import ProcessRecord, processes
 from lattice_exchange.simulation.cluster.ports import reserve_port
-from tests.support.waiting import wait_until
+from testing.waiting import wait_until
 
 SLEEP = "import time; time.sleep(600)"
 FORK_AND_SLEEP = f"import os; os.fork(); {SLEEP}"

@@ -8,7 +8,7 @@ import pytest
 
 from lattice_exchange.cli.main import COMMAND_GROUPS
 from lattice_exchange.cli.output import print_result
-from tests.support.cli import call_lattice, run_lattice
+from testing.cli import call_lattice, run_lattice
 
 
 @pytest.mark.parametrize("group_name", COMMAND_GROUPS)

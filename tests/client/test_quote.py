@@ -14,7 +14,7 @@ from lattice_exchange.protocol.api_payments import StatementEntry
 from lattice_exchange.protocol.api_quotes import OmittedSeller, Quote, QuoteLine
 from lattice_exchange.protocol.formatting import format_cents
 from lattice_exchange.protocol.signatures import DocumentSigner
-from tests.support.cli import run_lattice_json
+from testing.cli import run_lattice_json
 
 SIGNER = DocumentSigner(Ed25519PrivateKey.generate())
 SIGNED_QUOTE = SIGNER.sign_document(

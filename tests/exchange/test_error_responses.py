@@ -8,9 +8,9 @@ from unittest.mock import AsyncMock
 import pytest
 
 from lattice_exchange.exchange.console.context import PageContext
-from lattice_exchange.exchange.directory import OPERATOR_IDENTITY
-from lattice_exchange.exchange.endpoints import ApiCall
+from lattice_exchange.exchange.http.endpoints import ApiCall
 from lattice_exchange.exchange.http.responses import build_error_response
+from lattice_exchange.exchange.parties.directory import OPERATOR_IDENTITY
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api_operator import PartyUpdate
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError

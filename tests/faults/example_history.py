@@ -7,7 +7,6 @@ quote is then held and voided. Calls last one second, and are at least one secon
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
-from benchmarks.faults.history import Call, History
 from lattice_exchange.protocol.api_operator import OperatorAction
 from lattice_exchange.protocol.api_payments import (
     Account,
@@ -19,6 +18,7 @@ from lattice_exchange.protocol.api_payments import (
 )
 from lattice_exchange.protocol.api_quotes import Quote, QuoteLine, QuoteRequest
 from lattice_exchange.protocol.signatures import DocumentSigner
+from testing.faults.history import Call, History
 
 SIGNER = DocumentSigner(Ed25519PrivateKey.from_private_bytes(bytes(32)))
 PRICE_CENTS = 60

@@ -3,14 +3,14 @@
 import asyncio
 import itertools
 
-from benchmarks.faults.checker import check_history
-from benchmarks.faults.history import write_history
-from benchmarks.faults.local_run import build_cluster_options, record_history
-from benchmarks.faults.schedule import HOST_ACTIONS, iterate_faults
-from benchmarks.faults.workload import LOGISTIC_MODEL, WorkloadOptions
 from lattice_exchange.simulation.cluster import LocalCluster
-from tests.support.cli import run_lattice_json
-from tests.support.markets import generate_test_market
+from testing.cli import run_lattice_json
+from testing.faults.checker import check_history
+from testing.faults.history import write_history
+from testing.faults.local_run import build_cluster_options, record_history
+from testing.faults.schedule import HOST_ACTIONS, iterate_faults
+from testing.faults.workload import LOGISTIC_MODEL, WorkloadOptions
+from testing.markets import generate_test_market
 
 SEED = 1
 WORKLOAD = WorkloadOptions(

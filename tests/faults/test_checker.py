@@ -3,8 +3,6 @@
 import pytest
 from msgspec.structs import replace
 
-from benchmarks.faults.checker import check_history
-from benchmarks.faults.history import FaultRecord, read_history, write_history
 from lattice_exchange.protocol.api import ErrorResponse
 from lattice_exchange.protocol.api_operator import (
     AuditReport,
@@ -16,6 +14,8 @@ from lattice_exchange.protocol.api_operator import (
 from lattice_exchange.protocol.api_payments import Account
 from lattice_exchange.protocol.api_quotes import OmittedSeller, Task, ValuationJob
 from lattice_exchange.protocol.specs import ModelSpec
+from testing.faults.checker import check_history
+from testing.faults.history import FaultRecord, read_history, write_history
 from tests.faults.example_history import (
     build_call,
     build_delivery_call,

@@ -3,8 +3,8 @@
 import re
 from typing import get_args
 
-from benchmarks.faults.checker.violations import Promise
-from benchmarks.faults.local_run import REPOSITORY_ROOT
+from testing.faults.checker.violations import Promise
+from testing.faults.local_run import REPOSITORY_ROOT
 
 PAGE = (REPOSITORY_ROOT / "docs" / "guarantees.md").read_text()
 

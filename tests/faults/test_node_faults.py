@@ -1,6 +1,6 @@
 """Real processes keep every promise while exchange nodes and sellers fail."""
 
-from benchmarks.faults.schedule import NODE_AND_SELLER_FAULTS
+from testing.faults.schedule import NODE_AND_SELLER_FAULTS
 from tests.faults.harness import assert_promises_hold
 
 

@@ -6,8 +6,8 @@ import re
 
 import pytest
 
-from benchmarks.faults.checker import check_history
-from benchmarks.faults.local_run import record_history
+from testing.faults.checker import check_history
+from testing.faults.local_run import record_history
 from tests.faults.harness import WORKLOAD, create_fault_cluster, run_faults
 
 # Long enough for several reissues and pauses, and dozens of repeated keys and reads after writes.

@@ -1,6 +1,6 @@
 """Real processes keep every promise while replicas fail."""
 
-from benchmarks.faults.schedule import REPLICA_FAULTS
+from testing.faults.schedule import REPLICA_FAULTS
 from tests.faults.harness import assert_promises_hold
 
 

@@ -4,12 +4,13 @@ from fnmatch import fnmatch
 
 from lattice_exchange.audit.sketch import Sketch
 from lattice_exchange.datasets.schema import Schema
-from lattice_exchange.exchange import directory
 from lattice_exchange.exchange.audits import challenges, reports
+from lattice_exchange.exchange.enrollment import checkpoints
+from lattice_exchange.exchange.enrollment.enrollment import Enrollment
+from lattice_exchange.exchange.gateway import presence
 from lattice_exchange.exchange.market import evidence, market_cache
+from lattice_exchange.exchange.parties import directory
 from lattice_exchange.exchange.quotes import valuation_jobs
-from lattice_exchange.exchange.sellers import checkpoints, presence
-from lattice_exchange.exchange.sellers.enrollment import Enrollment
 from lattice_exchange.exchange.settlement.purchases import Purchase, PurchasedModel
 from lattice_exchange.exchange.tasks import task_quota
 from lattice_exchange.ledger import types as ledger_types
@@ -19,7 +20,7 @@ from lattice_exchange.protocol.api_operator import NodeStatus
 from lattice_exchange.protocol.api_quotes import Task, TaskRequest
 from lattice_exchange.protocol.signatures import SignedDocument
 from lattice_exchange.store import blobs
-from lattice_exchange.valuation.pilots import PilotResult
+from lattice_exchange.valuation.pilots.coordinator import PilotResult
 
 # None marks a document whose value is empty.
 DOCUMENT_TYPES = {

@@ -19,8 +19,8 @@ from lattice_exchange.store.replication.provisioning import (
     initialize_replica_set,
     provision_replica_set,
 )
+from testing.cli import run_lattice_json
 from tests.formats.fixture import BUYER_ID, SELLER_ID, assert_fields_preserved, collect_answers
-from tests.support.cli import run_lattice_json
 
 
 def renew_certificates(paths):

@@ -43,9 +43,9 @@ RAW_DECODER_COUNTS = {
     "exchange.market.schemas": 1,
     "exchange.workers.worker_jobs": 1,
     "ledger.backup": 1,
-    "seller.engine": 1,
-    "seller.record_store": 1,
-    "seller.state": 4,
+    "seller.records.engine": 1,
+    "seller.records.record_store": 1,
+    "seller.state.database": 4,
     # A signed document and a delivered model: `test_unknown_versions.py`.
     "cli.buyer": 1,
     "models.export": 1,
@@ -53,7 +53,7 @@ RAW_DECODER_COUNTS = {
     "client.transport": 1,
     "exchange.http.requests": 2,
     # The gateway's frames: `tests/protocol/test_seller_channel.py`.
-    "exchange.sellers.relay_messages": 1,
+    "exchange.gateway.relay_messages": 1,
     "protocol.seller_channel": 1,
     "protocol.seller_messages": 1,
     # Audit messages: `tests/audit/test_parsers.py`.
@@ -64,10 +64,10 @@ RAW_DECODER_COUNTS = {
     "exchange.workers.cache_files": 2,
     "exchange.workers.shared_cache": 1,
     "exchange.workers.worker_process": 2,
-    "seller.worker": 1,
+    "seller.node.worker": 1,
     "seller.worker_main": 1,
     "simulation.truth_cache": 3,
-    "valuation.calibration": 1,
+    "valuation.estimation.calibration": 1,
     # No version of this project: a user's NumPy file.
     "datasets.memory_arrays": 1,
 }

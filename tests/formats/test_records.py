@@ -12,19 +12,19 @@ from lattice_exchange.audit.enrollment_verifier import verify_enrollment
 from lattice_exchange.audit.manifest import decode_manifest
 from lattice_exchange.audit.sketch import Sketch
 from lattice_exchange.client import load_estimator, verify_quote, verify_receipt
-from lattice_exchange.exchange.sellers.enrollment import Enrollment
+from lattice_exchange.exchange.enrollment.enrollment import Enrollment
 from lattice_exchange.ledger.backup import read_backup
 from lattice_exchange.protocol.api_payments import Payment
 from lattice_exchange.protocol.formats import decode_record
 from lattice_exchange.protocol.seller_messages import Checkpoint
 from lattice_exchange.protocol.signatures import SignedDocument
-from lattice_exchange.seller import commitments, documents
-from lattice_exchange.seller.state import SellerState
+from lattice_exchange.seller.state import commitments, documents
+from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.store.blobs import get_blob
 from lattice_exchange.store.sqlite import SqliteStore
+from testing.cli import run_lattice_json
 from tests.formats.fixture import SELLER_ID, assert_fields_preserved
 from tests.formats.record_types import BLOB_TYPES, DOCUMENT_TYPES, get_record_type
-from tests.support.cli import run_lattice_json
 
 
 def assert_record_preserved(encoded, record_type, location):

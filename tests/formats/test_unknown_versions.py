@@ -19,13 +19,13 @@ from lattice_exchange.protocol import api_payments, api_quotes
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.signatures import load_signer
 from lattice_exchange.seller import config as seller_config
-from lattice_exchange.seller.state import SellerState
+from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.simulation.cluster.state import read_state
 from lattice_exchange.store.config import load_store_config
 from lattice_exchange.store.replication.config import load_replica_config
 from lattice_exchange.store.sqlite import SqliteStore
+from testing.cli import run_lattice
 from tests.formats.fixture import BUYER_ID, SELLER_ID
-from tests.support.cli import run_lattice
 
 UNKNOWN_VERSION = 999
 

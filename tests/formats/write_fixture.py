@@ -17,6 +17,9 @@ from lattice_exchange.simulation.cluster.state import write_state
 from lattice_exchange.simulation.market_directory import MarketDirectory, write_table
 from lattice_exchange.store.config import SqliteConfig
 from lattice_exchange.store.mongodb_client import DATABASE_NAME
+from testing.cli import run_lattice, run_lattice_json
+from testing.clusters import create_buyer_task, reissue_commitment
+from testing.waiting import wait_until
 from tests.formats.fixture import (
     BUYER_ID,
     FIXTURE_DIRECTORY,
@@ -26,9 +29,6 @@ from tests.formats.fixture import (
     collect_answers,
     pack_fixture,
 )
-from tests.support.cli import run_lattice, run_lattice_json
-from tests.support.clusters import create_buyer_task, reissue_commitment
-from tests.support.waiting import wait_until
 
 WIDTH = 28
 LABEL_SHIFT = 3.0

@@ -22,7 +22,7 @@ from lattice_exchange.store.base import RowChanges, StoreError
 from lattice_exchange.store.config import SqliteConfig
 from lattice_exchange.store.leases import LeaseManager
 from lattice_exchange.store.sqlite import SqliteStore
-from tests.support.cli import run_lattice, run_lattice_json
+from testing.cli import run_lattice, run_lattice_json
 
 pytestmark = pytest.mark.anyio
 

@@ -25,8 +25,8 @@ from lattice_exchange.protocol.seller_channel import Channel, RefusedError
 from lattice_exchange.protocol.tls import create_server_context
 from lattice_exchange.seller.clinic import Clinic
 from lattice_exchange.seller.config import SellerConfig
-from lattice_exchange.seller.state import SellerState
-from tests.support.waiting import wait_until
+from lattice_exchange.seller.state.database import SellerState
+from testing.waiting import wait_until
 
 WIDTH = 16
 CLASS_COUNT = 2

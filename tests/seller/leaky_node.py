@@ -9,8 +9,8 @@ import msgspec
 import numpy as np
 
 from lattice_exchange.seller.config import load_config
-from lattice_exchange.seller.engine import Engine
-from lattice_exchange.seller.node import SellerNode, run_node
+from lattice_exchange.seller.node.node import SellerNode, run_node
+from lattice_exchange.seller.records.engine import Engine
 
 
 class FailingEngine(Engine):

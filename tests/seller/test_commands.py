@@ -6,8 +6,8 @@ import pytest
 
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.seller.config import load_config, write_config
+from testing.cli import run_lattice, run_lattice_json
 from tests.seller.harness import write_records
-from tests.support.cli import run_lattice, run_lattice_json
 
 CONFIG_TEXT = """
 seller_id = "s0"

@@ -18,8 +18,8 @@ from lattice_exchange.privacy.accounting import get_rho
 from lattice_exchange.protocol import certificates
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.seller_messages import RefusalCode
+from testing.waiting import wait_until
 from tests.seller.harness import WIDTH, sample_records
-from tests.support.waiting import wait_until
 
 
 def audit_possession(gateway, commitment_id):

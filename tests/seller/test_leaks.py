@@ -14,8 +14,8 @@ from numpy.lib.stride_tricks import sliding_window_view
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.seller_channel import decode_frame
 from lattice_exchange.protocol.seller_messages import RefusalCode
-from lattice_exchange.seller.projection import ExactProjection
-from lattice_exchange.seller.record_store import METADATA_DTYPE
+from lattice_exchange.seller.records.projection import ExactProjection
+from lattice_exchange.seller.records.record_store import METADATA_DTYPE
 from tests.seller.harness import (
     CLASS_COUNT,
     PARAMETER_COUNT,

@@ -10,7 +10,7 @@ from lattice_exchange.datasets.transform import (
     quantize_rows,
 )
 from lattice_exchange.protocol.errors import LatticeError
-from lattice_exchange.seller.projection import ExactProjection
+from lattice_exchange.seller.records.projection import ExactProjection
 
 FLOAT32_MAX = np.finfo(np.float32).max
 

@@ -10,10 +10,10 @@ import pytest
 from lattice_exchange.audit.encoding import decode_message
 from lattice_exchange.audit.possession import MAX_PROOF_SIZE, PossessionProof
 from lattice_exchange.protocol.seller_messages import PossessionChallenge
-from lattice_exchange.seller.documents import TrainingSession
-from lattice_exchange.seller.engine import Engine
 from lattice_exchange.seller.jobs import CommitJob
-from lattice_exchange.seller.random_stream import RandomStream
+from lattice_exchange.seller.records.engine import Engine
+from lattice_exchange.seller.records.random_stream import RandomStream
+from lattice_exchange.seller.state.documents import TrainingSession
 from tests.seller.harness import build_open_request, build_round_request, write_records
 
 

@@ -5,8 +5,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from lattice_exchange.seller import node as node_module
-from lattice_exchange.seller.node import SellerNode
+from lattice_exchange.seller.node import node as node_module
+from lattice_exchange.seller.node.node import SellerNode
 
 
 def test_only_a_lasting_session_resets_the_backoff(node, state, monkeypatch):

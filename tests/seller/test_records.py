@@ -13,13 +13,19 @@ from lattice_exchange.privacy.accounting import get_rho
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.seller_messages import RefusalCode
-from lattice_exchange.seller.documents import Batch
-from lattice_exchange.seller.erasure import ErasureReport, erase_records
-from lattice_exchange.seller.fingerprints import fingerprint_records
-from lattice_exchange.seller.ingestion import SourceFile, check_file, ingest_file, read_blocks
-from lattice_exchange.seller.projection import ExactProjection
-from lattice_exchange.seller.record_store import METADATA_DTYPE, RecordStore
-from lattice_exchange.seller.unit_sampler import UnitSampler
+from lattice_exchange.seller.records.erasure import ErasureReport, erase_records
+from lattice_exchange.seller.records.fingerprints import fingerprint_records
+from lattice_exchange.seller.records.ingestion import (
+    SourceFile,
+    check_file,
+    ingest_file,
+    read_blocks,
+)
+from lattice_exchange.seller.records.projection import ExactProjection
+from lattice_exchange.seller.records.record_store import METADATA_DTYPE, RecordStore
+from lattice_exchange.seller.records.unit_sampler import UnitSampler
+from lattice_exchange.seller.state.documents import Batch
+from testing.waiting import wait_until
 from tests.audit.harness import estimate_row_count
 from tests.seller.harness import (
     SCHEMA,
@@ -28,7 +34,6 @@ from tests.seller.harness import (
     build_round_request,
     sample_records,
 )
-from tests.support.waiting import wait_until
 
 FEATURES, LABELS = sample_records(3_000, seed=1)
 ROWS = ExactProjection(SCHEMA.transform).quantize_features(FEATURES)

@@ -10,13 +10,13 @@ from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.certificates import get_tls_files
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.seller_messages import RefusalCode
-from lattice_exchange.seller.accountant import RESTORE_PAUSE_REASON, Accountant
 from lattice_exchange.seller.clinic import Clinic
 from lattice_exchange.seller.config import SellerConfig
-from lattice_exchange.seller.erasure import erase_records
-from lattice_exchange.seller.ingestion import SourceFile, ingest_file
+from lattice_exchange.seller.records.erasure import erase_records
+from lattice_exchange.seller.records.ingestion import SourceFile, ingest_file
+from lattice_exchange.seller.state.accountant import RESTORE_PAUSE_REASON, Accountant
+from testing.waiting import wait_until
 from tests.seller.harness import build_open_request, build_round_request, write_records
-from tests.support.waiting import wait_until
 
 
 def wait_for_budget(gateway):

@@ -5,9 +5,9 @@ from contextlib import closing
 import pytest
 from filelock import FileLock, Timeout
 
-from lattice_exchange.seller import state as state_module
-from lattice_exchange.seller.documents import LostSpending, SentMessage
-from lattice_exchange.seller.state import SellerState
+from lattice_exchange.seller.state import database as state_module
+from lattice_exchange.seller.state.database import SellerState
+from lattice_exchange.seller.state.documents import LostSpending, SentMessage
 
 
 @pytest.mark.parametrize(

@@ -8,12 +8,12 @@ import pytest
 from lattice_exchange.models import network
 from lattice_exchange.models.network import Architecture
 from lattice_exchange.protocol.seller_messages import MAX_MAGNITUDE
-from lattice_exchange.seller import trainer as trainer_module
-from lattice_exchange.seller.documents import TrainingSession
-from lattice_exchange.seller.ingestion import SourceFile, ingest_file
-from lattice_exchange.seller.record_store import NO_LABEL, RecordStore
-from lattice_exchange.seller.subnormals import IS_FLUSH_SUPPORTED
-from lattice_exchange.seller.trainer import Trainer
+from lattice_exchange.seller.records import trainer as trainer_module
+from lattice_exchange.seller.records.ingestion import SourceFile, ingest_file
+from lattice_exchange.seller.records.record_store import NO_LABEL, RecordStore
+from lattice_exchange.seller.records.subnormals import IS_FLUSH_SUPPORTED
+from lattice_exchange.seller.records.trainer import Trainer
+from lattice_exchange.seller.state.documents import TrainingSession
 from tests.seller.harness import (
     CLASS_COUNT,
     SCHEMA,

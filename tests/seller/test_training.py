@@ -12,8 +12,9 @@ from lattice_exchange.models.input_map import InputMap
 from lattice_exchange.privacy.accounting import calibrate_noise_multiplier, compute_training_rho
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.seller_messages import RefusalCode
-from lattice_exchange.seller.documents import Reservation
-from lattice_exchange.seller.ingestion import SourceFile, ingest_file
+from lattice_exchange.seller.records.ingestion import SourceFile, ingest_file
+from lattice_exchange.seller.state.documents import Reservation
+from testing.waiting import wait_until
 from tests.seller.harness import (
     PARAMETER_COUNT,
     WIDTH,
@@ -21,7 +22,6 @@ from tests.seller.harness import (
     build_round_request,
     write_records,
 )
-from tests.support.waiting import wait_until
 
 
 def get_pilot_rho(node):

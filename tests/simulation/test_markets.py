@@ -11,7 +11,7 @@ from lattice_exchange.simulation.generation import MarketSpec, SyntheticMarket, 
 from lattice_exchange.simulation.ground_truth import measure_scores
 from lattice_exchange.simulation.market_directory import MarketDirectory
 from lattice_exchange.simulation.partitioning import PartitionSpec, partition_market
-from tests.support.cli import run_lattice, run_lattice_json
+from testing.cli import run_lattice, run_lattice_json
 
 SMALL_SIZES = {"min_seller_rows": 300, "max_seller_rows": 900, "validation_rows": 200}
 PARTITION_SIZES = {"train_rows": 100, "validation_rows": 200, "reference_rows": 100}

@@ -4,8 +4,8 @@ import pytest
 from bson import Timestamp
 
 from lattice_exchange.store.replication.maintenance import choose_early_candidate
-from tests.support.replica_set import REPLICA_INDEXES
-from tests.support.waiting import wait_until
+from testing.replica_set import REPLICA_INDEXES
+from testing.waiting import wait_until
 
 ONE_HOUR_MILLISECONDS = 3_600_000
 STOPPED = "Error connecting to db0:27017 :: caused by :: Connection refused"

@@ -9,9 +9,9 @@ from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.store.base import StoreError
 from lattice_exchange.store.config import open_store
 from lattice_exchange.store.replication.provisioning import provision_replica_set
-from tests.support.cli import run_lattice, run_lattice_json
-from tests.support.replica_set import REPLICA_INDEXES, create_loopback_endpoints
-from tests.support.waiting import wait_until
+from testing.cli import run_lattice, run_lattice_json
+from testing.replica_set import REPLICA_INDEXES, create_loopback_endpoints
+from testing.waiting import wait_until
 
 
 def wait_for_error(replica_set, text):

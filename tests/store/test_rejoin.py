@@ -20,8 +20,8 @@ from lattice_exchange.store.replication.messages import (
 )
 from lattice_exchange.store.replication.provisioning import provision_replica_set
 from lattice_exchange.store.replication.transport import SupervisorClient
-from tests.support.replica_set import create_loopback_endpoints, run_replica_set
-from tests.support.waiting import wait_until
+from testing.replica_set import create_loopback_endpoints, run_replica_set
+from testing.waiting import wait_until
 
 # A supervisor whose wall clock steps back by an hour at each SIGUSR1.
 STEPPING_CLOCK_SUPERVISOR = """

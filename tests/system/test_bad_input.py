@@ -13,8 +13,8 @@ from lattice_exchange.protocol.api import encode_dataset
 from lattice_exchange.protocol.api_operator import SettingsUpdate
 from lattice_exchange.protocol.api_quotes import TaskRequest
 from lattice_exchange.protocol.tls import create_anonymous_context
-from tests.support.clusters import create_buyer_task, create_test_cluster, get_balances
-from tests.support.waiting import wait_until
+from testing.clusters import create_buyer_task, create_test_cluster, get_balances
+from testing.waiting import wait_until
 
 MAX_UPLOAD_BYTES = 2**21
 

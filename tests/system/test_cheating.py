@@ -10,7 +10,7 @@ from benchmarks.cheating.markets import build_scenarios
 from benchmarks.cheating.seller_report import MAX_EXCESS_GAIN
 from benchmarks.cheating.seller_trials import list_tasks, run_scenario
 from lattice_exchange.simulation.truth_cache import TruthCache
-from tests.support.cheating import CHEAT_MARKET
+from testing.cheating import CHEAT_MARKET
 
 REAL_ROW_COUNT = 5_000
 REJECTED_CHEATS = (

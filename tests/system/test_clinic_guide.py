@@ -10,10 +10,10 @@ import pandas as pd
 import pytest
 
 from lattice_exchange import LatticeError
-from tests.support.cli import run_lattice
-from tests.support.clusters import create_buyer_task, create_test_cluster
-from tests.support.guides import build_environment, read_code_blocks, run_code
-from tests.support.waiting import wait_until
+from testing.cli import run_lattice
+from testing.clusters import create_buyer_task, create_test_cluster
+from testing.guides import build_environment, read_code_blocks, run_code
+from testing.waiting import wait_until
 
 SELLER_ID = "north-clinic"
 

@@ -17,10 +17,10 @@ from lattice_exchange import Client, ModelSpec, OperatorClient
 from lattice_exchange.client import verify_receipt
 from lattice_exchange.simulation.cluster import LocalCluster
 from lattice_exchange.simulation.cluster.processes import stop_cluster_on_crash
-from tests.support.cli import run_lattice, run_lattice_json
-from tests.support.clusters import write_buyer_files
-from tests.support.markets import generate_test_market
-from tests.support.waiting import wait_until
+from testing.cli import run_lattice, run_lattice_json
+from testing.clusters import write_buyer_files
+from testing.markets import generate_test_market
+from testing.waiting import wait_until
 
 SELLER_IDS = ["s0000", "s0001"]
 

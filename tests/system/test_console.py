@@ -18,7 +18,7 @@ from lattice_exchange.protocol.api_operator import Quota
 from lattice_exchange.protocol.formatting import format_cents
 from lattice_exchange.protocol.tls import create_anonymous_context
 from lattice_exchange.simulation.tampering import change_committed_record
-from tests.support.clusters import create_buyer_task, create_test_cluster, write_buyer_files
+from testing.clusters import create_buyer_task, create_test_cluster, write_buyer_files
 
 MARKUP = '<img src="x" id="injected">'
 BROWSER_TIMEOUT_MILLISECONDS = 300_000

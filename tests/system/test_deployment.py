@@ -4,8 +4,8 @@ import json
 import secrets
 import shutil
 
-from tests.support.guides import build_environment, read_code_blocks, run_code
-from tests.support.markets import generate_test_market
+from testing.guides import build_environment, read_code_blocks, run_code
+from testing.markets import generate_test_market
 
 HOST_VARIABLES = ("REPLICA_0", "REPLICA_1", "REPLICA_2", "NODE_0", "NODE_1")
 STOP_SERVERS_ON_EXIT = "trap 'kill $(jobs -p); wait' EXIT"

@@ -7,9 +7,9 @@ import shlex
 import pytest
 
 from lattice_exchange.client import load_estimator
-from tests.support.cli import run_lattice
-from tests.support.clusters import create_test_cluster, write_buyer_files
-from tests.support.guides import build_environment, read_code_blocks, run_code, run_guide
+from testing.cli import run_lattice
+from testing.clusters import create_test_cluster, write_buyer_files
+from testing.guides import build_environment, read_code_blocks, run_code, run_guide
 
 
 @pytest.fixture(scope="module")

@@ -11,9 +11,9 @@ import pytest
 
 from lattice_exchange.protocol.tls import create_anonymous_context
 from lattice_exchange.simulation.cluster import read_state
-from tests.support.clusters import write_buyer_files
-from tests.support.guides import REPOSITORY_DIRECTORY, build_environment, run_code
-from tests.support.markets import generate_test_market
+from testing.clusters import write_buyer_files
+from testing.guides import REPOSITORY_DIRECTORY, build_environment, run_code
+from testing.markets import generate_test_market
 
 SERVER_PACKAGES = {"coincurve", "litestar", "opendp", "pymongo", "uvicorn", "websockets"}
 MAIN_JOB = """

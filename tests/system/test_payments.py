@@ -8,14 +8,14 @@ import pytest
 
 from lattice_exchange.client import PaymentError, verify_receipt
 from lattice_exchange.simulation.tampering import change_committed_record
-from tests.support.clusters import (
+from testing.clusters import (
     create_buyer_task,
     create_test_cluster,
     get_balances,
     get_seller_status,
     reissue_commitment,
 )
-from tests.support.waiting import wait_until
+from testing.waiting import wait_until
 
 MIX = ["s0000", "s0001"]
 TAMPERING_SELLER_ID = "s0002"

@@ -5,13 +5,13 @@ import signal
 import pytest
 
 from lattice_exchange.client import UnavailableError
-from tests.support.clusters import (
+from testing.clusters import (
     create_buyer_task,
     create_test_cluster,
     get_balances,
     get_seller_status,
 )
-from tests.support.waiting import wait_until
+from testing.waiting import wait_until
 
 SELLER_IDS = ["s0000", "s0001"]
 

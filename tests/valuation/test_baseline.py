@@ -6,9 +6,9 @@ import pytest
 from lattice_exchange.datasets.transform import fit_transform
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.specs import ModelSpec
-from lattice_exchange.valuation.baseline import list_baseline_fits, train_baseline
-from lattice_exchange.valuation.context import build_context
-from lattice_exchange.valuation.task import prepare_task
+from lattice_exchange.valuation.statistics.context import build_context
+from lattice_exchange.valuation.tasks.baseline import list_baseline_fits, train_baseline
+from lattice_exchange.valuation.tasks.task import prepare_task
 from lattice_exchange.valuation.types import TaskData
 
 MLP = ModelSpec("mlp", hidden_units=16)

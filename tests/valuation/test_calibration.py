@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from lattice_exchange.valuation.calibration import Calibration, build_projection_terms
+from lattice_exchange.valuation.estimation.calibration import Calibration, build_projection_terms
 
 
 @pytest.mark.parametrize("stage", ["logistic", "mlp_screening", "mlp"])

@@ -5,7 +5,7 @@ import pytest
 
 from benchmarks.cheating.clones import Population, list_copy_pairs
 from benchmarks.cheating.fabrication import Records, jitter_copies, shift_records
-from lattice_exchange.valuation.clones import group_clones, is_reference_copy
+from lattice_exchange.valuation.statistics.clones import group_clones, is_reference_copy
 
 ROW_COUNT = 20_000
 

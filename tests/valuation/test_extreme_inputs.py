@@ -11,12 +11,12 @@ from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.simulation.evidence import simulate_evidence
 from lattice_exchange.simulation.ground_truth import measure_true_gain
-from lattice_exchange.valuation.context import build_context
-from lattice_exchange.valuation.market import build_market
-from lattice_exchange.valuation.prior import fit_market_prior
-from lattice_exchange.valuation.profile import build_seller_profile
-from lattice_exchange.valuation.shortfall import has_shortfall
-from lattice_exchange.valuation.task import prepare_task
+from lattice_exchange.valuation.market.market import build_market
+from lattice_exchange.valuation.market.prior import fit_market_prior
+from lattice_exchange.valuation.market.profile import build_seller_profile
+from lattice_exchange.valuation.pilots.shortfall import has_shortfall
+from lattice_exchange.valuation.statistics.context import build_context
+from lattice_exchange.valuation.tasks.task import prepare_task
 from lattice_exchange.valuation.types import Tariff, TaskData, ValuationRequest
 from lattice_exchange.valuation.valuator import Valuator
 
@@ -94,7 +94,7 @@ def test_a_degenerate_task_is_valued_like_real_training(evidence, train, model):
 
 def test_a_pilot_of_zeros_gains_nothing_and_fails_an_outcome_audit(evidence, monkeypatch):
     # The table is smaller than any that is audited.
-    monkeypatch.setattr("lattice_exchange.valuation.shortfall._MIN_EFFECTIVE_SIZE", 0)
+    monkeypatch.setattr("lattice_exchange.valuation.pilots.shortfall._MIN_EFFECTIVE_SIZE", 0)
     sketch, pilots = simulate_seller(lambda _, __, request, *___: bytes(len(request.parameters)))
     task = CONTEXT.operator_task
 

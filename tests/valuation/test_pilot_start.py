@@ -8,10 +8,10 @@ from lattice_exchange.datasets.transform import fit_transform, quantize_rows
 from lattice_exchange.models.input_map import InputMap
 from lattice_exchange.models.network import compute_logits
 from lattice_exchange.simulation.evidence import simulate_sketch
-from lattice_exchange.valuation.context import build_context
-from lattice_exchange.valuation.pilot_planning import PilotCandidate, plan_solo_pilots
-from lattice_exchange.valuation.pilot_start import initialize_plan
-from lattice_exchange.valuation.pilots import decode_parameters
+from lattice_exchange.valuation.pilots.coordinator import decode_parameters
+from lattice_exchange.valuation.pilots.planning import PilotCandidate, plan_solo_pilots
+from lattice_exchange.valuation.pilots.start import initialize_plan
+from lattice_exchange.valuation.statistics.context import build_context
 
 
 def draw_rows(row_count, seed):

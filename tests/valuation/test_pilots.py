@@ -5,23 +5,23 @@ import pytest
 
 from lattice_exchange.privacy.accounting import compute_training_rho
 from lattice_exchange.protocol.errors import LatticeError
-from lattice_exchange.valuation.pilot_planning import (
-    PilotCandidate,
-    plan_joint_pilot,
-    plan_solo_pilots,
+from lattice_exchange.valuation.estimation.scaling_law import (
+    EPOCH_FACTOR,
+    EXPONENT,
+    JointCurve,
+    fit_scaling_law,
 )
-from lattice_exchange.valuation.pilots import (
+from lattice_exchange.valuation.pilots.coordinator import (
     apply_round,
     decode_parameters,
     encode_parameters,
     finish_pilot,
     start_pilot,
 )
-from lattice_exchange.valuation.scaling_law import (
-    EPOCH_FACTOR,
-    EXPONENT,
-    JointCurve,
-    fit_scaling_law,
+from lattice_exchange.valuation.pilots.planning import (
+    PilotCandidate,
+    plan_joint_pilot,
+    plan_solo_pilots,
 )
 
 SHAPE = {"dimension": 16, "class_count": 3}

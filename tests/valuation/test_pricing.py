@@ -5,12 +5,12 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from lattice_exchange.valuation.pricing import (
+from lattice_exchange.valuation.pricing.prices import (
     compute_line_amounts,
     compute_shapley_values,
     split_cents,
 )
-from lattice_exchange.valuation.search import estimate_selection_bias
+from lattice_exchange.valuation.pricing.search import estimate_selection_bias
 from lattice_exchange.valuation.types import Tariff
 
 

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from lattice_exchange.valuation.projection import describe_projection
+from lattice_exchange.valuation.tasks.projection import describe_projection
 
 RNG = np.random.default_rng(0)
 LABELS = RNG.integers(2, size=4000)

@@ -5,13 +5,13 @@ import pytest
 
 from lattice_exchange.models.metrics import Scorer
 from lattice_exchange.models.network import Architecture
-from lattice_exchange.valuation.pilot_planning import (
+from lattice_exchange.valuation.pilots.coordinator import Checkpoint, PilotResult, encode_parameters
+from lattice_exchange.valuation.pilots.planning import (
     PilotCandidate,
     plan_outcome_pilot,
     plan_solo_pilots,
 )
-from lattice_exchange.valuation.pilots import Checkpoint, PilotResult, encode_parameters
-from lattice_exchange.valuation.shortfall import has_shortfall, is_informative
+from lattice_exchange.valuation.pilots.shortfall import has_shortfall, is_informative
 
 
 def build_threshold_pilot(threshold, effective_size):

@@ -12,11 +12,11 @@ from lattice_exchange.models.logistic import append_bias_column, train_logistic
 from lattice_exchange.models.network import compute_softmax
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.simulation.evidence import simulate_sketch
-from lattice_exchange.valuation.distance import compute_distance, embed_moments
-from lattice_exchange.valuation.moments import measure_moments, pool_moments
-from lattice_exchange.valuation.prior import fit_market_prior
-from lattice_exchange.valuation.sketch import decode_sketch, denoise_moments
-from lattice_exchange.valuation.surrogate import ObservedRows, train_surrogate
+from lattice_exchange.valuation.market.prior import fit_market_prior
+from lattice_exchange.valuation.statistics.distance import compute_distance, embed_moments
+from lattice_exchange.valuation.statistics.moments import measure_moments, pool_moments
+from lattice_exchange.valuation.statistics.sketch import decode_sketch, denoise_moments
+from lattice_exchange.valuation.statistics.surrogate import ObservedRows, train_surrogate
 
 DIMENSION = 16
 SHARES = np.full(3, 1 / 3)

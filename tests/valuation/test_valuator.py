@@ -11,10 +11,13 @@ from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.simulation.evidence import build_simulated_market, simulate_evidence
 from lattice_exchange.simulation.ground_truth import measure_scores
-from lattice_exchange.valuation.context import build_context
-from lattice_exchange.valuation.delivery import build_deliverable_model, compute_model_gain
-from lattice_exchange.valuation.pilot_consistency import compute_share_error
-from lattice_exchange.valuation.task import prepare_task
+from lattice_exchange.valuation.estimation.delivery import (
+    build_deliverable_model,
+    compute_model_gain,
+)
+from lattice_exchange.valuation.pilots.consistency import compute_share_error
+from lattice_exchange.valuation.statistics.context import build_context
+from lattice_exchange.valuation.tasks.task import prepare_task
 from lattice_exchange.valuation.types import Tariff, TaskData, ValuationRequest
 from lattice_exchange.valuation.valuator import Valuator
 

@@ -18,13 +18,13 @@ from lattice_exchange.cli.output import (
 from lattice_exchange.datasets.table import ColumnNames
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.formatting import format_time
-from lattice_exchange.seller import ingestion
 from lattice_exchange.seller.clinic import Clinic
 from lattice_exchange.seller.config import load_config
-from lattice_exchange.seller.erasure import erase_records
-from lattice_exchange.seller.ingestion import DEFAULT_MAX_RECORDS_PER_PATIENT, SourceFile
-from lattice_exchange.seller.joining import CONFIG_FILE_NAME, join_market
-from lattice_exchange.seller.node import run_node
+from lattice_exchange.seller.node.joining import CONFIG_FILE_NAME, join_market
+from lattice_exchange.seller.node.node import run_node
+from lattice_exchange.seller.records import ingestion
+from lattice_exchange.seller.records.erasure import erase_records
+from lattice_exchange.seller.records.ingestion import DEFAULT_MAX_RECORDS_PER_PATIENT, SourceFile
 
 app = typer.Typer(help="Run a clinic's node and decide what it releases.", no_args_is_help=True)
 

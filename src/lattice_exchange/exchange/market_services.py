@@ -9,15 +9,16 @@ from prometheus_client import Gauge
 from lattice_exchange.exchange.audits import possession
 from lattice_exchange.exchange.audits.outcome import OutcomeAuditor
 from lattice_exchange.exchange.background import run_in_background, run_periodically
+from lattice_exchange.exchange.enrollment import status
+from lattice_exchange.exchange.gateway import presence
+from lattice_exchange.exchange.gateway.gateway import MONITOR_INTERVAL_SECONDS, Gateway
+from lattice_exchange.exchange.gateway.router import SellerRouter
+from lattice_exchange.exchange.http.payment_routes import PAYMENT_ENDPOINTS
+from lattice_exchange.exchange.http.seller_routes import SELLER_ENDPOINTS
 from lattice_exchange.exchange.node_context import NodeContext
-from lattice_exchange.exchange.sellers import presence, status
-from lattice_exchange.exchange.sellers.endpoints import SELLER_ENDPOINTS
-from lattice_exchange.exchange.sellers.gateway import MONITOR_INTERVAL_SECONDS, Gateway
-from lattice_exchange.exchange.sellers.router import SellerRouter
 from lattice_exchange.exchange.settlement import suspensions
 from lattice_exchange.exchange.settlement.delivery import DeliveryService
 from lattice_exchange.exchange.settlement.delivery_reader import DeliveryReader
-from lattice_exchange.exchange.settlement.endpoints import PAYMENT_ENDPOINTS
 from lattice_exchange.exchange.settlement.payments import PaymentService
 from lattice_exchange.exchange.settlement.stall_detector import SWEEP_INTERVAL_SECONDS
 from lattice_exchange.exchange.training import joint_pilots, solo_pilots

@@ -7,18 +7,18 @@ from pathlib import Path
 
 from lattice_exchange.exchange.background import run_in_background, run_periodically
 from lattice_exchange.exchange.config import ExchangeConfig
-from lattice_exchange.exchange.directory import Directory
+from lattice_exchange.exchange.gateway.presence import PresenceView
 from lattice_exchange.exchange.market.evidence import EvidenceStore
 from lattice_exchange.exchange.market.market_cache import MarketCache
 from lattice_exchange.exchange.market.market_snapshots import SnapshotBuilder
 from lattice_exchange.exchange.market.profile_cache import ProfileCache
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.metrics import NodeMetrics
+from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.exchange.quotes.quote_service import QuoteService
 from lattice_exchange.exchange.quotes.quote_store import QuoteStore
 from lattice_exchange.exchange.quotes.seller_selection import SellerSelector
 from lattice_exchange.exchange.quotes.valuation_jobs import ValuationJobService
-from lattice_exchange.exchange.sellers.presence import PresenceView
 from lattice_exchange.exchange.tasks.prepared_tasks import PreparedTaskStore
 from lattice_exchange.exchange.tasks.task_service import TaskService
 from lattice_exchange.exchange.workers import worker_jobs

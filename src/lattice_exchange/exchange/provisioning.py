@@ -7,8 +7,8 @@ from typing import Any, NamedTuple, Self
 
 import msgspec
 
-from lattice_exchange.exchange.api_keys import generate_secret, hash_secret
 from lattice_exchange.exchange.config import ExchangeConfig
+from lattice_exchange.exchange.parties.api_keys import generate_secret, hash_secret
 from lattice_exchange.protocol.certificates import CertificateAuthority
 from lattice_exchange.protocol.files import write_private_file
 from lattice_exchange.protocol.signatures import generate_signing_key_pem

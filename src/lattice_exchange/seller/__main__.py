@@ -5,7 +5,7 @@ from pathlib import Path
 
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.seller.config import load_config
-from lattice_exchange.seller.node import run_node
+from lattice_exchange.seller.node.node import run_node
 
 if __name__ == "__main__":
     if len(sys.argv) != 2:

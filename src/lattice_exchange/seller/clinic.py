@@ -10,13 +10,18 @@ import msgspec
 from lattice_exchange.privacy.budget import MAX_CEILING_EPSILON, MIN_CEILING_EPSILON
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.seller_messages import Policy
-from lattice_exchange.seller import commitments
-from lattice_exchange.seller.accountant import Accountant
-from lattice_exchange.seller.checkpoint_file import CheckpointFile
 from lattice_exchange.seller.config import SellerConfig
-from lattice_exchange.seller.documents import PENDING_STATES, Batch, Commitment, StoredStatement
-from lattice_exchange.seller.locks import is_node_running
-from lattice_exchange.seller.state import SellerState
+from lattice_exchange.seller.state import commitments
+from lattice_exchange.seller.state.accountant import Accountant
+from lattice_exchange.seller.state.checkpoint_file import CheckpointFile
+from lattice_exchange.seller.state.database import SellerState
+from lattice_exchange.seller.state.documents import (
+    PENDING_STATES,
+    Batch,
+    Commitment,
+    StoredStatement,
+)
+from lattice_exchange.seller.state.locks import is_node_running
 
 _POLL_SECONDS = 0.1
 

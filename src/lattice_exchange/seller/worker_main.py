@@ -11,7 +11,7 @@ from pathlib import Path
 
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.seller.failures import describe_exception
-from lattice_exchange.seller.worker import encode_reply
+from lattice_exchange.seller.node.worker import encode_reply
 
 Job = tuple[str, tuple[object, ...]]
 

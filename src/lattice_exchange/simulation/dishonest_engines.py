@@ -28,10 +28,10 @@ from lattice_exchange.protocol.seller_messages import (
     PossessionChallenge,
     TrainingRound,
 )
-from lattice_exchange.seller.commitments import ANSWER_FILE
-from lattice_exchange.seller.documents import TrainingSession
-from lattice_exchange.seller.engine import Engine
-from lattice_exchange.seller.record_store import NO_LABEL
+from lattice_exchange.seller.records.engine import Engine
+from lattice_exchange.seller.records.record_store import NO_LABEL
+from lattice_exchange.seller.state.commitments import ANSWER_FILE
+from lattice_exchange.seller.state.documents import TrainingSession
 
 DONOR_FILE_VARIABLE = "LATTICE_DONOR_FILE"
 INFLATION_FACTOR = 10

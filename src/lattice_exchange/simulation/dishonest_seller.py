@@ -9,7 +9,7 @@ import os
 from pathlib import Path
 
 from lattice_exchange.seller.config import load_config
-from lattice_exchange.seller.node import run_node
+from lattice_exchange.seller.node.node import run_node
 from lattice_exchange.simulation import dishonest_engines as engines
 
 ENGINES_BY_CHEAT = {

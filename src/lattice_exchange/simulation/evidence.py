@@ -17,11 +17,10 @@ from lattice_exchange.models.input_map import InputMap
 from lattice_exchange.models.private_training import run_private_steps
 from lattice_exchange.privacy.sketch_budget import get_published_rho
 from lattice_exchange.protocol.arrays import IntArray
-from lattice_exchange.valuation.context import MarketContext
-from lattice_exchange.valuation.market import Market, build_market
-from lattice_exchange.valuation.pilot_planning import PilotCandidate, plan_solo_pilots
-from lattice_exchange.valuation.pilot_start import initialize_plan
-from lattice_exchange.valuation.pilots import (
+from lattice_exchange.valuation.market.market import Market, build_market
+from lattice_exchange.valuation.market.prior import fit_market_prior
+from lattice_exchange.valuation.market.profile import build_seller_profile
+from lattice_exchange.valuation.pilots.coordinator import (
     Participant,
     PilotPlan,
     PilotResult,
@@ -33,8 +32,9 @@ from lattice_exchange.valuation.pilots import (
     finish_pilot,
     start_pilot,
 )
-from lattice_exchange.valuation.prior import fit_market_prior
-from lattice_exchange.valuation.profile import build_seller_profile
+from lattice_exchange.valuation.pilots.planning import PilotCandidate, plan_solo_pilots
+from lattice_exchange.valuation.pilots.start import initialize_plan
+from lattice_exchange.valuation.statistics.context import MarketContext
 from lattice_exchange.valuation.types import ReleasedSketch
 
 Table = tuple[IntArray, IntArray]

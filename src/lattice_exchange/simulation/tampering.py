@@ -4,8 +4,8 @@ from contextlib import closing
 from pathlib import Path
 
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.seller.record_store import ROWS_FILE, RecordStore, load_schema
-from lattice_exchange.seller.state import SellerState
+from lattice_exchange.seller.records.record_store import ROWS_FILE, RecordStore, load_schema
+from lattice_exchange.seller.state.database import SellerState
 
 
 def change_committed_record(data_directory: Path) -> None:

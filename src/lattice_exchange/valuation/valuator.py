@@ -5,23 +5,23 @@ from collections.abc import Mapping, Sequence
 from dataclasses import replace
 
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.valuation.breakdown import compute_class_gains, compute_group_gains
-from lattice_exchange.valuation.estimator import Estimate
-from lattice_exchange.valuation.market import Market
-from lattice_exchange.valuation.nearest import select_nearest_ids
-from lattice_exchange.valuation.offers import (
+from lattice_exchange.valuation.estimation.breakdown import compute_class_gains, compute_group_gains
+from lattice_exchange.valuation.estimation.estimator import Estimate
+from lattice_exchange.valuation.estimation.nearest import select_nearest_ids
+from lattice_exchange.valuation.estimation.session import TaskSession
+from lattice_exchange.valuation.market.market import Market
+from lattice_exchange.valuation.market.profile import SellerProfile
+from lattice_exchange.valuation.pricing.offers import (
     build_offer,
     compute_delivery_shares,
     compute_shares,
     remove_copies,
     round_figure,
 )
-from lattice_exchange.valuation.profile import SellerProfile
-from lattice_exchange.valuation.reserve import get_consensus_labels, get_repeated_rows
+from lattice_exchange.valuation.pricing.reserve import get_consensus_labels, get_repeated_rows
+from lattice_exchange.valuation.pricing.search import NEAREST_COUNT, search_mixes
 from lattice_exchange.valuation.result_cache import ResultCache
-from lattice_exchange.valuation.search import NEAREST_COUNT, search_mixes
-from lattice_exchange.valuation.session import TaskSession
-from lattice_exchange.valuation.task import PreparedTask
+from lattice_exchange.valuation.tasks.task import PreparedTask
 from lattice_exchange.valuation.types import Tariff, Valuation, ValuationRequest
 
 ESTIMATOR_VERSION = "3"

@@ -33,8 +33,8 @@ from lattice_exchange.protocol.seller_channel import Channel
 from lattice_exchange.protocol.tls import create_client_context
 from lattice_exchange.simulation.cluster.ports import LOOPBACK_HOST, reserve_port
 from lattice_exchange.store.config import SqliteConfig, open_store
+from testing.waiting import DEFAULT_TIMEOUT_SECONDS, await_with_timeout
 from tests.audit.harness import arrange_honestly, generate_records
-from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, await_with_timeout
 
 BUYER_ID = "buyer"
 DEPOSIT_CENTS = 1_000_000

@@ -26,7 +26,9 @@ from lattice_exchange.protocol.api_operator import PartyUpdate, Quota, SettingsU
 from lattice_exchange.protocol.api_quotes import TaskRequest
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.specs import ModelSpec
-from lattice_exchange.valuation import pilot_planning, shortfall
+from lattice_exchange.valuation.pilots import planning as pilot_planning
+from lattice_exchange.valuation.pilots import shortfall
+from testing.waiting import DEFAULT_TIMEOUT_SECONDS
 from tests.audit.harness import generate_records
 from tests.exchange.market import harness
 from tests.exchange.market.harness import (
@@ -38,7 +40,6 @@ from tests.exchange.market.harness import (
     run_with_market,
     wait_until,
 )
-from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS
 
 FEATURES, LABELS = generate_records(1_000, dimension=DIMENSION)
 TRAINING_ONLY = messages.Policy(approved_purposes=("training",))

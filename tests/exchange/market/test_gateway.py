@@ -11,16 +11,16 @@ from websockets.exceptions import ConnectionClosed
 from websockets.frames import CloseCode
 
 from lattice_exchange.exchange.background import run_in_background
-from lattice_exchange.exchange.sellers import gateway, token_bucket
-from lattice_exchange.exchange.sellers.relay_messages import AuditRequest, AuditVerdict
-from lattice_exchange.exchange.sellers.token_bucket import TokenBucket
+from lattice_exchange.exchange.gateway import gateway, token_bucket
+from lattice_exchange.exchange.gateway.relay_messages import AuditRequest, AuditVerdict
+from lattice_exchange.exchange.gateway.token_bucket import TokenBucket
 from lattice_exchange.protocol import certificates
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.api_operator import AdmissionRequest, PartyUpdate
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.seller_channel import Channel, RefusedError
 from lattice_exchange.protocol.tls import create_anonymous_context
-from lattice_exchange.seller.joining import join_market
+from lattice_exchange.seller.node.joining import join_market
 from lattice_exchange.store.base import StoreError
 from tests.exchange.market.harness import BUDGET, BUYER_ID, ScriptedSeller, run_with_market
 
@@ -142,7 +142,9 @@ async def test_each_token_gives_a_node_a_new_key_and_a_retry_does_not(market):
 
 @run_with_market()
 async def test_expired_token_is_refused_with_its_cause(market, monkeypatch):
-    monkeypatch.setattr("lattice_exchange.exchange.directory.JOIN_TOKEN_LIFETIME_SECONDS", 0)
+    monkeypatch.setattr(
+        "lattice_exchange.exchange.parties.directory.JOIN_TOKEN_LIFETIME_SECONDS", 0
+    )
     config = market.nodes[0].config
     options = {"ca_file": Path(config.ca_file), "gateway_urls": [config.gateway_url]}
     admission = await market.nodes[0].directory.admit_party(AdmissionRequest("s", "seller"))

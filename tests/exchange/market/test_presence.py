@@ -4,9 +4,9 @@ from types import SimpleNamespace
 
 import pytest
 
-from lattice_exchange.exchange.sellers import interval_timer
-from lattice_exchange.exchange.sellers.session import SellerSession
-from lattice_exchange.exchange.sellers.token_bucket import TokenBucket
+from lattice_exchange.exchange.gateway import interval_timer
+from lattice_exchange.exchange.gateway.session import SellerSession
+from lattice_exchange.exchange.gateway.token_bucket import TokenBucket
 from lattice_exchange.protocol import seller_messages as messages
 from tests.exchange.market.harness import BUDGET, run_with_market, wait_until
 

@@ -6,7 +6,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from lattice_exchange.exchange.sellers import listener, requests
+from lattice_exchange.exchange.enrollment import requests
+from lattice_exchange.exchange.gateway import listener
 from lattice_exchange.protocol.seller_messages import Hello, Welcome
 from tests.exchange.market.harness import run_with_market, wait_until
 

@@ -5,17 +5,17 @@ import asyncio
 import msgspec
 import pytest
 
-from lattice_exchange.exchange.sellers.presence import Presence
-from lattice_exchange.exchange.sellers.router import SellerRouter
+from lattice_exchange.exchange.gateway.presence import Presence
+from lattice_exchange.exchange.gateway.router import SellerRouter
 from lattice_exchange.exchange.training import rounds, slots
 from lattice_exchange.exchange.training import runner as runner_module
 from lattice_exchange.exchange.training.runner import PilotJob, PilotRunner, build_candidate
 from lattice_exchange.models.network import Architecture
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.specs import ModelSpec
-from lattice_exchange.valuation.pilots import Participant, PilotPlan, decode_parameters
+from lattice_exchange.valuation.pilots.coordinator import Participant, PilotPlan, decode_parameters
+from testing.waiting import await_with_timeout
 from tests.exchange.market.harness import BUDGET, DIMENSION, reply_with, run_with_market, wait_until
-from tests.support.waiting import await_with_timeout
 
 ROUND_COUNT = 8
 

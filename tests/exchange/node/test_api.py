@@ -19,8 +19,8 @@ from lattice_exchange.protocol.api import encode_dataset
 from lattice_exchange.protocol.api_operator import Quota, SchemaRequest, SettingsUpdate
 from lattice_exchange.protocol.api_quotes import TaskRequest
 from lattice_exchange.protocol.errors import LatticeError
-from tests.support.clusters import create_buyer_task, create_test_cluster
-from tests.support.waiting import wait_until
+from testing.clusters import create_buyer_task, create_test_cluster
+from testing.waiting import wait_until
 
 MAX_UPLOAD_BYTES = 4 * 2**20
 ROUTES = {

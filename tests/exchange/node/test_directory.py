@@ -6,8 +6,8 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from lattice_exchange.exchange.api_keys import hash_secret
-from lattice_exchange.exchange.directory import Directory, ExpiredTokenError
+from lattice_exchange.exchange.parties.api_keys import hash_secret
+from lattice_exchange.exchange.parties.directory import Directory, ExpiredTokenError
 from lattice_exchange.protocol.api_operator import AdmissionRequest, PartyUpdate, SettingsUpdate
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.store.config import SqliteConfig, open_store

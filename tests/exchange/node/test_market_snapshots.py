@@ -9,13 +9,13 @@ import pytest
 from benchmarks.cheating.clones import Population
 from benchmarks.load.market_size import SyntheticCache
 from lattice_exchange.exchange.market import mapped_market
-from lattice_exchange.exchange.workers.worker_state import load_market
-from lattice_exchange.valuation.market import build_market
-from lattice_exchange.valuation.nearest import select_nearest_ids
-from lattice_exchange.valuation.offers import remove_copies
-from lattice_exchange.valuation.profile_blocks import BLOCK_SIZE
+from lattice_exchange.exchange.market.worker_state import load_market
+from lattice_exchange.valuation.estimation.nearest import select_nearest_ids
+from lattice_exchange.valuation.estimation.session import TaskSession
+from lattice_exchange.valuation.market.market import build_market
+from lattice_exchange.valuation.market.profile_blocks import BLOCK_SIZE
+from lattice_exchange.valuation.pricing.offers import remove_copies
 from lattice_exchange.valuation.result_cache import LocalResultCache
-from lattice_exchange.valuation.session import TaskSession
 
 SELLER_COUNT = 2 * BLOCK_SIZE + 20
 

@@ -3,7 +3,7 @@
 import asyncio
 
 from lattice_exchange.exchange.background import run_in_background, run_periodically
-from tests.support.waiting import await_with_timeout
+from testing.waiting import await_with_timeout
 
 
 def test_loop_ends_although_an_error_in_its_cleanup_replaces_the_cancellation():

@@ -16,7 +16,7 @@ from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.specs import ModelSpec
-from tests.support.waiting import wait_until
+from testing.waiting import wait_until
 
 BUSY_NODE_PROGRAM = """
 import asyncio, os, time

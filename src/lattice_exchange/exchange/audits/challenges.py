@@ -15,8 +15,8 @@ from lattice_exchange.audit.manifest import decode_manifest
 from lattice_exchange.audit.parameters import SEED_SIZE
 from lattice_exchange.audit.possession import PossessionChallenge, verify_possession
 from lattice_exchange.exchange.audits.reports import build_report_puts, create_audit_id
+from lattice_exchange.exchange.gateway.session import SellerSession, send_request
 from lattice_exchange.exchange.node_context import NodeContext
-from lattice_exchange.exchange.sellers.session import SellerSession, send_request
 from lattice_exchange.protocol import seller_messages
 from lattice_exchange.protocol.api_operator import AuditReport
 from lattice_exchange.protocol.errors import LatticeError

@@ -12,6 +12,7 @@ from dataclasses import replace
 from enum import Enum
 
 from lattice_exchange.exchange.audits.reports import build_report_puts, derive_audit_id
+from lattice_exchange.exchange.market import worker_state
 from lattice_exchange.exchange.node_context import NodeContext
 from lattice_exchange.exchange.settlement.refunds import compute_paid_gain
 from lattice_exchange.exchange.training.runner import (
@@ -20,20 +21,19 @@ from lattice_exchange.exchange.training.runner import (
     build_candidate,
     choose_attempt,
 )
-from lattice_exchange.exchange.workers import worker_state
 from lattice_exchange.exchange.workers.cache_files import FilePath
 from lattice_exchange.ledger.types import Payment
 from lattice_exchange.protocol.api_operator import AuditReport
 from lattice_exchange.protocol.api_quotes import Quote, QuoteLine
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.valuation.pilot_planning import (
+from lattice_exchange.valuation.pilots.coordinator import CHECKPOINT_COUNT, PilotPlan, PilotResult
+from lattice_exchange.valuation.pilots.planning import (
     SOLO_WIDTH,
     PilotCandidate,
     get_pilot_width,
     plan_outcome_pilot,
 )
-from lattice_exchange.valuation.pilots import CHECKPOINT_COUNT, PilotPlan, PilotResult
-from lattice_exchange.valuation.shortfall import (
+from lattice_exchange.valuation.pilots.shortfall import (
     has_operator_shortfall,
     has_shortfall,
     is_informative,

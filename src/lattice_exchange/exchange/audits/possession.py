@@ -17,18 +17,18 @@ from lattice_exchange.exchange.audits.challenges import (
     has_pending_audit,
     refresh_overdue_flag,
 )
-from lattice_exchange.exchange.keyed_tasks import KeyedTasks
-from lattice_exchange.exchange.node_context import NodeContext
-from lattice_exchange.exchange.sellers.relay_messages import (
+from lattice_exchange.exchange.gateway.relay_messages import (
     AuditOutcome,
     AuditRequest,
     AuditVerdict,
 )
-from lattice_exchange.exchange.sellers.router import SellerRouter
-from lattice_exchange.exchange.sellers.session import (
+from lattice_exchange.exchange.gateway.router import SellerRouter
+from lattice_exchange.exchange.gateway.session import (
     SellerSession,
     SellerUnresponsiveError,
 )
+from lattice_exchange.exchange.keyed_tasks import KeyedTasks
+from lattice_exchange.exchange.node_context import NodeContext
 
 SCHEDULE_INTERVAL_SECONDS = 1.0
 

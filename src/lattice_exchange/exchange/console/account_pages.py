@@ -6,7 +6,7 @@ import io
 from litestar import Response, get
 
 from lattice_exchange.exchange.console.context import PAGE_SIZE, PageContext, build_download
-from lattice_exchange.exchange.endpoints import Cursor
+from lattice_exchange.exchange.http.endpoints import Cursor
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import MAX_PAGE_SIZE
 from lattice_exchange.protocol.formatting import write_statement_csv

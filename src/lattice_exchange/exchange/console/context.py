@@ -12,8 +12,8 @@ from litestar.response import Redirect
 
 from lattice_exchange.exchange.console import sessions
 from lattice_exchange.exchange.console.rendering import RESPONSE_HEADERS, render_template
-from lattice_exchange.exchange.endpoints import ApiCall
 from lattice_exchange.exchange.http.app import ENDPOINTS
+from lattice_exchange.exchange.http.endpoints import ApiCall
 from lattice_exchange.protocol.api_routes import Route
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 

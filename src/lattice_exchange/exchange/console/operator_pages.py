@@ -7,7 +7,7 @@ from litestar import Response, get, post
 from litestar.response import Redirect
 
 from lattice_exchange.exchange.console.context import PAGE_SIZE, PageContext, build_redirect
-from lattice_exchange.exchange.endpoints import Cursor
+from lattice_exchange.exchange.http.endpoints import Cursor
 from lattice_exchange.exchange.paging import slice_page
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api_operator import AuditReview, PartyUpdate, SettingsUpdate

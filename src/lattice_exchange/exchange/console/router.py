@@ -18,7 +18,7 @@ from lattice_exchange.exchange.console.context import (
     require_same_origin,
 )
 from lattice_exchange.exchange.console.rendering import render_template
-from lattice_exchange.exchange.endpoints import ApiCall, Cursor
+from lattice_exchange.exchange.http.endpoints import ApiCall, Cursor
 from lattice_exchange.exchange.http.responses import build_error_response
 from lattice_exchange.exchange.node_context import NodeContext
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError

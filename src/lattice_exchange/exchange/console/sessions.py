@@ -9,7 +9,7 @@ import time
 import msgspec
 from cryptography.fernet import Fernet
 
-from lattice_exchange.exchange.api_keys import hash_secret
+from lattice_exchange.exchange.parties.api_keys import hash_secret
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.base import Store
 

@@ -15,8 +15,8 @@ from litestar.openapi.spec import Components, SecurityScheme
 from litestar.types import ASGIApp, ControllerRouterHandler
 
 from lattice_exchange import __version__
-from lattice_exchange.exchange.endpoints import ApiCall, Endpoint
 from lattice_exchange.exchange.http import buyer_routes, common_routes, operator_routes
+from lattice_exchange.exchange.http.endpoints import ApiCall, Endpoint
 from lattice_exchange.exchange.http.load_shedding import shed_excess_valuations
 from lattice_exchange.exchange.http.middleware import (
     UploadBudget,

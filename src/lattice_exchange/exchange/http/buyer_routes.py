@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 
-from lattice_exchange.exchange.endpoints import (
+from lattice_exchange.exchange.http.endpoints import (
     ApiCall,
     Cursor,
     PageSize,

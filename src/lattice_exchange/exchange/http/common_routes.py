@@ -1,11 +1,15 @@
 """Handlers that several roles share: probes, keys, the schema, the catalogue and accounts."""
 
 from lattice_exchange import __version__
-from lattice_exchange.exchange.accounts import build_account_id, describe_account, describe_line
-from lattice_exchange.exchange.endpoints import ApiCall, Cursor, PageSize, implement_route
+from lattice_exchange.exchange.http.endpoints import ApiCall, Cursor, PageSize, implement_route
 from lattice_exchange.exchange.market.schemas import describe_schema
 from lattice_exchange.exchange.node_context import NodeContext
 from lattice_exchange.exchange.paging import slice_page
+from lattice_exchange.exchange.parties.accounts import (
+    build_account_id,
+    describe_account,
+    describe_line,
+)
 from lattice_exchange.ledger.types import Listing
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import (

@@ -11,10 +11,10 @@ from http import HTTPStatus
 import msgspec
 from litestar.types import ASGIApp, Receive, Scope, Send
 
-from lattice_exchange.exchange.directory import Directory
 from lattice_exchange.exchange.errors import RateLimitError
 from lattice_exchange.exchange.http.requests import get_api_key
 from lattice_exchange.exchange.http.responses import build_error_headers
+from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.protocol.api import ErrorResponse
 from lattice_exchange.protocol.api_routes import CREATE_QUOTE, RANK_SELLERS

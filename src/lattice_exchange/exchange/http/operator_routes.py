@@ -8,8 +8,7 @@ from litestar.params import Parameter
 from msgspec.structs import replace
 from prometheus_client import generate_latest
 
-from lattice_exchange.exchange.accounts import build_account_id, describe_account, describe_line
-from lattice_exchange.exchange.endpoints import (
+from lattice_exchange.exchange.http.endpoints import (
     ApiCall,
     Cursor,
     PageSize,
@@ -18,6 +17,11 @@ from lattice_exchange.exchange.endpoints import (
 )
 from lattice_exchange.exchange.market.schemas import describe_schema
 from lattice_exchange.exchange.paging import slice_page
+from lattice_exchange.exchange.parties.accounts import (
+    build_account_id,
+    describe_account,
+    describe_line,
+)
 from lattice_exchange.exchange.settlement.suspensions import apply_party_status
 from lattice_exchange.ledger.types import Transfer
 from lattice_exchange.protocol import api_routes

@@ -8,7 +8,7 @@ from litestar import Request
 from litestar.connection import ASGIConnection
 from litestar.types import Scope
 
-from lattice_exchange.exchange.directory import Directory
+from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.protocol.api import Role
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 

@@ -18,7 +18,7 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.base import Fence, Store
 from lattice_exchange.store.batching import Batcher, CoalescedCall
 from lattice_exchange.store.blobs import get_blob, put_blob
-from lattice_exchange.valuation.pilots import PilotResult
+from lattice_exchange.valuation.pilots.coordinator import PilotResult
 
 PilotKind = Literal["solo", "joint", "outcome", "training_job"]
 

@@ -5,8 +5,8 @@ from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 
 from lattice_exchange.exchange.workers.cache_files import load_object
-from lattice_exchange.valuation.profile import SellerProfile
-from lattice_exchange.valuation.profile_blocks import ProfileBlock
+from lattice_exchange.valuation.market.profile import SellerProfile
+from lattice_exchange.valuation.market.profile_blocks import ProfileBlock
 
 # Each mapping holds a file descriptor. Mapping a profile again takes about 0.1 ms.
 MAX_MAPPED_PROFILE_COUNT = 512

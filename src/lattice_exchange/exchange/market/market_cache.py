@@ -27,7 +27,7 @@ from lattice_exchange.ledger.types import Catalogue, Listing
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.base import Store
 from lattice_exchange.store.batching import CoalescedCall
-from lattice_exchange.valuation.pilots import PilotResult
+from lattice_exchange.valuation.pilots.coordinator import PilotResult
 
 _PRIOR_SAMPLE_KEY = "market/prior-sample"
 _PRIOR_REFIT_GROWTH = 1.25

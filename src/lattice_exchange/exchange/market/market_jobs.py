@@ -6,6 +6,7 @@ from lattice_exchange.audit.release import build_released_sketch
 from lattice_exchange.audit.sketch import Sketch
 from lattice_exchange.datasets.schema import Schema
 from lattice_exchange.exchange.market.mapped_market import MarketPaths, map_market_files
+from lattice_exchange.exchange.market.worker_state import load_shared_object
 from lattice_exchange.exchange.tasks.task_validation import decode_dataset
 from lattice_exchange.exchange.workers.cache_files import (
     FilePath,
@@ -13,15 +14,14 @@ from lattice_exchange.exchange.workers.cache_files import (
     load_object,
     save_object,
 )
-from lattice_exchange.exchange.workers.worker_state import load_shared_object
 from lattice_exchange.ledger.types import Listing
 from lattice_exchange.protocol.api import Dataset
-from lattice_exchange.valuation.context import build_context
-from lattice_exchange.valuation.market import CopyPairs, summarize_market, update_copy_pairs
-from lattice_exchange.valuation.pilots import PilotResult
-from lattice_exchange.valuation.prior import fit_market_prior
-from lattice_exchange.valuation.profile import SellerProfile, build_seller_profile
-from lattice_exchange.valuation.profile_blocks import ProfileBlock
+from lattice_exchange.valuation.market.market import CopyPairs, summarize_market, update_copy_pairs
+from lattice_exchange.valuation.market.prior import fit_market_prior
+from lattice_exchange.valuation.market.profile import SellerProfile, build_seller_profile
+from lattice_exchange.valuation.market.profile_blocks import ProfileBlock
+from lattice_exchange.valuation.pilots.coordinator import PilotResult
+from lattice_exchange.valuation.statistics.context import build_context
 
 
 def write_context(schema: Schema, reference: Dataset, output_file: FilePath) -> None:

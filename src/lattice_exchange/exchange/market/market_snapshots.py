@@ -8,12 +8,12 @@ from dataclasses import dataclass
 from lattice_exchange.exchange.market import market_jobs
 from lattice_exchange.exchange.market.mapped_market import MarketPaths
 from lattice_exchange.exchange.market.profile_cache import CachedProfile, Prior
+from lattice_exchange.exchange.market.worker_state import MarketFiles
 from lattice_exchange.exchange.workers.cache_files import CacheDirectory, CacheFile
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
-from lattice_exchange.exchange.workers.worker_state import MarketFiles
-from lattice_exchange.valuation.market import CopyPairs
-from lattice_exchange.valuation.pilots import PilotResult
-from lattice_exchange.valuation.profile_blocks import BLOCK_SIZE, split_into_blocks
+from lattice_exchange.valuation.market.market import CopyPairs
+from lattice_exchange.valuation.market.profile_blocks import BLOCK_SIZE, split_into_blocks
+from lattice_exchange.valuation.pilots.coordinator import PilotResult
 
 # A change of so few profiles takes tens of milliseconds, and a quote may be waiting for it.
 MAX_URGENT_CHANGE_COUNT = 4

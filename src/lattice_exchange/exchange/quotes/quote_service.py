@@ -5,9 +5,9 @@ import os
 import time
 from dataclasses import dataclass
 
-from lattice_exchange.exchange.directory import Directory
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.metrics import NodeMetrics
+from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.exchange.quotes.quote_store import QuoteStore, generate_quote_id
 from lattice_exchange.exchange.quotes.seller_selection import SellerSelector
 from lattice_exchange.exchange.tasks.task_service import TaskService

@@ -6,10 +6,10 @@ from contextlib import suppress
 from dataclasses import dataclass
 from itertools import filterfalse
 
-from lattice_exchange.exchange.directory import Directory
+from lattice_exchange.exchange.gateway.presence import PresenceView
 from lattice_exchange.exchange.market.market_cache import MarketCache
 from lattice_exchange.exchange.market.market_snapshots import MarketSnapshot
-from lattice_exchange.exchange.sellers.presence import PresenceView
+from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.types import Catalogue, Listing
 from lattice_exchange.protocol.api_quotes import OmittedSeller

@@ -11,7 +11,7 @@ from lattice_exchange.models.input_map import get_input_scale
 from lattice_exchange.models.network import split_layers
 from lattice_exchange.protocol.api_payments import Delivery, DeliveryStatus
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.valuation.pilots import decode_parameters
+from lattice_exchange.valuation.pilots.coordinator import decode_parameters
 
 
 class DeliveryReader:

@@ -10,7 +10,7 @@ from lattice_exchange.exchange.settlement.purchases import DeliveryResult, Purch
 from lattice_exchange.exchange.settlement.refunds import compute_refunds
 from lattice_exchange.exchange.settlement.training_jobs import get_job_width, list_finished_jobs
 from lattice_exchange.protocol.api_quotes import Quote
-from lattice_exchange.valuation.offers import round_figure
+from lattice_exchange.valuation.pricing.offers import round_figure
 
 _MAX_SCORED_JOB_COUNT = 8
 

@@ -2,12 +2,19 @@
 
 from typing import NamedTuple
 
+from lattice_exchange.exchange.market import worker_state
+from lattice_exchange.exchange.market.worker_state import MarketFiles
 from lattice_exchange.exchange.settlement.purchases import ModelSource, PurchasedModel
-from lattice_exchange.exchange.workers import worker_state
 from lattice_exchange.exchange.workers.cache_files import FilePath
-from lattice_exchange.exchange.workers.worker_state import MarketFiles
-from lattice_exchange.valuation.delivery import build_deliverable_model, compute_model_gain
-from lattice_exchange.valuation.pilots import PilotResult, decode_parameters, encode_parameters
+from lattice_exchange.valuation.estimation.delivery import (
+    build_deliverable_model,
+    compute_model_gain,
+)
+from lattice_exchange.valuation.pilots.coordinator import (
+    PilotResult,
+    decode_parameters,
+    encode_parameters,
+)
 
 
 class SelectedModel(NamedTuple):

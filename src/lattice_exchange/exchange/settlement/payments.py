@@ -13,9 +13,9 @@ from lattice_exchange.exchange.audits.challenges import AUDIT_FAILED_REASON
 from lattice_exchange.exchange.audits.outcome import OutcomeAuditor
 from lattice_exchange.exchange.audits.possession import PossessionAuditor
 from lattice_exchange.exchange.errors import RateLimitError
+from lattice_exchange.exchange.gateway.relay_messages import AuditRequest
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.node_context import NodeContext
-from lattice_exchange.exchange.sellers.relay_messages import AuditRequest
 from lattice_exchange.exchange.settlement.delivery import DeliveryService
 from lattice_exchange.exchange.settlement.purchases import Purchase, PurchaseStore
 from lattice_exchange.exchange.settlement.stall_detector import StallDetector

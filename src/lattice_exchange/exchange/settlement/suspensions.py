@@ -6,8 +6,8 @@ completes a request whose node failed between them.
 
 import asyncio
 
-from lattice_exchange.exchange.accounts import build_account_id
 from lattice_exchange.exchange.node_context import NodeContext
+from lattice_exchange.exchange.parties.accounts import build_account_id
 from lattice_exchange.exchange.settlement.payments import PaymentService
 from lattice_exchange.protocol.errors import ErrorCode
 

@@ -14,7 +14,7 @@ from lattice_exchange.exchange.node_context import NodeContext
 from lattice_exchange.exchange.training.runner import PilotJob, PilotRunner, build_candidate
 from lattice_exchange.protocol.api_quotes import Quote
 from lattice_exchange.store.base import Fence
-from lattice_exchange.valuation.pilot_planning import get_pilot_width, plan_training_job
+from lattice_exchange.valuation.pilots.planning import get_pilot_width, plan_training_job
 
 # A job spends privacy that the sellers never get back, so it must have this many points to gain.
 _MIN_JOB_HEADROOM = 0.5

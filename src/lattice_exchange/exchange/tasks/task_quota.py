@@ -9,8 +9,8 @@ import time
 
 import msgspec
 
-from lattice_exchange.exchange.directory import Directory
 from lattice_exchange.exchange.errors import RateLimitError
+from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.ledger.reader import LedgerReader
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.base import Store

@@ -9,10 +9,10 @@ from pathlib import Path
 import msgspec
 
 from lattice_exchange.exchange.config import ExchangeConfig
-from lattice_exchange.exchange.directory import Directory
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.market.market_cache import MarketCache
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
+from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.exchange.tasks.prepared_tasks import PreparedTaskStore
 from lattice_exchange.exchange.tasks.task_quota import TaskQuota
 from lattice_exchange.exchange.tasks.task_store import (
@@ -30,7 +30,7 @@ from lattice_exchange.protocol.api_quotes import Task, TaskRequest, derive_task_
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.store.base import Store
-from lattice_exchange.valuation.baseline import list_baseline_fits
+from lattice_exchange.valuation.tasks.baseline import list_baseline_fits
 
 _MAX_CACHED_TASK_COUNT = 4_096
 

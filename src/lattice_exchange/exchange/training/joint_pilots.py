@@ -15,13 +15,13 @@ from lattice_exchange.exchange.training.runner import (
 )
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.store.base import Fence
-from lattice_exchange.valuation.pilot_planning import (
+from lattice_exchange.valuation.pilots.coordinator import PilotPlan, PilotResult
+from lattice_exchange.valuation.pilots.planning import (
     SOLO_WIDTH,
     PilotCandidate,
     get_pilot_width,
     plan_joint_pilot,
 )
-from lattice_exchange.valuation.pilots import PilotPlan, PilotResult
 
 SCHEDULE_INTERVAL_SECONDS = 1.0
 

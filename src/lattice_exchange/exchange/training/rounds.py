@@ -4,13 +4,13 @@ import asyncio
 import time
 from contextlib import suppress
 
+from lattice_exchange.exchange.gateway.router import SellerRouter
+from lattice_exchange.exchange.gateway.session import SellerUnresponsiveError
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.node_context import NodeContext
-from lattice_exchange.exchange.sellers.router import SellerRouter
-from lattice_exchange.exchange.sellers.session import SellerUnresponsiveError
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.seller_channel import RefusedError
-from lattice_exchange.valuation.pilots import Participant, PilotPlan, RoundRequest
+from lattice_exchange.valuation.pilots.coordinator import Participant, PilotPlan, RoundRequest
 
 _MIN_GRACE_SECONDS = 10.0
 _GRACE_FACTOR = 4.0

@@ -14,16 +14,16 @@ from functools import partial
 import msgspec
 import structlog
 
+from lattice_exchange.exchange.gateway.router import SellerRouter
 from lattice_exchange.exchange.market.evidence import PilotEntry, PilotKind
 from lattice_exchange.exchange.node_context import NodeContext
-from lattice_exchange.exchange.sellers.router import SellerRouter
 from lattice_exchange.exchange.training.rounds import Federation
 from lattice_exchange.exchange.workers.worker_jobs import initialize_pilot
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.seller_messages import TrainingPurpose
 from lattice_exchange.store.base import Fence, StoreError
-from lattice_exchange.valuation import pilots
-from lattice_exchange.valuation.pilot_planning import PilotCandidate
+from lattice_exchange.valuation.pilots import coordinator as pilots
+from lattice_exchange.valuation.pilots.planning import PilotCandidate
 
 _LEASE_SECONDS = 4.0
 _RETRY_DELAY_SECONDS = 0.5

@@ -2,12 +2,12 @@
 
 import asyncio
 
+from lattice_exchange.exchange.gateway.router import SellerRouter
+from lattice_exchange.exchange.gateway.session import SellerSession
 from lattice_exchange.exchange.node_context import NodeContext
-from lattice_exchange.exchange.sellers.router import SellerRouter
-from lattice_exchange.exchange.sellers.session import SellerSession
 from lattice_exchange.exchange.training.runner import PilotJob, PilotRunner, build_candidate
 from lattice_exchange.exchange.training.slots import limit_hold_time
-from lattice_exchange.valuation.pilot_planning import plan_solo_pilots
+from lattice_exchange.valuation.pilots.planning import plan_solo_pilots
 
 SCHEDULE_INTERVAL_SECONDS = 0.25
 

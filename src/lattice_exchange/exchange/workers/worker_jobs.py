@@ -8,21 +8,21 @@ import msgspec
 
 from lattice_exchange.audit.release import build_released_sketch
 from lattice_exchange.audit.sketch import Sketch
-from lattice_exchange.exchange.tasks.task_validation import decode_task
-from lattice_exchange.exchange.workers.cache_files import FilePath, save_object
-from lattice_exchange.exchange.workers.worker_state import (
+from lattice_exchange.exchange.market.worker_state import (
     MarketFiles,
     attach_shared_cache,
     load_market,
     load_shared_object,
     load_valuator,
 )
+from lattice_exchange.exchange.tasks.task_validation import decode_task
+from lattice_exchange.exchange.workers.cache_files import FilePath, save_object
 from lattice_exchange.protocol.api_quotes import TaskRequest
 from lattice_exchange.protocol.arrays import FloatArray
-from lattice_exchange.valuation.baseline import BaselineFit, train_baseline
-from lattice_exchange.valuation.pilot_start import initialize_plan
-from lattice_exchange.valuation.pilots import PilotPlan
-from lattice_exchange.valuation.task import prepare_task
+from lattice_exchange.valuation.pilots.coordinator import PilotPlan
+from lattice_exchange.valuation.pilots.start import initialize_plan
+from lattice_exchange.valuation.tasks.baseline import BaselineFit, train_baseline
+from lattice_exchange.valuation.tasks.task import prepare_task
 from lattice_exchange.valuation.types import Tariff, TaskData, Valuation, ValuationRequest
 
 

@@ -1,0 +1,1 @@
+"""The answers to sellers' requests: certificates, enrollment and changes of a listing."""

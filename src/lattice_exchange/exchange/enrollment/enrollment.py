@@ -1,0 +1,252 @@
+"""Enrollment: from a seller's manifest to its listing, and the later changes to that listing.
+
+The manifest's hash and its seed are stored in one write before the seller sees the seed, and a
+seller's sequence numbers only rise, so a manifest has one seed for ever. Every later step can be
+repeated: the seller offers the manifest again, to any node, until it has the verdict.
+"""
+
+import asyncio
+import os
+import time
+from typing import Literal
+
+import msgspec
+
+from lattice_exchange.audit.enrollment_verifier import verify_enrollment
+from lattice_exchange.audit.errors import INVALID_PROOF_CODES
+from lattice_exchange.audit.manifest import check_manifest_scope, decode_manifest
+from lattice_exchange.audit.parameters import SEED_SIZE
+from lattice_exchange.audit.sketch import Sketch
+from lattice_exchange.exchange.audits import reports
+from lattice_exchange.exchange.audits.possession import PossessionAuditor
+from lattice_exchange.exchange.gateway.session import (
+    SellerSession,
+    SellerUnresponsiveError,
+    send_request,
+)
+from lattice_exchange.exchange.node_context import NodeContext
+from lattice_exchange.ledger.types import Listing
+from lattice_exchange.protocol import seller_messages as messages
+from lattice_exchange.protocol.api_operator import AuditReport
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.seller_channel import RefusedError
+from lattice_exchange.protocol.seller_messages import RefusalCode
+from lattice_exchange.store.base import Put, Store, StoreError
+
+_DAY_SECONDS = 86_400
+_VERDICT_TIMEOUT_SECONDS = 30.0
+_RETRY_DELAY_SECONDS = 1.0
+_MAX_SEQUENCE_NUMBER = 2**31
+# A listing's version is its manifest's sequence number, followed by a count of reissues.
+_REISSUE_BITS = 30
+
+
+class Enrollment(msgspec.Struct, frozen=True, kw_only=True):
+    """A seller's latest manifest. `offer_times` are those of its manifests in the last day."""
+
+    format_version: int = 1
+    seller_id: str
+    sequence_number: int
+    manifest_hash: str
+    seed: bytes
+    offer_times: tuple[float, ...]
+    status: Literal["pending", "passed", "failed"] = "pending"
+    commitment_id: str | None = None
+    failure_reason: str | None = None
+
+
+async def get_enrollments(store: Store, seller_ids: list[str]) -> dict[str, Enrollment]:
+    """Return the latest enrollment of each of `seller_ids` that has offered a manifest."""
+    documents = await store.get_many(map(_build_key, seller_ids))
+    enrollments = (document.decode(Enrollment) for document in documents.values())
+    return {enrollment.seller_id: enrollment for enrollment in enrollments}
+
+
+class EnrollmentService:
+    """Answers the requests with which a seller changes its listing."""
+
+    def __init__(self, node: NodeContext, auditor: PossessionAuditor) -> None:
+        self._node = node
+        self._auditor = auditor
+
+    async def accept_offer(self, session: SellerSession, manifest: bytes, schema_hash: str) -> None:
+        """Record `manifest` with its seed, and finish its enrollment in the background."""
+        enrollment = await self._record_manifest(session.seller_id, manifest, schema_hash)
+        session.tasks.start_task(
+            enrollment.manifest_hash, self._finish_enrollment, session, manifest, enrollment
+        )
+
+    async def reissue_commitment(self, seller_id: str, commitment_id: str) -> None:
+        """List the same table under a new ID, which invalidates quotes that name the old one."""
+        reissued_id = messages.derive_reissued_id(commitment_id)
+        if await self._find_reissuable(seller_id, commitment_id) is None:
+            return
+        # A new ID must not be a new draw for a seller that dislikes the seed it was sent.
+        async with self._auditor.suspend_audits(seller_id, commitment_id):
+            if (listing := await self._find_reissuable(seller_id, commitment_id)) is not None:
+                await self._node.evidence.record_reissue(commitment_id, reissued_id)
+                await self._node.ledger.publish_commitment(
+                    seller_id, reissued_id, listing.version + 1
+                )
+
+    async def retire_commitment(self, seller_id: str, commitment_id: str) -> None:
+        """Delist `commitment_id` if it is the seller's listed commitment."""
+        if await self._node.ledger.get_listing(seller_id) is not None:
+            await self._node.ledger.delist_commitment(seller_id, commitment_id, "retired")
+
+    async def _find_reissuable(self, seller_id: str, commitment_id: str) -> Listing | None:
+        """Return the listing of `commitment_id`, or None if it has already been reissued."""
+        listing = await self._node.ledger.get_listing(seller_id)
+        if listing and listing.commitment_id == messages.derive_reissued_id(commitment_id):
+            return None
+        if listing is None or not listing.is_listed or listing.commitment_id != commitment_id:
+            raise RefusedError(RefusalCode.UNKNOWN_COMMITMENT)
+        return listing
+
+    async def _record_manifest(
+        self, seller_id: str, manifest: bytes, schema_hash: str
+    ) -> Enrollment:
+        store, key = self._node.store, _build_key(seller_id)
+        manifest_hash = messages.hash_manifest(manifest)
+        document = await store.get_document(key)
+        previous = None if document is None else document.decode(Enrollment)
+        if previous is not None and previous.manifest_hash == manifest_hash:
+            return previous
+        enrollment = Enrollment(
+            seller_id=seller_id,
+            sequence_number=-1 if previous is None else previous.sequence_number,
+            manifest_hash=manifest_hash,
+            seed=os.urandom(SEED_SIZE),
+            offer_times=await self._admit_offer(seller_id, previous),
+        )
+        enrollment = self._check_manifest(enrollment, manifest, schema_hash)
+        puts = [Put(key, msgspec.msgpack.encode(enrollment))]
+        if previous is not None and previous.status == "pending":
+            # Abandoning a seed must cost as much as failing it, or a seller could choose its seed.
+            puts += _build_report_puts(_mark_failed(previous, "the seed was never answered"))
+        if enrollment.status == "failed":
+            puts += _build_report_puts(enrollment)
+        revision = None if document is None else document.revision
+        if await store.write_documents(puts, expected_revisions={key: revision}) is None:
+            raise RefusedError(RefusalCode.UNAVAILABLE)
+        return enrollment
+
+    async def _admit_offer(self, seller_id: str, previous: Enrollment | None) -> tuple[float, ...]:
+        """Apply the limits on new manifests, and return the offer times including this one."""
+        config, now = self._node.config.market, time.time()
+        if previous is None:
+            return (now,)
+        if await reports.count_failures(self._node.store, seller_id) >= config.max_failure_count:
+            raise RefusedError(RefusalCode.NOT_APPROVED)
+        recent_times = [moment for moment in previous.offer_times if moment > now - _DAY_SECONDS]
+        if len(recent_times) >= config.max_enrollments_per_day:
+            raise RefusedError(RefusalCode.RATE_LIMITED, recent_times[0] + _DAY_SECONDS - now)
+        return (*recent_times, now)
+
+    def _check_manifest(self, draft: Enrollment, encoded: bytes, schema_hash: str) -> Enrollment:
+        """Return `draft` with the manifest's sequence number, or failed if it is not valid."""
+        schema = self._node.schemas.get_schema()
+        try:
+            manifest = decode_manifest(encoded)
+            check_manifest_scope(
+                manifest,
+                seller_id=draft.seller_id,
+                schema_hash=schema_hash,
+                dimension=schema.dimension,
+                class_count=schema.class_count,
+            )
+        except LatticeError as error:
+            return _mark_failed(draft, error.message)
+        if not draft.sequence_number < manifest.header.sequence_number <= _MAX_SEQUENCE_NUMBER:
+            raise RefusedError(RefusalCode.CONFLICT)
+        return msgspec.structs.replace(draft, sequence_number=manifest.header.sequence_number)
+
+    async def _finish_enrollment(
+        self, session: SellerSession, manifest: bytes, enrollment: Enrollment
+    ) -> None:
+        """Audit, list and send the verdict, retrying for as long as the seller is connected."""
+        key = _build_key(session.seller_id)
+        while True:
+            try:
+                document = await self._node.store.get_document(key)
+                if document is None:
+                    return
+                stored = document.decode(Enrollment)
+                if stored.manifest_hash != enrollment.manifest_hash:
+                    return
+                if stored.status != "pending":
+                    await self._announce_verdict(session, stored)
+                    return
+                audited = await self._audit_manifest(session, manifest, stored)
+                await self._node.store.write_documents(
+                    [Put(key, msgspec.msgpack.encode(audited)), *_build_report_puts(audited)],
+                    expected_revisions={key: document.revision},
+                )
+            except (StoreError, SellerUnresponsiveError):
+                await asyncio.sleep(_RETRY_DELAY_SECONDS)
+            except RefusedError:
+                return  # The seller disagrees with the verdict, which stands.
+
+    async def _audit_manifest(
+        self, session: SellerSession, manifest: bytes, enrollment: Enrollment
+    ) -> Enrollment:
+        challenge = messages.EnrollmentChallenge(enrollment.manifest_hash, enrollment.seed)
+        timeout_seconds = self._node.config.market.enrollment_timeout_seconds
+        try:
+            reply = await send_request(
+                session.channel, challenge, messages.EnrollmentAnswer, timeout_seconds
+            )
+            sketch = await self._node.workers.run_job(
+                _verify_answer, manifest, enrollment.seed, reply.answer
+            )
+        except RefusedError as error:
+            return _mark_failed(enrollment, f"the seller refused: {error.code}")
+        except LatticeError as error:
+            if error.code not in INVALID_PROOF_CODES:
+                raise
+            return _mark_failed(enrollment, error.message)
+        await self._node.evidence.record_table(manifest, sketch)
+        return msgspec.structs.replace(
+            enrollment, status="passed", commitment_id=sketch.commitment_id
+        )
+
+    async def _announce_verdict(self, session: SellerSession, enrollment: Enrollment) -> None:
+        if enrollment.commitment_id is not None:
+            version = enrollment.sequence_number << _REISSUE_BITS
+            try:
+                await self._node.ledger.publish_commitment(
+                    enrollment.seller_id, enrollment.commitment_id, version
+                )
+            except LatticeError as error:
+                # An earlier attempt listed it, and it has been delisted or replaced since.
+                if error.code is not ErrorCode.COMMITMENT_REPLACED:
+                    raise
+        verdict = messages.EnrollmentVerdict(enrollment.manifest_hash, enrollment.commitment_id)
+        await send_request(
+            session.channel, verdict, messages.Acknowledgement, _VERDICT_TIMEOUT_SECONDS
+        )
+
+
+def _verify_answer(manifest: bytes, seed: bytes, answer: bytes) -> Sketch:
+    return verify_enrollment(decode_manifest(manifest), seed, answer, random_bytes=os.urandom)
+
+
+def _mark_failed(enrollment: Enrollment, reason: str) -> Enrollment:
+    return msgspec.structs.replace(enrollment, status="failed", failure_reason=reason)
+
+
+def _build_report_puts(enrollment: Enrollment) -> list[Put]:
+    report = AuditReport(
+        audit_id=reports.create_audit_id(),
+        seller_id=enrollment.seller_id,
+        commitment_id=enrollment.commitment_id or "",
+        kind="enrollment",
+        outcome=enrollment.status,
+        reason=enrollment.failure_reason or "",
+        created_at=time.time(),
+    )
+    return reports.build_report_puts(report)
+
+
+def _build_key(seller_id: str) -> str:
+    return f"enrollment/{seller_id}"

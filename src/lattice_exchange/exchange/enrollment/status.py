@@ -1,0 +1,90 @@
+"""A seller's enrollment, connection and pilot progress, as the seller and the operator see it."""
+
+import asyncio
+from collections.abc import Sequence
+from typing import Literal
+
+import msgspec
+
+from lattice_exchange.exchange.enrollment.enrollment import Enrollment, get_enrollments
+from lattice_exchange.exchange.gateway.presence import Presence
+from lattice_exchange.exchange.node_context import NodeContext
+from lattice_exchange.ledger.types import Listing
+from lattice_exchange.protocol.api_operator import SellerStatus
+
+_State = Literal["admitted", "enrolling", "listed", "rejected", "delisted"]
+
+
+async def list_seller_statuses(node: NodeContext, seller_ids: Sequence[str]) -> list[SellerStatus]:
+    """Return the status of each of `seller_ids`, in order."""
+    presences = dict(node.presence.sellers)
+    listings = dict((await node.ledger.get_catalogue()).listings)
+    await asyncio.gather(node.evidence.refresh_index(), node.directory.refresh_state())
+    unlisted_ids = [seller_id for seller_id in seller_ids if seller_id not in listings]
+    enrollments = await get_enrollments(node.store, unlisted_ids)
+    for seller_id, enrollment in enrollments.items():
+        if enrollment.status == "passed" and (listing := await node.ledger.get_listing(seller_id)):
+            listings[seller_id] = listing
+    return [
+        _build_status(node, key, listings.get(key), enrollments.get(key), presences.get(key))
+        for key in seller_ids
+    ]
+
+
+def _build_status(
+    node: NodeContext,
+    seller_id: str,
+    listing: Listing | None,
+    enrollment: Enrollment | None,
+    presence: Presence | None,
+) -> SellerStatus:
+    state, reason = _classify_state(listing, enrollment, presence)
+    party = node.directory.get_party(seller_id)
+    is_paused = party is not None and party.paused
+    status = SellerStatus(seller_id=seller_id, state=state, reason=reason, paused=is_paused)
+    if listing is not None:
+        status = msgspec.structs.replace(
+            status,
+            commitment_id=listing.commitment_id,
+            quotable=listing.is_listed
+            and node.market_cache.is_up_to_date(listing)
+            and not node.selector.get_unavailable_reason(listing, node.market_cache.snapshot, None),
+            row_count=node.evidence.get_row_count(listing.commitment_id),
+            completed_pilot_count=len(node.evidence.get_solo_pilot_ids(listing.commitment_id)),
+        )
+    if presence is None:
+        return status
+    budget = presence.heartbeat.budget
+    is_heartbeat_behind = presence.heartbeat.commitment_id != status.commitment_id
+    return msgspec.structs.replace(
+        status,
+        online=presence.is_responsive,
+        paused=is_paused or presence.heartbeat.policy.paused,
+        node_id=presence.node_id,
+        pending_pilot_count=int(
+            state == "listed" and (presence.has_pilots_due or is_heartbeat_behind)
+        ),
+        remaining_budget={
+            "sketch_rho": budget.sketch_rho,
+            "pilot_rho": budget.pilot_rho,
+            "training_rho": budget.training_rho,
+            "spent_epsilon": budget.spent_epsilon,
+            "ceiling_epsilon": budget.ceiling_epsilon,
+        },
+    )
+
+
+def _classify_state(
+    listing: Listing | None, enrollment: Enrollment | None, presence: Presence | None
+) -> tuple[_State, str | None]:
+    if listing is not None and listing.is_listed:
+        return "listed", None
+    if enrollment is not None and enrollment.status == "failed":
+        return "rejected", enrollment.failure_reason
+    if presence is not None and presence.heartbeat.is_enrolling:
+        return "enrolling", None
+    if listing is not None:
+        return "delisted", listing.delisting_reason
+    if presence is not None and presence.heartbeat.has_enrollment_problem:
+        return "rejected", "the seller could not commit; `lattice seller status` gives the cause"
+    return ("admitted" if enrollment is None else "enrolling"), None

@@ -1,0 +1,1 @@
+"""Sellers' connections, their presence, and the routing of requests to them."""

@@ -1,0 +1,76 @@
+"""The gateway's end of a websocket, with the limits that apply before a message is decoded."""
+
+from collections.abc import Callable
+from typing import Any
+
+from websockets.asyncio.server import ServerConnection
+from websockets.frames import CTRL_OPCODES, Frame, Opcode
+from websockets.protocol import Event
+
+from lattice_exchange.exchange.gateway.token_bucket import TokenBucket
+from lattice_exchange.protocol.seller_messages import MAX_FRAME_BYTES
+from lattice_exchange.protocol.tls import PeerIdentity, get_peer_identity
+
+ANONYMOUS_FRAME_BYTES = 32 * 1024
+
+_FRAMES_PER_SECOND = 50.0
+_MAX_FRAME_BURST = 400.0
+_BYTES_PER_TOKEN = 256 * 1024
+_MAX_REPEATED_BYTES = 4 * 1024
+_CONTROL_FRAMES_PER_SECOND = 10.0
+# The pings that wait behind an upload on a slow link arrive together.
+_MAX_CONTROL_FRAME_BURST = 1_000.0
+
+
+class GatewayConnection(ServerConnection):
+    """A connection of a seller, of another node, or of a client without a certificate.
+
+    Attributes:
+        has_received_data: Set when bytes arrive, since heartbeats queue behind a large upload.
+        accept_repeated_message: Called with a short message that equals the previous one. If it
+            returns True, the message is not queued, which saves most of its cost.
+    """
+
+    def __init__(self, *args: Any, **kwargs: Any) -> None:
+        super().__init__(*args, **kwargs)
+        self.has_received_data = False
+        self.accept_repeated_message: Callable[[bytes], bool] = lambda _: False
+        self._previous_message: bytes | None = None
+        self._frame_tokens = TokenBucket(_FRAMES_PER_SECOND, _MAX_FRAME_BURST)
+        self._control_tokens = TokenBucket(_CONTROL_FRAMES_PER_SECOND, _MAX_CONTROL_FRAME_BURST)
+
+    def get_identity(self) -> PeerIdentity | None:
+        """Return the identity in the client's certificate, or None if it has none."""
+        ssl_object = self.transport.get_extra_info("ssl_object")
+        return None if ssl_object is None else get_peer_identity(ssl_object)
+
+    async def throttle_frame(self, byte_count: int) -> None:
+        """Wait until the client may send a frame of `byte_count` bytes that we did not ask for."""
+        await self._frame_tokens.wait_for_tokens(1 + byte_count / _BYTES_PER_TOKEN)
+
+    def data_received(self, data: bytes) -> None:
+        """Note that the client is running."""
+        self.has_received_data = True
+        super().data_received(data)
+
+    def process_event(self, event: Event) -> None:
+        """Apply the limits that depend on the handshake and on the opcode."""
+        if not isinstance(event, Frame):
+            if self.get_identity() is not None:
+                self.protocol.max_message_size = MAX_FRAME_BYTES
+        elif event.opcode not in CTRL_OPCODES:
+            if self._consume_repetition(event):
+                return
+        elif not self._control_tokens.try_take_token():
+            # The library answers pings without backpressure, even if the client never reads.
+            self.transport.abort()
+        super().process_event(event)
+
+    def _consume_repetition(self, frame: Frame) -> bool:
+        """Return whether `accept_repeated_message` has handled the data frame `frame`."""
+        is_short = frame.opcode is Opcode.BINARY and len(frame.data) <= _MAX_REPEATED_BYTES
+        message = bytes(frame.data) if is_short and frame.fin else None
+        if message is None or message != self._previous_message:
+            self._previous_message = message
+            return False
+        return self._frame_tokens.try_take_token() and self.accept_repeated_message(message)

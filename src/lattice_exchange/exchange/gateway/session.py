@@ -1,0 +1,119 @@
+"""One seller's connection to this node."""
+
+import time
+from typing import Any
+
+import msgspec
+
+from lattice_exchange.exchange.gateway.presence import Presence
+from lattice_exchange.exchange.gateway.token_bucket import TokenBucket
+from lattice_exchange.exchange.keyed_tasks import KeyedTasks
+from lattice_exchange.exchange.node_context import NodeContext
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.seller_channel import Channel, RefusedError, ReplyT, encode_frame
+from lattice_exchange.protocol.seller_messages import (
+    TRANSIENT_REFUSALS,
+    Heartbeat,
+    Message,
+    RefusalCode,
+)
+
+# A paused seller has not rejected the request: it accepts the same one after it resumes.
+_RETRYABLE_REFUSALS = TRANSIENT_REFUSALS | {RefusalCode.PAUSED}
+_REQUESTS_PER_SECOND = 20.0
+_MAX_REQUEST_BURST = 200.0
+
+
+class SellerUnresponsiveError(LatticeError):
+    """The seller gave no final answer. The request may have taken effect, and can be repeated."""
+
+    def __init__(self, cause: str) -> None:
+        super().__init__(ErrorCode.SELLER_UNAVAILABLE, f"the seller did not answer: {cause}")
+
+
+async def send_request(
+    channel: Channel, message: Message, reply_type: type[ReplyT], timeout_seconds: float
+) -> ReplyT:
+    """Return the reply to `message`, sorting every failure into silence or a final refusal.
+
+    Raises:
+        SellerUnresponsiveError: After a timeout, a lost connection or a refusal that is temporary.
+        RefusedError: After a final refusal, or `INVALID_REQUEST` after a malformed reply.
+    """
+    try:
+        return await channel.send_request(message, reply_type, timeout_seconds=timeout_seconds)
+    except (ConnectionError, TimeoutError) as error:
+        raise SellerUnresponsiveError(type(error).__name__) from None
+    except RefusedError as error:
+        if error.code in _RETRYABLE_REFUSALS:
+            raise SellerUnresponsiveError(error.code) from None
+        raise
+    except LatticeError:
+        raise RefusedError(RefusalCode.INVALID_REQUEST) from None
+
+
+class SellerSession:
+    """The channel to an authenticated seller, and the presence that this node reports for it.
+
+    Attributes:
+        key_hash: Identifies the key of the seller's client certificate.
+        presence: None until the first heartbeat.
+        silent_seconds: Time since the last heartbeat during which this node was running.
+        tasks: Work that ends with the connection.
+    """
+
+    def __init__(self, node: NodeContext, seller_id: str, key_hash: str, channel: Channel) -> None:
+        self._node = node
+        self.seller_id = seller_id
+        self.key_hash = key_hash
+        self.channel = channel
+        self.presence: Presence | None = None
+        self.silent_seconds = 0.0
+        self.is_audit_overdue = False
+        self.is_closed = False
+        self._encoded_heartbeat = b""
+        self._request_tokens = TokenBucket(_REQUESTS_PER_SECOND, _MAX_REQUEST_BURST)
+        self.tasks: KeyedTasks[None] = KeyedTasks(f"seller {seller_id}")
+
+    def admit_request(self) -> None:
+        """Take one request from the token bucket, since each may cost a write to the store."""
+        if not self._request_tokens.try_take_token():
+            raise RefusedError(RefusalCode.RATE_LIMITED, retry_after_seconds=1.0)
+
+    def record_heartbeat(self, heartbeat: Heartbeat) -> None:
+        """Publish the status in `heartbeat`, and mark the seller responsive."""
+        self.silent_seconds = 0.0
+        self._encoded_heartbeat = encode_frame("notification", 0, heartbeat)
+        self.presence = self.presence or Presence(
+            seller_id=self.seller_id,
+            node_id=self._node.config.node_id,
+            gateway_url=self._node.config.gateway_url,
+            connected_at=time.time(),
+            is_audit_overdue=self.is_audit_overdue,
+            heartbeat=heartbeat,
+        )
+        self.update_presence(is_responsive=True, heartbeat=heartbeat)
+
+    def accept_repeated_heartbeat(self, frame: bytes) -> bool:
+        """Reset `silent_seconds` and return True if that is all that `frame` would change."""
+        is_responsive = self.presence is not None and self.presence.is_responsive
+        if is_repeated := is_responsive and frame == self._encoded_heartbeat:
+            self.silent_seconds = 0.0
+        return is_repeated
+
+    def set_audit_overdue(self, is_overdue: bool) -> None:
+        """Withhold the seller from quotes, or offer it again."""
+        self.is_audit_overdue = is_overdue
+        self.update_presence(is_audit_overdue=is_overdue)
+
+    def update_presence(self, **changes: Any) -> None:
+        """Publish new values for the fields of `Presence` in `changes`."""
+        if self.presence is not None and not self.is_closed:
+            self.presence = msgspec.structs.replace(self.presence, **changes)
+            self._node.presence.set_local(self.seller_id, self.presence)
+
+    def withdraw_presence(self) -> None:
+        """Stop reporting this connection, which has ended or was superseded."""
+        if not self.is_closed:
+            self.is_closed = True
+            self._node.presence.set_local(self.seller_id, None)

@@ -1,0 +1,106 @@
+"""HTTP handlers for payments and deliveries."""
+
+from typing import Any
+
+from lattice_exchange.exchange.http.endpoints import (
+    ApiCall,
+    Cursor,
+    PageSize,
+    WaitSeconds,
+    implement_route,
+)
+from lattice_exchange.ledger import types as ledger_types
+from lattice_exchange.protocol import api_routes
+from lattice_exchange.protocol.api import Page
+from lattice_exchange.protocol.api_payments import (
+    Delivery,
+    Payment,
+    PaymentLine,
+    PaymentRequest,
+    Receipt,
+)
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.signatures import DocumentSigner
+
+
+@implement_route(api_routes.CREATE_PAYMENT)
+async def create_payment(
+    call: ApiCall, data: PaymentRequest, wait_seconds: WaitSeconds = 0
+) -> Payment:
+    """Move a quote's price into escrow, audit its sellers, and then settle or void the payment.
+
+    A quote has at most one payment. After `outcome_unknown` or a timeout, repeat the request with
+    the same `idempotency_key`.
+    """
+    payment = await call.market.payments.create_payment(call.identity.party_id, data)
+    payment = await call.market.payments.wait_until_final(payment, wait_seconds)
+    return describe_payment(payment, call.node.signer)
+
+
+@implement_route(api_routes.GET_PAYMENT)
+async def get_payment(call: ApiCall, payment_id: str, wait_seconds: WaitSeconds = 0) -> Payment:
+    """Return a payment in its current state, with a signed receipt once that state is final."""
+    payment = await _get_visible_payment(call, payment_id)
+    payment = await call.market.payments.wait_until_final(payment, wait_seconds)
+    return describe_payment(payment, call.node.signer)
+
+
+@implement_route(api_routes.LIST_PAYMENTS)
+async def list_payments(
+    call: ApiCall, cursor: Cursor = None, limit: PageSize = 100
+) -> Page[Payment]:
+    """List the caller's payments, newest first."""
+    page = await call.node.ledger.list_payments(call.identity.party_id, cursor=cursor, limit=limit)
+    return Page([describe_payment(item, call.node.signer) for item in page.items], page.next_cursor)
+
+
+@implement_route(api_routes.GET_DELIVERY)
+async def get_delivery(call: ApiCall, payment_id: str) -> Delivery:
+    """Return the progress of the purchased model, and its realized gain once it is delivered."""
+    payment = await _get_visible_payment(call, payment_id)
+    return await call.market.delivery_reader.get_delivery(payment)
+
+
+@implement_route(api_routes.GET_MODEL, media_type="application/octet-stream")
+async def get_model(call: ApiCall, payment_id: str) -> bytes:
+    """Download the delivered model, an `.npz` archive of weights for the original features."""
+    payment = await _get_visible_payment(call, payment_id)
+    return await call.market.delivery_reader.export_model(payment)
+
+
+PAYMENT_ENDPOINTS = [create_payment, get_payment, list_payments, get_delivery, get_model]
+
+
+def describe_payment(payment: ledger_types.Payment, signer: DocumentSigner) -> Payment:
+    """Return the wire form of `payment`. Ed25519 is deterministic, so a receipt never varies."""
+    shared_fields: dict[str, Any] = {
+        "payment_id": payment.payment_id,
+        "quote_id": payment.quote_id,
+        "buyer_id": payment.buyer_id,
+        "status": payment.status.value,
+        "amount_cents": payment.amount_cents,
+        "lines": [PaymentLine(x.seller_id, x.commitment_id, x.amount_cents) for x in payment.lines],
+    }
+    receipt = Receipt(
+        **shared_fields,
+        journal_sequence=payment.receipt.journal_sequence,
+        journal_hash=payment.receipt.journal_hash,
+        replica_count=payment.receipt.replica_count,
+    )
+    is_final = payment.status is not ledger_types.PaymentStatus.HELD
+    return Payment(
+        **shared_fields,
+        created_at=payment.created_at,
+        void_reason=payment.void_reason,
+        refunded_cents=payment.refunded_cents,
+        receipt=signer.sign_document(receipt) if is_final else None,
+    )
+
+
+async def _get_visible_payment(call: ApiCall, payment_id: str) -> ledger_types.Payment:
+    """Return the payment. Another buyer's is indistinguishable from one that does not exist."""
+    payment = await call.node.ledger.get_payment(payment_id)
+    is_operator = call.identity.role == "operator"
+    if payment is None or not (is_operator or payment.buyer_id == call.identity.party_id):
+        raise LatticeError(ErrorCode.NOT_FOUND, f"no payment has {payment_id=}")
+    return payment

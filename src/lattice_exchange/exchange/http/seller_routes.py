@@ -1,0 +1,65 @@
+"""HTTP handlers for a seller's status, and for audit reports and their review."""
+
+from typing import Annotated
+
+from litestar.params import Parameter
+
+from lattice_exchange.exchange.audits import reports
+from lattice_exchange.exchange.http.endpoints import ApiCall, Cursor, PageSize, implement_route
+from lattice_exchange.protocol import api_routes
+from lattice_exchange.protocol.api import Page
+from lattice_exchange.protocol.api_operator import AuditReport, AuditReview, SellerStatus
+
+ReviewCount = Annotated[
+    int | None, Parameter(ge=0, description="Refuse unless the report has this `review_count`.")
+]
+
+
+@implement_route(api_routes.GET_SELLER_STATUS)
+async def get_seller_status(call: ApiCall) -> SellerStatus:
+    """Return the caller's listing, connection, pilots and remaining privacy budget."""
+    (status,) = await call.market.list_seller_statuses([call.identity.party_id])
+    return status
+
+
+@implement_route(api_routes.LIST_SELLER_AUDITS)
+async def list_seller_audits(
+    call: ApiCall, cursor: Cursor = None, limit: PageSize = 100
+) -> Page[AuditReport]:
+    """List the caller's audits, newest first. Passed audits are kept for 90 days."""
+    return await reports.list_seller_reports(call.node.store, call.identity.party_id, cursor, limit)
+
+
+@implement_route(api_routes.LIST_FAILED_AUDITS)
+async def list_failed_audits(
+    call: ApiCall, cursor: Cursor = None, limit: PageSize = 100
+) -> Page[AuditReport]:
+    """List the failed audits of all sellers, newest first."""
+    return await reports.list_failed_reports(call.node.store, cursor, limit)
+
+
+@implement_route(api_routes.GET_FAILED_AUDIT)
+async def get_failed_audit(call: ApiCall, audit_id: str) -> AuditReport:
+    """Return one failed audit, with its latest review."""
+    return await reports.get_failed_report(call.node.store, audit_id)
+
+
+@implement_route(api_routes.REVIEW_AUDIT)
+async def review_audit(
+    call: ApiCall, audit_id: str, data: AuditReview, review_count: ReviewCount = None
+) -> AuditReport:
+    """Uphold a failed audit, or reinstate its seller so that it can enroll a new commitment."""
+    report = await reports.review_failure(call.node.store, audit_id, data, review_count)
+    await call.node.directory.log_action(
+        "review_audit", report.seller_id, audit_id=audit_id, decision=data.decision
+    )
+    return report
+
+
+SELLER_ENDPOINTS = [
+    get_seller_status,
+    list_seller_audits,
+    list_failed_audits,
+    get_failed_audit,
+    review_audit,
+]

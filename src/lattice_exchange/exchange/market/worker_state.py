@@ -1,0 +1,61 @@
+"""What a worker process keeps between jobs: mapped cache files and recent valuators."""
+
+import os
+from dataclasses import dataclass
+from functools import lru_cache
+from typing import Any, cast
+
+from lattice_exchange.exchange.market.mapped_market import map_market_files
+from lattice_exchange.exchange.workers.cache_files import FilePath, load_object
+from lattice_exchange.exchange.workers.scheduler import AFFINITY_CACHE_SIZE
+from lattice_exchange.exchange.workers.shared_cache import SharedCache, TaskResultCache
+from lattice_exchange.valuation.market.market import Market
+from lattice_exchange.valuation.tasks.task import PreparedTask
+from lattice_exchange.valuation.valuator import Valuator
+
+_shared_cache: SharedCache | None = None
+
+
+@dataclass(frozen=True)
+class MarketFiles:
+    """The cache files of one version of the market.
+
+    Attributes:
+        context: Holds the `MarketContext`.
+        market: Holds the `MarketSummary` and the `MarketPaths`.
+    """
+
+    context: FilePath
+    market: FilePath
+
+
+def attach_shared_cache(descriptor: int) -> None:
+    """Make the valuators of this process share their results through the file `descriptor`."""
+    global _shared_cache
+    _shared_cache = SharedCache(descriptor)
+
+
+@lru_cache(maxsize=4)
+def load_shared_object(file: FilePath) -> Any:
+    """Return the context or prior in `file`, mapping it once."""
+    return load_object(file)
+
+
+@lru_cache(maxsize=2)
+def load_market(files: MarketFiles) -> Market:
+    """Return the market, whose arrays all workers share."""
+    summary, paths = load_object(files.market)
+    profiles, blocks = map_market_files(paths)
+    return Market(profiles, summary, blocks)
+
+
+def load_task(task_file: FilePath) -> PreparedTask:
+    """Return the prepared task in `task_file`."""
+    return cast(PreparedTask, load_object(task_file))
+
+
+@lru_cache(maxsize=AFFINITY_CACHE_SIZE)
+def load_valuator(task_file: FilePath) -> Valuator:
+    """Return the task's valuator. The scheduler mirrors this cache to route jobs to it."""
+    cache = _shared_cache and TaskResultCache(_shared_cache, os.fspath(task_file))
+    return Valuator(load_task(task_file), cache)

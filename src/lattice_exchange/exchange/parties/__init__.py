@@ -1,0 +1,1 @@
+"""Buyers, sellers, their keys and their accounts."""

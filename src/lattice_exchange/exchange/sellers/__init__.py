@@ -1,1 +1,0 @@
-"""Seller connections: the gateway, presence, routing between nodes and enrollment."""

@@ -1,0 +1,127 @@
+"""Creates a node from a one-time token. Its key is generated here and never sent."""
+
+import asyncio
+import hashlib
+import ssl
+from collections.abc import AsyncIterator, Sequence
+from contextlib import asynccontextmanager, closing
+from pathlib import Path
+
+import msgspec
+from websockets.exceptions import WebSocketException
+
+from lattice_exchange.protocol import certificates
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.files import write_private_file
+from lattice_exchange.protocol.seller_channel import Channel, RefusedError
+from lattice_exchange.protocol.seller_messages import (
+    TRANSIENT_REFUSALS,
+    IssuedCertificate,
+    Join,
+    Message,
+    RefusalCode,
+)
+from lattice_exchange.protocol.tls import create_anonymous_context, create_client_context
+from lattice_exchange.seller.config import SellerConfig, load_config, write_config
+from lattice_exchange.seller.node.membership import start_session
+from lattice_exchange.seller.node.outbox import REQUEST_TIMEOUT_SECONDS, open_outbox
+from lattice_exchange.seller.state.database import SellerState
+
+CONFIG_FILE_NAME = "seller.toml"
+
+
+async def join_market(
+    directory: Path, *, token: str, ca_file: Path, gateway_urls: Sequence[str]
+) -> SellerConfig:
+    """Obtain a certificate and the schema, and write the node's configuration in `directory`.
+
+    Repeating this after a failure is safe. With a new token, it replaces the key and the
+    certificate, and keeps the node's records, budget and other settings.
+
+    Raises:
+        LatticeError: The token was refused, or no gateway could be reached.
+    """
+    config = _prepare_directory(directory, ca_file, gateway_urls)
+    problems = []
+    with closing(SellerState(Path(config.data_directory))) as state:
+        for url in gateway_urls:
+            try:
+                return await _join_through(url, config, state, token, directory / CONFIG_FILE_NAME)
+            except (OSError, WebSocketException, RefusedError) as error:
+                if isinstance(error, RefusedError) and error.code not in TRANSIENT_REFUSALS:
+                    raise _build_token_error(error.code) from None
+                problems.append(f"{url}: {error}")
+    raise LatticeError(ErrorCode.UNAVAILABLE, "; ".join(problems))
+
+
+def _build_token_error(code: RefusalCode) -> LatticeError:
+    cause = "has expired" if code is RefusalCode.TOKEN_EXPIRED else "is unknown, used or revoked"
+    return LatticeError(
+        ErrorCode.UNAUTHENTICATED,
+        f"the token {cause}; the operator issues a new one with `lattice operator admit seller`",
+    )
+
+
+def _prepare_directory(directory: Path, ca_file: Path, gateway_urls: Sequence[str]) -> SellerConfig:
+    directory = directory.resolve()
+    config_file = directory / CONFIG_FILE_NAME
+    defaults = {
+        "seller_id": "unassigned",
+        "data_directory": str(directory / "data"),
+        "tls": msgspec.to_builtins(certificates.get_tls_files(directory / "tls")),
+    }
+    fields = msgspec.to_builtins(load_config(config_file)) if config_file.exists() else {}
+    try:
+        create_anonymous_context(ca_file)
+        config = msgspec.convert(defaults | fields | {"gateway_urls": gateway_urls}, SellerConfig)
+    except OSError as error:
+        raise LatticeError(ErrorCode.INVALID_FILE, f"ca_file {ca_file}: {error}") from None
+    except msgspec.DecodeError as error:
+        raise LatticeError(ErrorCode.INVALID_REQUEST, str(error)) from None
+    write_private_file(Path(config.tls.ca_file), ca_file.read_bytes())
+    return config
+
+
+async def _join_through(
+    url: str, config: SellerConfig, state: SellerState, token: str, config_file: Path
+) -> SellerConfig:
+    # Each token gets a new key, since the old one may have been stolen. A retry reuses it.
+    key_file = Path(config.tls.key_file)
+    token_hash = hashlib.sha256(token.encode()).hexdigest()[:16]
+    new_key_file = key_file.with_name(f"join-{token_hash}.pem")
+    request = Join(token, certificates.create_signing_request(new_key_file))
+    async with _connect_to_gateway(
+        config, state, url, create_anonymous_context(config.tls.ca_file)
+    ) as channel:
+        issued = await channel.send_request(
+            request, IssuedCertificate, timeout_seconds=REQUEST_TIMEOUT_SECONDS
+        )
+    write_private_file(key_file, new_key_file.read_bytes())
+    certificates.install_certificate(config.tls, issued.certificate)
+    for old_key_file in set(key_file.parent.glob("join-*.pem")) - {new_key_file}:
+        old_key_file.unlink()
+    config = msgspec.structs.replace(config, seller_id=issued.seller_id)
+    write_config(config_file, config)
+    if state.get_settings().schema_hash is None:
+        async with _connect_to_gateway(
+            config, state, url, create_client_context(config.tls)
+        ) as channel:
+            await start_session(state, channel)
+    return config
+
+
+@asynccontextmanager
+async def _connect_to_gateway(
+    config: SellerConfig, state: SellerState, url: str, context: ssl.SSLContext
+) -> AsyncIterator[Channel]:
+    async with open_outbox(config, state, url, context) as channel:
+        task = asyncio.create_task(channel.serve_requests(_refuse_request, lambda error: None))
+        try:
+            yield channel
+        finally:
+            task.cancel()
+            await asyncio.gather(task, return_exceptions=True)
+
+
+async def _refuse_request(request: Message) -> Message:
+    raise RefusedError(RefusalCode.UNAVAILABLE)

@@ -1,0 +1,74 @@
+"""A node's standing in the market: its certificate, the schema and its account statement."""
+
+import logging
+import time
+from pathlib import Path
+
+from lattice_exchange.protocol import certificates
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.files import write_private_file
+from lattice_exchange.protocol.seller_channel import Channel
+from lattice_exchange.protocol.seller_messages import (
+    MAX_STATEMENT_ENTRY_COUNT,
+    Hello,
+    IssuedCertificate,
+    RenewCertificate,
+    Statement,
+    StatementRequest,
+    Welcome,
+)
+from lattice_exchange.protocol.tls import TlsFiles
+from lattice_exchange.seller.node.outbox import REQUEST_TIMEOUT_SECONDS
+from lattice_exchange.seller.state.database import SellerState
+from lattice_exchange.seller.state.documents import StoredStatement
+
+_logger = logging.getLogger(__name__)
+
+
+async def start_session(state: SellerState, channel: Channel) -> Welcome:
+    """Greet the gateway and store the schema that it publishes.
+
+    Raises:
+        LatticeError: The node has another schema. It accepts only one, because a series of
+            schemas would probe a file: each one shows whether the file has a label that it lacks.
+    """
+    schema_hash = state.get_settings().schema_hash
+    welcome = await channel.send_request(
+        Hello(schema_hash), Welcome, timeout_seconds=REQUEST_TIMEOUT_SECONDS
+    )
+    if welcome.schema_hash != schema_hash:
+        with state.edit_settings() as settings:
+            if welcome.schema is None or schema_hash is not None:
+                raise LatticeError(
+                    ErrorCode.UNSUPPORTED_VERSION,
+                    f"the node uses schema {schema_hash}, the exchange {welcome.schema_hash}",
+                )
+            write_private_file(state.schema_file, welcome.schema)
+            settings.schema_hash = welcome.schema_hash
+    return welcome
+
+
+async def renew_certificate(files: TlsFiles, channel: Channel) -> float:
+    """Renew the certificate if it is due, and return the seconds until it next is."""
+    certificate_file = Path(files.certificate_file)
+    if time.time() >= certificates.get_renewal_time(certificate_file):
+        request = RenewCertificate(certificates.create_signing_request(Path(files.key_file)))
+        issued = await channel.send_request(
+            request, IssuedCertificate, timeout_seconds=REQUEST_TIMEOUT_SECONDS
+        )
+        certificates.install_certificate(files, issued.certificate)
+        _logger.info("renewed certificate_file=%s", certificate_file)
+    return certificates.get_renewal_time(certificate_file) - time.time()
+
+
+async def refresh_statement(state: SellerState, channel: Channel) -> None:
+    """Fetch and store the account statement, if the clinic has asked for it."""
+    if not state.get_settings().is_statement_requested:
+        return
+    request = StatementRequest(MAX_STATEMENT_ENTRY_COUNT)
+    statement = await channel.send_request(
+        request, Statement, timeout_seconds=REQUEST_TIMEOUT_SECONDS
+    )
+    with state.edit_settings() as settings:
+        settings.is_statement_requested = False
+        state.put_document(StoredStatement(statement, time.time()))

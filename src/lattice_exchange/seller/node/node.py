@@ -1,0 +1,257 @@
+"""A seller's node: keeps one connection to the exchange and answers its requests."""
+
+import asyncio
+import itertools
+import logging
+import math
+import os
+import random
+import signal
+import time
+from collections.abc import Awaitable, Callable
+from contextlib import closing, suppress
+from pathlib import Path
+
+from websockets.exceptions import WebSocketException
+
+from lattice_exchange.protocol import seller_messages as messages
+from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.protocol.seller_channel import Channel, RefusedError
+from lattice_exchange.protocol.tls import create_client_context
+from lattice_exchange.seller.config import SellerConfig
+from lattice_exchange.seller.failures import WorkerError, describe_exception
+from lattice_exchange.seller.node import membership
+from lattice_exchange.seller.node.enrollment import OFFER_INTERVAL_SECONDS, Enroller
+from lattice_exchange.seller.node.keepalive import compute_tick_delay
+from lattice_exchange.seller.node.listing import ListingService
+from lattice_exchange.seller.node.outbox import open_outbox
+from lattice_exchange.seller.node.replicator import SpendingReplicator
+from lattice_exchange.seller.node.signals import ChangeSignal
+from lattice_exchange.seller.node.training import TrainingService
+from lattice_exchange.seller.node.worker import DEFAULT_ENGINE_NAME, Worker
+from lattice_exchange.seller.state.accountant import Accountant
+from lattice_exchange.seller.state.checkpoint_file import CheckpointFile
+from lattice_exchange.seller.state.database import SellerState
+from lattice_exchange.seller.state.locks import lock_data_directory
+
+_MAX_POLL_SECONDS = 2.0
+_MIN_RETRY_SECONDS = 0.1
+_MAX_RECONNECT_SECONDS = 3.0
+_MAX_RETRY_SECONDS = 30.0
+_MAX_MAINTENANCE_INTERVAL_SECONDS = 3600.0
+# These come from the network or from a peer, or are already free of records.
+_DESCRIPTIVE_ERRORS = (OSError, WebSocketException, LatticeError, RefusedError, WorkerError)
+
+_logger = logging.getLogger(__name__)
+
+# One step of a background job. It returns the seconds until it is due even without a change.
+Step = Callable[[Channel], Awaitable[float | None]]
+
+
+class SellerNode:
+    """Assembles the node's services.
+
+    Args:
+        engine_name: `module:class` of the `Engine` that the worker subprocesses run.
+    """
+
+    def __init__(
+        self, config: SellerConfig, state: SellerState, engine_name: str = DEFAULT_ENGINE_NAME
+    ) -> None:
+        self.config = config
+        self.state = state
+        # An enrollment takes up to minutes, during which the listed commitment is still audited.
+        self._enrollment_worker = Worker(engine_name, state.directory, OFFER_INTERVAL_SECONDS)
+        self._request_worker = Worker(engine_name, state.directory, config.worker_idle_seconds)
+        self._checkpoint_file = CheckpointFile(config, state)
+        self.accountant = Accountant(state)
+        self.replicator = SpendingReplicator(self.accountant, self._checkpoint_file)
+        self.enroller = Enroller(config, state, self.replicator, self._enrollment_worker)
+        self.listing = ListingService(state, self._request_worker)
+        self.training = TrainingService(state, self.replicator, self._request_worker)
+        self._changes = ChangeSignal()
+        self._channel: Channel | None = None
+        self._session_start_time = math.inf
+
+    async def run(self) -> None:
+        """Serve until cancelled."""
+        self._checkpoint_file.synchronize_state()
+        self.enroller.recover_enrollment()
+        steps = (self._advance_enrollment, self._update_listing, self._run_maintenance)
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._keep_connected())
+                for step in steps:
+                    tasks.create_task(self._repeat_step(step))
+        finally:
+            await self._enrollment_worker.stop()
+            await self._request_worker.stop()
+
+    async def handle_request(self, request: messages.Message, channel: Channel) -> messages.Message:
+        """Return the reply to a gateway's request, or raise `RefusedError`."""
+        match request:
+            case messages.TrainingRound():
+                return await self.training.answer_round(request, channel)
+            case messages.OpenTraining():
+                return self.training.open_session(request)
+            case messages.CloseTraining():
+                return self.training.close_session(request)
+            case messages.PossessionChallenge():
+                return await self.listing.answer_challenge(request)
+            case messages.EnrollmentChallenge():
+                return await self.enroller.answer_challenge(request, channel)
+            case messages.EnrollmentVerdict():
+                return self.enroller.apply_verdict(request)
+        raise RefusedError(messages.RefusalCode.INVALID_REQUEST)
+
+    def build_heartbeat(self) -> messages.Heartbeat:
+        """Return the node's public status."""
+        commitment, settings = self.state.find_commitment("listed"), self.state.get_settings()
+        is_enrolling = self.enroller.is_enrolling()
+        return messages.Heartbeat(
+            commitment_id=commitment.commitment_id if commitment else None,
+            policy=settings.policy,
+            # Before a listing, the budget is that of the first batch.
+            budget=self.accountant.summarize_budget(
+                commitment.unit_counts if commitment else {1: 1}
+            ),
+            is_enrolling=is_enrolling,
+            has_enrollment_problem=settings.enrollment_problem is not None and not is_enrolling,
+        )
+
+    async def _keep_connected(self) -> None:
+        """Dial the gateways in a random order, backing off after all of them have failed."""
+        urls = random.sample(self.config.gateway_urls, len(self.config.gateway_urls))
+        delay_seconds = _MIN_RETRY_SECONDS
+        for url in itertools.cycle(urls):
+            self._session_start_time = math.inf
+            try:
+                await self._run_connection(url)
+            except* Exception as errors:
+                _log_failure(f"connection to {url}", errors.exceptions[0])
+            # An attempt that timed out also took long, and must not reset the delay.
+            if time.monotonic() - self._session_start_time > _MAX_RECONNECT_SECONDS:
+                delay_seconds = _MIN_RETRY_SECONDS
+            await asyncio.sleep(random.uniform(0.5, 1) * delay_seconds / len(urls))
+            delay_seconds = min(_MAX_RECONNECT_SECONDS, delay_seconds * 2 ** (1 / len(urls)))
+
+    async def _run_connection(self, url: str) -> None:
+        context = create_client_context(self.config.tls)  # The certificate may have been renewed.
+        is_recovered = asyncio.Event()
+
+        async def serve_request(request: messages.Message) -> messages.Message:
+            await is_recovered.wait()
+            try:
+                return await self.handle_request(request, channel)
+            finally:
+                if not isinstance(request, messages.TrainingRound):
+                    self._changes.notify_waiters()
+
+        async with (
+            open_outbox(self.config, self.state, url, context) as channel,
+            asyncio.TaskGroup() as tasks,
+        ):
+            tasks.create_task(self._run_session(channel, is_recovered))
+            _logger.info("connected to %s", url)
+            await channel.serve_requests(
+                serve_request, lambda error: _log_failure("request", error)
+            )
+            raise ConnectionError("the connection closed")
+
+    async def _run_session(self, channel: Channel, is_recovered: asyncio.Event) -> None:
+        welcome = await membership.start_session(self.state, channel)
+        self.replicator.recover_checkpoint(welcome.checkpoint)
+        await self.listing.reconcile_listing(welcome.commitment_id, channel)
+        is_recovered.set()
+        self._channel, self._session_start_time = channel, time.monotonic()
+        try:
+            await self._send_heartbeats(channel, welcome.heartbeat_interval_seconds)
+        finally:
+            self._channel = None
+
+    async def _send_heartbeats(self, channel: Channel, interval_seconds: float) -> None:
+        """Send heartbeats, and notice each time whether the clinic has changed the database."""
+        state_version, heartbeat = None, None
+        while True:
+            if state_version != self.state.get_version():
+                self._checkpoint_file.synchronize_state()
+                # A heartbeat discloses the outcome of a charged step, so it waits like a release.
+                if self.replicator.is_spending_confirmed():
+                    state_version, heartbeat = self.state.get_version(), self.build_heartbeat()
+                self._changes.notify_waiters()
+            version = self._changes.version
+            if heartbeat is not None:
+                await channel.send_notification(heartbeat)
+            delay_seconds = compute_tick_delay(min(interval_seconds, _MAX_POLL_SECONDS))
+            await self._changes.wait_for_change(version, delay_seconds)
+
+    async def _repeat_step(self, step: Step) -> None:
+        """Run `step` after each change while connected, and retry it with backoff."""
+        retry_seconds = _MIN_RETRY_SECONDS
+        while True:
+            version, state_version = self._changes.version, self.state.get_version()
+            try:
+                due_seconds = None if self._channel is None else await step(self._channel)
+            except Exception as error:
+                _log_failure(step.__name__.strip("_"), error)
+                if isinstance(error, RefusedError):
+                    retry_seconds = max(retry_seconds, error.retry_after_seconds)
+                await asyncio.sleep(min(retry_seconds, _MAX_RETRY_SECONDS))
+                retry_seconds = min(2 * retry_seconds, _MAX_RETRY_SECONDS)
+                continue
+            retry_seconds = _MIN_RETRY_SECONDS
+            if self.state.get_version() != state_version:
+                self._changes.notify_waiters()
+            await self._changes.wait_for_change(version, due_seconds)
+
+    async def _advance_enrollment(self, channel: Channel) -> float | None:
+        await self.enroller.advance_enrollment(channel)
+        return OFFER_INTERVAL_SECONDS if self.enroller.is_enrolling() else None
+
+    async def _update_listing(self, channel: Channel) -> None:
+        await self.replicator.confirm_checkpoint(channel)
+        await self.listing.send_pending_requests(channel)
+
+    async def _run_maintenance(self, channel: Channel) -> float:
+        self.training.close_expired_sessions()
+        due_seconds = await membership.renew_certificate(self.config.tls, channel)
+        await membership.refresh_statement(self.state, channel)
+        return min(max(due_seconds, 1.0), _MAX_MAINTENANCE_INTERVAL_SECONDS)
+
+
+def run_node(
+    config: SellerConfig,
+    *,
+    engine_name: str = DEFAULT_ENGINE_NAME,
+    node_class: type[SellerNode] = SellerNode,
+) -> None:
+    """Run a node in this process until SIGTERM or SIGINT, logging to standard error.
+
+    Raises:
+        LatticeError: Another node is using `config.data_directory`, or `checkpoint_file` is
+            invalid.
+    """
+    os.umask(0o077)
+    logging.basicConfig(format="%(asctime)s %(levelname)s %(message)s")
+    logging.getLogger(__package__).setLevel(logging.INFO)
+    with closing(SellerState(Path(config.data_directory))) as state:
+        file_lock = lock_data_directory(state.directory)
+        try:
+            asyncio.run(_serve_until_signal(node_class(config, state, engine_name)))
+        finally:
+            file_lock.release()
+
+
+async def _serve_until_signal(node: SellerNode) -> None:
+    task = asyncio.create_task(node.run())
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
+    with suppress(asyncio.CancelledError):
+        await task
+
+
+def _log_failure(activity: str, error: BaseException) -> None:
+    is_descriptive = isinstance(error, _DESCRIPTIVE_ERRORS)
+    _logger.warning(
+        "%s failed: %s", activity, repr(error) if is_descriptive else describe_exception(error)
+    )

@@ -1,0 +1,173 @@
+"""Admits, charges and answers pilots and training jobs."""
+
+import asyncio
+import time
+
+import msgspec
+
+from lattice_exchange.privacy.accounting import compute_training_curve, get_rho
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.seller_channel import Channel, RefusedError
+from lattice_exchange.protocol.seller_messages import (
+    MAX_EXPECTED_BATCH_SIZE,
+    MAX_STEP_COUNT,
+    Acknowledgement,
+    CloseTraining,
+    OpenTraining,
+    RefusalCode,
+    TrainingOpened,
+    TrainingRound,
+    TrainingUpdate,
+)
+from lattice_exchange.seller.failures import WorkerError
+from lattice_exchange.seller.node.replicator import SpendingReplicator
+from lattice_exchange.seller.node.worker import Worker
+from lattice_exchange.seller.state.accountant import Accountant
+from lattice_exchange.seller.state.commitments import close_session, find_by_id
+from lattice_exchange.seller.state.database import SellerState
+from lattice_exchange.seller.state.documents import Reservation, TrainingSession
+
+# An exchange that cannot reach the node when it cancels a job leaves its reservation behind.
+_RESERVATION_SECONDS = 86_400.0
+
+
+class TrainingService:
+    """Releases at most one update per paid round.
+
+    Opening a session reserves its whole cost, and its first round charges that cost. A session that
+    is closed before its first round costs nothing.
+    """
+
+    def __init__(self, state: SellerState, replicator: SpendingReplicator, worker: Worker) -> None:
+        self._state = state
+        self._accountant = Accountant(state)
+        self._replicator = replicator
+        self._worker = worker
+        self._round_lock = asyncio.Lock()
+
+    def open_session(self, request: OpenTraining) -> TrainingOpened:
+        """Reserve the session's cost, unless an earlier request did."""
+        with self._state.open_transaction():
+            if self._state.get_document(TrainingSession, request.pilot_id) is None:
+                self._check_policy(request)
+                self._state.put_document(self._reserve_session(request), request.pilot_id)
+            session = self._get_open_session(request.pilot_id)
+            if session.request != request:
+                unmapped_request = msgspec.structs.replace(request, input_map=b"")
+                if session.request != unmapped_request or session.next_round_index > 0:
+                    raise RefusedError(RefusalCode.CONFLICT)
+                session.request = request
+                self._state.put_document(session, request.pilot_id)
+        return TrainingOpened(session.rho, session.unit_count, session.next_round_index)
+
+    async def answer_round(self, request: TrainingRound, channel: Channel) -> TrainingUpdate:
+        """Return the round's update, which is stored before it is first sent."""
+        async with self._round_lock:
+            session = self._get_open_session(request.pilot_id)
+            if request.round_index + 1 != session.next_round_index:
+                _validate_round(request, session)
+                await self._store_update(session, request)
+            update = self._get_open_session(request.pilot_id).latest_update
+        await self._replicator.confirm_checkpoint(channel)
+        self._get_open_session(request.pilot_id)  # The clinic may have paused or erased meanwhile.
+        return TrainingUpdate(update)
+
+    def close_session(self, request: CloseTraining) -> Acknowledgement:
+        """End a session. Once it has started, its cost is not refunded."""
+        with self._state.open_transaction():
+            if session := self._state.get_document(TrainingSession, request.pilot_id):
+                close_session(self._state, session)
+        return Acknowledgement()
+
+    def close_expired_sessions(self) -> None:
+        """End the sessions that have not started within `_RESERVATION_SECONDS`."""
+        for reservation in self._state.get_all(Reservation):
+            if reservation.expires_at <= time.time():
+                self.close_session(CloseTraining(reservation.pilot_id))
+
+    def _charge_reservation(self, pilot_id: str) -> None:
+        if (reservation := self._state.get_document(Reservation, pilot_id)) is None:
+            return
+        costs = dict.fromkeys(reservation.batch_ids, reservation.cost)
+        try:
+            self._accountant.charge_batches(costs, reservation.purpose)
+        except LatticeError:  # A new ceiling can change the order, and with it the cost.
+            raise RefusedError(RefusalCode.BUDGET_EXCEEDED) from None
+        self._state.delete_document(Reservation, pilot_id)
+
+    async def _store_update(self, session: TrainingSession, request: TrainingRound) -> None:
+        try:
+            update = await self._worker.run_job("train_round", session, request)
+        except WorkerError as error:
+            if error.code is ErrorCode.INVALID_REQUEST:
+                raise RefusedError(RefusalCode.INVALID_REQUEST) from None
+            raise
+        with self._state.open_transaction():
+            # The clinic may have closed the session during the round.
+            session = self._get_open_session(request.pilot_id)
+            self._charge_reservation(request.pilot_id)
+            session.next_round_index, session.latest_update = request.round_index + 1, update
+            self._state.put_document(session, request.pilot_id)
+            self._accountant.record_answered_round()
+
+    def _get_open_session(self, pilot_id: str) -> TrainingSession:
+        session = self._state.get_document(TrainingSession, pilot_id)
+        if session is None or session.is_closed:
+            raise RefusedError(RefusalCode.UNKNOWN_PILOT)
+        self._check_policy(session.request)
+        return session
+
+    def _check_policy(self, request: OpenTraining) -> None:
+        policy = self._state.get_settings().policy
+        if policy.paused:
+            raise RefusedError(RefusalCode.PAUSED)
+        is_buyer_approved = (
+            policy.approved_buyer_ids is None
+            or request.buyer_id in policy.approved_buyer_ids
+            or (request.buyer_id is None and request.purpose == "pilot")
+        )
+        if request.purpose not in policy.approved_purposes or not is_buyer_approved:
+            raise RefusedError(RefusalCode.NOT_APPROVED)
+
+    def _reserve_session(self, request: OpenTraining) -> TrainingSession:
+        # A purchase that was settled before a replacement is still delivered.
+        commitment = find_by_id(
+            self._state, request.commitment_id, "challenged", "listed", "replaced"
+        )
+        if commitment is None:
+            raise RefusedError(RefusalCode.UNKNOWN_COMMITMENT)
+        step_count = request.round_count * request.steps_per_round
+        expected_batch_size = request.sampling_rate * sum(commitment.unit_counts.values())
+        if step_count > MAX_STEP_COUNT or expected_batch_size > MAX_EXPECTED_BATCH_SIZE:
+            raise RefusedError(RefusalCode.INVALID_REQUEST)
+        cost = compute_training_curve(request.sampling_rate, request.noise_multiplier, step_count)
+        budget = self._accountant.get_unreserved_budget()
+        unit_counts = {
+            batch_id: unit_count
+            for batch_id, unit_count in commitment.unit_counts.items()
+            if budget.can_afford(batch_id, request.purpose, cost)
+        }
+        if not unit_counts:
+            raise RefusedError(RefusalCode.BUDGET_EXCEEDED)
+        expires_at = time.time() + _RESERVATION_SECONDS
+        self._state.put_document(
+            Reservation(request.pilot_id, tuple(unit_counts), request.purpose, cost, expires_at),
+            request.pilot_id,
+        )
+        return TrainingSession(
+            request,
+            batch_ids=tuple(unit_counts),
+            class_ids=commitment.class_ids,
+            unit_count=sum(unit_counts.values()),
+            rho=get_rho(cost, budget.order),
+        )
+
+
+def _validate_round(request: TrainingRound, session: TrainingSession) -> None:
+    if request.round_index < session.next_round_index:
+        raise RefusedError(RefusalCode.STALE_ROUND)
+    if (
+        request.round_index >= session.request.round_count
+        or not 1 <= len(request.learning_rates) <= session.request.steps_per_round
+    ):
+        raise RefusedError(RefusalCode.INVALID_REQUEST)

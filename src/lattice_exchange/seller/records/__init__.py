@@ -1,0 +1,1 @@
+"""Storage of records, and every computation on them."""

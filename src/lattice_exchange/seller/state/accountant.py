@@ -1,0 +1,194 @@
+"""The durable privacy accountant.
+
+A release takes three steps: `charge_batches` in the transaction that records the release, then
+`SpendingReplicator.confirm_checkpoint` so that the total also exists off this disk, and only then
+sending.
+"""
+
+import logging
+from collections.abc import Iterable, Mapping
+
+from msgspec.structs import replace
+
+from lattice_exchange.privacy.accounting import DEFAULT_DELTA, ORDERS, Curve
+from lattice_exchange.privacy.budget import PrivacyBudget, merge_spending
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.seller_messages import Budget, Checkpoint, Purpose, Spending
+from lattice_exchange.seller.state.commitments import abandon_enrollment, close_sessions
+from lattice_exchange.seller.state.database import SellerState
+from lattice_exchange.seller.state.documents import Batch, LostSpending, Reservation
+
+# Far enough below the protocol's limit that a stored checkpoint always decodes.
+_MAX_ADOPTED_VALUE = 2**48
+EMPTY_CHECKPOINT = Checkpoint(counter=0, manifest_sequence=0, spending=())
+RESTORE_PAUSE_REASON = (
+    "the data directory is older than an erasure, a retirement or a change of policy; "
+    "repeat those, then run `lattice seller resume`"
+)
+
+_logger = logging.getLogger(__name__)
+
+
+class Accountant:
+    """Keeps the node's spending as one `Checkpoint` in its database. Amounts only ever increase."""
+
+    def __init__(self, state: SellerState) -> None:
+        self._state = state
+
+    def get_checkpoint(self) -> Checkpoint:
+        """Return the total spending."""
+        return self._state.get_document(Checkpoint) or EMPTY_CHECKPOINT
+
+    def get_budget(self) -> PrivacyBudget:
+        """Return the current ceiling and spending."""
+        ceiling_epsilon = self._state.get_settings().ceiling_epsilon
+        return PrivacyBudget(ceiling_epsilon, self.get_checkpoint().spending)
+
+    def get_unreserved_budget(self) -> PrivacyBudget:
+        """Return the budget as it will be once every reservation has been charged."""
+        budget = self.get_budget()
+        for reservation in self._state.get_all(Reservation):
+            for batch_id in reservation.batch_ids:
+                budget = budget.add_cost(batch_id, reservation.purpose, reservation.cost)
+        return budget
+
+    def summarize_budget(self, unit_counts: Mapping[int, int]) -> Budget:
+        """Return what is left for work on the batches that have these noisy sizes."""
+        budget = self.get_unreserved_budget()
+        enrollment_counts = {
+            batch_id: budget.get_spending(batch_id, "sketch").release_count
+            for batch_id in unit_counts
+        }
+        least_count = min(enrollment_counts.values())
+        fresh_ids = [key for key, count in enrollment_counts.items() if count == least_count]
+
+        def compute_remaining(batch_ids: Iterable[int], purpose: Purpose) -> float:
+            return min(budget.compute_remaining_rho(batch_id, purpose) for batch_id in batch_ids)
+
+        return Budget(
+            order=budget.order,
+            sketch_rho=compute_remaining(unit_counts, "sketch"),
+            pilot_rho=compute_remaining(unit_counts, "pilot"),
+            training_rho=compute_remaining(unit_counts, "training"),
+            fresh_pilot_rho=compute_remaining(fresh_ids, "pilot"),
+            fresh_training_rho=compute_remaining(fresh_ids, "training"),
+            spent_epsilon=max(map(self.get_budget().compute_spent_epsilon, unit_counts)),
+            ceiling_epsilon=budget.ceiling_epsilon,
+            delta=DEFAULT_DELTA,
+            fresh_row_share=sum(unit_counts[key] for key in fresh_ids) / sum(unit_counts.values()),
+        )
+
+    def charge_batches(
+        self, costs: dict[int, Curve], purpose: Purpose, *, release_count: int = 1
+    ) -> None:
+        """Charge each batch its entry in `costs`, or none of them.
+
+        Raises:
+            LatticeError: A batch cannot afford its cost.
+        """
+        with self._state.open_transaction():
+            budget = self.get_budget()
+            for batch_id, cost in costs.items():
+                budget = budget.charge_batch(batch_id, purpose, cost, release_count=release_count)
+            self._advance_checkpoint(spending=budget.spending)
+
+    def record_manifest_sequence(self, sequence_number: int) -> None:
+        """Mark `sequence_number` as used. Call this in the transaction that charges for it."""
+        self._state.put_document(replace(self.get_checkpoint(), manifest_sequence=sequence_number))
+
+    def record_answered_round(self) -> None:
+        """Count a training update. Call this in the transaction that stores it."""
+        round_count = self.get_checkpoint().answered_round_count
+        self._advance_checkpoint(answered_round_count=round_count + 1)
+
+    def record_decisions(self) -> None:
+        """Copy the clinic's decision count into the checkpoint.
+
+        Call this only after merging the exchange's checkpoint. Otherwise a decision that was made
+        on a restored disk would be taken for the one that the restore has lost.
+        """
+        with self._state.open_transaction():
+            decision_count = self._state.get_settings().decision_count
+            if decision_count > self.get_checkpoint().decision_count:
+                self._advance_checkpoint(decision_count=decision_count)
+
+    def merge_remote_checkpoint(self, other: Checkpoint) -> None:
+        """Validate the exchange's untrusted checkpoint, and merge it."""
+        if any(len(entry.divergences) != len(ORDERS) for entry in other.spending):
+            raise LatticeError(
+                ErrorCode.INVALID_REQUEST, f"a checkpoint entry must have {len(ORDERS)} divergences"
+            )
+        # The node counts on from an adopted value, and the exchange returns those counts too.
+        max_value = max(_MAX_ADOPTED_VALUE, _find_largest_value(self.get_checkpoint()))
+        if _find_largest_value(other) > max_value:
+            raise LatticeError(
+                ErrorCode.INVALID_REQUEST, f"a checkpoint's values must be at most {max_value}"
+            )
+        self.merge_checkpoint(other)
+
+    def merge_checkpoint(self, other: Checkpoint) -> None:
+        """Adopt whatever `other` holds and this disk has lost."""
+        with self._state.open_transaction():
+            local = self.get_checkpoint()
+            merged = Checkpoint(
+                counter=local.counter,
+                manifest_sequence=max(local.manifest_sequence, other.manifest_sequence),
+                spending=merge_spending(local.spending, other.spending),
+                answered_round_count=max(local.answered_round_count, other.answered_round_count),
+                decision_count=max(local.decision_count, other.decision_count),
+            )
+            if other == local or (merged == local and other.counter < local.counter):
+                return
+            _logger.warning("the disk is behind checkpoint counter=%d", other.counter)
+            self._state.put_document(replace(merged, counter=max(local.counter, other.counter) + 1))
+            self._record_lost_spending(local, other)
+            # The lost history may have used what this disk still shows as paid for and unused.
+            close_sessions(self._state)
+            abandon_enrollment(self._state)
+            if other.decision_count > local.decision_count:
+                self.pause_for_lost_decisions(other.decision_count)
+
+    def pause_for_lost_decisions(self, decision_count: int) -> None:
+        """Pause the node, whose disk lacks some of the clinic's `decision_count` decisions."""
+        _logger.warning("paused: %s", RESTORE_PAUSE_REASON)
+        with self._state.edit_settings() as settings:
+            settings.decision_count = max(settings.decision_count, decision_count)
+            settings.policy = replace(settings.policy, paused=True)
+            settings.pause_reason = RESTORE_PAUSE_REASON
+
+    def inherit_lost_spending(self, batch_id: int) -> None:
+        """Raise the spending of `batch_id` to that of the batches that a restore has lost."""
+        with self._state.open_transaction():
+            if (lost := self._state.get_document(LostSpending)) is not None:
+                inherited = _assign_batch(lost.spending, batch_id)
+                spending = merge_spending(self.get_checkpoint().spending, inherited)
+                self._advance_checkpoint(spending=spending)
+
+    def _record_lost_spending(self, local: Checkpoint, other: Checkpoint) -> None:
+        """Keep the largest spending of the lost batches, whose records may return in any batch."""
+        charged_ids = {entry.batch_id for entry in local.spending}
+        lost_entries = [entry for entry in other.spending if entry.batch_id not in charged_ids]
+        if not lost_entries:
+            return
+        earlier = self._state.get_document(LostSpending) or LostSpending(())
+        largest = merge_spending(earlier.spending, _assign_batch(lost_entries, batch_id=1))
+        self._state.put_document(LostSpending(largest))
+        for batch in self._state.get_all(Batch):
+            if batch.batch_id not in charged_ids:
+                self.inherit_lost_spending(batch.batch_id)
+
+    def _advance_checkpoint(self, **changes: object) -> None:
+        previous = self.get_checkpoint()
+        self._state.put_document(replace(previous, counter=previous.counter + 1, **changes))
+
+
+def _assign_batch(spending: Iterable[Spending], batch_id: int) -> list[Spending]:
+    return [replace(entry, batch_id=batch_id) for entry in spending]
+
+
+def _find_largest_value(checkpoint: Checkpoint) -> float:
+    values: list[float] = [checkpoint.counter, checkpoint.manifest_sequence]
+    values += [checkpoint.answered_round_count, checkpoint.decision_count]
+    for entry in checkpoint.spending:
+        values += [entry.release_count, *entry.divergences]
+    return max(values)

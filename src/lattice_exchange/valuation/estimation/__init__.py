@@ -1,0 +1,1 @@
+"""The gain of a mix on a task, and its interval."""

@@ -1,0 +1,1 @@
+"""The listed sellers' evidence, in the form that valuations read."""

@@ -1,0 +1,153 @@
+"""The listed sellers, and the evidence that concerns more than one of them."""
+
+import statistics
+from collections.abc import Iterable, Mapping, Sequence, Set
+from dataclasses import dataclass
+from functools import cached_property
+from typing import get_args
+
+import numpy as np
+
+from lattice_exchange.protocol.arrays import IntArray
+from lattice_exchange.protocol.specs import ModelKind
+from lattice_exchange.valuation.market.profile import PilotCurve, SellerProfile
+from lattice_exchange.valuation.market.profile_blocks import ProfileBlock, split_into_blocks
+from lattice_exchange.valuation.pilots.coordinator import PilotResult
+from lattice_exchange.valuation.statistics.clones import find_copy_pairs, group_clones
+from lattice_exchange.valuation.statistics.fingerprints import MomentEstimates
+
+_MAX_PANEL_SIZE = 8
+
+CopyPairs = frozenset[tuple[str, str]]
+"""Pairs of sellers whose tables were made from the same records, each in the order of the IDs."""
+
+
+@dataclass(frozen=True)
+class MarketSummary:
+    """Relations between sellers.
+
+    Attributes:
+        original_ids: For each detected copy, in listing order, the seller that listed those
+            records first.
+        reference_copy_ids: Sellers whose table was made from the public reference set.
+        max_reserve_gains: The median gain on the operator's task, by model kind. That task is cut
+            from public data, so no seller can raise its reserve above the median by imitating it.
+        panel_ids: By model kind, the sellers whose consensus labels a buyer's rows for the reserve.
+        joint_pilots: Joint pilots, outcome audits and finished training jobs.
+    """
+
+    original_ids: dict[str, str]
+    reference_copy_ids: frozenset[str]
+    max_reserve_gains: dict[ModelKind, float]
+    panel_ids: dict[ModelKind, tuple[str, ...]]
+    joint_pilots: tuple[PilotCurve, ...]
+
+
+@dataclass(frozen=True)
+class Market:
+    """A snapshot of the evidence.
+
+    Attributes:
+        profiles: Keyed by seller ID. A lookup may load a file, so work on all sellers uses
+            `blocks`, which hold each of them once.
+    """
+
+    profiles: Mapping[str, SellerProfile]
+    summary: MarketSummary
+    blocks: Sequence[ProfileBlock]
+
+    @cached_property
+    def seller_ids(self) -> list[str]:
+        """All sellers, in the order of `blocks`."""
+        return _list_seller_ids(self.blocks)
+
+    @cached_property
+    def seller_ranks(self) -> IntArray:
+        """The rank of each of `seller_ids` by ID, which breaks ties alike on every node."""
+        return np.argsort(np.argsort(self.seller_ids))
+
+    def get_reserve_gain(self, seller_id: str, kind: ModelKind) -> float:
+        """Return the gain that sets the reserve price of `seller_id` for a model of `kind`."""
+        operator_gain = self.profiles[seller_id].operator_gains[kind]
+        return min(operator_gain, self.summary.max_reserve_gains[kind])
+
+
+def build_market(
+    profiles: Iterable[SellerProfile],
+    joint_pilots: Sequence[PilotResult],
+) -> Market:
+    """Build a whole market in memory. A node applies the same steps to what has changed."""
+    listed = list(profiles)
+    profiles_by_id = {profile.seller_id: profile for profile in listed}
+    blocks = list(map(ProfileBlock.from_profiles, split_into_blocks(listed)))
+    copy_pairs = update_copy_pairs(frozenset(), profiles_by_id.keys(), profiles_by_id, blocks)
+    return Market(profiles_by_id, summarize_market(blocks, copy_pairs, joint_pilots), blocks)
+
+
+def update_copy_pairs(
+    previous_pairs: CopyPairs,
+    changed_ids: Set[str],
+    profiles: Mapping[str, SellerProfile],
+    blocks: Sequence[ProfileBlock],
+) -> CopyPairs:
+    """Test the sellers that were added or changed against all, and forget those that were removed.
+
+    Args:
+        changed_ids: All sellers that were added, changed or removed since `previous_pairs`.
+    """
+    kept_pairs = frozenset(filter(changed_ids.isdisjoint, previous_pairs))
+    seller_ids = _list_seller_ids(blocks)
+    new_indices = np.flatnonzero([seller_id in changed_ids for seller_id in seller_ids])
+    if not len(new_indices):
+        return kept_pairs
+    index_pairs = find_copy_pairs(
+        MomentEstimates.concatenate_tables([block.means for block in blocks]),
+        new_indices,
+        lambda index: profiles[seller_ids[index]].fingerprint,
+    )
+    id_pairs = ((seller_ids[first], seller_ids[second]) for first, second in index_pairs)
+    return kept_pairs | {(min(pair), max(pair)) for pair in id_pairs}
+
+
+def summarize_market(
+    blocks: Sequence[ProfileBlock], copy_pairs: CopyPairs, joint_pilots: Sequence[PilotResult]
+) -> MarketSummary:
+    """Group the copies, and decode the pilots that are evidence."""
+    sequences = (sequence for block in blocks for sequence in block.listing_sequences)
+    original_ids = group_clones(
+        copy_pairs, dict(zip(_list_seller_ids(blocks), sequences, strict=True))
+    )
+    reference_copy_ids = frozenset[str]().union(*(block.reference_copy_ids for block in blocks))
+    copy_ids = reference_copy_ids.union(original_ids)
+    return MarketSummary(
+        original_ids=original_ids,
+        reference_copy_ids=reference_copy_ids,
+        panel_ids={kind: _select_panel(blocks, kind, copy_ids) for kind in get_args(ModelKind)},
+        max_reserve_gains={
+            kind: statistics.median(
+                [gain for block in blocks for gain in block.operator_gains[kind]] or [0.0]
+            )
+            for kind in get_args(ModelKind)
+        },
+        joint_pilots=tuple(
+            PilotCurve.from_result(result) for result in joint_pilots if result.checkpoints
+        ),
+    )
+
+
+def _select_panel(
+    blocks: Sequence[ProfileBlock], kind: ModelKind, copy_ids: Set[str]
+) -> tuple[str, ...]:
+    """Return the best sellers on the operator's task, from the better half of the market."""
+    ranked = sorted(
+        (-gain, seller_id)
+        for block in blocks
+        for seller_id, gain in zip(block.seller_ids, block.operator_gains[kind], strict=True)
+        if seller_id not in copy_ids
+    )
+    panel_size = min(_MAX_PANEL_SIZE, (len(ranked) + 1) // 2)
+    return tuple(seller_id for _, seller_id in ranked[:panel_size])
+
+
+def _list_seller_ids(blocks: Sequence[ProfileBlock]) -> list[str]:
+    return [seller_id for block in blocks for seller_id in block.seller_ids]

@@ -1,0 +1,1 @@
+"""Planning, coordination and checks of federated pilots."""

@@ -1,0 +1,27 @@
+"""Whether a pilot could have been trained on the table that its seller's sketch describes.
+
+A classifier reproduces the class shares of its training set. On rows drawn from the audited sketch,
+a pilot that was answered from another site's table therefore predicts other shares. A seller that
+reweights the borrowed table passes: see docs/cheating.md.
+"""
+
+import numpy as np
+
+from lattice_exchange.models.network import Architecture, compute_logits, compute_softmax
+from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.valuation.statistics.gaussian import draw_gaussian_rows
+from lattice_exchange.valuation.statistics.moments import ClassMoments
+
+_SAMPLE_COUNT = 4_096
+
+
+def compute_share_error(
+    moments: ClassMoments, architecture: Architecture, parameters: FloatArray
+) -> float:
+    """Return the total variation between the model's predicted class shares and the sketch's."""
+    rng = np.random.default_rng(0)
+    counts = rng.multinomial(_SAMPLE_COUNT, moments.counts / moments.counts.sum())
+    labels = np.repeat(np.arange(len(counts)), counts)
+    normals = rng.standard_normal((_SAMPLE_COUNT, architecture.dimension), dtype=np.float32)
+    logits = compute_logits(parameters, architecture, draw_gaussian_rows(moments, labels, normals))
+    return float(np.abs(compute_softmax(logits).mean(axis=1) - counts / _SAMPLE_COUNT).sum()) / 2

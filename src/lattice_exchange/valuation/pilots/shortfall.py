@@ -1,0 +1,73 @@
+"""The test of an outcome audit: whether a smaller, fresh pilot reproduces a seller's solo pilot."""
+
+import math
+
+import numpy as np
+
+from lattice_exchange.models.metrics import Scorer
+from lattice_exchange.models.network import Architecture, compute_logits, compute_softmax
+from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.valuation.pilots.coordinator import (
+    PilotPlan,
+    PilotResult,
+    compute_round_size,
+    decode_parameters,
+)
+from lattice_exchange.valuation.statistics.operator_task import OperatorTask
+
+# Under 1% of honest pilots exceed both terms together (journal/pricing.md). The standard error
+# covers only the rows, not the pilots' own noise, which is why so many are allowed.
+_MAX_POINTS_PER_HALVING = 1.5
+_STANDARD_ERROR_COUNT = 5.0
+# That noise does not shrink with more rows, so neither does the standard error beyond this count.
+_MAX_ROW_COUNT = 3_000
+# With fewer effective rows than this, or than parameters, privacy noise alone fails honest pilots.
+_MIN_EFFECTIVE_SIZE = 16_000
+
+
+def is_informative(plan: PilotPlan) -> bool:
+    """Return whether the pilot of `plan` is large enough to contradict another."""
+    effective_size = plan.round_count * compute_round_size(plan, list(plan.participants))
+    return _is_large_enough(effective_size, plan.architecture)
+
+
+def has_shortfall(
+    scorer: Scorer, inputs: FloatArray, audit: PilotResult, solo: PilotResult
+) -> bool:
+    """Return whether `audit` scores lower than `solo` by more than its size and chance explain.
+
+    Args:
+        inputs: The rows of `scorer`, without a bias column.
+    """
+    audit_size = audit.checkpoints[-1].effective_size
+    if not _is_large_enough(audit_size, audit.architecture):
+        return False  # A repeated attempt has less budget than `is_informative` was asked about.
+    losses = compute_row_losses(scorer, inputs, audit, solo)
+    shortfall = float(losses @ scorer.row_weights)
+    standard_error = float(np.linalg.norm((losses - shortfall) * scorer.row_weights))
+    standard_error *= math.sqrt(max(len(losses) / _MAX_ROW_COUNT, 1.0))
+    size_ratio = solo.checkpoints[-1].effective_size / audit_size
+    allowance = _MAX_POINTS_PER_HALVING * max(math.log2(size_ratio), 1.0)
+    return shortfall > allowance + _STANDARD_ERROR_COUNT * standard_error
+
+
+def has_operator_shortfall(task: OperatorTask, audit: PilotResult, solo: PilotResult) -> bool:
+    """Return `has_shortfall` on the operator's task, which no buyer can craft."""
+    return has_shortfall(task.scorer, task.validation_inputs[:, :-1], audit, solo)
+
+
+def compute_row_losses(
+    scorer: Scorer, inputs: FloatArray, audit: PilotResult, solo: PilotResult
+) -> FloatArray:
+    """Return the points by which `audit` scores below `solo` on each row."""
+
+    def score_rows(result: PilotResult) -> FloatArray:
+        parameters = decode_parameters(result.checkpoints[-1].parameters)
+        logits = compute_logits(parameters, result.architecture, inputs)
+        return 100 * scorer.score_rows(compute_softmax(logits))
+
+    return score_rows(solo) - score_rows(audit)
+
+
+def _is_large_enough(effective_size: float, architecture: Architecture) -> bool:
+    return effective_size >= max(_MIN_EFFECTIVE_SIZE, architecture.parameter_count)

@@ -1,0 +1,1 @@
+"""Moments, sketches, distances and Gaussian surrogates."""

@@ -1,0 +1,172 @@
+"""Detection of tables that were made from the same records.
+
+Two independent samples of one population have moments that differ by sampling error. Copies,
+jittered copies, interpolations and draws from a fitted generator all keep the class means of the
+records they were made from, so they differ by privacy noise and little else. A second test first
+removes the shift and scale common to all classes, with which a copy could imitate another site.
+Where the means agree but have too few entries to be significant, the covariances decide.
+"""
+
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from dataclasses import replace
+
+import numpy as np
+
+from lattice_exchange.protocol.arrays import BoolArray, FloatArray, IntArray
+from lattice_exchange.valuation.statistics.fingerprints import (
+    Fingerprint,
+    MomentDifferences,
+    MomentEstimates,
+    build_fingerprint,
+)
+from lattice_exchange.valuation.statistics.moments import ClassMoments
+from lattice_exchange.valuation.statistics.sketch import NoisyMoments
+
+# The disagreement must be this many standard deviations below that of independent samples.
+_MIN_SIGNIFICANCE = 5.0
+# Tables that share less than about half of their records are different tables.
+_MAX_SAMPLING_RATIO = 0.5
+# The covariances of a categorical feature only repeat its means, so they may confirm nothing weaker
+# than this ratio, which 31 independent entries reach in 7 of a million pairs.
+_MAX_CONFIRMABLE_RATIO = 0.25
+# Pairs whose two largest classes disagree by this many times the expected variance are not tested.
+_MAX_CANDIDATE_RATIO = 2.0
+# Below this precision of the means, their agreement is no reason to load the covariances.
+_MIN_MEAN_PRECISION = 1.0
+_MAX_ROW_COUNT = 256
+_MAX_PAIR_COUNT = 2_048
+
+
+def find_copy_pairs(
+    means: MomentEstimates, new_indices: IntArray, get_fingerprint: Callable[[int], Fingerprint]
+) -> Iterator[tuple[int, int]]:
+    """Yield each pair of copies that includes a table at `new_indices`, lower index first.
+
+    A pair's result depends on its two tables alone, so pairs of older tables need no new test.
+
+    Args:
+        means: The class means of all tables.
+        get_fingerprint: Returns the table at an index. It is called only if the means agree.
+    """
+    for first, second in _iterate_candidates(means, new_indices):
+        differences = MomentDifferences.from_estimates(
+            means.select_tables(first), means.select_tables(second)
+        )
+        for index in np.flatnonzero(_have_similar_means(differences)):
+            pair = int(first[index]), int(second[index])
+            if are_copies(*map(get_fingerprint, pair)):
+                yield min(pair), max(pair)
+
+
+def group_clones(
+    copy_pairs: Iterable[tuple[str, str]], listing_sequences: Mapping[str, int]
+) -> dict[str, str]:
+    """Map each later copy's seller ID to the ID of the first table listed with those records."""
+    ordered_pairs = [
+        sorted(((listing_sequences[key], key) for key in pair), reverse=True) for pair in copy_pairs
+    ]
+    original_ids: dict[str, str] = {}
+    for (_, later_id), (_, earlier_id) in sorted(ordered_pairs):
+        original_ids.setdefault(later_id, original_ids.get(earlier_id, earlier_id))
+    return original_ids
+
+
+def are_copies(first: Fingerprint, second: Fingerprint) -> bool:
+    """Return whether two tables agree better than independent samples of one population."""
+    means = MomentDifferences.from_estimates(first.means, second.means)
+    covariances = MomentDifferences.from_estimates(first.covariances, second.covariances)
+    (covariance_ratio,), (covariance_precision,) = (
+        covariances.remove_shift_and_scale().compute_ratios()
+    )
+    covariance_precision /= max(first.anisotropy, second.anisotropy) ** 2
+    for (ratio,), (precision,) in _compute_mean_ratios(means):
+        significance = (1 - ratio) * precision**0.5
+        if ratio < _MAX_CONFIRMABLE_RATIO:
+            shortfall = precision * (1 - ratio) + covariance_precision * (1 - covariance_ratio)
+            significance = max(significance, shortfall / (precision + covariance_precision) ** 0.5)
+        if _is_similar(ratio, precision) and significance > _MIN_SIGNIFICANCE:
+            return True
+    return False
+
+
+def is_reference_copy(fingerprint: Fingerprint, reference: ClassMoments) -> bool:
+    """Return whether a table agrees with the reference set better than an independent sample.
+
+    The reference set is small, so an unshifted copy has a noisy sketch, and less evidence is
+    required for it.
+    """
+    zeros = np.zeros(len(reference.counts))
+    exact = NoisyMoments(reference.counts, reference.means, reference.covariances, zeros, zeros)
+    source = build_fingerprint(exact, reference)
+    # A copy may be inflated to any size, so its own sampling error is not counted.
+    table = replace(
+        fingerprint,
+        means=replace(fingerprint.means, sampling_variances=zeros[:, None]),
+        covariances=replace(fingerprint.covariances, sampling_variances=zeros[:, None]),
+    )
+    means = MomentDifferences.from_estimates(table.means, source.means)
+    return bool(_is_similar(*means.compute_ratios())[0]) or are_copies(table, source)
+
+
+def _compute_mean_ratios(means: MomentDifferences) -> list[tuple[FloatArray, FloatArray]]:
+    return [means.compute_ratios(), means.remove_shift_and_scale().compute_ratios()]
+
+
+def _have_similar_means(means: MomentDifferences) -> BoolArray:
+    unshifted, shifted = _compute_mean_ratios(means)
+    return _is_similar(*unshifted) | _is_similar(*shifted)
+
+
+def _is_similar(ratios: FloatArray, precisions: FloatArray) -> BoolArray:
+    return np.asarray((ratios < _MAX_SAMPLING_RATIO) & (precisions > _MIN_MEAN_PRECISION))
+
+
+def _iterate_candidates(
+    means: MomentEstimates, new_indices: IntArray
+) -> Iterator[tuple[IntArray, IntArray]]:
+    """Yield batches of the pairs that pass `_screen_pairs` both ways, each pair once."""
+    is_untested = np.ones(means.counts.shape[1], bool)
+    for start in range(0, len(new_indices), _MAX_ROW_COUNT):
+        indices = new_indices[start : start + _MAX_ROW_COUNT]
+        new_means = means.select_tables(indices)
+        is_candidate = _screen_pairs(new_means, means) & _screen_pairs(means, new_means).T
+        for row, index in zip(is_candidate, indices, strict=True):
+            is_untested[index] = False
+            row &= is_untested
+        rows, columns = np.nonzero(is_candidate)
+        for offset in range(0, len(rows), _MAX_PAIR_COUNT):
+            batch = slice(offset, offset + _MAX_PAIR_COUNT)
+            yield indices[rows[batch]], columns[batch]
+
+
+def _screen_pairs(rows: MomentEstimates, columns: MomentEstimates) -> BoolArray:
+    """Return whether each table of `columns` agrees with each of `rows` on its largest classes.
+
+    The direction from one class mean to another depends on neither a shift nor a scale.
+    """
+    class_count = len(rows.counts)
+    lower_classes, upper_classes = np.sort(np.argsort(rows.counts, axis=0)[-2:], axis=0)
+    pair_codes = lower_classes * class_count + upper_classes
+    is_candidate = np.empty((len(pair_codes), columns.counts.shape[1]), bool)
+    for pair_code in np.unique(pair_codes):
+        indices = np.flatnonzero(pair_codes == pair_code)
+        classes = divmod(pair_code, class_count)
+        row_directions, row_margins = _compute_directions(rows, classes, indices)
+        directions, margins = _compute_directions(columns, classes, slice(None))
+        squared_sines = 1 - (row_directions @ directions.T) ** 2
+        is_candidate[indices] = squared_sines < row_margins[:, None] + margins
+    return is_candidate
+
+
+def _compute_directions(
+    means: MomentEstimates, classes: tuple[int, int], tables: IntArray | slice
+) -> tuple[FloatArray, FloatArray]:
+    """Return unit vectors between two class means, and the squared angles that errors explain."""
+    first, second = ((label, tables) for label in classes)
+    contrasts = (means.values[first] - means.values[second]).astype(np.float64)
+    squared_norms = np.vecdot(contrasts, contrasts) + 1e-30
+    variances = means.variances
+    errors = contrasts.shape[1] * (variances[first] + variances[second]) / squared_norms
+    has_both = (means.counts[first] > 0) & (means.counts[second] > 0)
+    margins = np.where(has_both, _MAX_CANDIDATE_RATIO * errors, np.inf)
+    return contrasts / np.sqrt(squared_norms)[:, None], margins

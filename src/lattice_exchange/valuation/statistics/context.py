@@ -1,0 +1,63 @@
+"""What every valuation in one market shares: the public transform and the reference set."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from lattice_exchange.datasets.transform import PublicTransform, quantize_rows
+from lattice_exchange.models.input_map import get_input_scale
+from lattice_exchange.protocol.arrays import FloatArray, IntArray
+from lattice_exchange.valuation.statistics.moments import ClassMoments, measure_moments
+from lattice_exchange.valuation.statistics.operator_task import OperatorTask, build_operator_task
+
+
+@dataclass(frozen=True)
+class MarketContext:
+    """The public part of a market.
+
+    Attributes:
+        reference_features: In the encoder's original space.
+        reference_table_moments: What a seller that committed the reference set would have.
+    """
+
+    transform: PublicTransform
+    class_count: int
+    reference_features: FloatArray
+    reference_labels: IntArray
+    reference_moments: ClassMoments
+    reference_table_moments: ClassMoments
+    operator_task: OperatorTask
+
+    @property
+    def dimension(self) -> int:
+        """The width of a model input."""
+        return self.transform.dimension
+
+    def project_features(self, features: FloatArray) -> FloatArray:
+        """Map original features to float32 model inputs. The map is affine: nothing is clipped."""
+        return _project_features(self.transform, features)
+
+
+def build_context(
+    transform: PublicTransform,
+    reference_features: FloatArray,
+    reference_labels: IntArray,
+    class_count: int,
+) -> MarketContext:
+    """Summarize the reference set under `transform`."""
+    features = reference_features.astype(np.float32)
+    inputs = _project_features(transform, features)
+    moments = measure_moments(
+        inputs, reference_labels, class_count, shrinkage_row_count=4 * transform.dimension
+    )
+    operator_task = build_operator_task(inputs, reference_labels, class_count)
+    table = quantize_rows(transform.project_rows(features)) * get_input_scale(transform.dimension)
+    table_moments = measure_moments(table, reference_labels, class_count)
+    return MarketContext(
+        transform, class_count, features, reference_labels, moments, table_moments, operator_task
+    )
+
+
+def _project_features(transform: PublicTransform, features: FloatArray) -> FloatArray:
+    rows = transform.project_rows(features) * get_input_scale(transform.dimension)
+    return rows.astype(np.float32)

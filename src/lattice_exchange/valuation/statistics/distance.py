@@ -1,0 +1,60 @@
+"""Class-conditional Wasserstein distance between Gaussian summaries.
+
+Between Gaussians, W2 squared is at most |mean - mean'|^2 + |root - root'|_F^2, where a root is the
+symmetric square root of a covariance. The bound is exact when the covariances commute (Bhatia, Jain
+and Lim, 2019). It is Euclidean in (mean, root), so it needs no transport plan and no cost matrix.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.valuation.statistics.moments import ClassMoments, compute_matrix_roots
+
+
+@dataclass(frozen=True)
+class Embedding:
+    """One point per class, such that Euclidean distance is the bound above.
+
+    Attributes:
+        points: Shape (class_count, dimension * (dimension + 3) / 2).
+        squared_norms: Shape (class_count,).
+    """
+
+    points: FloatArray
+    squared_norms: FloatArray
+
+
+def embed_moments(moments: ClassMoments) -> Embedding:
+    """Embed `moments`. An absent class is represented by the Gaussian of all the table's rows."""
+    means, covariances = moments.means.copy(), moments.covariances.copy()
+    is_absent = moments.counts == 0
+    means[is_absent], covariances[is_absent] = moments.compute_total_moments()
+    rows, columns = np.triu_indices(means.shape[1])
+    # Covariances are near the identity. Subtracting it avoids cancellation in float32.
+    roots = compute_matrix_roots(covariances) - np.eye(means.shape[1])
+    triangles = roots[:, rows, columns] * np.where(rows == columns, 1, np.sqrt(2))
+    points = np.ascontiguousarray(np.hstack([means, triangles]), dtype=np.float32)
+    return Embedding(points, np.sum(points**2, axis=1, dtype=np.float64))
+
+
+def compute_distance(first: Embedding, second: Embedding, class_shares: FloatArray) -> float:
+    """Return the root of the mean squared class distance under `class_shares`.
+
+    Raises:
+        LatticeError: `numerical_failure` if the result is not finite.
+    """
+    return float(compute_distances(first, second, class_shares))
+
+
+def compute_distances(stacked: Embedding, other: Embedding, class_shares: FloatArray) -> FloatArray:
+    """Apply `compute_distance` to embeddings that are `stacked` along leading axes."""
+    products = np.vecdot(stacked.points, other.points)
+    squared_distances = np.vecdot(
+        stacked.squared_norms + other.squared_norms - 2 * products, class_shares
+    )
+    if not np.isfinite(squared_distances).all():
+        raise LatticeError(ErrorCode.NUMERICAL_FAILURE, "the Wasserstein distance is not finite")
+    return np.asarray(np.sqrt(np.maximum(squared_distances, 0.0)))

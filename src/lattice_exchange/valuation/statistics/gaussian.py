@@ -1,0 +1,79 @@
+"""Class Gaussians: samples, and log densities up to a constant that depends on the dimension."""
+
+from dataclasses import dataclass
+from typing import Self
+
+import numpy as np
+from scipy.linalg import cholesky
+from scipy.linalg.blas import strmm
+from scipy.linalg.lapack import strtri
+
+from lattice_exchange.protocol.arrays import FloatArray, IntArray
+from lattice_exchange.valuation.statistics.moments import ClassMoments
+from lattice_exchange.valuation.statistics.sketch import MIN_VARIANCE
+
+_ABSENT_LOG_DENSITY = -1e12
+
+
+@dataclass(frozen=True)
+class SiteDensity:
+    """A source's feature density: one Gaussian per class, with a shared covariance."""
+
+    whitening: FloatArray
+    whitened_means: FloatArray
+    offsets: FloatArray
+
+    @classmethod
+    def from_moments(cls, moments: ClassMoments) -> Self:
+        """Build the density of the classes present in `moments`."""
+        whitening, log_scale = _compute_whitening(moments.compute_within_covariance())
+        is_present = moments.counts > 0
+        means = moments.means[is_present] @ whitening
+        offsets = np.log(moments.shares[is_present]) + log_scale - np.vecdot(means, means) / 2
+        return cls(whitening, means, offsets.astype(np.float32))
+
+    def compute_log_density(self, inputs: FloatArray) -> FloatArray:
+        """Return the log density of each row under its most likely class."""
+        whitened = _multiply_triangular(inputs, self.whitening)
+        joint = self.whitened_means @ whitened.T + self.offsets[:, None]
+        log_density: FloatArray = joint.max(axis=0) - np.vecdot(whitened, whitened) / 2
+        return log_density
+
+
+def compute_class_log_densities(moments: ClassMoments, inputs: FloatArray) -> FloatArray:
+    """Return the joint log density of (class, row), with each class's own covariance."""
+    densities = np.full((len(moments.counts), len(inputs)), _ABSENT_LOG_DENSITY, dtype=np.float32)
+    for label in np.flatnonzero(moments.counts):
+        whitening, log_scale = _compute_whitening(moments.covariances[label])
+        whitened = _multiply_triangular(inputs, whitening)
+        whitened -= moments.means[label] @ whitening
+        densities[label] = (
+            np.log(moments.shares[label]) + log_scale - np.vecdot(whitened, whitened) / 2
+        )
+    return densities
+
+
+def draw_gaussian_rows(moments: ClassMoments, labels: IntArray, normals: FloatArray) -> FloatArray:
+    """Turn standard normal rows into rows of the classes `labels`, which must be sorted."""
+    rows = np.empty_like(normals)
+    classes, starts, counts = np.unique(labels, return_index=True, return_counts=True)
+    covariances = moments.covariances[classes].astype(np.float64)
+    floor = 1e-4 * (1 + covariances.max(initial=0)) * np.eye(normals.shape[1])
+    factors = np.linalg.cholesky(covariances + floor).astype(np.float32)
+    for label, start, count, factor in zip(classes, starts, counts, factors, strict=True):
+        block = slice(start, start + count)
+        rows[block] = _multiply_triangular(normals[block], factor.T) + moments.means[label]
+    return rows
+
+
+def _multiply_triangular(rows: FloatArray, upper: FloatArray) -> FloatArray:
+    """Return `rows @ upper` in float32, skipping the zeros of the triangular matrix."""
+    products: FloatArray = strmm(1.0, upper, rows.T, trans_a=1).T
+    return products
+
+
+def _compute_whitening(covariance: FloatArray) -> tuple[FloatArray, float]:
+    """Return the inverse upper Cholesky factor of `covariance`, and its log determinant."""
+    floor = MIN_VARIANCE + 1e-6 * float(np.trace(covariance))
+    factor = cholesky(covariance + floor * np.eye(len(covariance), dtype=np.float32))
+    return strtri(factor)[0], -float(np.log(np.diag(factor)).sum())

@@ -1,0 +1,116 @@
+"""From a noisy, possibly impossible sketch to feasible class moments."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from lattice_exchange.datasets.transform import MAX_ROW_NORM
+from lattice_exchange.models.input_map import get_input_scale
+from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.valuation.statistics.moments import ClassMoments, rebuild_matrices
+from lattice_exchange.valuation.types import ReleasedSketch
+
+# Model inputs have unit variance. A floor keeps every density and preconditioner finite.
+MIN_VARIANCE = 0.02
+
+
+@dataclass(frozen=True)
+class NoisyMoments:
+    """Moments as released, with the variance that privacy noise adds to one entry of each class."""
+
+    counts: FloatArray
+    means: FloatArray
+    covariances: FloatArray
+    mean_variances: FloatArray
+    covariance_variances: FloatArray
+
+
+def decode_sketch(sketch: ReleasedSketch) -> NoisyMoments:
+    """Convert `sketch` to model-input units and move each mean into the ball that rows lie in.
+
+    Raises:
+        LatticeError: `numerical_failure` if `sketch` is empty or not finite.
+    """
+    arrays = (sketch.counts, sketch.sums, sketch.second_moments)
+    if not (all(np.isfinite(array).all() for array in arrays) and sketch.counts.max() > 0):
+        raise LatticeError(ErrorCode.NUMERICAL_FAILURE, "the sketch is empty or not finite")
+    scale = get_input_scale(sketch.sums.shape[1])
+    counts = np.maximum(sketch.counts, 0).astype(np.float64)
+    inverse_counts = 1 / np.maximum(counts, 1)
+    means = sketch.sums * (scale * inverse_counts[:, None])
+    radius = MAX_ROW_NORM * scale
+    means *= radius / np.maximum(np.linalg.norm(means, axis=1, keepdims=True), radius)
+    covariances = sketch.second_moments * (scale**2 * inverse_counts[:, None, None])
+    covariances -= means[:, :, None] * means[:, None, :]
+    return NoisyMoments(
+        counts=counts,
+        means=means.astype(np.float32),
+        covariances=covariances.astype(np.float32),
+        mean_variances=sketch.sum_noise_variance * (scale * inverse_counts) ** 2,
+        covariance_variances=sketch.moment_noise_variance * (scale**2 * inverse_counts) ** 2,
+    )
+
+
+def denoise_moments(noisy: NoisyMoments, prior: ClassMoments) -> ClassMoments:
+    """Shrink `noisy` towards `prior` by the known noise, and project it to feasible values.
+
+    A deviation from the prior is split into a part common to all classes (the site's shift), which
+    the whole table measures, and a part per class. Each is shrunk by its own noise level.
+    """
+    is_present = noisy.counts > 0
+    weights = noisy.counts**2 / (noisy.counts**2).sum()
+
+    mean_deviations = noisy.means - prior.means
+    common_shift = weights @ mean_deviations
+    means = np.array(prior.means + common_shift, dtype=np.float32)
+
+    covariance_deviations = noisy.covariances - prior.covariances
+    common_deviation = shrink_symmetric_matrix(
+        np.tensordot(weights, covariance_deviations, axes=1),
+        float(weights**2 @ noisy.covariance_variances),
+    )
+    covariances = np.array(prior.covariances + common_deviation, dtype=np.float32)
+
+    for label in np.flatnonzero(is_present):
+        means[label] += shrink_vector(
+            mean_deviations[label] - common_shift, float(noisy.mean_variances[label])
+        )
+        covariances[label] += shrink_symmetric_matrix(
+            covariance_deviations[label] - common_deviation,
+            float(noisy.covariance_variances[label]),
+        )
+    return ClassMoments(noisy.counts, means, project_covariances(covariances))
+
+
+def shrink_vector(vector: FloatArray, noise_variance: float) -> FloatArray:
+    """Return the positive-part James-Stein estimate of a vector observed with white noise."""
+    energy = max(float(np.sum(vector**2)), 1e-30)
+    return vector * max(0.0, 1 - vector.size * noise_variance / energy)
+
+
+def shrink_symmetric_matrix(matrix: FloatArray, noise_variance: float) -> FloatArray:
+    """Estimate a symmetric matrix observed with Wigner noise of `noise_variance` an entry.
+
+    Eigenvalues outside the noise spectrum get the shrinker that is optimal for a low-rank signal
+    (Donoho and Feldman, 2022). The others share one linear factor, from their excess energy.
+    """
+    dimension = len(matrix)
+    eigenvalues, eigenvectors = np.linalg.eigh(matrix.astype(np.float32))
+    bulk_variance = dimension * noise_variance
+    # The margin covers the fluctuation of the largest noise eigenvalue.
+    is_spike = eigenvalues**2 > 4 * bulk_variance * (1 + 2 * dimension ** (-2 / 3))
+    shrunk = np.sign(eigenvalues) * np.sqrt(np.maximum(eigenvalues**2 - 4 * bulk_variance, 0))
+    if not is_spike.all():
+        margin = 1 + 3 / dimension
+        shrunk[~is_spike] = shrink_vector(eigenvalues[~is_spike], margin * bulk_variance)
+    return rebuild_matrices(shrunk, eigenvectors)
+
+
+def project_covariances(covariances: FloatArray) -> FloatArray:
+    """Floor the eigenvalues at `MIN_VARIANCE` and cap each trace at the squared row norm bound."""
+    max_trace = (MAX_ROW_NORM * get_input_scale(covariances.shape[-1])) ** 2
+    eigenvalues, eigenvectors = np.linalg.eigh(covariances)
+    eigenvalues = np.maximum(eigenvalues, MIN_VARIANCE)
+    eigenvalues *= max_trace / np.maximum(eigenvalues.sum(axis=-1, keepdims=True), max_trace)
+    return rebuild_matrices(eigenvalues, eigenvectors).astype(np.float32)

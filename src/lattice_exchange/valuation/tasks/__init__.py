@@ -1,0 +1,1 @@
+"""The part of a valuation that depends only on a buyer's task."""

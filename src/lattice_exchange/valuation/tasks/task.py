@@ -1,0 +1,131 @@
+"""The part of a valuation that depends on the buyer's task but on no seller."""
+
+import functools
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from lattice_exchange.models.input_map import get_input_scale
+from lattice_exchange.models.logistic import append_bias_column, get_effective_penalty
+from lattice_exchange.models.metrics import Scorer
+from lattice_exchange.protocol.arrays import FloatArray, IntArray
+from lattice_exchange.protocol.specs import ModelSpec, Weighting
+from lattice_exchange.valuation.statistics.context import MarketContext
+from lattice_exchange.valuation.statistics.distance import Embedding, embed_moments
+from lattice_exchange.valuation.statistics.moments import (
+    ClassMoments,
+    measure_moments,
+    rebuild_matrices,
+)
+from lattice_exchange.valuation.statistics.surrogate import ObservedRows
+from lattice_exchange.valuation.tasks.baseline import Scaler, list_baseline_fits, train_baseline
+from lattice_exchange.valuation.tasks.projection import describe_projection
+from lattice_exchange.valuation.tasks.task_limits import validate_task
+from lattice_exchange.valuation.types import TaskData
+
+
+@dataclass(frozen=True)
+class PreparedTask:
+    """A task in model-input units. Validation rows are sorted by label.
+
+    Attributes:
+        train: The buyer's rows, and the task's L2 penalty as a quadratic form in those units.
+        validation_inputs: Shape (row_count, dimension + 1), with a bias column.
+        baseline_probabilities: Shape (seed_count, class_count, row_count), from the buyer's model
+            trained on the buyer's rows alone.
+        reference_probabilities: Shape (class_count, row_count), from the same model trained on the
+            buyer's rows and the public reference set.
+        reference_gain: What adding the public reference set to the buyer's rows gains.
+        projection_covariates: See `describe_projection`.
+    """
+
+    model: ModelSpec
+    weighting: Weighting
+    train: ObservedRows
+    train_moments: ClassMoments
+    validation_inputs: FloatArray
+    validation_groups: IntArray | None
+    validation_moments: ClassMoments
+    validation_embedding: Embedding
+    scorer: Scorer
+    baseline_probabilities: FloatArray
+    baseline_score: float
+    reference_probabilities: FloatArray
+    reference_gain: float
+    projection_covariates: FloatArray
+
+    @functools.cached_property
+    def standardization(self) -> FloatArray:
+        """The map from model inputs to coordinates in which the penalty is isotropic."""
+        eigenvalues, eigenvectors = np.linalg.eigh(self.train.penalty[:-1, :-1].astype(np.float64))
+        penalty = get_effective_penalty(self.model.l2_penalty, len(self.train_moments.counts))
+        scales = np.sqrt(penalty / np.maximum(eigenvalues, 1e-6 * eigenvalues[-1]))
+        return rebuild_matrices(scales, eigenvectors).astype(np.float32)
+
+    @functools.cached_property
+    def effective_dimension(self) -> float:
+        """The participation ratio of the variances of the buyer's standardized features."""
+        covariance = self.standardization @ self.standardization
+        return float(np.trace(covariance) ** 2 / np.sum(covariance**2))
+
+
+def prepare_task(
+    context: MarketContext, task: TaskData, predictions: Sequence[FloatArray] | None = None
+) -> PreparedTask:
+    """Summarize the task and its baseline. The result is deterministic.
+
+    Args:
+        predictions: The result of `train_baseline` for each of `list_baseline_fits`. By default
+            they are trained here, one after another.
+
+    Raises:
+        LatticeError: See `validate_task` and `train_baseline`.
+    """
+    if predictions is None:
+        fits = list_baseline_fits(task.model, task.train_features.shape[1])
+        predictions = [train_baseline(context, task, fit) for fit in fits]
+    task, train_inputs, validation_inputs = validate_task(context, task)
+    with_reference, baseline = predictions[0], np.stack(predictions[1:])
+    scorer = Scorer.from_sorted_labels(task.validation_labels, task.metric)
+    baseline_score = float(
+        np.mean([scorer.compute_score(probabilities) for probabilities in baseline])
+    )
+    train_moments, validation_moments = (
+        measure_moments(*rows, context.class_count, shrinkage_row_count=context.dimension)
+        for rows in [(train_inputs, task.train_labels), (validation_inputs, scorer.labels)]
+    )
+    deviations = Scaler.from_features(task.train_features).deviations
+    penalty = _build_penalty(context, deviations, task.model)
+    return PreparedTask(
+        model=task.model,
+        weighting=task.weighting,
+        train=ObservedRows(append_bias_column(train_inputs), task.train_labels, penalty),
+        train_moments=train_moments,
+        validation_inputs=append_bias_column(validation_inputs),
+        validation_groups=task.validation_groups,
+        validation_moments=validation_moments,
+        validation_embedding=embed_moments(validation_moments),
+        scorer=scorer,
+        baseline_probabilities=baseline,
+        baseline_score=baseline_score,
+        reference_probabilities=with_reference,
+        reference_gain=scorer.compute_score(with_reference) - baseline_score,
+        projection_covariates=describe_projection(
+            np.vstack([task.train_features, task.validation_features], dtype=np.float32),
+            np.vstack([train_inputs, validation_inputs]),
+            np.concatenate([task.train_labels, task.validation_labels]),
+        ),
+    )
+
+
+def _build_penalty(context: MarketContext, deviations: FloatArray, model: ModelSpec) -> FloatArray:
+    """Express the squared norm of weights on standardized features in model-input units."""
+    scaled = context.transform.projection * (
+        deviations[:, None] * get_input_scale(context.dimension)
+    )
+    penalty = np.zeros((context.dimension + 1, context.dimension + 1), dtype=np.float32)
+    penalty[:-1, :-1] = get_effective_penalty(model.l2_penalty, context.class_count) * (
+        scaled.T @ scaled
+    )
+    return penalty

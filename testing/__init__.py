@@ -1,0 +1,1 @@
+"""The fault harness, and the fixtures that tests and benchmarks share."""

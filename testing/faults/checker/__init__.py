@@ -1,0 +1,52 @@
+"""Checks a history against the promises in docs/guarantees.md.
+
+This package was written from the manuals and the wire types, and imports nothing else of the
+product. Keep it so: a checker that shares logic with the ledger shares its bugs.
+"""
+
+from itertools import chain
+
+from testing.faults.checker import (
+    access,
+    commitments,
+    deliveries,
+    payments,
+    quotes,
+    recovery,
+    sellers,
+)
+from testing.faults.checker.escrow_model import replay_statements
+from testing.faults.checker.linearizability import linearize_calls
+from testing.faults.checker.operator_actions import OperatorActionChecker, check_action_log
+from testing.faults.checker.violations import Violation
+from testing.faults.history import History
+
+__all__ = ["Violation", "check_history"]
+
+
+def check_history(history: History) -> list[Violation]:
+    """Return every violation in `history`."""
+    quotes_by_id = quotes.index_quotes(history)
+    timeline = replay_statements(history)
+    linearization = linearize_calls(history, timeline, quotes_by_id)
+    return list(
+        chain(
+            timeline.violations,
+            linearization.violations,
+            quotes.check_quotes(history, quotes_by_id),
+            quotes.check_jobs(history),
+            payments.check_payments(history, timeline, quotes_by_id),
+            payments.check_idempotency_keys(history),
+            deliveries.check_deliveries(history, quotes_by_id),
+            deliveries.check_deliverable_gains(history, quotes_by_id),
+            commitments.check_commitments(history, linearization, quotes_by_id),
+            OperatorActionChecker(history, linearization, quotes_by_id).iterate_violations(),
+            check_action_log(history, timeline),
+            access.check_minority_refusals(history),
+            access.check_isolation(history),
+            access.check_refusal_codes(history, quotes_by_id),
+            recovery.check_final_state(history, timeline),
+            sellers.check_audits(history, linearization),
+            sellers.check_sellers(history),
+        )
+    )

@@ -1,0 +1,94 @@
+"""Delivered models and refunds."""
+
+import math
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+
+from lattice_exchange.protocol.api_payments import Delivery, Payment
+from lattice_exchange.protocol.api_quotes import Quote
+from testing.faults.checker.quotes import decode_quote
+from testing.faults.checker.violations import Violation
+from testing.faults.history import Call, History
+
+REFUND_THRESHOLD_POINTS = 0.1
+# At most three figures enter a comparison, and a buyer sees each rounded to 0.1 points.
+ROUNDING_TOLERANCE_POINTS = 0.15
+
+
+def check_deliveries(history: History, quotes: dict[str, Quote]) -> Iterator[Violation]:
+    """Each settled payment has one model, which has the stated gain, and refunds its shortfall.
+
+    No fault is a reason for the status `failed`. A revoked buyer may never have seen its delivery.
+    """
+    revoked_ids = {party.party_id for party in history.parties if party.status == "revoked"}
+    deliveries, downloads = defaultdict(set), defaultdict(list)
+    for call in history.list_calls("get_delivery", outcome="success"):
+        if call.delivery.status in ("delivered", "failed"):
+            deliveries[call.subject].add(call.delivery)
+    for call in history.list_calls("get_model", outcome="success"):
+        downloads[call.subject].append(call)
+    for payment in history.payments:
+        results, calls = deliveries[payment.payment_id], downloads[payment.payment_id]
+        digests, is_settled = {call.value for call in calls}, payment.status == "settled"
+        is_missing = is_settled and not results and payment.buyer_id not in revoked_ids
+        if is_missing or max(len(results), len(digests)) > is_settled:
+            message = f"{payment.status} {payment.payment_id} has {results=} and {digests=}"
+            yield Violation("delivery", message)
+        elif results and (quote := quotes.get(payment.quote_id)):
+            yield from _check_delivery(*results, payment, quote, calls)
+
+
+def check_deliverable_gains(history: History, quotes: dict[str, Quote]) -> Iterator[Violation]:
+    """A logistic model has its deliverable gain, if a later quote shows the same evidence.
+
+    The deliverable gain of an MLP is an estimate, so only its refund is checked.
+    """
+    task_ids = {task.task_id for task in history.tasks if task.model.kind == "logistic_regression"}
+    last_request_times = {
+        _identify_offer(decode_quote(call)): call.start
+        for call in history.list_calls("request_quote", outcome="success")
+    }
+    quote_ids = {payment.payment_id: payment.quote_id for payment in history.payments}
+    for call in history.list_calls("get_delivery", outcome="success"):
+        quote, gain = quotes.get(quote_ids.get(call.subject)), call.delivery.realized_gain
+        if quote is None or gain is None or quote.task_id not in task_ids:
+            continue
+        is_evidence_unchanged = last_request_times.get(_identify_offer(quote), 0.0) > call.end
+        if is_evidence_unchanged and gain < quote.deliverable_gain - ROUNDING_TOLERANCE_POINTS:
+            yield Violation("delivery", f"{call.delivery} lacks its deliverable gain")
+
+
+def _identify_offer(quote: Quote) -> tuple:
+    return quote.task_id, frozenset(line.seller_id for line in quote.lines), quote.deliverable_gain
+
+
+def _check_delivery(
+    delivery: Delivery, payment: Payment, quote: Quote, downloads: list[Call]
+) -> Iterator[Violation]:
+    if delivery.realized_gain is None:
+        yield Violation("delivery", f"{delivery} is final without a model")
+        return
+    if not _is_refund_correct(delivery, payment, quote):
+        yield Violation("refund", f"{delivery} refunds {payment.refunded_cents} cents for {quote}")
+    for call in downloads:
+        gain = call.score - quote.baseline_score
+        if abs(gain - delivery.realized_gain) > ROUNDING_TOLERANCE_POINTS:
+            yield Violation("delivery", f"the model of {delivery} gains {gain:.2f} points")
+
+
+def _is_refund_correct(delivery: Delivery, payment: Payment, quote: Quote) -> bool:
+    paid_gain = min(quote.deliverable_gain, quote.priced_gain + max(quote.reference_gain, 0.0))
+
+    def compute_refund_cents(shortfall: float, round_cents: Callable[[float], int]) -> int:
+        if shortfall <= REFUND_THRESHOLD_POINTS:
+            return 0
+        share = shortfall / max(quote.priced_gain, shortfall)
+        return sum(
+            min(round_cents(share * line.amount_cents), line.amount_cents - line.reserve_cents)
+            for line in quote.lines
+        )
+
+    shortfall = paid_gain - delivery.realized_gain
+    least_cents = compute_refund_cents(shortfall - ROUNDING_TOLERANCE_POINTS, math.floor)
+    most_cents = compute_refund_cents(shortfall + ROUNDING_TOLERANCE_POINTS, math.ceil)
+    return least_cents <= payment.refunded_cents == delivery.refunded_cents <= most_cents

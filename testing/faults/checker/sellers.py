@@ -1,0 +1,72 @@
+"""Audits gate every payout, faults never count as fraud, and privacy budget never returns."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+
+from lattice_exchange.protocol.api_payments import Payment
+from testing.faults.checker.access import CLOCK_MARGIN_SECONDS, may_have_clock_skew
+from testing.faults.checker.linearizability import Linearization
+from testing.faults.checker.violations import Violation
+from testing.faults.history import History
+
+EPSILON_TOLERANCE = 1e-9
+HOLD_SECONDS = 600.0
+
+
+def check_audits(history: History, linearization: Linearization) -> Iterator[Violation]:
+    """No seller is credited that cannot have passed an audit after the hold."""
+    stops = [fault for fault in history.faults if fault.stops_seller]
+    for payment in history.payments:
+        payment_id, seller_ids = payment.payment_id, {line.seller_id for line in payment.lines}
+        windows = list(linearization.iterate_step_windows(payment_id))[:2]
+        start, end = (windows[0][1], windows[-1][2]) if windows else (-math.inf, math.inf)
+        stopped_ids = {
+            fault.target
+            for fault in stops
+            if fault.start + CLOCK_MARGIN_SECONDS < start and end < fault.end - CLOCK_MARGIN_SECONDS
+        }
+        unaudited_ids = seller_ids & {*stopped_ids, *history.cheating_seller_ids}
+        if payment.status == "settled" and unaudited_ids:
+            yield Violation("audit", f"{payment_id} credited {sorted(unaudited_ids)}")
+        yield from _check_void_reason(history, payment, start, end)
+
+
+def check_sellers(history: History) -> Iterator[Violation]:
+    """Only a cheating seller is marked, and no seller exceeds its ceiling or regains budget."""
+    for report in history.failed_audits:
+        # A seller that was away fails an outcome audit, with no lasting mark.
+        if report.kind != "outcome" and report.seller_id not in history.cheating_seller_ids:
+            yield Violation("seller", f"an honest seller has {report}")
+    exposed_ids = {report.seller_id for report in history.failed_audits if report.kind != "outcome"}
+    spent_epsilons = defaultdict(list)
+    for call in history.list_calls("get_cluster_status", outcome="success"):
+        for seller in call.cluster_status.sellers:
+            is_honest = seller.seller_id not in history.cheating_seller_ids
+            is_exposed = seller.seller_id in exposed_ids and call.start > history.idle_time
+            if is_honest and seller.state in ("rejected", "delisted"):
+                yield Violation("seller", f"{call.format_summary()} reports {seller}")
+            if is_exposed and seller.state == "listed":
+                yield Violation("audit", f"{seller.seller_id} is listed after a failed audit")
+            if budget := seller.remaining_budget:
+                spent_epsilons[seller.seller_id].append((call.start, budget["spent_epsilon"]))
+                if budget["spent_epsilon"] > budget["ceiling_epsilon"] + EPSILON_TOLERANCE:
+                    yield Violation("seller", f"{seller.seller_id} exceeds its ceiling: {budget}")
+    for seller_id, samples in spent_epsilons.items():
+        final_epsilon, peak_epsilon = max(samples)[1], max(epsilon for _, epsilon in samples)
+        if final_epsilon < peak_epsilon - EPSILON_TOLERANCE:
+            yield Violation("seller", f"{seller_id} has {final_epsilon=} after {peak_epsilon=}")
+
+
+def _check_void_reason(
+    history: History, payment: Payment, start: float, end: float
+) -> Iterator[Violation]:
+    """`payment` was held for at most [start, end]."""
+    is_honest = all(line.seller_id not in history.cheating_seller_ids for line in payment.lines)
+    if payment.void_reason == "audit_failed" and is_honest:
+        yield Violation("seller", f"{payment.payment_id} was voided for a failed audit")
+    is_early = payment.void_reason == "hold_expired" and end - start < HOLD_SECONDS
+    if payment.void_reason == "buyer_not_approved" or (
+        is_early and not may_have_clock_skew(history, start, end)
+    ):
+        yield Violation("refusal", f"{payment.payment_id} has a false {payment.void_reason=}")

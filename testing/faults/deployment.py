@@ -1,0 +1,133 @@
+"""One machine's part of a market that has each replica and exchange node on its own machine."""
+
+import asyncio
+import os
+import shutil
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+from lattice_exchange.exchange.provisioning import MarketKeys, NodeEndpoint, provision_node
+from lattice_exchange.protocol.api_operator import ClusterStatus
+from lattice_exchange.protocol.certificates import CertificateAuthority
+from lattice_exchange.simulation.cluster import (
+    ClusterState,
+    LocalCluster,
+    ProcessRecord,
+    read_state,
+)
+from lattice_exchange.simulation.cluster.configuration import (
+    REPLICA_DIRECTORY_NAME,
+    provision_seller,
+)
+from lattice_exchange.simulation.cluster.options import get_core_count
+from lattice_exchange.simulation.cluster.state import write_state
+from lattice_exchange.simulation.market_directory import MarketDirectory
+from lattice_exchange.store.replication.config import ReplicaEndpoint
+from lattice_exchange.store.replication.provisioning import (
+    initialize_replica_set,
+    provision_replica_set,
+)
+from testing.faults.local_run import build_cluster_options
+from testing.faults.roles import REISSUING_SELLER_COUNT
+
+API_PORT, GATEWAY_PORT, DATABASE_PORT, SUPERVISOR_PORT = 8443, 8444, 8445, 8446
+
+
+@dataclass(frozen=True)
+class Layout:
+    """Host names. The client's host also runs the sellers whose commitments it replaces."""
+
+    client_host: str
+    replica_hosts: list[str]
+    node_hosts: list[str]
+    seller_hosts: list[str]
+
+    def get_seller_host(self, index: int) -> str:
+        """Return the host of the seller with the zero-based `index`."""
+        if index < REISSUING_SELLER_COUNT:
+            return self.client_host
+        return self.seller_hosts[index % len(self.seller_hosts)]
+
+
+def create_shared_keys(directory: Path) -> None:
+    """Write the certificate authorities and keys that every machine needs a copy of."""
+    MarketKeys.load_or_create(directory / "keys")
+    CertificateAuthority.load_or_create(directory / REPLICA_DIRECTORY_NAME / "authority")
+
+
+def configure_host(
+    layout: Layout, host: str, market: MarketDirectory, key_directory: Path, directory: Path
+) -> None:
+    """Write the configuration of the processes of `host`, and a `cluster.json` that lists them."""
+    shutil.copytree(key_directory, directory)
+    keys = MarketKeys.load_or_create(directory / "keys")
+    endpoints = [ReplicaEndpoint(x, DATABASE_PORT, SUPERVISOR_PORT) for x in layout.replica_hosts]
+    replica_files = provision_replica_set(directory / REPLICA_DIRECTORY_NAME, endpoints)
+    state = ClusterState(
+        api_urls=[f"https://{name}:{API_PORT}" for name in layout.node_hosts],
+        gateway_urls=[f"wss://{name}:{GATEWAY_PORT}" for name in layout.node_hosts],
+        ca_file=str(keys.authority.certificate_file),
+        operator_api_key=keys.operator_api_key,
+        replica_count=len(endpoints),
+    )
+    if host in layout.replica_hosts:
+        config_file = replica_files.replica_config_files[layout.replica_hosts.index(host)]
+        state.processes.append(_build_record("replica", config_file))
+    if host in layout.node_hosts:
+        node_id = f"exchange-{layout.node_hosts.index(host)}"
+        endpoint = NodeEndpoint(host, API_PORT, GATEWAY_PORT, listen_host=host)
+        settings = {"worker_count": max(1, get_core_count() - 1)}
+        config_file = provision_node(
+            directory / node_id, node_id, endpoint, keys, replica_files.store_config, settings
+        )
+        state.processes.append(_build_record("exchange", config_file))
+    for index, seller_id in enumerate(market.list_seller_ids()):
+        if layout.get_seller_host(index) == host:
+            settings = {"initial_data_file": str(market.get_seller_path(seller_id))}
+            config_file = provision_seller(
+                directory / seller_id, seller_id, state.gateway_urls, keys, settings
+            )
+            state.processes.append(_build_record("seller", config_file))
+    write_state(directory, state)
+    os.sync()  # The configuration must survive a power loss.
+
+
+def open_host(market_directory: Path, state_directory: Path) -> LocalCluster:
+    """Return the processes that `configure_host` assigned to this machine."""
+    state = read_state(state_directory)
+    options = build_cluster_options(MarketDirectory(market_directory), len(state.api_urls))
+    cluster = LocalCluster(market_directory, state_directory, options)
+    cluster.state = state
+    return cluster
+
+
+def open_market(cluster: LocalCluster) -> None:
+    """Create the replica set, admit all parties, and wait until the first pilots have finished."""
+    state, market = cluster.state, cluster.market
+    asyncio.run(initialize_replica_set(cluster.state_directory / REPLICA_DIRECTORY_NAME))
+    with cluster.create_operator_client(retry_seconds=120.0) as operator:
+        operator.publish_schema(market.reference_path)
+        for buyer_id in market.list_buyer_ids():
+            state.buyer_api_keys[buyer_id] = operator.admit_party(buyer_id, "buyer").api_key
+        for seller_id in market.list_seller_ids():
+            state.seller_api_keys[seller_id] = operator.admit_party(seller_id, "seller").api_key
+        write_state(cluster.state_directory, state)
+        while not _has_finished_pilots(operator.get_cluster_status()):
+            time.sleep(1.0)
+
+
+def _has_finished_pilots(status: ClusterStatus) -> bool:
+    return not status.pending_joint_pilot_count and all(
+        seller.quotable and not seller.pending_pilot_count for seller in status.sellers
+    )
+
+
+def _build_record(role: str, config_file: Path) -> ProcessRecord:
+    return ProcessRecord(
+        role=role,
+        id=config_file.parent.name,
+        data_directory=str(config_file.with_name("data")),
+        config_file=str(config_file),
+        log_file=str(config_file.with_name(f"{config_file.parent.name}.log")),
+    )

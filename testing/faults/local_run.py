@@ -1,0 +1,77 @@
+"""A fault run with every process on this machine."""
+
+import asyncio
+import os
+from collections.abc import Iterable, Sequence
+from contextlib import aclosing
+from pathlib import Path
+
+from lattice_exchange.simulation import dishonest_seller
+from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster, readiness
+from lattice_exchange.simulation.market_directory import MarketDirectory
+from testing.faults.history import FaultRecord, History
+from testing.faults.injector import Injector
+from testing.faults.planted_bugs import BUGS
+from testing.faults.roles import assign_roles
+from testing.faults.schedule import Fault
+from testing.faults.workload import Workload, WorkloadOptions
+
+REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
+# These only end a run that hangs.
+RECOVERY_TIMEOUT_SECONDS = 300.0
+HANG_TIMEOUT_SECONDS = 1_800.0
+GAP_SECONDS = 1.0
+
+
+def build_cluster_options(
+    market: MarketDirectory, node_count: int, bugs: Sequence[str] = (), **options
+) -> ClusterOptions:
+    """Return options for nodes that can crash on demand, a cheating seller, and `bugs`."""
+    commands = {
+        f"exchange-{index}": ["-m", "testing.faults.crashing_node"] for index in range(node_count)
+    }
+    for seller_id in assign_roles(market).cheating_seller_ids:
+        commands[seller_id] = dishonest_seller.build_command("swapped-table")
+    if bugs:
+        [role] = {BUGS[bug][0] for bug in bugs}
+        for index in range(max(node_count, 3)):
+            commands[f"{role}-{index}"] = ["-m", "testing.faults.planted_bugs", *bugs]
+    python_path = os.pathsep.join(filter(None, [str(REPOSITORY_ROOT), os.getenv("PYTHONPATH")]))
+    return ClusterOptions(
+        node_count=node_count,
+        deposit_cents=0,
+        commands=commands,
+        environment={"PYTHONPATH": python_path},
+        **options,
+    )
+
+
+async def record_history(
+    cluster: LocalCluster, options: WorkloadOptions, faults: Iterable[Fault], min_seconds: float = 0
+) -> History:
+    """Inject `faults` one after another under load that lasts at least `min_seconds`."""
+    records: list[FaultRecord] = []
+    injector = Injector(cluster, records.append, RECOVERY_TIMEOUT_SECONDS)
+    workload = Workload(cluster, options)
+    async with asyncio.timeout(HANG_TIMEOUT_SECONDS), aclosing(workload):
+        await workload.prepare_market()
+        await asyncio.to_thread(injector.save_disks)
+        async with workload.generate_load(), asyncio.TaskGroup() as group:
+            group.create_task(asyncio.sleep(min_seconds))
+            for fault in faults:
+                while all(record.fault_id != fault.fault_id for record in records):
+                    await _wait_until_healthy(cluster, injector)
+                    await injector.inject_fault(fault)
+            await _wait_until_healthy(cluster, injector)
+        history = await workload.read_history()
+    history.faults = records
+    return history
+
+
+async def _wait_until_healthy(cluster: LocalCluster, injector: Injector) -> None:
+    async with asyncio.timeout(RECOVERY_TIMEOUT_SECONDS):
+        await asyncio.to_thread(readiness.wait_for_nodes, cluster.state)
+        await asyncio.sleep(GAP_SECONDS)
+        has_replicas = cluster.state.replica_count > 1
+        while has_replicas and await injector.find_healthy_leader() is None:  # noqa: ASYNC110
+            await asyncio.sleep(GAP_SECONDS)

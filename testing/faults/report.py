@@ -1,0 +1,145 @@
+"""The figures of a history."""
+
+import math
+from collections import Counter
+from itertools import pairwise
+from typing import NamedTuple
+
+import numpy as np
+
+from testing.faults.checker.escrow_model import replay_statements
+from testing.faults.checker.linearizability import linearize_calls
+from testing.faults.checker.quotes import decode_quote, index_quotes
+from testing.faults.history import FaultRecord, History
+
+# Faults after which the other two replicas must elect a leader.
+LEADER_LOSS_KINDS = (
+    *("kill_leader", "pause_leader", "old_disk", "empty_disk"),
+    *("isolated_replica", "one_way_partition_replica", "power_loss_replica", "destroyed_replica"),
+)
+# A pause of settlement this close to a loss of the leader may lengthen the gap.
+PAUSE_MARGIN_SECONDS = 6.0
+REPORTED_GAP_COUNT = 5
+
+
+class _Settlement(NamedTuple):
+    quote_id: str
+    earliest_time: float
+    latest_time: float
+
+
+def summarize_history(history: History) -> dict:
+    """Return what the run covered, and the time that settlement took to resume."""
+    fault_kinds = {fault.fault_id: fault.kind for fault in history.faults}
+    quotes = map(decode_quote, history.list_calls("request_quote", outcome="success"))
+    errors = Counter(f"{call.kind}: {call.code}" for call in history.calls if call.code)
+    return {
+        "call_count": len(history.calls),
+        "outcomes": Counter(call.outcome for call in history.calls),
+        "successes": Counter(call.kind for call in history.calls if call.outcome == "success"),
+        "errors": dict(sorted(errors.items())),
+        "payment_count": len(history.payments),
+        "payments": Counter(payment.void_reason or payment.status for payment in history.payments),
+        "refunded_payment_count": sum(payment.refunded_cents > 0 for payment in history.payments),
+        "delivery_seconds": _measure_deliveries(history),
+        "drain_seconds": round(history.idle_time - history.load_end_time, 1),
+        "final_statuses": Counter(party.status for party in history.parties),
+        "quotes": Counter(quote.status for quote in quotes),
+        "fault_count": len(fault_kinds),
+        "faults": dict(sorted(Counter(fault_kinds.values()).items())),
+        "longest_write_gaps": _list_longest_write_gaps(history),
+        "failover_seconds": measure_failovers(history),
+    }
+
+
+def measure_failovers(history: History) -> list[dict]:
+    """Return the seconds without settlement at each loss of the leader.
+
+    Both figures start at the last settlement seen before the loss. `any_payment` ends when a client
+    has seen a settlement that the journal orders after the loss. `new_payment` ends when it has
+    seen that of a payment first submitted after the loss, so it includes a hold and its audits.
+    """
+    timeline = replay_statements(history)
+    linearization = linearize_calls(history, timeline, index_quotes(history))
+    settlements = []
+    for payment in history.payments:
+        windows = linearization.iterate_step_windows(payment.payment_id)
+        bounds = {kind: (earliest, latest) for kind, earliest, latest in windows}
+        if "settlement" in bounds:
+            settlements.append(_Settlement(payment.quote_id, *bounds["settlement"]))
+    submission_times: dict[str, float] = {}
+    for call in history.list_calls("pay"):
+        submission_times.setdefault(call.subject, call.start)
+
+    def measure_failover(fault: FaultRecord) -> dict:
+        previous = [item.latest_time for item in settlements if item.latest_time < fault.start]
+        later = [item for item in settlements if item.earliest_time > fault.start]
+        new = [item for item in later if submission_times[item.quote_id] > fault.start]
+        start = max(previous, default=fault.start)
+        return {
+            "kind": fault.kind,
+            "overlaps_pause": any(
+                start - PAUSE_MARGIN_SECONDS < call.end
+                and call.start < start + PAUSE_MARGIN_SECONDS
+                for call in history.list_calls("pause_settlement")
+            ),
+            "any_payment": round(
+                min((item.latest_time for item in later), default=math.inf) - start, 2
+            ),
+            "new_payment": round(
+                min((item.latest_time for item in new), default=math.inf) - start, 2
+            ),
+        }
+
+    return [
+        measure_failover(fault)
+        for fault in sorted(history.faults, key=lambda fault: fault.kind)
+        if fault.kind in LEADER_LOSS_KINDS and _hits_leader(history, fault)
+    ]
+
+
+def _measure_deliveries(history: History) -> dict:
+    """Return percentiles of the time from a polled delivery's settlement to its end.
+
+    A delivery that outlasted the load counts until the ledger was idle.
+    """
+    start_times, end_times = {}, {}
+    for call in history.list_calls("get_model", "get_delivery"):
+        if call.start < history.load_end_time:
+            start_times.setdefault(call.subject, call.start)
+            if call.kind == "get_delivery" and call.code in ("forbidden", "unauthenticated"):
+                end_times.setdefault(call.subject, math.nan)
+            elif call.delivery and call.delivery.status == "delivered":
+                end_times.setdefault(call.subject, call.end)
+    seconds = [end_times.get(key, history.idle_time) - start for key, start in start_times.items()]
+    return {f"p{rank}": round(float(np.nanpercentile(seconds, rank)), 1) for rank in (50, 99, 100)}
+
+
+def _list_longest_write_gaps(history: History) -> list[dict]:
+    """Return the longest periods without a confirmed deposit, and the faults that overlap each."""
+    calls = history.list_calls("deposit", outcome="success")
+    times = sorted(call.end for call in calls if call.start < history.load_end_time)
+    load_start_time = min(call.start for call in history.list_calls("pay"))
+    gaps = sorted(
+        pairwise(time for time in times if time > load_start_time), key=lambda gap: gap[0] - gap[1]
+    )
+    return [
+        {
+            "seconds": round(end - start, 1),
+            "faults": sorted(
+                {fault.kind for fault in history.faults if fault.start < end and start < fault.end}
+            ),
+        }
+        for start, end in gaps[:REPORTED_GAP_COUNT]
+    ]
+
+
+def _hits_leader(history: History, fault: FaultRecord) -> bool:
+    """A fault that was recorded from outside names a host. Look it up in the preceding status."""
+    statuses = history.list_calls("get_cluster_status", outcome="success")
+    previous = [call.cluster_status for call in statuses if call.end < fault.start][-1:]
+    return fault.hits_leader or any(
+        replica.state == "primary" and replica.address.startswith(f"{fault.target}:")
+        for status in previous
+        for replica in status.replicas
+    )

@@ -1,0 +1,224 @@
+"""The buyers' traffic: quotes, valuation jobs, payments and downloads."""
+
+import asyncio
+import itertools
+from collections.abc import Coroutine
+
+from lattice_exchange.protocol.api_payments import Payment
+from lattice_exchange.protocol.api_quotes import QuoteRequest, Task
+from lattice_exchange.protocol.signatures import SignedDocument
+from testing.faults.checker.quotes import decode_quote
+from testing.faults.history import Call
+from testing.faults.recorder import retry_call
+from testing.faults.workload.context import (
+    POOR_BUYER_SHARE,
+    REUSED_KEY_SHARE,
+    SAME_KEY_RACE_SHARE,
+    TrafficContext,
+)
+
+MIXES_PER_TASK = 8
+QUOTES_PER_REISSUE = 6
+WAIT_SECONDS = 3
+POLL_INTERVAL_SECONDS = 1.0
+READ_BACK_SHARE = 0.2
+# Shares of the purchases.
+NEW_KEY_RACE_SHARE = 0.15
+ABANDONED_SHARE = 0.1
+DELAYED_SHARE = 0.1
+
+
+class BuyerTraffic:
+    """Each buyer draws from a fixed list of requests, so that quotes can be compared."""
+
+    def __init__(self, context: TrafficContext) -> None:
+        self._context = context
+        self._recorder, self._random, self._roles = context.recorder, context.random, context.roles
+        self._requests: dict[str, list[QuoteRequest]] = {}
+        self._task_ids: dict[str, list[str]] = {}
+        self._quotes_of_revoked_parties: list[SignedDocument] = []
+
+    async def prepare_requests(self) -> int:
+        """Create the tasks, quote each request once, and return the median price in cents."""
+        for buyer_id in self._roles.buyer_ids:
+            tasks = await asyncio.to_thread(self._create_tasks, buyer_id)
+            self._context.history.tasks += tasks
+            self._task_ids[buyer_id] = [task.task_id for task in tasks]
+            self._requests[buyer_id] = [*itertools.chain(*map(self._draw_requests, tasks))]
+        groups = await asyncio.gather(*map(self._request_all_quotes, self._roles.buyer_ids))
+        calls = [call for call in itertools.chain(*groups) if _is_payable(call)]
+        revoked_ids = {*self._roles.revoked_buyer_ids, *self._roles.revoked_seller_ids}
+        self._quotes_of_revoked_parties = [
+            call.quote
+            for call in calls
+            if revoked_ids & {call.party_id, *(line.seller_id for line in decode_quote(call).lines)}
+        ]
+        prices = sorted(decode_quote(call).price_cents for call in calls)
+        return max(1, prices[len(prices) // 2])
+
+    def list_loops(self) -> list[Coroutine]:
+        """Return the coroutines that send traffic until they are cancelled."""
+        context, options = self._context, self._context.options
+        return [
+            context.repeat_action(self._purchase_model, options.purchase_rate),
+            context.repeat_action(self._request_and_read_quote, options.quote_rate),
+            context.repeat_action(self._run_valuation_job, options.job_rate),
+            self._reissue_commitments(),
+            self._buy_from_cheating_sellers(),
+            self._pay_old_quotes(),
+        ]
+
+    def _create_tasks(self, buyer_id: str) -> list[Task]:
+        cluster = self._context.cluster
+        get_path = cluster.market.get_buyer_path
+        files = {split: get_path(buyer_id, split) for split in ("train", "validation")}
+        with cluster.create_client(buyer_id) as client:
+            models = self._context.options.models
+            return [client.create_task(**files, model=model) for model in models]
+
+    def _draw_requests(self, task: Task) -> list[QuoteRequest]:
+        """Return named mixes, a search, and a request for a seller that will be revoked."""
+        seller_ids = self._roles.honest_seller_ids
+        requests = [
+            QuoteRequest(
+                task.task_id,
+                self._random.sample(seller_ids, self._random.choice((1, 1, 2, 3))),
+                require_all=index == 0,
+            )
+            for index in range(MIXES_PER_TASK)
+        ]
+        revoked_id = self._random.choice(self._roles.revoked_seller_ids)
+        search = QuoteRequest(task.task_id, seller_ids, max_seller_count=2)
+        return [*requests, search, QuoteRequest(task.task_id, [revoked_id])]
+
+    async def _request_all_quotes(self, buyer_id: str) -> list[Call]:
+        return [await self._request_quote(buyer_id, item) for item in self._requests[buyer_id]]
+
+    async def _request_quote(self, buyer_id: str, request: QuoteRequest) -> Call:
+        return await retry_call(self._recorder.request_quote, buyer_id, request)
+
+    async def _purchase_model(self) -> None:
+        context, roles = self._context, self._roles
+        rich_ids = roles.funded_buyer_ids + roles.revoked_buyer_ids
+        is_poor = context.is_drawn(POOR_BUYER_SHARE)
+        buyer_id = self._random.choice(roles.poor_buyer_ids if is_poor else rich_ids)
+        call = await self._request_quote(buyer_id, self._random.choice(self._requests[buyer_id]))
+        if not _is_payable(call):
+            return
+        if context.is_drawn(DELAYED_SHARE):
+            await asyncio.sleep(self._random.uniform(0, context.options.reissue_interval_seconds))
+        if context.is_drawn(ABANDONED_SHARE):
+            await self._recorder.pay_quote(call.quote, context.create_key())
+            return
+        if payment := await self._pay_with_races(call):
+            await self._follow_payment(payment, call.quote)
+        if context.is_drawn(NEW_KEY_RACE_SHARE):
+            await self._recorder.pay_quote(call.quote, context.create_key())
+
+    async def _pay_with_races(self, call: Call) -> Payment | None:
+        context, keys = self._context, [self._context.create_key()]
+        if context.is_drawn(REUSED_KEY_SHARE):
+            other_call = await self._recorder.request_quote(call.party_id, call.quote_request)
+            if _is_payable(other_call):
+                context.start_task(self._recorder.pay_quote(other_call.quote, keys[0]))
+        keys += keys * context.is_drawn(SAME_KEY_RACE_SHARE)
+        keys += [context.create_key()] * context.is_drawn(NEW_KEY_RACE_SHARE)
+        attempts = await asyncio.gather(
+            *[retry_call(self._recorder.pay_quote, call.quote, key, WAIT_SECONDS) for key in keys]
+        )
+        return next((attempt.payment for attempt in attempts if attempt.payment), None)
+
+    async def _follow_payment(self, payment: Payment, quote: SignedDocument) -> None:
+        """Read a payment until it is final, and then once more. Ends early if it is lost."""
+        arguments = (payment.buyer_id, payment.payment_id)
+        while payment is not None and payment.status == "held":
+            call = await retry_call(self._recorder.get_payment, *arguments, WAIT_SECONDS)
+            payment = call.payment
+        await self._recorder.get_payment(*arguments)
+        is_followed = self._context.is_drawn(self._context.options.download_share)
+        if is_followed and payment is not None and payment.status == "settled":
+            await self._download_model(payment)
+            other_id = self._random.choice(sorted({*self._roles.buyer_ids} - {payment.buyer_id}))
+            await self._recorder.access_foreign_purchase(other_id, payment, quote)
+
+    async def _download_model(self, payment: Payment) -> None:
+        """Try the download at once, poll the delivery while the load lasts, and download twice."""
+        arguments = (payment.buyer_id, payment.payment_id)
+        await self._recorder.get_model(*arguments)
+        while not self._context.history.load_end_time:
+            delivery = (await retry_call(self._recorder.get_delivery, *arguments)).delivery
+            if delivery is None or delivery.status in ("delivered", "failed"):
+                await asyncio.gather(*[self._recorder.get_model(*arguments) for _ in range(2)])
+                return
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
+    async def _request_and_read_quote(self) -> None:
+        buyer_id = self._random.choice(self._roles.buyer_ids)
+        request = self._random.choice(self._requests[buyer_id])
+        call = await self._recorder.request_quote(buyer_id, request)
+        if call.quote is not None and self._context.is_drawn(READ_BACK_SHARE):
+            await self._recorder.get_quote(buyer_id, decode_quote(call).quote_id)
+
+    async def _run_valuation_job(self) -> None:
+        """Submit a job twice at once, and poll it while the load lasts."""
+        buyer_id = self._random.choice(self._roles.poor_buyer_ids)
+        request = self._random.choice(self._requests[buyer_id])
+        arguments = (buyer_id, request, self._context.create_key())
+        call, _ = await asyncio.gather(
+            *[retry_call(self._recorder.submit_job, *arguments) for _ in range(2)]
+        )
+        while call.job and call.job.status == "pending" and not self._context.history.load_end_time:
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+            call = await retry_call(self._recorder.get_job, buyer_id, call.job.job_id)
+
+    async def _reissue_commitments(self) -> None:
+        for seller_id in itertools.cycle(self._roles.reissuing_seller_ids):
+            await self._context.start_task(self._pay_around_reissue(seller_id))
+            await asyncio.sleep(self._context.options.reissue_interval_seconds)
+
+    async def _pay_around_reissue(self, seller_id: str) -> None:
+        """Take quotes for a seller. Pay them one by one during its reissue, and the last after."""
+        context, buyer_id = self._context, self._roles.funded_buyer_ids[0]
+        request = QuoteRequest(self._task_ids[buyer_id][0], [seller_id])
+        calls = [await self._request_quote(buyer_id, request) for _ in range(QUOTES_PER_REISSUE)]
+        quotes = [call.quote for call in calls if _is_payable(call)]
+        reissue = asyncio.ensure_future(self._recorder.reissue_commitment(seller_id))
+        while len(quotes) > 1 and not (await asyncio.wait([reissue], timeout=0.3))[0]:
+            context.start_task(self._recorder.pay_quote(quotes.pop(), context.create_key()))
+        await reissue
+        if quotes:
+            await retry_call(self._recorder.pay_quote, quotes[0], context.create_key())
+
+    async def _buy_from_cheating_sellers(self) -> None:
+        for seller_id in self._roles.cheating_seller_ids:
+            await asyncio.sleep(1.5 * self._context.options.removal_interval_seconds)
+            await self._context.start_task(self._buy_from_seller(seller_id))
+
+    async def _buy_from_seller(self, seller_id: str) -> None:
+        """Have every funded buyer pay at once, for the seller alone and beside an honest one."""
+        mixes = [[seller_id], [seller_id, self._roles.steady_seller_ids[0]]]
+        calls = await asyncio.gather(
+            *[
+                self._request_quote(buyer_id, QuoteRequest(task_id, mix))
+                for buyer_id in self._roles.funded_buyer_ids
+                for task_id, mix in itertools.product(self._task_ids[buyer_id], mixes)
+            ]
+        )
+        await asyncio.gather(
+            *[
+                retry_call(self._recorder.pay_quote, call.quote, self._context.create_key())
+                for call in filter(_is_payable, calls)
+            ]
+        )
+
+    async def _pay_old_quotes(self) -> None:
+        """Keep paying quotes that were issued before one of their parties was revoked."""
+        context = self._context
+        await asyncio.sleep(context.options.removal_interval_seconds)
+        for quote in itertools.cycle(self._quotes_of_revoked_parties):
+            context.start_task(self._recorder.pay_quote(quote, context.create_key()))
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
+
+def _is_payable(call: Call) -> bool:
+    return call.quote is not None and bool(decode_quote(call).lines)

@@ -1,0 +1,235 @@
+"""Three real supervisor processes on loopback, and faults to inject into them."""
+
+import asyncio
+import contextlib
+import shutil
+import subprocess
+import sys
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+import psutil
+from bson import Timestamp
+from pymongo import MongoClient
+
+from lattice_exchange.simulation.cluster.ports import LOOPBACK_HOST, reserve_port
+from lattice_exchange.store.base import Put, StoreError
+from lattice_exchange.store.config import open_store
+from lattice_exchange.store.mongodb_client import (
+    COLLECTION_NAME,
+    DATABASE_NAME,
+    build_client_options,
+)
+from lattice_exchange.store.replication.config import ReplicaEndpoint, load_replica_config
+from lattice_exchange.store.replication.messages import Phase, SupervisorStatus
+from lattice_exchange.store.replication.provisioning import (
+    initialize_replica_set,
+    provision_replica_set,
+)
+from lattice_exchange.store.replication.transport import SupervisorClient
+from testing.waiting import wait_until
+
+REPLICA_INDEXES = (0, 1, 2)
+SUPERVISOR_ARGUMENTS = ("-m", "lattice_exchange.store.replication")
+
+
+def create_loopback_endpoints(count: int) -> list[ReplicaEndpoint]:
+    """Return endpoints on free ports."""
+    return [ReplicaEndpoint(LOOPBACK_HOST, reserve_port(), reserve_port()) for _ in range(count)]
+
+
+class ReplicaSet:
+    """Controls the processes and disks of one replica set. All methods block."""
+
+    def __init__(self, directory: Path, **settings: object) -> None:
+        self.directory = directory
+        self.endpoints = create_loopback_endpoints(3)
+        self.files = provision_replica_set(directory, self.endpoints, **settings)
+        self.store_config = self.files.store_config
+        self.acknowledged_keys: set[str] = set()
+        self._processes: dict[int, subprocess.Popen[bytes]] = {}
+
+    def start_replicas(
+        self, *indexes: int, arguments: Sequence[str] = SUPERVISOR_ARGUMENTS
+    ) -> None:
+        """Start supervisors. The configuration file follows the interpreter's `arguments`."""
+        for index in indexes:
+            command = [sys.executable, *arguments, self.files.replica_config_files[index]]
+            with (self.directory / f"supervisor-{index}.log").open("ab") as log_file:
+                self._processes[index] = subprocess.Popen(command, stdout=log_file, stderr=log_file)
+
+    def kill_replicas(self, *indexes: int) -> None:
+        """Send SIGKILL to the supervisors, and wait until their servers have died with them."""
+        servers = [server for index in indexes for server in self.list_servers(index)]
+        processes = [self._processes.pop(index) for index in indexes]
+        for process in processes:
+            process.kill()
+        for process in processes:
+            process.wait()
+        wait_until(lambda: not any(map(_is_alive, servers)), "the servers have died")
+
+    def kill_all(self) -> None:
+        self.kill_replicas(*self._processes)
+
+    def pause_replicas(self, index: int) -> None:
+        psutil.Process(self._processes[index].pid).suspend()
+        for server in self.list_servers(index):
+            server.suspend()
+
+    def resume_replicas(self, index: int) -> None:
+        for server in self.list_servers(index):
+            server.resume()
+        psutil.Process(self._processes[index].pid).resume()
+
+    def list_servers(self, index: int) -> list[psutil.Process]:
+        return psutil.Process(self._processes[index].pid).children()
+
+    def save_disk(self, index: int) -> None:
+        """Copy the disk of a stopped or paused replica, for `restore_disk`."""
+        shutil.rmtree(self._get_saved_disk_path(index), ignore_errors=True)
+        shutil.copytree(
+            self.files.data_directories[index],
+            self._get_saved_disk_path(index),
+            ignore=shutil.ignore_patterns("WiredTigerPreplog.*", "db.quarantined"),
+        )
+
+    def has_saved_disk(self, index: int) -> bool:
+        return self._get_saved_disk_path(index).exists()
+
+    def restore_disk(self, index: int) -> None:
+        self.erase_disk(index)
+        shutil.copytree(self._get_saved_disk_path(index), self.files.data_directories[index])
+
+    def erase_disk(self, index: int) -> None:
+        shutil.rmtree(self.files.data_directories[index])
+
+    def damage_disk(self, index: int) -> None:
+        for path in (self.files.data_directories[index] / "db").glob("*.wt"):
+            path.write_bytes(b"\xa5" * path.stat().st_size)
+
+    def get_statuses(self) -> dict[int, SupervisorStatus]:
+        config = load_replica_config(self.files.replica_config_files[0])
+        return asyncio.run(SupervisorClient(config).collect_statuses())
+
+    def wait_for_primary(self) -> int:
+        def find_primary() -> list[int]:
+            return [index for index, status in self.get_statuses().items() if status.is_serving]
+
+        return wait_until(find_primary, "a replica is primary")[0]
+
+    def list_voters(self) -> list[int]:
+        return [index for index, item in self.get_statuses().items() if item.phase is Phase.VOTING]
+
+    def wait_for_exclusion(self, index: int) -> None:
+        def is_excluded() -> bool:
+            statuses = self.get_statuses().values()
+            return sum(item.index != index == item.excluded_index for item in statuses) == 2
+
+        wait_until(is_excluded, f"both peers have excluded replica {index}")
+
+    def wait_until_healthy(self) -> None:
+        def is_healthy() -> bool:
+            statuses = self.get_statuses().values()
+            voters = [s for s in statuses if s.phase is Phase.VOTING and s.excluded_index is None]
+            return len(voters) == 3 and any(status.is_serving for status in statuses)
+
+        wait_until(is_healthy, "all three replicas vote")
+
+    def find_follower(self) -> int:
+        self.wait_until_healthy()
+        return (self.wait_for_primary() + 1) % len(REPLICA_INDEXES)
+
+    def write_documents(self, value: bytes = b"value") -> None:
+        """Write 50 new documents, retrying through elections, and remember their keys."""
+        start = len(self.acknowledged_keys)
+        puts = [Put(f"document/{number}", value) for number in range(start, start + 50)]
+
+        async def try_put_documents() -> bool:
+            store = await open_store(self.store_config)
+            try:
+                await store.put_many(puts)
+            except StoreError:
+                return False
+            finally:
+                await store.close()
+            return True
+
+        wait_until(lambda: asyncio.run(try_put_documents()), "a majority has the documents")
+        self.acknowledged_keys.update(put.key for put in puts)
+
+    def list_local_keys(self, index: int) -> set[str]:
+        """Return the keys on one replica's own disk."""
+        with self._connect_directly(index) as client:
+            return set(client[DATABASE_NAME][COLLECTION_NAME].distinct("_id"))
+
+    def get_oplog_bounds(self) -> list[Timestamp]:
+        """Return the times of the primary's first and last log entry, after a checkpoint."""
+        with self._connect_directly(self.wait_for_primary()) as client:
+            client.admin.command("fsync")
+            oplog = client.local["oplog.rs"]
+            return [oplog.find_one(sort=[("$natural", order)])["ts"] for order in (1, -1)]
+
+    def get_settings(self, index: int) -> dict[str, object]:
+        with self._connect_directly(index) as client:
+            return client.admin.command("replSetGetConfig")["config"]["settings"]
+
+    def override_settings(self, leader: int, **settings: object) -> None:
+        """Change the set's settings, and pause the leader's supervisor, which would undo that."""
+        psutil.Process(self._processes[leader].pid).suspend()
+        with self._connect_directly(leader) as client:
+            set_config = client.admin.command("replSetGetConfig")["config"]
+            set_config["settings"].update(settings)
+            set_config["version"] += 1
+            client.admin.command("replSetReconfig", set_config)
+        for index in REPLICA_INDEXES:
+            wait_until(
+                lambda index=index: self.get_settings(index).items() >= settings.items(),
+                f"replica {index} has {settings=}",
+            )
+
+    def get_election_metrics(self, index: int) -> dict[str, object]:
+        with self._connect_directly(index) as client:
+            return client.admin.command("serverStatus")["electionMetrics"]
+
+    def count_keepalive_entries(self) -> int:
+        with self._connect_directly(self.wait_for_primary()) as client:
+            return client.local["oplog.rs"].count_documents({"o.msg": "keepalive"})
+
+    def end_snapshots(self) -> None:
+        """Make the primary discard the history that the snapshots taken so far need."""
+        with self._connect_directly(self.wait_for_primary()) as client:
+            name = "minSnapshotHistoryWindowInSeconds"
+            reply = client.admin.command("setParameter", 1, **{name: 0})
+            expected_count = self.count_keepalive_entries() + 8
+            wait_until(lambda: self.count_keepalive_entries() >= expected_count, "the log advances")
+            client.admin.command("setParameter", 1, **{name: reply["was"]})
+
+    def _connect_directly(self, index: int) -> MongoClient:
+        config = load_replica_config(self.files.replica_config_files[index])
+        address = config.endpoint.database_address
+        return MongoClient(address, directConnection=True, **build_client_options(config.tls))
+
+    def _get_saved_disk_path(self, index: int) -> Path:
+        return self.directory / f"saved-disk-{index}"
+
+
+@contextlib.contextmanager
+def run_replica_set(directory: Path, **settings: object) -> Iterator[ReplicaSet]:
+    """Yield an initialized set. Afterwards, end its processes and delete its disks."""
+    replica_set = ReplicaSet(directory, **settings)
+    try:
+        replica_set.start_replicas(*REPLICA_INDEXES)
+        asyncio.run(initialize_replica_set(directory))
+        replica_set.wait_until_healthy()
+        yield replica_set
+    finally:
+        replica_set.kill_all()
+        for path in [*directory.glob("*/data/db*"), *directory.glob("saved-disk-*")]:
+            shutil.rmtree(path)
+
+
+def _is_alive(process: psutil.Process) -> bool:
+    try:
+        return process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1
+    except psutil.NoSuchProcess:
+        return False

@@ -1,1 +1,0 @@
-"""Fixtures and utilities that the tests share."""
