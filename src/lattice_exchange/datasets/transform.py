@@ -1,6 +1,7 @@
 """The public transform from encoder features to the integer rows that sellers commit."""
 
 from dataclasses import dataclass
+from functools import cached_property
 
 import numpy as np
 from numpy.typing import NDArray
@@ -16,6 +17,7 @@ WITHIN_CLASS_RMS_NORM = 96.0
 # Well-separated classes would put every row outside MAX_ROW_NORM at the nominal scale.
 MAX_TOTAL_RMS_NORM = 112.0
 
+_MAX_FLOAT16 = float(np.finfo(np.float16).max)
 _MIN_SHRINKAGE = 0.005
 _RANK_TOLERANCE = 1e-3
 _MIN_RELATIVE_DEVIATION = 1e-3
@@ -43,6 +45,25 @@ class PublicTransform:
     def dimension(self) -> int:
         """The number of table columns."""
         return int(self.projection.shape[1])
+
+    @property
+    def has_dropped_columns(self) -> bool:
+        """Whether a table row holds less than its record, so that sellers store both."""
+        return self.dimension < self.input_width
+
+    @cached_property
+    def storage_scales(self) -> FloatArray:
+        """Shape (input_width,). Factors that bring centered features of any unit near 1."""
+        norms = np.linalg.norm(self.projection.astype(np.float64), axis=1)
+        return np.asarray(np.minimum(norms, np.finfo(np.float32).max), dtype=np.float32)
+
+    def encode_full_width_rows(self, features: FloatArray) -> NDArray[np.float16]:
+        """Return the stored form of finite `features`. Each entry depends on one feature only."""
+        with np.errstate(over="ignore", invalid="ignore"):
+            rows = (features - self.mean) * self.storage_scales
+            # Unlike `clip`, these also replace the NaN of an overflow times a zero scale.
+            bounded: FloatArray = np.fmin(np.fmax(rows, -_MAX_FLOAT16), _MAX_FLOAT16)
+        return bounded.astype(np.float16)
 
     def project_rows(self, features: FloatArray) -> FloatArray:
         """Map `features` of shape (row_count, input_width) to unclipped table units."""
