@@ -106,7 +106,7 @@ def release_before_delivery() -> None:
 
     async def release_then_deliver(service: DeliveryService, payment) -> bool:
         if payment.payment_id[-1] < "8":
-            await service._node.ledger.release_credits(payment.payment_id)
+            await service.ledger.release_credits(payment.payment_id)
             await asyncio.sleep(BUILD_DELAY_SECONDS)
         return await deliver_payment(service, payment)
 
@@ -127,7 +127,7 @@ def skip_ownership_check() -> None:
     """A buyer can read any payment."""
 
     async def get_any_payment(call, payment_id: str):
-        return await call.node.ledger.get_payment(payment_id)
+        return await call.services.ledger.get_payment(payment_id)
 
     patch.object(endpoints, "_get_visible_payment", get_any_payment).start()
 

@@ -41,7 +41,7 @@ RAW_DECODER_COUNTS = {
     "store.sqlite": 1,
     "exchange.market.evidence": 1,
     "exchange.market.schemas": 1,
-    "exchange.workers.worker_jobs": 1,
+    "exchange.tasks.task_jobs": 1,
     "ledger.backup": 1,
     "seller.records.engine": 1,
     "seller.records.record_store": 1,

@@ -9,6 +9,8 @@ import structlog
 
 from lattice_exchange.protocol.errors import LatticeError
 
+Clock = Callable[[], float]  # Returns Unix time in seconds.
+
 _logger = structlog.get_logger()
 
 

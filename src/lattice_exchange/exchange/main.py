@@ -14,8 +14,7 @@ from filelock import FileLock, Timeout
 from lattice_exchange.exchange.config import ExchangeConfig
 from lattice_exchange.exchange.console.router import build_console_router
 from lattice_exchange.exchange.http.app import create_app
-from lattice_exchange.exchange.market_services import open_market_services
-from lattice_exchange.exchange.node_context import open_node
+from lattice_exchange.exchange.wiring import open_node, run_market_services
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 # Longer than the idle timeout of common clients, so that the client closes a connection first.
@@ -37,10 +36,12 @@ def run_node(config: ExchangeConfig) -> None:
 
 
 async def _serve_node(config: ExchangeConfig) -> None:
-    async with open_node(config) as node, open_market_services(node) as market:
+    async with open_node(config) as node, run_market_services(node):
         server = uvicorn.Server(
             uvicorn.Config(
-                create_app(node, market, [build_console_router(node)]),
+                create_app(
+                    node.build_api_services(), [build_console_router(config.max_upload_bytes)]
+                ),
                 host=config.listen_host,
                 port=config.api_port,
                 ssl_certfile=config.certificate_file,

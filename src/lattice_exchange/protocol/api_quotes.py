@@ -142,6 +142,11 @@ class Quote(msgspec.Struct, frozen=True, kw_only=True):
     learning_curve: list[tuple[int, float]]
     validation_defect: ValidationDefect | None = None
 
+    @property
+    def paid_gain(self) -> float:
+        """The gain over the baseline that the price stands for, including the unpriced part."""
+        return min(self.deliverable_gain, self.priced_gain + max(self.reference_gain, 0.0))
+
 
 class RankingRequest(RequestBody, frozen=True):
     """Value each of `seller_ids` alone. Null ranks all listed sellers."""

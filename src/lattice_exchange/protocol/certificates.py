@@ -3,6 +3,7 @@
 A certificate's organizational unit is the holder's role, and its common name is the holder's ID.
 """
 
+import hashlib
 import ipaddress
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -220,3 +221,11 @@ def _parse_host(host: str) -> x509.GeneralName:
         return x509.IPAddress(ipaddress.ip_address(host))
     except ValueError:
         return x509.DNSName(host)
+
+
+def hash_certificate_key(certificate: x509.Certificate) -> str:
+    """Return the SHA-256 digest of the certified public key."""
+    encoded = certificate.public_key().public_bytes(
+        serialization.Encoding.DER, serialization.PublicFormat.SubjectPublicKeyInfo
+    )
+    return hashlib.sha256(encoded).hexdigest()

@@ -19,9 +19,8 @@ from lattice_exchange.audit.enrollment_prover import prove_enrollment
 from lattice_exchange.datasets.transform import quantize_rows
 from lattice_exchange.exchange.background import run_in_background, run_periodically
 from lattice_exchange.exchange.config import load_config
-from lattice_exchange.exchange.market_services import open_market_services
-from lattice_exchange.exchange.node_context import NodeContext
 from lattice_exchange.exchange.provisioning import MarketKeys, NodeEndpoint, provision_node
+from lattice_exchange.exchange.wiring import ExchangeNode, run_market_services
 from lattice_exchange.ledger.types import build_buyer_account_id
 from lattice_exchange.privacy.noise import sample_discrete_gaussian
 from lattice_exchange.protocol import seller_messages as messages
@@ -93,14 +92,14 @@ async def open_market(directory, node_count, settings):
 
 
 class TestMarket:
-    """`nodes[i]` is a node's context and `services[i]` its market services."""
+    """`nodes[i]` has a node's services."""
 
     __test__ = False
 
     def __init__(self, directory, settings):
         self.directory = directory
         self.keys = MarketKeys.load_or_create(directory / "keys")
-        self.nodes, self.services, self.sellers = [], [], []
+        self.nodes, self.sellers = [], []
         self._settings = settings
         self._stacks = []
 
@@ -120,7 +119,7 @@ class TestMarket:
         self._stacks.append(stack)
         store = await open_store(store_config)
         stack.push_async_callback(store.close)
-        node = NodeContext(load_config(config_file), store)
+        node = ExchangeNode(load_config(config_file), store)
         node.workers.run_job = node.workers.run_urgent = asyncio.to_thread
         node.workers.run_for_buyer = lambda _buyer, _key, *call: asyncio.to_thread(*call)
         node.tasks.retain_task = functools.partial(_retain_stored_task, node.tasks.retain_task)
@@ -133,7 +132,7 @@ class TestMarket:
         await stack.enter_async_context(
             run_in_background(*(run_periodically(refresh, 0.1) for refresh in refreshes))
         )
-        self.services.append(await stack.enter_async_context(open_market_services(node)))
+        await stack.enter_async_context(run_market_services(node))
         self.nodes.append(node)
 
     async def crash_node(self, index):
@@ -147,8 +146,8 @@ class TestMarket:
 
     def configure_nodes(self, **settings):
         for node in self.nodes:
-            market_config = msgspec.structs.replace(node.config.market, **settings)
-            node.config = msgspec.structs.replace(node.config, market=market_config)
+            for name, value in settings.items():
+                msgspec.structs.force_setattr(node.config.market, name, value)
 
     async def prepare_market(self):
         node = self.nodes[0]
@@ -214,17 +213,17 @@ class TestMarket:
 
     async def hold_payment(self, sellers, node_index=0, **quote_changes):
         request = self.build_payment_request(sellers, **quote_changes)
-        return await self.services[node_index].payments.create_payment(BUYER_ID, request)
+        return await self.nodes[node_index].payments.create_payment(BUYER_ID, request)
 
     async def wait_for_payment(self, payment):
-        return await self.services[-1].payments.wait_until_final(payment, DEFAULT_TIMEOUT_SECONDS)
+        return await self.nodes[-1].payments.wait_until_final(payment, DEFAULT_TIMEOUT_SECONDS)
 
     async def pay_quote(self, sellers, node_index=0, **quote_changes):
         payment = await self.hold_payment(sellers, node_index, **quote_changes)
         return await self.wait_for_payment(payment)
 
     async def get_status(self, seller):
-        (status,) = await self.services[-1].list_seller_statuses([seller.seller_id])
+        (status,) = await self.nodes[-1].seller_statuses.list_seller_statuses([seller.seller_id])
         return status
 
     async def close(self):

@@ -11,7 +11,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from lattice_exchange.exchange import market_services
+from lattice_exchange.exchange import wiring
 from lattice_exchange.exchange.audits import reports
 from lattice_exchange.exchange.errors import WorkerCrashError
 from lattice_exchange.exchange.settlement import delivery as delivery_module
@@ -80,13 +80,13 @@ def build_errors(monkeypatch):
 
     monkeypatch.setattr(model_building, "select_model", fail_or_select_model)
     monkeypatch.setattr(delivery_queue, "_FAILURE_BACKOFF_SECONDS", 0.0)
-    monkeypatch.setattr(market_services, "SWEEP_INTERVAL_SECONDS", 0.05)
+    monkeypatch.setattr(wiring, "SWEEP_INTERVAL_SECONDS", 0.05)
     return error_codes
 
 
 def block_deliveries(market):
     """Drop every delivery until the returned event is set. Then only the sweep can find them."""
-    event, queue = asyncio.Event(), market.services[0].deliveries._build_queue
+    event, queue = asyncio.Event(), market.nodes[0].deliveries._build_queue
     add_payments = queue.add_payments
     queue.add_payments = lambda payments: add_payments(payments if event.is_set() else [])
     return event
@@ -101,7 +101,7 @@ async def wait_for_release(market, payment):
 
 
 async def wait_for_delivery(market, payment):
-    payment, reader = await wait_for_release(market, payment), market.services[-1].delivery_reader
+    payment, reader = await wait_for_release(market, payment), market.nodes[-1].delivery_reader
     estimator = load_estimator(await reader.export_model(payment))
     return await reader.get_delivery(payment), estimator
 
@@ -121,7 +121,7 @@ async def test_model_is_delivered_after_its_seller_has_retired_and_left(market):
     with pytest.raises(LatticeError, match="insufficient_funds"):
         await market.ledger.record_withdrawal(account_id, 1, idempotency_key="before delivery")
     with pytest.raises(LatticeError, match="not delivered"):
-        await market.services[0].delivery_reader.export_model(payment)
+        await market.nodes[0].delivery_reader.export_model(payment)
     await seller.send_request(messages.Retire(seller.commitment_id))
     await seller.close_connection()
 
@@ -188,7 +188,7 @@ async def test_repeated_build_failure_is_final_and_refunds_the_whole_payment(mar
         purchases.PurchasedModel(Architecture(DIMENSION, 0, 2), b""),
     )
 
-    reader = market.services[0].delivery_reader
+    reader = market.nodes[0].delivery_reader
     delivery = await reader.get_delivery(payment)
     assert (delivery.status, delivery.refunded_cents) == ("failed", LINE_CENTS)
     assert (delivery.realized_gain, build_errors) == (None, [])
@@ -228,7 +228,7 @@ async def test_outage_that_never_ends_becomes_a_refund(market, build_errors, mon
 async def test_exception_or_worker_crash_is_a_build_failure(
     market, build_errors, monkeypatch, error
 ):
-    monkeypatch.setattr(delivery_module, "build_model", AsyncMock(side_effect=error))
+    monkeypatch.setattr(model_building.ModelBuilder, "build_model", AsyncMock(side_effect=error))
 
     payment = await market.pay_quote([await market.add_listed_seller()])
 
@@ -239,12 +239,12 @@ async def test_exception_or_worker_crash_is_a_build_failure(
 async def test_every_node_takes_part_in_a_backlog(market, monkeypatch):
     seller, node_ids = await market.add_listed_seller(), set()
 
-    async def stall_build(node, _quote):
-        node_ids.add(node.config.node_id)
+    async def stall_build(builder, _quote):
+        node_ids.add(builder.jobs.presence.node_id)
         await asyncio.Future()
 
-    monkeypatch.setattr(delivery_module, "build_model", stall_build)
-    slot_count = market.services[0].deliveries._build_queue.slot_count
+    monkeypatch.setattr(model_building.ModelBuilder, "build_model", stall_build)
+    slot_count = market.nodes[0].deliveries._build_queue.slot_count
     payments = [await market.hold_payment([seller]) for _ in range(3 * slot_count)]
 
     await wait_until(lambda: len(node_ids) == len(market.nodes))
@@ -256,7 +256,7 @@ async def test_full_backlog_refuses_new_payments_but_not_repeated_ones(market):
     seller, task_id = await market.add_listed_seller(), await create_task(market)
     update = PartyUpdate(quota=Quota(pending_valuation_count=1))
     await market.nodes[0].directory.update_party(BUYER_ID, update)
-    payments, deliveries = market.services[0].payments, market.services[0].deliveries
+    payments, deliveries = market.nodes[0].payments, market.nodes[0].deliveries
     build_allowed = block_deliveries(market)
     first, second = [
         market.build_payment_request([seller], task_id=task_id, **NOTHING_AT_RISK) for _ in range(2)
@@ -278,14 +278,14 @@ async def test_deliveries_of_a_dead_node_overtake_the_newer_ones_of_their_buyer(
     market, monkeypatch
 ):
     seller, quote_ids = await market.add_listed_seller(1), []
-    survivor_queue = market.services[1].deliveries._build_queue
+    survivor_queue = market.nodes[1].deliveries._build_queue
     survivor_queue.slot_count = 0
 
-    async def record_build(_node, quote):
+    async def record_build(_builder, quote):
         quote_ids.append(quote.quote_id)
         raise LatticeError(ErrorCode.UNAVAILABLE, "injected outage")
 
-    monkeypatch.setattr(delivery_module, "build_model", record_build)
+    monkeypatch.setattr(model_building.ModelBuilder, "build_model", record_build)
     block_deliveries(market)
     payments = [await market.pay_quote([seller], 0) for _ in range(4)]
     await market.crash_node(0)

@@ -111,7 +111,7 @@ async def test_failed_replacement_keeps_the_listing_and_a_passed_one_replaces_it
 
     assert (await market.get_status(seller)).commitment_id == second_id != first_id
     with pytest.raises(LatticeError, match="commitment_replaced"):
-        await market.services[0].payments.create_payment(BUYER_ID, request)
+        await market.nodes[0].payments.create_payment(BUYER_ID, request)
 
 
 @run_with_market()

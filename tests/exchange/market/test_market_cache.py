@@ -9,7 +9,7 @@ from pathlib import Path
 import msgspec
 
 from lattice_exchange.exchange.errors import WorkerCrashError
-from lattice_exchange.exchange.node_context import NodeContext
+from lattice_exchange.exchange.wiring import ExchangeNode
 from lattice_exchange.exchange.workers.cache_files import load_object
 from lattice_exchange.protocol.api_operator import PartyUpdate
 from lattice_exchange.protocol.seller_messages import Policy, Reissue
@@ -32,7 +32,7 @@ def count_jobs(node, crashing_name=None):
 
 async def restart_cache(node):
     """Return a new context on the directory and store of `node`, and its job counts."""
-    restarted = NodeContext(node.config, node.store)
+    restarted = ExchangeNode(node.config, node.store)
     counts = count_jobs(restarted)
     await restarted.schemas.find_schema()
     await restarted.market_cache.refresh_snapshot()

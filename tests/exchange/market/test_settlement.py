@@ -165,7 +165,7 @@ async def test_random_audit_delists_without_a_payment(market):
 
 @pytest.mark.parametrize(
     ("component", "method"),
-    [("ledger", "get_listing"), ("quotes", "retain_quote"), ("ledger", "settle_payment")],
+    [("ledger", "get_listing"), ("payments", "retain_quote"), ("ledger", "settle_payment")],
 )
 @run_with_market(node_count=2)
 async def test_payment_is_resumed_when_its_node_crashes_before_a_step(market, component, method):
@@ -227,7 +227,7 @@ async def test_payment_held_during_a_pause_settles_after_it(market):
     payment = await market.hold_payment([seller])
     await market.ledger.set_settlement_paused(True, version=1)
     answer_allowed.set()
-    payments = market.services[0].payments
+    payments = market.nodes[0].payments
     assert (await payments.wait_until_final(payment, wait_seconds=1.0)).status == "held"
 
     await market.ledger.set_settlement_paused(False, version=2)
@@ -243,9 +243,7 @@ async def test_suspension_voids_only_the_held_payments_of_that_party(market):
     payments = [await market.hold_payment([seller]) for seller in sellers]
 
     await market.nodes[0].directory.update_party(sellers[0].seller_id, PartyUpdate("suspended"))
-    await suspensions.apply_party_status(
-        market.nodes[0], market.services[0].payments, sellers[0].seller_id
-    )
+    await market.nodes[0].suspensions.apply_party_status(sellers[0].seller_id)
 
     suspended, other = [await market.ledger.get_payment(p.payment_id) for p in payments]
     assert (suspended.void_reason, other.status) == ("account_suspended", "held")
@@ -270,7 +268,7 @@ async def test_status_change_that_reached_only_the_directory_is_completed(market
 
 @run_with_market()
 async def test_payment_is_voided_before_the_ledger_has_its_buyers_revocation(market, monkeypatch):
-    monkeypatch.setattr(suspensions, "apply_party_status", AsyncMock())
+    monkeypatch.setattr(suspensions.SuspensionService, "apply_party_status", AsyncMock())
     seller = await market.add_listed_seller()
     await market.nodes[0].directory.update_party(BUYER_ID, PartyUpdate("revoked"))
 
@@ -301,7 +299,7 @@ async def test_refused_quotes_change_nothing(market):
         (market.build_payment_request([]), "invalid_request"),
     ]:
         with pytest.raises(LatticeError, match=code):
-            await market.services[0].payments.create_payment(BUYER_ID, request)
+            await market.nodes[0].payments.create_payment(BUYER_ID, request)
 
     await assert_paid(market, [seller], 0)
     assert not seller.list_requests(Challenge)
@@ -310,7 +308,7 @@ async def test_refused_quotes_change_nothing(market):
 @run_with_market()
 async def test_pending_audit_of_an_unknown_version_is_refused_and_kept(market):
     node, key = market.nodes[0], challenges._build_pending_key("seller")
-    challenger = market.services[0].payments._possession_auditor._challenger
+    challenger = market.nodes[0].challenger
     audit = await challenger.store_seed("seller", "commitment", "payment")
     record = msgspec.msgpack.encode(msgspec.structs.replace(audit.pending, format_version=2))
     await node.store.put_document(key, record)

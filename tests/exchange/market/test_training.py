@@ -6,10 +6,9 @@ import msgspec
 import pytest
 
 from lattice_exchange.exchange.gateway.presence import Presence
-from lattice_exchange.exchange.gateway.router import SellerRouter
 from lattice_exchange.exchange.training import rounds, slots
 from lattice_exchange.exchange.training import runner as runner_module
-from lattice_exchange.exchange.training.runner import PilotJob, PilotRunner, build_candidate
+from lattice_exchange.exchange.training.runner import PilotJob
 from lattice_exchange.models.network import Architecture
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.specs import ModelSpec
@@ -33,7 +32,7 @@ def build_job(sellers, quorum):
 async def run_stored_job(market, job):
     """Store `job` for the scheduler of joint pilots, and return its result."""
     node = market.nodes[-1]
-    await PilotRunner(node, SellerRouter(node)).submit_job(job)
+    await node.runner.submit_job(job)
     await wait_until(lambda: node.evidence.get_pilot_entry(job.plan.pilot_id))
     (result,) = await node.evidence.get_pilot_results([job.plan.pilot_id])
     return result
@@ -162,7 +161,7 @@ async def test_job_ends_at_its_deadline_if_a_seller_never_answers(market, monkey
 async def test_stored_plan_wins_over_a_later_plan_with_its_id(market):
     seller, node = await market.add_listed_seller(), market.nodes[0]
     seller.block_requests(messages.OpenTraining)
-    runner, job = PilotRunner(node, SellerRouter(node)), build_job([seller], quorum=1)
+    runner, job = node.runner, build_job([seller], quorum=1)
     stored_job = await runner.submit_job(job)
 
     later_job = PilotJob("joint", msgspec.structs.replace(job.plan, round_count=2 * ROUND_COUNT))
@@ -173,7 +172,7 @@ async def test_stored_plan_wins_over_a_later_plan_with_its_id(market):
 
 @run_with_market(pilot_requests_per_day=1)
 async def test_tasks_request_pilots_within_their_buyers_quota(market):
-    scheduler, store = market.services[0].joint_pilots, market.nodes[0].store
+    scheduler, store = market.nodes[0].joint_pilots, market.nodes[0].store
 
     for buyer_id, hidden_units in [("a", 128), ("a", 32), ("a", 64), ("b", 32), ("b", 256)]:
         await scheduler.request_coverage(buyer_id, ModelSpec("mlp", hidden_units))
@@ -201,7 +200,7 @@ async def test_planner_gets_the_newest_batches_if_they_are_worth_more(
     )
     node.presence.set_local(seller.seller_id, presence)
 
-    candidate = build_candidate(node, seller.seller_id, seller.commitment_id, "training")
+    candidate = node.runner.build_candidate(seller.seller_id, seller.commitment_id, "training")
 
     row_count = node.evidence.get_row_count(seller.commitment_id)
     assert candidate.row_count == pytest.approx(expected_row_share * row_count, abs=1)

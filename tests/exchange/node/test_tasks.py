@@ -7,8 +7,8 @@ import numpy as np
 import pytest
 
 from lattice_exchange.exchange.config import load_config
-from lattice_exchange.exchange.node_context import open_node
 from lattice_exchange.exchange.provisioning import MarketKeys, NodeEndpoint, provision_node
+from lattice_exchange.exchange.wiring import open_node
 from lattice_exchange.protocol.api import encode_dataset
 from lattice_exchange.protocol.api_operator import AdmissionRequest, SchemaRequest
 from lattice_exchange.protocol.api_quotes import TaskRequest

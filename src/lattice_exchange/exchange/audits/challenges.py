@@ -6,6 +6,7 @@ sent the same seed by whichever node it connects to next.
 
 import os
 import time
+from dataclasses import dataclass
 
 import msgspec
 from prometheus_client import Counter
@@ -15,8 +16,13 @@ from lattice_exchange.audit.manifest import decode_manifest
 from lattice_exchange.audit.parameters import SEED_SIZE
 from lattice_exchange.audit.possession import PossessionChallenge, verify_possession
 from lattice_exchange.exchange.audits.reports import build_report_puts, create_audit_id
+from lattice_exchange.exchange.background import Clock
 from lattice_exchange.exchange.gateway.session import SellerSession, send_request
-from lattice_exchange.exchange.node_context import NodeContext
+from lattice_exchange.exchange.market.evidence import EvidenceStore
+from lattice_exchange.exchange.market_config import MarketConfig
+from lattice_exchange.exchange.metrics import NodeMetrics
+from lattice_exchange.exchange.workers.worker_pool import WorkerPool
+from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.protocol import seller_messages
 from lattice_exchange.protocol.api_operator import AuditReport
 from lattice_exchange.protocol.errors import LatticeError
@@ -49,32 +55,39 @@ async def has_pending_audit(store: Store, seller_id: str, commitment_id: str) ->
     return pending is not None and pending.challenge.commitment_id == commitment_id
 
 
-async def refresh_overdue_flag(node: NodeContext, session: SellerSession) -> None:
-    """Withhold the seller from quotes exactly if its listed commitment has an unanswered seed."""
-    listing = (await node.ledger.get_catalogue()).listings.get(session.seller_id)
-    session.set_audit_overdue(
-        listing is not None
-        and await has_pending_audit(node.store, session.seller_id, listing.commitment_id)
-    )
-
-
+@dataclass(kw_only=True)
 class Challenger:
     """The steps of one audit, in order."""
 
-    def __init__(self, node: NodeContext) -> None:
-        self._node = node
+    config: MarketConfig
+    store: Store
+    ledger: Ledger
+    metrics: NodeMetrics
+    evidence: EvidenceStore
+    workers: WorkerPool
+    clock: Clock = time.time
+
+    def __post_init__(self) -> None:
         self._verdict_counter = Counter(
             "lattice_possession_audits",
             "Possession audits that reached a verdict at this node.",
             ["kind", "outcome"],
-            registry=node.metrics.registry,
+            registry=self.metrics.registry,
+        )
+
+    async def refresh_overdue_flag(self, session: SellerSession) -> None:
+        """Withhold the seller from quotes exactly if its listing has an unanswered seed."""
+        listing = (await self.ledger.get_catalogue()).listings.get(session.seller_id)
+        session.set_audit_overdue(
+            listing is not None
+            and await has_pending_audit(self.store, session.seller_id, listing.commitment_id)
         )
 
     async def store_seed(self, seller_id: str, commitment_id: str, kind: str) -> StoredAudit:
         """Return the commitment's unanswered audit, storing a new one if it has none."""
         challenge = PossessionChallenge(commitment_id, create_audit_id(), os.urandom(SEED_SIZE))
         fresh = PendingAudit(challenge, kind)
-        store, key = self._node.store, _build_pending_key(seller_id)
+        store, key = self.store, _build_pending_key(seller_id)
         expected_revision = None
         while True:
             encoded = msgspec.msgpack.encode(fresh)
@@ -94,7 +107,7 @@ class Challenger:
         request = seller_messages.PossessionChallenge(
             **msgspec.structs.asdict(audit.pending.challenge)
         )
-        timeout_seconds = self._node.config.market.audit_timeout_seconds
+        timeout_seconds = self.config.audit_timeout_seconds
         try:
             answer = await send_request(
                 session.channel, request, seller_messages.PossessionAnswer, timeout_seconds
@@ -108,15 +121,15 @@ class Challenger:
         if isinstance(answer, RefusedError):
             return f"the seller refused: {answer.code}"
         challenge = audit.pending.challenge
-        manifest = await self._node.evidence.get_manifest(challenge.commitment_id)
-        return await self._node.workers.run_urgent(_find_proof_error, manifest, challenge, answer)
+        manifest = await self.evidence.get_manifest(challenge.commitment_id)
+        return await self.workers.run_urgent(_find_proof_error, manifest, challenge, answer)
 
     async def record_verdict(self, audit: StoredAudit, failure: str | None) -> None:
         """Delist the commitment if it has failed, store the report and delete the seed."""
         seller_id, challenge = audit.seller_id, audit.pending.challenge
         if failure is not None:
             # Delisting comes first: after a crash here, the stored seed is sent again.
-            await self._node.ledger.delist_commitment(
+            await self.ledger.delist_commitment(
                 seller_id, challenge.commitment_id, AUDIT_FAILED_REASON
             )
         report = AuditReport(
@@ -126,10 +139,10 @@ class Challenger:
             kind=audit.pending.kind,
             outcome="passed" if failure is None else "failed",
             reason=failure or "",
-            created_at=time.time(),
+            created_at=self.clock(),
         )
         key = _build_pending_key(seller_id)
-        await self._node.store.write_documents(
+        await self.store.write_documents(
             build_report_puts(report), [key], expected_revisions={key: audit.revision}
         )
         self._verdict_counter.labels(report.kind, report.outcome).inc()

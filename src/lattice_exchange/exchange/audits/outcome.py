@@ -8,24 +8,30 @@ on pilots must see them reproduced. A commitment's audit pilot is stored, and la
 import asyncio
 import random
 import time
-from dataclasses import replace
+from dataclasses import dataclass, replace
 from enum import Enum
 
 from lattice_exchange.exchange.audits.reports import build_report_puts, derive_audit_id
+from lattice_exchange.exchange.background import Clock
+from lattice_exchange.exchange.gateway.presence import PresenceView
 from lattice_exchange.exchange.market import worker_state
-from lattice_exchange.exchange.node_context import NodeContext
-from lattice_exchange.exchange.settlement.refunds import compute_paid_gain
+from lattice_exchange.exchange.market.evidence import EvidenceStore
+from lattice_exchange.exchange.market.market_cache import MarketCache
+from lattice_exchange.exchange.market.schemas import SchemaRegistry
+from lattice_exchange.exchange.market_config import MarketConfig
+from lattice_exchange.exchange.tasks.task_service import TaskService
 from lattice_exchange.exchange.training.runner import (
     PilotJob,
     PilotRunner,
-    build_candidate,
-    choose_attempt,
 )
 from lattice_exchange.exchange.workers.cache_files import FilePath
+from lattice_exchange.exchange.workers.worker_pool import WorkerPool
+from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.types import Payment
 from lattice_exchange.protocol.api_operator import AuditReport
 from lattice_exchange.protocol.api_quotes import Quote, QuoteLine
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.store.base import Store
 from lattice_exchange.valuation.pilots.coordinator import CHECKPOINT_COUNT, PilotPlan, PilotResult
 from lattice_exchange.valuation.pilots.planning import (
     SOLO_WIDTH,
@@ -58,28 +64,37 @@ class _Verdict(Enum):
     CONFIRMED_SHORTFALL = "the pilot fell clearly short of the solo pilot on the operator's task"
 
 
+@dataclass(kw_only=True)
 class OutcomeAuditor:
     """Selects payments for an outcome audit, and runs it."""
 
-    def __init__(self, node: NodeContext, runner: PilotRunner) -> None:
-        self._node = node
-        self._runner = runner
+    config: MarketConfig
+    store: Store
+    ledger: Ledger
+    evidence: EvidenceStore
+    presence: PresenceView
+    workers: WorkerPool
+    schemas: SchemaRegistry
+    market_cache: MarketCache
+    tasks: TaskService
+    runner: PilotRunner
+    clock: Clock = time.time
 
     def draw_selection(self, quote: Quote) -> bool:
         """Decide at random whether to audit `quote`: more often for high prices and new tables."""
-        if compute_paid_gain(quote) - quote.surrogate_gain < _MIN_GAIN_AT_RISK:
+        if quote.paid_gain - quote.surrogate_gain < _MIN_GAIN_AT_RISK:
             return False
-        probability = self._node.config.market.outcome_audit_share
+        probability = self.config.outcome_audit_share
         probability *= max(1.0, quote.priced_gain / _HIGH_PRICE_POINTS)
-        if not all(self._node.evidence.has_outcome_pilot(x.commitment_id) for x in quote.lines):
+        if not all(self.evidence.has_outcome_pilot(x.commitment_id) for x in quote.lines):
             probability *= _UNAUDITED_TABLE_FACTOR
         return _random.random() < probability
 
     async def audit_purchase(self, payment: Payment, quote: Quote) -> str | None:
         """Audit the largest lines. Return the reason to void `payment`, or None."""
-        task = await self._node.tasks.get_task(quote.buyer_id, quote.task_id)
+        task = await self.tasks.get_task(quote.buyer_id, quote.task_id)
         hidden_units = SOLO_WIDTH if get_pilot_width(task.model) else 0
-        await self._node.evidence.refresh_index()
+        await self.evidence.refresh_index()
         lines = sorted(quote.lines, key=lambda line: -line.amount_cents)[:_MAX_AUDITED_LINE_COUNT]
         verdicts = await asyncio.gather(
             *(self._audit_line(payment, quote, line, hidden_units) for line in lines)
@@ -89,14 +104,13 @@ class OutcomeAuditor:
     async def _audit_line(
         self, payment: Payment, quote: Quote, line: QuoteLine, hidden_units: int
     ) -> _Verdict:
-        node = self._node
         if (solo := await self._get_solo_result(line, hidden_units)) is None:
             return _Verdict.PASSED  # No pilot was priced.
-        if (presence := node.presence.sellers.get(line.seller_id)) is None:
+        if (presence := self.presence.sellers.get(line.seller_id)) is None:
             # The payment stays held, and the sweep resumes it.
             raise LatticeError(ErrorCode.UNAVAILABLE, f"seller {line.seller_id} is offline")
         is_approved = "pilot" in presence.heartbeat.policy.approved_purposes
-        candidate = build_candidate(node, line.seller_id, line.commitment_id, "pilot")
+        candidate = self.runner.build_candidate(line.seller_id, line.commitment_id, "pilot")
         if not is_approved:
             candidate = replace(candidate, remaining_rho=presence.heartbeat.budget.pilot_rho)
         plan, is_affordable = await asyncio.to_thread(self._plan_pilot, candidate, hidden_units)
@@ -105,16 +119,16 @@ class OutcomeAuditor:
             return _Verdict.PASSED
         verdict = _Verdict.ABSENT
         if result is not None:
-            context_file = await node.market_cache.get_context_file()
-            task_file = await node.tasks.get_task_file(quote.buyer_id, quote.task_id)
-            verdict = await node.workers.run_job(
+            context_file = await self.market_cache.get_context_file()
+            task_file = await self.tasks.get_task_file(quote.buyer_id, quote.task_id)
+            verdict = await self.workers.run_job(
                 _compare_pilots, context_file, task_file, result, solo
             )
         await self._record_verdict(payment, line, verdict)
         return verdict
 
     async def _get_solo_result(self, line: QuoteLine, hidden_units: int) -> PilotResult | None:
-        evidence = self._node.evidence
+        evidence = self.evidence
         pilot_ids = [
             pilot_id
             for pilot_id in evidence.get_solo_pilot_ids(line.commitment_id)
@@ -130,7 +144,7 @@ class OutcomeAuditor:
 
         Even without any budget, the plan has the ID under which an earlier pilot was stored.
         """
-        schema = self._node.schemas.get_schema()
+        schema = self.schemas.get_schema()
         plan = plan_outcome_pilot(
             [candidate],
             dimension=schema.dimension,
@@ -147,14 +161,14 @@ class OutcomeAuditor:
         An outage can end a pilot early. Its under-trained model is no evidence against the seller.
         """
         truncated_ids: set[str] = set()
-        while (attempt := choose_attempt(self._node, plan, truncated_ids)) is not None:
-            is_new = self._node.evidence.get_pilot_entry(attempt.pilot_id) is None
+        while (attempt := self.runner.choose_attempt(plan, truncated_ids)) is not None:
+            is_new = self.evidence.get_pilot_entry(attempt.pilot_id) is None
             if is_new and not may_start:
                 break
             if is_new:
-                job = await self._runner.submit_job(PilotJob("outcome", attempt))
-                await self._runner.run_job(job)
-            (result,) = await self._node.evidence.get_pilot_results([attempt.pilot_id])
+                job = await self.runner.submit_job(PilotJob("outcome", attempt))
+                await self.runner.run_job(job)
+            (result,) = await self.evidence.get_pilot_results([attempt.pilot_id])
             if len(result.checkpoints) == CHECKPOINT_COUNT:
                 return result
             if is_new:
@@ -172,12 +186,12 @@ class OutcomeAuditor:
             kind="outcome",
             outcome="passed" if verdict is _Verdict.PASSED else "failed",
             reason=verdict.value,
-            created_at=time.time(),
+            created_at=self.clock(),
             payment_id=payment.payment_id,
         )
-        await self._node.store.put_many(build_report_puts(report, counts_against_seller=is_marked))
+        await self.store.put_many(build_report_puts(report, counts_against_seller=is_marked))
         if is_marked:
-            await self._node.ledger.delist_commitment(
+            await self.ledger.delist_commitment(
                 line.seller_id, line.commitment_id, OUTCOME_AUDIT_FAILED_REASON
             )
 

@@ -15,7 +15,6 @@ from lattice_exchange.exchange.audits.challenges import (
     AUDIT_FAILED_REASON,
     Challenger,
     has_pending_audit,
-    refresh_overdue_flag,
 )
 from lattice_exchange.exchange.gateway.relay_messages import (
     AuditOutcome,
@@ -28,7 +27,9 @@ from lattice_exchange.exchange.gateway.session import (
     SellerUnresponsiveError,
 )
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
-from lattice_exchange.exchange.node_context import NodeContext
+from lattice_exchange.exchange.market_config import MarketConfig
+from lattice_exchange.ledger.service import Ledger
+from lattice_exchange.store.base import Store
 
 SCHEDULE_INTERVAL_SECONDS = 1.0
 
@@ -50,29 +51,33 @@ class _Progress:
     lock: asyncio.Lock = field(default_factory=asyncio.Lock)
 
 
+@dataclass(kw_only=True)
 class PossessionAuditor:
     """Audits sellers before each payout, and at random times."""
 
-    def __init__(self, node: NodeContext, router: SellerRouter) -> None:
-        self._node = node
-        self._router = router
+    config: MarketConfig
+    store: Store
+    ledger: Ledger
+    router: SellerRouter
+    challenger: Challenger
+
+    def __post_init__(self) -> None:
         self._progress: dict[str, _Progress] = {}
         self._audits: KeyedTasks[AuditOutcome] = KeyedTasks("possession audit")
-        self._challenger = Challenger(node)
 
     async def audit_for_payment(self, request: AuditRequest) -> AuditOutcome:
         """Return `passed`, `failed`, `replaced`, or `unresponsive` after the audit timeout.
 
         The seller may be connected to any node, and may fail over meanwhile.
         """
-        deadline = time.monotonic() + self._node.config.market.audit_timeout_seconds
+        deadline = time.monotonic() + self.config.audit_timeout_seconds
         while True:
             # Only an attempt that starts after the deadline gives up, so a pause of this process
             # is not taken for the seller's silence.
             is_last_attempt = time.monotonic() >= deadline
             outcome = await self._request_verdict(request)
             if outcome == "verifying":
-                deadline = time.monotonic() + self._node.config.market.audit_timeout_seconds
+                deadline = time.monotonic() + self.config.audit_timeout_seconds
             elif outcome != "unresponsive" or is_last_attempt:
                 return outcome
             await asyncio.sleep(_RETRY_DELAY_SECONDS)
@@ -94,8 +99,8 @@ class PossessionAuditor:
 
     async def schedule_audits(self) -> None:
         """Repeat overdue audits and start random ones. Call every `SCHEDULE_INTERVAL_SECONDS`."""
-        interval_seconds = self._node.config.market.random_audit_interval_seconds
-        for seller_id, session in self._router.sessions.items():
+        interval_seconds = self.config.random_audit_interval_seconds
+        for seller_id, session in self.router.sessions.items():
             presence = session.presence
             if presence is None or not presence.is_responsive:
                 continue
@@ -118,7 +123,7 @@ class PossessionAuditor:
         except TimeoutError:
             raise SellerUnresponsiveError("an audit is running") from None
         try:
-            if await has_pending_audit(self._node.store, seller_id, commitment_id):
+            if await has_pending_audit(self.store, seller_id, commitment_id):
                 raise SellerUnresponsiveError("an audit is overdue")
             yield
         finally:
@@ -129,14 +134,12 @@ class PossessionAuditor:
         await self._audits.close()
 
     async def _request_verdict(self, request: AuditRequest) -> AuditOutcome:
-        peer_url = self._router.get_peer_url(request.seller_id)
+        peer_url = self.router.get_peer_url(request.seller_id)
         if peer_url is None:
             return (await self.audit_locally(request)).outcome
         try:
             timeout_seconds = 2.5 * _VERDICT_WAIT_SECONDS
-            reply = await self._router.request_peer(
-                peer_url, request, AuditVerdict, timeout_seconds
-            )
+            reply = await self.router.request_peer(peer_url, request, AuditVerdict, timeout_seconds)
         except SellerUnresponsiveError:
             return "unresponsive"
         return reply.outcome
@@ -157,13 +160,13 @@ class PossessionAuditor:
         return self._audits.start_task(progress.commitment_id, run_when_unlocked)
 
     async def _run_audit(self, seller_id: str, progress: _Progress, kind: str) -> AuditOutcome:
-        listing = await self._node.ledger.get_listing(seller_id)
+        listing = await self.ledger.get_listing(seller_id)
         is_current = listing is not None and listing.commitment_id == progress.commitment_id
-        session = self._router.sessions.get(seller_id)
+        session = self.router.sessions.get(seller_id)
         if listing is None or not is_current or not listing.is_listed:
             self._progress.pop(progress.commitment_id, None)
             if session is not None:
-                await refresh_overdue_flag(self._node, session)
+                await self.challenger.refresh_overdue_flag(session)
             has_failed = listing is not None and listing.delisting_reason == AUDIT_FAILED_REASON
             return "failed" if is_current and has_failed else "replaced"
         if session is None:
@@ -174,17 +177,17 @@ class PossessionAuditor:
         self, session: SellerSession, progress: _Progress, kind: str
     ) -> AuditOutcome:
         hold_sequence = progress.requested_sequence
-        audit = await self._challenger.store_seed(session.seller_id, progress.commitment_id, kind)
+        audit = await self.challenger.store_seed(session.seller_id, progress.commitment_id, kind)
         progress.is_waiting_for_seller = True
         try:
-            answer = await self._challenger.request_proof(session, audit)
+            answer = await self.challenger.request_proof(session, audit)
         except SellerUnresponsiveError:
             session.set_audit_overdue(True)
             return "unresponsive"
         finally:
             progress.is_waiting_for_seller = False
-        failure = await self._challenger.find_failure(audit, answer)
-        await self._challenger.record_verdict(audit, failure)
+        failure = await self.challenger.find_failure(audit, answer)
+        await self.challenger.record_verdict(audit, failure)
         session.set_audit_overdue(False)
         if failure is not None:
             return "failed"

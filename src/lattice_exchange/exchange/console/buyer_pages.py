@@ -73,7 +73,7 @@ async def create_task(page: PageContext) -> Redirect:
     files = await _read_upload(page, "train"), await _read_upload(page, "validation")
     schema = await page.call_api(api_routes.GET_SCHEMA)
     async with admit_buyer_request(page.call) as buyer_id:
-        train, validation = await page.call.node.workers.run_for_buyer(
+        train, validation = await page.call.services.workers.run_for_buyer(
             buyer_id, None, parse_uploads, *files, schema
         )
     request = page.convert_form(TaskRequest, model=model, train=train, validation=validation)
@@ -115,7 +115,7 @@ async def show_quote(page: PageContext, quote_id: str) -> Response[str]:
         key_id=signed.key_id,
         is_expired=quote.expires_at < time.time(),
         task=await page.call_api(api_routes.GET_TASK, task_id=quote.task_id),
-        payment=await page.call.node.ledger.get_payment(derive_payment_id(quote.quote_id)),
+        payment=await page.call.services.ledger.get_payment(derive_payment_id(quote.quote_id)),
     )
 
 

@@ -33,7 +33,7 @@ async def render_overview(page: PageContext) -> Response[str]:
     status, settings, head = await asyncio.gather(
         page.call_api(api_routes.GET_CLUSTER_STATUS),
         page.call_api(api_routes.GET_SETTINGS),
-        page.call.node.ledger.get_head(),
+        page.call.services.ledger.get_head(),
     )
     return page.render_page(
         "operator_overview.html",
@@ -60,7 +60,7 @@ async def show_sellers(page: PageContext, cursor: Cursor = None) -> Response[str
     """Show each seller's state, connection and spent privacy budget."""
     version = (await page.call_api(api_routes.GET_DIRECTORY_VERSION)).version
     status = await page.call_api(api_routes.GET_CLUSTER_STATUS)
-    parties = {party.party_id: party for party in page.call.node.directory.list_parties()}
+    parties = {party.party_id: party for party in page.call.services.directory.list_parties()}
     sellers = slice_page(status.sellers, lambda seller: seller.seller_id, cursor, _SELLER_PAGE_SIZE)
     return page.render_page(
         "operator_sellers.html", sellers=sellers, parties=parties, directory_version=version
@@ -104,7 +104,7 @@ async def show_ledger(
 ) -> Response[str]:
     """Show the totals, every buyer's payments and the journal."""
     page.require_access(api_routes.GET_PARTY_ACCOUNT)
-    ledger = page.call.node.ledger
+    ledger = page.call.services.ledger
     head, payments, journal = await asyncio.gather(
         ledger.get_head(),
         ledger.list_payments(cursor=payment_cursor, limit=PAGE_SIZE),

@@ -20,13 +20,12 @@ from lattice_exchange.exchange.console.context import (
 from lattice_exchange.exchange.console.rendering import render_template
 from lattice_exchange.exchange.http.endpoints import ApiCall, Cursor
 from lattice_exchange.exchange.http.responses import build_error_response
-from lattice_exchange.exchange.node_context import NodeContext
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 _STYLESHEET = (resources.files(__package__) / "templates" / "console.css").read_bytes()
 
 
-def build_console_router(node: NodeContext) -> Router:
+def build_console_router(max_upload_bytes: int) -> Router:
     """Return the routes under `/console`."""
     return Router(
         CONSOLE_PATH,
@@ -36,7 +35,7 @@ def build_console_router(node: NodeContext) -> Router:
             sign_in,
             sign_out,
             show_overview,
-            buyer_pages.build_upload_router(node.config.max_upload_bytes),
+            buyer_pages.build_upload_router(max_upload_bytes),
             *buyer_pages.HANDLERS,
             *account_pages.HANDLERS,
             *operator_pages.HANDLERS,
@@ -50,11 +49,9 @@ def build_console_router(node: NodeContext) -> Router:
 async def open_page(request: AnyRequest, call: ApiCall) -> PageContext:
     """Authenticate the session, and only then read and verify a submitted form."""
     token = request.cookies.get(SESSION_COOKIE_NAME, "")
-    api_key = await sessions.get_api_key(call.node.store, token)
-    identity = await call.node.directory.authenticate_key(api_key)
-    page = request.state.page = PageContext(
-        request, ApiCall(call.node, call.market, identity), token
-    )
+    api_key = await sessions.get_api_key(call.services.store, token)
+    identity = await call.services.directory.authenticate_key(api_key)
+    page = request.state.page = PageContext(request, ApiCall(call.services, identity), token)
     if request.method == "POST":
         await page.read_form()
     return page
@@ -88,17 +85,17 @@ async def sign_in(request: AnyRequest, call: ApiCall) -> Response[Any]:
     require_same_origin(request)
     api_key = str((await request.form()).get("api_key", "")).strip()
     try:
-        await call.node.directory.authenticate_key(api_key)
+        await call.services.directory.authenticate_key(api_key)
     except LatticeError as error:
         return render_template("sign_in.html", HTTPStatus.FORBIDDEN, error=error)
-    token = await sessions.create_session(call.node.store, api_key)
+    token = await sessions.create_session(call.services.store, api_key)
     return _redirect_with_cookie("", token, sessions.SESSION_LIFETIME_SECONDS)
 
 
 @post("/sign-out")
 async def sign_out(page: PageContext) -> Redirect:
     """End the session."""
-    await sessions.delete_session(page.call.node.store, page.session_token)
+    await sessions.delete_session(page.call.services.store, page.session_token)
     return _redirect_with_cookie("/sign-in", "", 0)
 
 

@@ -4,15 +4,12 @@ Joining binds a seller ID to a public key. The gateway then accepts only that ke
 the seller again revokes every certificate of that key without a revocation list.
 """
 
-import hashlib
-from pathlib import Path
+from dataclasses import dataclass
 
 from cryptography import x509
-from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
-from lattice_exchange.exchange.node_context import NodeContext
-from lattice_exchange.exchange.parties.directory import ExpiredTokenError
-from lattice_exchange.protocol.certificates import CertificateAuthority
+from lattice_exchange.exchange.parties.directory import Directory, ExpiredTokenError
+from lattice_exchange.protocol.certificates import CertificateAuthority, hash_certificate_key
 from lattice_exchange.protocol.seller_channel import RefusedError
 from lattice_exchange.protocol.seller_messages import (
     IssuedCertificate,
@@ -22,32 +19,30 @@ from lattice_exchange.protocol.seller_messages import (
 )
 
 
-def hash_certificate_key(certificate: x509.Certificate) -> str:
-    """Return the SHA-256 digest of the certified public key."""
-    encoded = certificate.public_key().public_bytes(Encoding.DER, PublicFormat.SubjectPublicKeyInfo)
-    return hashlib.sha256(encoded).hexdigest()
-
-
+@dataclass(kw_only=True)
 class SellerCredentials:
     """Issues seller certificates with the market's certificate authority."""
 
-    def __init__(self, node: NodeContext) -> None:
-        self._node = node
-        self._authority = CertificateAuthority.load_files(Path(node.config.ca_key_file).parent)
+    directory: Directory
+    authority: CertificateAuthority
+
+    async def refresh_keys(self) -> None:
+        """Make `is_authorized` reflect every change acknowledged before this call."""
+        await self.directory.refresh_state()
 
     def is_authorized(self, seller_id: str, key_hash: str) -> bool:
         """Return whether, as of the directory's latest refresh, this key may act as `seller_id`."""
-        party = self._node.directory.get_party(seller_id)
+        party = self.directory.get_party(seller_id)
         if party is None or party.role != "seller" or party.status != "active":
             return False
-        return self._node.directory.get_seller_key_hash(seller_id) in (None, key_hash)
+        return self.directory.get_seller_key_hash(seller_id) in (None, key_hash)
 
     async def redeem_token(self, request: Join) -> IssuedCertificate:
         """Certify the key in `request` for the seller that its one-time token names."""
         # Signing validates the request, so that a malformed one does not use up the token.
         _, key_hash = self._sign_request(request.signing_request, "unassigned")
         try:
-            seller_id = await self._node.directory.redeem_join_token(request.token, key_hash)
+            seller_id = await self.directory.redeem_join_token(request.token, key_hash)
         except ExpiredTokenError:
             raise RefusedError(RefusalCode.TOKEN_EXPIRED) from None
         return self._sign_request(request.signing_request, seller_id)[0]
@@ -62,6 +57,6 @@ class SellerCredentials:
         return issued
 
     def _sign_request(self, signing_request: str, seller_id: str) -> tuple[IssuedCertificate, str]:
-        pem = self._authority.sign_seller_request(signing_request, seller_id)
+        pem = self.authority.sign_seller_request(signing_request, seller_id)
         key_hash = hash_certificate_key(x509.load_pem_x509_certificate(pem.encode()))
         return IssuedCertificate(seller_id, pem), key_hash

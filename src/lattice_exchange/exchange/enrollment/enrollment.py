@@ -8,6 +8,7 @@ repeated: the seller offers the manifest again, to any node, until it has the ve
 import asyncio
 import os
 import time
+from dataclasses import dataclass
 from typing import Literal
 
 import msgspec
@@ -19,12 +20,17 @@ from lattice_exchange.audit.parameters import SEED_SIZE
 from lattice_exchange.audit.sketch import Sketch
 from lattice_exchange.exchange.audits import reports
 from lattice_exchange.exchange.audits.possession import PossessionAuditor
+from lattice_exchange.exchange.background import Clock
 from lattice_exchange.exchange.gateway.session import (
     SellerSession,
     SellerUnresponsiveError,
     send_request,
 )
-from lattice_exchange.exchange.node_context import NodeContext
+from lattice_exchange.exchange.market.evidence import EvidenceStore
+from lattice_exchange.exchange.market.schemas import SchemaRegistry
+from lattice_exchange.exchange.market_config import MarketConfig
+from lattice_exchange.exchange.workers.worker_pool import WorkerPool
+from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.types import Listing
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.api_operator import AuditReport
@@ -62,12 +68,18 @@ async def get_enrollments(store: Store, seller_ids: list[str]) -> dict[str, Enro
     return {enrollment.seller_id: enrollment for enrollment in enrollments}
 
 
+@dataclass(kw_only=True)
 class EnrollmentService:
     """Answers the requests with which a seller changes its listing."""
 
-    def __init__(self, node: NodeContext, auditor: PossessionAuditor) -> None:
-        self._node = node
-        self._auditor = auditor
+    config: MarketConfig
+    store: Store
+    ledger: Ledger
+    evidence: EvidenceStore
+    workers: WorkerPool
+    schemas: SchemaRegistry
+    auditor: PossessionAuditor
+    clock: Clock = time.time
 
     async def accept_offer(self, session: SellerSession, manifest: bytes, schema_hash: str) -> None:
         """Record `manifest` with its seed, and finish its enrollment in the background."""
@@ -82,21 +94,19 @@ class EnrollmentService:
         if await self._find_reissuable(seller_id, commitment_id) is None:
             return
         # A new ID must not be a new draw for a seller that dislikes the seed it was sent.
-        async with self._auditor.suspend_audits(seller_id, commitment_id):
+        async with self.auditor.suspend_audits(seller_id, commitment_id):
             if (listing := await self._find_reissuable(seller_id, commitment_id)) is not None:
-                await self._node.evidence.record_reissue(commitment_id, reissued_id)
-                await self._node.ledger.publish_commitment(
-                    seller_id, reissued_id, listing.version + 1
-                )
+                await self.evidence.record_reissue(commitment_id, reissued_id)
+                await self.ledger.publish_commitment(seller_id, reissued_id, listing.version + 1)
 
     async def retire_commitment(self, seller_id: str, commitment_id: str) -> None:
         """Delist `commitment_id` if it is the seller's listed commitment."""
-        if await self._node.ledger.get_listing(seller_id) is not None:
-            await self._node.ledger.delist_commitment(seller_id, commitment_id, "retired")
+        if await self.ledger.get_listing(seller_id) is not None:
+            await self.ledger.delist_commitment(seller_id, commitment_id, "retired")
 
     async def _find_reissuable(self, seller_id: str, commitment_id: str) -> Listing | None:
         """Return the listing of `commitment_id`, or None if it has already been reissued."""
-        listing = await self._node.ledger.get_listing(seller_id)
+        listing = await self.ledger.get_listing(seller_id)
         if listing and listing.commitment_id == messages.derive_reissued_id(commitment_id):
             return None
         if listing is None or not listing.is_listed or listing.commitment_id != commitment_id:
@@ -106,7 +116,7 @@ class EnrollmentService:
     async def _record_manifest(
         self, seller_id: str, manifest: bytes, schema_hash: str
     ) -> Enrollment:
-        store, key = self._node.store, _build_key(seller_id)
+        store, key = self.store, _build_key(seller_id)
         manifest_hash = messages.hash_manifest(manifest)
         document = await store.get_document(key)
         previous = None if document is None else document.decode(Enrollment)
@@ -133,10 +143,10 @@ class EnrollmentService:
 
     async def _admit_offer(self, seller_id: str, previous: Enrollment | None) -> tuple[float, ...]:
         """Apply the limits on new manifests, and return the offer times including this one."""
-        config, now = self._node.config.market, time.time()
+        config, now = self.config, self.clock()
         if previous is None:
             return (now,)
-        if await reports.count_failures(self._node.store, seller_id) >= config.max_failure_count:
+        if await reports.count_failures(self.store, seller_id) >= config.max_failure_count:
             raise RefusedError(RefusalCode.NOT_APPROVED)
         recent_times = [moment for moment in previous.offer_times if moment > now - _DAY_SECONDS]
         if len(recent_times) >= config.max_enrollments_per_day:
@@ -145,7 +155,7 @@ class EnrollmentService:
 
     def _check_manifest(self, draft: Enrollment, encoded: bytes, schema_hash: str) -> Enrollment:
         """Return `draft` with the manifest's sequence number, or failed if it is not valid."""
-        schema = self._node.schemas.get_schema()
+        schema = self.schemas.get_schema()
         try:
             manifest = decode_manifest(encoded)
             check_manifest_scope(
@@ -168,7 +178,7 @@ class EnrollmentService:
         key = _build_key(session.seller_id)
         while True:
             try:
-                document = await self._node.store.get_document(key)
+                document = await self.store.get_document(key)
                 if document is None:
                     return
                 stored = document.decode(Enrollment)
@@ -178,7 +188,7 @@ class EnrollmentService:
                     await self._announce_verdict(session, stored)
                     return
                 audited = await self._audit_manifest(session, manifest, stored)
-                await self._node.store.write_documents(
+                await self.store.write_documents(
                     [Put(key, msgspec.msgpack.encode(audited)), *_build_report_puts(audited)],
                     expected_revisions={key: document.revision},
                 )
@@ -191,12 +201,12 @@ class EnrollmentService:
         self, session: SellerSession, manifest: bytes, enrollment: Enrollment
     ) -> Enrollment:
         challenge = messages.EnrollmentChallenge(enrollment.manifest_hash, enrollment.seed)
-        timeout_seconds = self._node.config.market.enrollment_timeout_seconds
+        timeout_seconds = self.config.enrollment_timeout_seconds
         try:
             reply = await send_request(
                 session.channel, challenge, messages.EnrollmentAnswer, timeout_seconds
             )
-            sketch = await self._node.workers.run_job(
+            sketch = await self.workers.run_job(
                 _verify_answer, manifest, enrollment.seed, reply.answer
             )
         except RefusedError as error:
@@ -205,7 +215,7 @@ class EnrollmentService:
             if error.code not in INVALID_PROOF_CODES:
                 raise
             return _mark_failed(enrollment, error.message)
-        await self._node.evidence.record_table(manifest, sketch)
+        await self.evidence.record_table(manifest, sketch)
         return msgspec.structs.replace(
             enrollment, status="passed", commitment_id=sketch.commitment_id
         )
@@ -214,7 +224,7 @@ class EnrollmentService:
         if enrollment.commitment_id is not None:
             version = enrollment.sequence_number << _REISSUE_BITS
             try:
-                await self._node.ledger.publish_commitment(
+                await self.ledger.publish_commitment(
                     enrollment.seller_id, enrollment.commitment_id, version
                 )
             except LatticeError as error:

@@ -1,35 +1,42 @@
 """The exchange's answers to the requests of an authenticated seller."""
 
 import asyncio
+from dataclasses import dataclass
 
 import msgspec
 
-from lattice_exchange.exchange.audits.challenges import refresh_overdue_flag
-from lattice_exchange.exchange.audits.possession import PossessionAuditor
+from lattice_exchange.exchange.audits.challenges import Challenger
 from lattice_exchange.exchange.audits.reports import list_seller_reports
 from lattice_exchange.exchange.enrollment.checkpoints import advance_checkpoint, get_checkpoint
 from lattice_exchange.exchange.enrollment.credentials import SellerCredentials
 from lattice_exchange.exchange.enrollment.enrollment import EnrollmentService
 from lattice_exchange.exchange.gateway.session import SellerSession
-from lattice_exchange.exchange.node_context import NodeContext
+from lattice_exchange.exchange.market.schemas import SchemaRegistry
+from lattice_exchange.exchange.market_config import MarketConfig
+from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.types import EntryKind, build_seller_account_id
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.seller_channel import RefusedError
+from lattice_exchange.store.base import Store
 
 # A mass reconnection must not exhaust the store's connection pool: a node that cannot write its
 # roster considers itself isolated, and disconnects all sellers again.
 _MAX_CONCURRENT_WELCOME_COUNT = 32
 
 
+@dataclass(kw_only=True)
 class SellerRequestHandler:
     """Dispatches each request to the service that owns it."""
 
-    def __init__(
-        self, node: NodeContext, credentials: SellerCredentials, auditor: PossessionAuditor
-    ) -> None:
-        self._node = node
-        self._credentials = credentials
-        self._enrollments = EnrollmentService(node, auditor)
+    config: MarketConfig
+    store: Store
+    ledger: Ledger
+    schemas: SchemaRegistry
+    credentials: SellerCredentials
+    enrollments: EnrollmentService
+    challenger: Challenger
+
+    def __post_init__(self) -> None:
         self._schema_hash: str | None = None
         self._welcome_slots = asyncio.Semaphore(_MAX_CONCURRENT_WELCOME_COUNT)
 
@@ -43,48 +50,48 @@ class SellerRequestHandler:
                 async with self._welcome_slots:
                     return await self._build_welcome(session, request)
             case messages.Checkpoint():
-                return await advance_checkpoint(self._node.store, seller_id, request)
+                return await advance_checkpoint(self.store, seller_id, request)
             case messages.RenewCertificate():
-                return self._credentials.renew_certificate(request, seller_id, session.key_hash)
+                return self.credentials.renew_certificate(request, seller_id, session.key_hash)
             case messages.StatementRequest():
                 return await self._build_statement(seller_id, request.limit)
             case messages.ManifestOffer():
                 schema_hash = await self._wait_for_schema_hash()
-                await self._enrollments.accept_offer(session, request.manifest, schema_hash)
+                await self.enrollments.accept_offer(session, request.manifest, schema_hash)
             case messages.Reissue():
-                await self._enrollments.reissue_commitment(seller_id, request.commitment_id)
+                await self.enrollments.reissue_commitment(seller_id, request.commitment_id)
             case messages.Retire():
-                await self._enrollments.retire_commitment(seller_id, request.commitment_id)
+                await self.enrollments.retire_commitment(seller_id, request.commitment_id)
             case _:
                 raise RefusedError(messages.RefusalCode.INVALID_REQUEST)
         return messages.Acknowledgement()
 
     async def _wait_for_schema_hash(self) -> str:
         if self._schema_hash is None:
-            self._schema_hash = (await self._node.schemas.wait_for_schema()).hash
+            self._schema_hash = (await self.schemas.wait_for_schema()).hash
         return self._schema_hash
 
     async def _build_welcome(
         self, session: SellerSession, hello: messages.Hello
     ) -> messages.Welcome:
-        node, seller_id = self._node, session.seller_id
+        seller_id = session.seller_id
         schema_hash = await self._wait_for_schema_hash()
         is_schema_known = hello.schema_hash == schema_hash
-        listing = (await node.ledger.get_catalogue()).listings.get(seller_id)
-        await refresh_overdue_flag(node, session)
+        listing = (await self.ledger.get_catalogue()).listings.get(seller_id)
+        await self.challenger.refresh_overdue_flag(session)
         return messages.Welcome(
             schema_hash=schema_hash,
-            schema=None if is_schema_known else msgspec.msgpack.encode(node.schemas.get_schema()),
+            schema=None if is_schema_known else msgspec.msgpack.encode(self.schemas.get_schema()),
             commitment_id=None if listing is None else listing.commitment_id,
-            checkpoint=await get_checkpoint(node.store, seller_id),
-            heartbeat_interval_seconds=node.config.market.heartbeat_interval_seconds,
+            checkpoint=await get_checkpoint(self.store, seller_id),
+            heartbeat_interval_seconds=self.config.heartbeat_interval_seconds,
         )
 
     async def _build_statement(self, seller_id: str, limit: int) -> messages.Statement:
         account_id = build_seller_account_id(seller_id)
-        account = await self._node.ledger.get_account(account_id)
-        statement = await self._node.ledger.get_statement(account_id, limit=limit)
-        reports = await list_seller_reports(self._node.store, seller_id, None, limit)
+        account = await self.ledger.get_account(account_id)
+        statement = await self.ledger.get_statement(account_id, limit=limit)
+        reports = await list_seller_reports(self.store, seller_id, None, limit)
         return messages.Statement(
             available_cents=account.available_cents,
             held_cents=account.pending_cents,

@@ -1,77 +1,91 @@
 """A seller's enrollment, connection and pilot progress, as the seller and the operator see it."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
 from typing import Literal
 
 import msgspec
 
 from lattice_exchange.exchange.enrollment.enrollment import Enrollment, get_enrollments
-from lattice_exchange.exchange.gateway.presence import Presence
-from lattice_exchange.exchange.node_context import NodeContext
+from lattice_exchange.exchange.gateway.presence import Presence, PresenceView
+from lattice_exchange.exchange.market.evidence import EvidenceStore
+from lattice_exchange.exchange.parties.directory import Directory
+from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.types import Listing
 from lattice_exchange.protocol.api_operator import SellerStatus
+from lattice_exchange.store.base import Store
 
 _State = Literal["admitted", "enrolling", "listed", "rejected", "delisted"]
 
 
-async def list_seller_statuses(node: NodeContext, seller_ids: Sequence[str]) -> list[SellerStatus]:
-    """Return the status of each of `seller_ids`, in order."""
-    presences = dict(node.presence.sellers)
-    listings = dict((await node.ledger.get_catalogue()).listings)
-    await asyncio.gather(node.evidence.refresh_index(), node.directory.refresh_state())
-    unlisted_ids = [seller_id for seller_id in seller_ids if seller_id not in listings]
-    enrollments = await get_enrollments(node.store, unlisted_ids)
-    for seller_id, enrollment in enrollments.items():
-        if enrollment.status == "passed" and (listing := await node.ledger.get_listing(seller_id)):
-            listings[seller_id] = listing
-    return [
-        _build_status(node, key, listings.get(key), enrollments.get(key), presences.get(key))
-        for key in seller_ids
-    ]
+@dataclass(kw_only=True)
+class SellerStatusReader:
+    """Combines the ledger, the enrollments and the presence into one status a seller."""
 
+    store: Store
+    ledger: Ledger
+    directory: Directory
+    evidence: EvidenceStore
+    presence: PresenceView
+    is_quotable: Callable[[Listing], bool]
 
-def _build_status(
-    node: NodeContext,
-    seller_id: str,
-    listing: Listing | None,
-    enrollment: Enrollment | None,
-    presence: Presence | None,
-) -> SellerStatus:
-    state, reason = _classify_state(listing, enrollment, presence)
-    party = node.directory.get_party(seller_id)
-    is_paused = party is not None and party.paused
-    status = SellerStatus(seller_id=seller_id, state=state, reason=reason, paused=is_paused)
-    if listing is not None:
-        status = msgspec.structs.replace(
+    async def list_seller_statuses(self, seller_ids: Sequence[str]) -> list[SellerStatus]:
+        """Return the status of each of `seller_ids`, in order."""
+        presences = dict(self.presence.sellers)
+        listings = dict((await self.ledger.get_catalogue()).listings)
+        await asyncio.gather(self.evidence.refresh_index(), self.directory.refresh_state())
+        unlisted_ids = [seller_id for seller_id in seller_ids if seller_id not in listings]
+        enrollments = await get_enrollments(self.store, unlisted_ids)
+        for seller_id, enrollment in enrollments.items():
+            if enrollment.status == "passed" and (
+                listing := await self.ledger.get_listing(seller_id)
+            ):
+                listings[seller_id] = listing
+        return [
+            self._build_status(key, listings.get(key), enrollments.get(key), presences.get(key))
+            for key in seller_ids
+        ]
+
+    def _build_status(
+        self,
+        seller_id: str,
+        listing: Listing | None,
+        enrollment: Enrollment | None,
+        presence: Presence | None,
+    ) -> SellerStatus:
+        state, reason = _classify_state(listing, enrollment, presence)
+        party = self.directory.get_party(seller_id)
+        is_paused = party is not None and party.paused
+        status = SellerStatus(seller_id=seller_id, state=state, reason=reason, paused=is_paused)
+        if listing is not None:
+            status = msgspec.structs.replace(
+                status,
+                commitment_id=listing.commitment_id,
+                quotable=self.is_quotable(listing),
+                row_count=self.evidence.get_row_count(listing.commitment_id),
+                completed_pilot_count=len(self.evidence.get_solo_pilot_ids(listing.commitment_id)),
+            )
+        if presence is None:
+            return status
+        budget = presence.heartbeat.budget
+        is_heartbeat_behind = presence.heartbeat.commitment_id != status.commitment_id
+        return msgspec.structs.replace(
             status,
-            commitment_id=listing.commitment_id,
-            quotable=listing.is_listed
-            and node.market_cache.is_up_to_date(listing)
-            and not node.selector.get_unavailable_reason(listing, node.market_cache.snapshot, None),
-            row_count=node.evidence.get_row_count(listing.commitment_id),
-            completed_pilot_count=len(node.evidence.get_solo_pilot_ids(listing.commitment_id)),
+            online=presence.is_responsive,
+            paused=is_paused or presence.heartbeat.policy.paused,
+            node_id=presence.node_id,
+            pending_pilot_count=int(
+                state == "listed" and (presence.has_pilots_due or is_heartbeat_behind)
+            ),
+            remaining_budget={
+                "sketch_rho": budget.sketch_rho,
+                "pilot_rho": budget.pilot_rho,
+                "training_rho": budget.training_rho,
+                "spent_epsilon": budget.spent_epsilon,
+                "ceiling_epsilon": budget.ceiling_epsilon,
+            },
         )
-    if presence is None:
-        return status
-    budget = presence.heartbeat.budget
-    is_heartbeat_behind = presence.heartbeat.commitment_id != status.commitment_id
-    return msgspec.structs.replace(
-        status,
-        online=presence.is_responsive,
-        paused=is_paused or presence.heartbeat.policy.paused,
-        node_id=presence.node_id,
-        pending_pilot_count=int(
-            state == "listed" and (presence.has_pilots_due or is_heartbeat_behind)
-        ),
-        remaining_budget={
-            "sketch_rho": budget.sketch_rho,
-            "pilot_rho": budget.pilot_rho,
-            "training_rho": budget.training_rho,
-            "spent_epsilon": budget.spent_epsilon,
-            "ceiling_epsilon": budget.ceiling_epsilon,
-        },
-    )
 
 
 def _classify_state(

@@ -9,8 +9,9 @@ import logging
 import ssl
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from dataclasses import dataclass
 from functools import partial
-from typing import cast
+from typing import Protocol, cast
 
 import structlog
 from cryptography import x509
@@ -18,20 +19,18 @@ from websockets.asyncio.server import Server, ServerConnection, serve
 from websockets.exceptions import ConnectionClosed
 from websockets.server import ServerProtocol
 
-from lattice_exchange.exchange.audits.possession import PossessionAuditor
-from lattice_exchange.exchange.enrollment.credentials import SellerCredentials, hash_certificate_key
-from lattice_exchange.exchange.enrollment.requests import SellerRequestHandler
 from lattice_exchange.exchange.gateway import relay_messages
 from lattice_exchange.exchange.gateway.connection import ANONYMOUS_FRAME_BYTES, GatewayConnection
 from lattice_exchange.exchange.gateway.interval_timer import IntervalTimer
 from lattice_exchange.exchange.gateway.listener import PacedListener
+from lattice_exchange.exchange.gateway.presence import PresenceView
 from lattice_exchange.exchange.gateway.router import (
     SellerRouter,
-    get_node_tls_files,
     log_handler_error,
 )
 from lattice_exchange.exchange.gateway.session import SellerSession, send_request
-from lattice_exchange.exchange.node_context import NodeContext
+from lattice_exchange.exchange.market_config import MarketConfig
+from lattice_exchange.protocol.certificates import hash_certificate_key
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.seller_channel import Channel, RefusedError
 from lattice_exchange.protocol.seller_messages import (
@@ -40,7 +39,7 @@ from lattice_exchange.protocol.seller_messages import (
     Message,
     RefusalCode,
 )
-from lattice_exchange.protocol.tls import create_server_context
+from lattice_exchange.protocol.tls import TlsFiles, create_server_context
 
 MONITOR_INTERVAL_SECONDS = 0.5
 
@@ -60,19 +59,34 @@ _websockets_logger = logging.getLogger(f"{__name__}.websockets")
 _websockets_logger.setLevel(logging.CRITICAL)
 
 
+class Credentials(Protocol):
+    """Decides which keys may connect, and certifies new ones."""
+
+    async def refresh_keys(self) -> None: ...
+
+    def is_authorized(self, seller_id: str, key_hash: str) -> bool: ...
+
+    async def redeem_token(self, request: Join) -> Message: ...
+
+
+@dataclass(kw_only=True)
 class Gateway:
     """Accepts connections and keeps `router.sessions` and this node's presence current."""
 
-    def __init__(self, node: NodeContext, router: SellerRouter, auditor: PossessionAuditor) -> None:
-        self._node = node
-        self._router = router
-        self._auditor = auditor
-        self._credentials = SellerCredentials(node)
-        self._requests = SellerRequestHandler(node, self._credentials, auditor)
+    config: MarketConfig
+    presence: PresenceView
+    router: SellerRouter
+    address: tuple[str, int]
+    tls_files: TlsFiles
+    credentials: Credentials
+    handle_request: Callable[[SellerSession, Message], Awaitable[Message]]
+    audit_locally: Callable[[relay_messages.AuditRequest], Awaitable[Message]]
+
+    def __post_init__(self) -> None:
         self._connections: dict[SellerSession, GatewayConnection] = {}
         self._roster_published_at = 0.0
         self._isolated_seconds = 0.0
-        self._monitor_timer = IntervalTimer(node.config.market.presence_timeout_seconds / 2)
+        self._monitor_timer = IntervalTimer(self.config.presence_timeout_seconds / 2)
 
     def create_server(self) -> Server:
         """Return the listener, which runs while it is entered as an asynchronous context."""
@@ -86,9 +100,8 @@ class Gateway:
             )
 
         async def start_listener() -> asyncio.Server:
-            address = self._node.config.listen_host, self._node.config.gateway_port
-            context = create_server_context(get_node_tls_files(self._node), ssl.CERT_OPTIONAL)
-            return cast(asyncio.Server, PacedListener(address, context, create_connection))
+            context = create_server_context(self.tls_files, ssl.CERT_OPTIONAL)
+            return cast(asyncio.Server, PacedListener(self.address, context, create_connection))
 
         server.create_server = start_listener
         return server
@@ -96,7 +109,7 @@ class Gateway:
     async def monitor_sessions(self) -> None:
         """Act on silence, revocation and isolation. Call it every `MONITOR_INTERVAL_SECONDS`."""
         is_isolated = self._detect_isolation()
-        config = self._node.config.market
+        config = self.config
         max_silence_seconds = max(_DISCONNECT_SILENCE_SECONDS, 2 * config.presence_timeout_seconds)
         upload_seconds = config.heartbeat_interval_seconds + 2 * MONITOR_INTERVAL_SECONDS
         interval_seconds = self._monitor_timer.measure_interval()
@@ -104,7 +117,7 @@ class Gateway:
             session.silent_seconds += interval_seconds
             is_uploading = connection.has_received_data and session.silent_seconds > upload_seconds
             connection.has_received_data = False
-            is_authorized = self._credentials.is_authorized(session.seller_id, session.key_hash)
+            is_authorized = self.credentials.is_authorized(session.seller_id, session.key_hash)
             if is_isolated or not is_authorized:
                 connection.transport.abort()
             elif is_uploading:
@@ -120,8 +133,8 @@ class Gateway:
         """Return True after each `_MAX_ISOLATION_SECONDS` without the store."""
         self._isolated_seconds += MONITOR_INTERVAL_SECONDS
         is_isolated = self._isolated_seconds > _MAX_ISOLATION_SECONDS
-        if is_isolated or self._node.presence.published_at != self._roster_published_at:
-            self._roster_published_at = self._node.presence.published_at
+        if is_isolated or self.presence.published_at != self._roster_published_at:
+            self._roster_published_at = self.presence.published_at
             self._isolated_seconds = 0.0
         return is_isolated
 
@@ -151,23 +164,23 @@ class Gateway:
     async def _serve_seller(self, connection: GatewayConnection, seller_id: str) -> None:
         encoded_certificate = connection.transport.get_extra_info("ssl_object").getpeercert(True)
         key_hash = hash_certificate_key(x509.load_der_x509_certificate(encoded_certificate))
-        await self._node.directory.refresh_state()
-        if not self._credentials.is_authorized(seller_id, key_hash):
+        await self.credentials.refresh_keys()
+        if not self.credentials.is_authorized(seller_id, key_hash):
             raise LatticeError(ErrorCode.FORBIDDEN, "the seller or its key is not active")
         channel = Channel(connection, throttle_frame=connection.throttle_frame)
-        session = SellerSession(self._node, seller_id, key_hash, channel)
-        if (superseded := self._router.sessions.get(seller_id)) is not None:
+        session = SellerSession(self.presence, seller_id, key_hash, channel)
+        if (superseded := self.router.sessions.get(seller_id)) is not None:
             superseded.withdraw_presence()
             self._connections[superseded].transport.abort()
-        self._router.sessions[seller_id], self._connections[session] = session, connection
+        self.router.sessions[seller_id], self._connections[session] = session, connection
         connection.accept_repeated_message = session.accept_repeated_heartbeat
         try:
             await _serve_channel(session.channel, partial(self._handle_seller_message, session))
         finally:
             session.withdraw_presence()
             del self._connections[session]
-            if self._router.sessions.get(seller_id) is session:
-                del self._router.sessions[seller_id]
+            if self.router.sessions.get(seller_id) is session:
+                del self.router.sessions[seller_id]
             await session.tasks.close()
 
     async def _serve_peer(self, connection: ServerConnection) -> None:
@@ -181,7 +194,7 @@ class Gateway:
     async def _handle_join(self, request: Message) -> Message:
         if not isinstance(request, Join):
             raise RefusedError(RefusalCode.UNAUTHENTICATED)
-        return await self._credentials.redeem_token(request)
+        return await self.credentials.redeem_token(request)
 
     async def _handle_seller_message(
         self, session: SellerSession, message: Message
@@ -190,14 +203,14 @@ class Gateway:
             session.record_heartbeat(message)
             return None
         session.admit_request()
-        return await self._requests.handle_request(session, message)
+        return await self.handle_request(session, message)
 
     async def _handle_peer_request(self, request: Message) -> Message:
         match request:
             case relay_messages.AuditRequest():
-                return await self._auditor.audit_locally(request)
+                return await self.audit_locally(request)
             case relay_messages.RelayedRequest():
-                channel = self._router.get_session(request.seller_id).channel
+                channel = self.router.get_session(request.seller_id).channel
                 return await send_request(
                     channel, request.request, Message, request.timeout_seconds
                 )

@@ -76,9 +76,12 @@ class PresenceView:
         published_at: Monotonic time of the latest roster that the store acknowledged.
     """
 
-    def __init__(self, store: Store, node_id: str, timeout_seconds: float) -> None:
+    def __init__(
+        self, store: Store, node_id: str, gateway_url: str, timeout_seconds: float
+    ) -> None:
         self._store = store
-        self._node_id = node_id
+        self.node_id = node_id
+        self.gateway_url = gateway_url
         self._timeout_seconds = timeout_seconds
         # After a store outage, the other nodes need most of the timeout to write again.
         self._poll_timer = IntervalTimer(timeout_seconds / 4)
@@ -146,14 +149,14 @@ class PresenceView:
             return
         await self._store.put_many(
             [
-                Put(_build_seller_key(self._node_id, seller_id), msgspec.msgpack.encode(presence))
+                Put(_build_seller_key(self.node_id, seller_id), msgspec.msgpack.encode(presence))
                 for seller_id, (presence, number) in current.items()
                 if number == change_number
             ]
         )
         numbers = {seller_id: number for seller_id, (_, number) in current.items()}
-        roster = _Roster(self._node_id, time.time(), numbers)
-        await self._store.put_object(_ROSTER_PREFIX + self._node_id, roster)
+        roster = _Roster(self.node_id, time.time(), numbers)
+        await self._store.put_object(_ROSTER_PREFIX + self.node_id, roster)
         self._published, self.published_at = current, time.monotonic()
 
     async def poll_rosters(self) -> None:
@@ -162,7 +165,7 @@ class PresenceView:
         interval_seconds = self._poll_timer.measure_interval()
         for document in documents:
             node_id = document.key.removeprefix(_ROSTER_PREFIX)
-            if node_id != self._node_id:
+            if node_id != self.node_id:
                 await self._read_roster(node_id, document, interval_seconds)
 
     async def _read_roster(self, node_id: str, document: Document, interval_seconds: float) -> None:

@@ -6,6 +6,7 @@ import structlog
 from websockets.asyncio.client import connect
 from websockets.exceptions import WebSocketException
 
+from lattice_exchange.exchange.gateway.presence import PresenceView
 from lattice_exchange.exchange.gateway.relay_messages import (
     RelayedRequest,
     TrainingRequest,
@@ -17,7 +18,6 @@ from lattice_exchange.exchange.gateway.session import (
     send_request,
 )
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
-from lattice_exchange.exchange.node_context import NodeContext
 from lattice_exchange.protocol.seller_channel import Channel, ReplyT
 from lattice_exchange.protocol.seller_messages import MAX_FRAME_BYTES, Message
 from lattice_exchange.protocol.tls import TlsFiles, create_client_context
@@ -27,25 +27,20 @@ _PEER_TIMEOUT_SECONDS = 3.0
 _logger = structlog.get_logger()
 
 
-def get_node_tls_files(node: NodeContext) -> TlsFiles:
-    """Return the files with which `node` authenticates to sellers and to other nodes."""
-    return TlsFiles(node.config.ca_file, node.config.certificate_file, node.config.key_file)
-
-
 class SellerRouter:
     """Holds this node's seller sessions, and connections to other nodes, opened on demand."""
 
-    def __init__(self, node: NodeContext) -> None:
-        self._node = node
-        self._tls_context = create_client_context(get_node_tls_files(node))
+    def __init__(self, presence: PresenceView, tls_files: TlsFiles) -> None:
+        self._presence = presence
+        self._tls_context = create_client_context(tls_files)
         self._peer_channels: dict[str, asyncio.Future[Channel | None]] = {}
         self._peer_tasks: KeyedTasks[None] = KeyedTasks("peer connection")
         self.sessions: dict[str, SellerSession] = {}
 
     def get_peer_url(self, seller_id: str) -> str | None:
         """Return the gateway of the other node that holds `seller_id`, if another node does."""
-        presence = self._node.presence.sellers.get(seller_id)
-        if presence is None or presence.node_id == self._node.config.node_id:
+        presence = self._presence.sellers.get(seller_id)
+        if presence is None or presence.node_id == self._presence.node_id:
             return None
         return presence.gateway_url
 

@@ -5,10 +5,9 @@ from typing import Any
 
 import msgspec
 
-from lattice_exchange.exchange.gateway.presence import Presence
+from lattice_exchange.exchange.gateway.presence import Presence, PresenceView
 from lattice_exchange.exchange.gateway.token_bucket import TokenBucket
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
-from lattice_exchange.exchange.node_context import NodeContext
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.seller_channel import Channel, RefusedError, ReplyT, encode_frame
 from lattice_exchange.protocol.seller_messages import (
@@ -62,8 +61,10 @@ class SellerSession:
         tasks: Work that ends with the connection.
     """
 
-    def __init__(self, node: NodeContext, seller_id: str, key_hash: str, channel: Channel) -> None:
-        self._node = node
+    def __init__(
+        self, presence_view: PresenceView, seller_id: str, key_hash: str, channel: Channel
+    ) -> None:
+        self._presence_view = presence_view
         self.seller_id = seller_id
         self.key_hash = key_hash
         self.channel = channel
@@ -86,8 +87,8 @@ class SellerSession:
         self._encoded_heartbeat = encode_frame("notification", 0, heartbeat)
         self.presence = self.presence or Presence(
             seller_id=self.seller_id,
-            node_id=self._node.config.node_id,
-            gateway_url=self._node.config.gateway_url,
+            node_id=self._presence_view.node_id,
+            gateway_url=self._presence_view.gateway_url,
             connected_at=time.time(),
             is_audit_overdue=self.is_audit_overdue,
             heartbeat=heartbeat,
@@ -110,10 +111,10 @@ class SellerSession:
         """Publish new values for the fields of `Presence` in `changes`."""
         if self.presence is not None and not self.is_closed:
             self.presence = msgspec.structs.replace(self.presence, **changes)
-            self._node.presence.set_local(self.seller_id, self.presence)
+            self._presence_view.set_local(self.seller_id, self.presence)
 
     def withdraw_presence(self) -> None:
         """Stop reporting this connection, which has ended or was superseded."""
         if not self.is_closed:
             self.is_closed = True
-            self._node.presence.set_local(self.seller_id, None)
+            self._presence_view.set_local(self.seller_id, None)

@@ -15,7 +15,13 @@ from litestar.openapi.spec import Components, SecurityScheme
 from litestar.types import ASGIApp, ControllerRouterHandler
 
 from lattice_exchange import __version__
-from lattice_exchange.exchange.http import buyer_routes, common_routes, operator_routes
+from lattice_exchange.exchange.http import (
+    buyer_routes,
+    common_routes,
+    operator_routes,
+    payment_routes,
+    seller_routes,
+)
 from lattice_exchange.exchange.http.endpoints import ApiCall, Endpoint
 from lattice_exchange.exchange.http.load_shedding import shed_excess_valuations
 from lattice_exchange.exchange.http.middleware import (
@@ -25,8 +31,7 @@ from lattice_exchange.exchange.http.middleware import (
 )
 from lattice_exchange.exchange.http.requests import TypedRequest, authorize_request
 from lattice_exchange.exchange.http.responses import build_error_response
-from lattice_exchange.exchange.market_services import MARKET_ENDPOINTS, MarketServices
-from lattice_exchange.exchange.node_context import NodeContext
+from lattice_exchange.exchange.http.services import ApiServices
 from lattice_exchange.protocol.api import ErrorResponse, Identity
 
 MAX_JSON_BODY_BYTES = 2**20
@@ -35,7 +40,8 @@ ENDPOINTS: list[Endpoint] = [
     *common_routes.ENDPOINTS,
     *buyer_routes.ENDPOINTS,
     *operator_routes.ENDPOINTS,
-    *MARKET_ENDPOINTS,
+    *payment_routes.ENDPOINTS,
+    *seller_routes.ENDPOINTS,
 ]
 
 _CONCURRENT_UPLOAD_COUNT = 4
@@ -46,19 +52,18 @@ _ERROR_RESPONSES = {
 
 
 def create_app(
-    node: NodeContext,
-    market: MarketServices,
+    services: ApiServices,
     extra_handlers: Sequence[ControllerRouterHandler] = (),
 ) -> ASGIApp:
     """Return the ASGI application of one node. `extra_handlers` are served beside the API."""
 
     def provide_call(request: Request[Any, Any, Any]) -> ApiCall:
-        return ApiCall(node, market, cast(Identity | None, request.scope.get("user")))
+        return ApiCall(services, cast(Identity | None, request.scope.get("user")))
 
-    upload_budget = UploadBudget(node.config.max_upload_bytes, _CONCURRENT_UPLOAD_COUNT)
+    upload_budget = UploadBudget(services.config.max_upload_bytes, _CONCURRENT_UPLOAD_COUNT)
     app = Litestar(
         route_handlers=[
-            *(_build_handler(endpoint, node, upload_budget) for endpoint in ENDPOINTS),
+            *(_build_handler(endpoint, services, upload_budget) for endpoint in ENDPOINTS),
             *extra_handlers,
         ],
         dependencies={"call": Provide(provide_call, sync_to_thread=False)},
@@ -76,19 +81,21 @@ def create_app(
             ),
         ),
     )
-    guarded_app = shed_excess_valuations(refuse_stalled_bodies(app), node.directory, node.workers)
-    return record_latency(guarded_app, node.metrics)
+    guarded_app = shed_excess_valuations(
+        refuse_stalled_bodies(app), services.directory, services.workers
+    )
+    return record_latency(guarded_app, services.metrics)
 
 
 def _build_handler(
-    endpoint: Endpoint, node: NodeContext, upload_budget: UploadBudget
+    endpoint: Endpoint, services: ApiServices, upload_budget: UploadBudget
 ) -> HTTPRouteHandler:
     route = endpoint.route
 
     async def guard_route(
         connection: ASGIConnection[Any, Any, Any, Any], _: BaseRouteHandler
     ) -> None:
-        await authorize_request(connection, node.directory, route.roles)
+        await authorize_request(connection, services.directory, route.roles)
 
     return HTTPRouteHandler(
         path=re.sub(r"{(\w+)}", r"{\1:str}", route.path),
@@ -99,7 +106,7 @@ def _build_handler(
         middleware=[upload_budget.wrap_app] if route.is_upload else [],
         request_class=TypedRequest,
         request_max_body_size=(
-            node.config.max_upload_bytes if route.is_upload else MAX_JSON_BODY_BYTES
+            services.config.max_upload_bytes if route.is_upload else MAX_JSON_BODY_BYTES
         ),
         opt={"route": route},
         operation_id=endpoint.handler.__name__,

@@ -30,28 +30,28 @@ from lattice_exchange.protocol.signatures import SignedDocument
 async def create_task(call: ApiCall, data: Upload[TaskRequest]) -> Task:
     """Store a task and train its baseline. The same request returns the same task."""
     async with admit_buyer_request(call) as buyer_id:
-        task = await call.node.tasks.create_task(buyer_id, data)
-    await call.market.joint_pilots.request_coverage(buyer_id, task.model)
+        task = await call.services.tasks.create_task(buyer_id, data)
+    await call.services.joint_pilots.request_coverage(buyer_id, task.model)
     return task
 
 
 @implement_route(api_routes.LIST_TASKS)
 async def list_tasks(call: ApiCall, cursor: Cursor = None, limit: PageSize = 100) -> Page[Task]:
     """List the caller's tasks, newest first."""
-    return await call.node.tasks.list_tasks(call.identity.party_id, cursor, limit)
+    return await call.services.tasks.list_tasks(call.identity.party_id, cursor, limit)
 
 
 @implement_route(api_routes.GET_TASK)
 async def get_task(call: ApiCall, task_id: str) -> Task:
     """Return one of the caller's tasks."""
-    return await call.node.tasks.get_task(call.identity.party_id, task_id)
+    return await call.services.tasks.get_task(call.identity.party_id, task_id)
 
 
 @implement_route(api_routes.CREATE_QUOTE)
 async def create_quote(call: ApiCall, data: QuoteRequest) -> SignedDocument:
     """Value one seller, a named mix or the best mix, and return a signed `Quote`."""
     async with admit_buyer_request(call) as buyer_id:
-        return await call.node.quote_service.create_quote(buyer_id, data)
+        return await call.services.quote_service.create_quote(buyer_id, data)
 
 
 @implement_route(api_routes.LIST_QUOTES)
@@ -59,42 +59,42 @@ async def list_quotes(
     call: ApiCall, cursor: Cursor = None, limit: PageSize = 100
 ) -> Page[SignedDocument]:
     """List the caller's sold quotes and those not yet purged, newest first."""
-    return await call.node.quotes.list_quotes(call.identity.party_id, cursor, limit)
+    return await call.services.quotes.list_quotes(call.identity.party_id, cursor, limit)
 
 
 @implement_route(api_routes.GET_QUOTE)
 async def get_quote(call: ApiCall, quote_id: str) -> SignedDocument:
     """Return one of the caller's quotes."""
-    return await call.node.quotes.get_quote(call.identity.party_id, quote_id)
+    return await call.services.quotes.get_quote(call.identity.party_id, quote_id)
 
 
 @implement_route(api_routes.RANK_SELLERS)
 async def rank_sellers(call: ApiCall, data: RankingRequest) -> Ranking:
     """Value each seller alone, in descending order of predicted gain."""
     async with admit_buyer_request(call) as buyer_id:
-        return await call.node.quote_service.rank_sellers(buyer_id, data)
+        return await call.services.quote_service.rank_sellers(buyer_id, data)
 
 
 @implement_route(api_routes.SUBMIT_VALUATION)
 async def submit_valuation(call: ApiCall, data: ValuationJobRequest) -> ValuationJob:
     """Accept a quote or ranking request durably, and return a job to poll."""
-    return await call.node.valuation_jobs.submit_job(call.identity.party_id, data)
+    return await call.services.valuation_jobs.submit_job(call.identity.party_id, data)
 
 
 @implement_route(api_routes.GET_VALUATION)
 async def get_valuation(call: ApiCall, job_id: str) -> ValuationJob:
     """Return one of the caller's jobs, with its result once it has finished."""
-    return await call.node.valuation_jobs.get_job(call.identity.party_id, job_id)
+    return await call.services.valuation_jobs.get_job(call.identity.party_id, job_id)
 
 
 @asynccontextmanager
 async def admit_buyer_request(call: ApiCall) -> AsyncIterator[str]:
     """Yield the buyer's ID, after admission control and under the request timeout."""
-    node, buyer_id = call.node, call.identity.party_id
-    max_pending_count = node.directory.get_quota(buyer_id).pending_valuation_count
-    timeout_seconds = node.config.request_timeout_seconds
+    services, buyer_id = call.services, call.identity.party_id
+    max_pending_count = services.directory.get_quota(buyer_id).pending_valuation_count
+    timeout_seconds = services.config.request_timeout_seconds
     try:
-        with node.workers.admit_request(buyer_id, max_pending_count):
+        with services.workers.admit_request(buyer_id, max_pending_count):
             async with asyncio.timeout(timeout_seconds):
                 yield buyer_id
     except TimeoutError:

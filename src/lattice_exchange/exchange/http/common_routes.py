@@ -2,8 +2,8 @@
 
 from lattice_exchange import __version__
 from lattice_exchange.exchange.http.endpoints import ApiCall, Cursor, PageSize, implement_route
+from lattice_exchange.exchange.http.services import ApiServices
 from lattice_exchange.exchange.market.schemas import describe_schema
-from lattice_exchange.exchange.node_context import NodeContext
 from lattice_exchange.exchange.paging import slice_page
 from lattice_exchange.exchange.parties.accounts import (
     build_account_id,
@@ -27,22 +27,22 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 @implement_route(api_routes.GET_HEALTH)
 async def get_health(call: ApiCall) -> Health:
     """Answer as long as the process is running."""
-    return Health(call.node.config.node_id, __version__)
+    return Health(call.services.config.node_id, __version__)
 
 
 @implement_route(api_routes.GET_READINESS)
 async def get_readiness(call: ApiCall) -> Health:
     """Answer if a majority of the store is reachable and the market cache is built, else 503."""
-    await call.node.directory.refresh_state()
-    if await call.node.schemas.find_schema() and call.node.market_cache.snapshot is None:
+    await call.services.directory.refresh_state()
+    if await call.services.schemas.find_schema() and call.services.market_cache.snapshot is None:
         raise LatticeError(ErrorCode.UNAVAILABLE, "the node is building its market cache")
-    return Health(call.node.config.node_id, __version__)
+    return Health(call.services.config.node_id, __version__)
 
 
 @implement_route(api_routes.GET_SIGNING_KEY)
 async def get_signing_key(call: ApiCall) -> SigningKeyInfo:
     """Return the public key that verifies quotes and receipts."""
-    return SigningKeyInfo(call.node.signer.key_id, call.node.signer.public_key)
+    return SigningKeyInfo(call.services.signer.key_id, call.services.signer.public_key)
 
 
 @implement_route(api_routes.GET_IDENTITY)
@@ -54,7 +54,7 @@ async def get_identity(call: ApiCall) -> Identity:
 @implement_route(api_routes.GET_SCHEMA)
 async def get_schema(call: ApiCall) -> SchemaInfo:
     """Return the market's encoder, classes and input width."""
-    return describe_schema(await call.node.schemas.require_schema())
+    return describe_schema(await call.services.schemas.require_schema())
 
 
 @implement_route(api_routes.LIST_SELLERS)
@@ -62,19 +62,19 @@ async def list_sellers(
     call: ApiCall, cursor: Cursor = None, limit: PageSize = 100
 ) -> Page[CatalogueEntry]:
     """List the sellers that have a current commitment, in order of their IDs."""
-    listings = (await call.node.ledger.get_catalogue()).listings
-    await call.node.evidence.refresh_index()
+    listings = (await call.services.ledger.get_catalogue()).listings
+    await call.services.evidence.refresh_index()
     page = slice_page(sorted(listings), str, cursor, limit)
     buyer_id = call.identity.party_id if call.identity.role == "buyer" else None
-    entries = [_describe_listing(call.node, listings[key], buyer_id) for key in page.items]
+    entries = [_describe_listing(call.services, listings[key], buyer_id) for key in page.items]
     return Page(entries, page.next_cursor)
 
 
 @implement_route(api_routes.GET_ACCOUNT)
 async def get_account(call: ApiCall) -> Account:
     """Return the caller's balances."""
-    party = call.node.directory.require_party(call.identity.party_id)
-    return describe_account(party, await call.node.ledger.get_account(build_account_id(party)))
+    party = call.services.directory.require_party(call.identity.party_id)
+    return describe_account(party, await call.services.ledger.get_account(build_account_id(party)))
 
 
 @implement_route(api_routes.LIST_STATEMENT)
@@ -82,24 +82,26 @@ async def list_statement(
     call: ApiCall, cursor: Cursor = None, limit: PageSize = 100
 ) -> Page[StatementEntry]:
     """List the changes to the caller's balances, newest first."""
-    account_id = build_account_id(call.node.directory.require_party(call.identity.party_id))
-    page = await call.node.ledger.get_statement(account_id, cursor=cursor, limit=limit)
+    account_id = build_account_id(call.services.directory.require_party(call.identity.party_id))
+    page = await call.services.ledger.get_statement(account_id, cursor=cursor, limit=limit)
     return Page(list(map(describe_line, page.items)), page.next_cursor)
 
 
-def _describe_listing(node: NodeContext, listing: Listing, buyer_id: str | None) -> CatalogueEntry:
-    snapshot = node.market_cache.snapshot
+def _describe_listing(
+    services: ApiServices, listing: Listing, buyer_id: str | None
+) -> CatalogueEntry:
+    snapshot = services.market_cache.snapshot
     profile = snapshot.profiles.get(listing.seller_id) if snapshot else None
-    party = node.directory.get_party(listing.seller_id)
+    party = services.directory.get_party(listing.seller_id)
     class_indices = profile.class_indices if profile else ()
     return CatalogueEntry(
         seller_id=listing.seller_id,
         display_name=party.display_name if party else listing.seller_id,
         commitment_id=listing.commitment_id,
-        row_count=int(float(f"{node.evidence.get_row_count(listing.commitment_id):.2g}")),
-        class_names=[node.schemas.get_schema().class_names[index] for index in class_indices],
-        pilot_count=len(node.evidence.get_solo_pilot_ids(listing.commitment_id)),
-        unavailable_reason=node.selector.get_unavailable_reason(listing, snapshot, buyer_id),
+        row_count=int(float(f"{services.evidence.get_row_count(listing.commitment_id):.2g}")),
+        class_names=[services.schemas.get_schema().class_names[index] for index in class_indices],
+        pilot_count=len(services.evidence.get_solo_pilot_ids(listing.commitment_id)),
+        unavailable_reason=services.selector.get_unavailable_reason(listing, snapshot, buyer_id),
     )
 
 

@@ -2,17 +2,14 @@
 
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
-from typing import TYPE_CHECKING, Annotated, Any, TypeVar
+from typing import Annotated, Any, TypeVar
 
 from litestar.enums import RequestEncodingType
 from litestar.params import Body, Parameter
 
-from lattice_exchange.exchange.node_context import NodeContext
+from lattice_exchange.exchange.http.services import ApiServices
 from lattice_exchange.protocol.api import MAX_PAGE_SIZE, Identity
 from lattice_exchange.protocol.api_routes import Route
-
-if TYPE_CHECKING:
-    from lattice_exchange.exchange.market_services import MarketServices
 
 Handler = Callable[..., Awaitable[Any]]
 BodyT = TypeVar("BodyT")
@@ -30,11 +27,8 @@ WaitSeconds = Annotated[
 class ApiCall:
     """The `call` argument of a handler: the node, and the caller that the route admitted."""
 
-    def __init__(
-        self, node: NodeContext, market: "MarketServices", identity: Identity | None
-    ) -> None:
-        self.node = node
-        self.market = market
+    def __init__(self, services: ApiServices, identity: Identity | None) -> None:
+        self.services = services
         self._identity = identity
 
     @property

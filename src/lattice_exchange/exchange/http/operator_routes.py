@@ -22,7 +22,6 @@ from lattice_exchange.exchange.parties.accounts import (
     describe_account,
     describe_line,
 )
-from lattice_exchange.exchange.settlement.suspensions import apply_party_status
 from lattice_exchange.ledger.types import Transfer
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import Page, SchemaInfo
@@ -51,16 +50,16 @@ Precondition = Annotated[
 @implement_route(api_routes.PUBLISH_SCHEMA)
 async def publish_schema(call: ApiCall, data: Upload[SchemaRequest]) -> SchemaInfo:
     """Fit the public transform on a reference set, and publish the market's schema."""
-    schema = describe_schema(await call.node.schemas.publish_schema(data))
-    await call.node.directory.log_action("publish_schema", schema.schema_hash)
+    schema = describe_schema(await call.services.schemas.publish_schema(data))
+    await call.services.directory.log_action("publish_schema", schema.schema_hash)
     return schema
 
 
 @implement_route(api_routes.GET_DIRECTORY_VERSION)
 async def get_directory_version(call: ApiCall) -> DirectoryVersion:
     """Return the version to send with a change, so that it cannot apply after a later one."""
-    await call.node.directory.refresh_state()
-    return DirectoryVersion(call.node.directory.version)
+    await call.services.directory.refresh_state()
+    return DirectoryVersion(call.services.directory.version)
 
 
 @implement_route(api_routes.ADMIT_PARTY)
@@ -68,14 +67,14 @@ async def admit_party(
     call: ApiCall, data: AdmissionRequest, directory_version: Precondition = None
 ) -> Admission:
     """Admit a buyer or seller, or replace its secrets. The secrets are shown only here."""
-    return await call.node.directory.admit_party(data, directory_version)
+    return await call.services.directory.admit_party(data, directory_version)
 
 
 @implement_route(api_routes.LIST_PARTIES)
 async def list_parties(call: ApiCall, cursor: Cursor = None, limit: PageSize = 100) -> Page[Party]:
     """List the buyers and sellers in order of their IDs."""
-    await call.node.directory.refresh_state()
-    parties = call.node.directory.list_parties()
+    await call.services.directory.refresh_state()
+    parties = call.services.directory.list_parties()
     return slice_page(parties, lambda party: party.party_id, cursor, limit)
 
 
@@ -84,17 +83,17 @@ async def update_party(
     call: ApiCall, party_id: str, data: PartyUpdate, directory_version: Precondition = None
 ) -> Party:
     """Suspend, reactivate, revoke or pause a party, or set its quota, on every node at once."""
-    party = await call.node.directory.update_party(party_id, data, directory_version)
-    await apply_party_status(call.node, call.market.payments, party_id)
+    party = await call.services.directory.update_party(party_id, data, directory_version)
+    await call.services.suspensions.apply_party_status(party_id)
     return party
 
 
 @implement_route(api_routes.GET_PARTY_ACCOUNT)
 async def get_party_account(call: ApiCall, party_id: str) -> Account:
     """Return a party's balances."""
-    await call.node.directory.refresh_state()
-    party = call.node.directory.require_party(party_id)
-    return describe_account(party, await call.node.ledger.get_account(build_account_id(party)))
+    await call.services.directory.refresh_state()
+    party = call.services.directory.require_party(party_id)
+    return describe_account(party, await call.services.ledger.get_account(build_account_id(party)))
 
 
 @implement_route(api_routes.LIST_PARTY_STATEMENT)
@@ -102,34 +101,34 @@ async def list_party_statement(
     call: ApiCall, party_id: str, cursor: Cursor = None, limit: PageSize = 100
 ) -> Page[StatementEntry]:
     """List the changes to a party's balances, newest first, whatever its status."""
-    await call.node.directory.refresh_state()
-    account_id = build_account_id(call.node.directory.require_party(party_id))
-    page = await call.node.ledger.get_statement(account_id, cursor=cursor, limit=limit)
+    await call.services.directory.refresh_state()
+    account_id = build_account_id(call.services.directory.require_party(party_id))
+    page = await call.services.ledger.get_statement(account_id, cursor=cursor, limit=limit)
     return Page(list(map(describe_line, page.items)), page.next_cursor)
 
 
 @implement_route(api_routes.RECORD_DEPOSIT)
 async def record_deposit(call: ApiCall, data: TransferRequest) -> Account:
     """Credit a party once for each idempotency key, and return the balances after the credit."""
-    return await _record_transfer(call, data, call.node.ledger.record_deposit)
+    return await _record_transfer(call, data, call.services.ledger.record_deposit)
 
 
 @implement_route(api_routes.RECORD_WITHDRAWAL)
 async def record_withdrawal(call: ApiCall, data: TransferRequest) -> Account:
     """Debit a party once for each idempotency key, and return the balances after the debit."""
-    await call.node.directory.refresh_state()
+    await call.services.directory.refresh_state()
     # A revocation is permanent, so the block on withdrawals would strand the party's balance.
-    is_revoked = call.node.directory.require_party(data.party_id).status == "revoked"
-    submit = partial(call.node.ledger.record_withdrawal, allow_suspended=is_revoked)
+    is_revoked = call.services.directory.require_party(data.party_id).status == "revoked"
+    submit = partial(call.services.ledger.record_withdrawal, allow_suspended=is_revoked)
     return await _record_transfer(call, data, submit)
 
 
 @implement_route(api_routes.GET_SETTINGS)
 async def get_settings(call: ApiCall) -> MarketSettings:
     """Return the tariff, the default quota and the state of settlement."""
-    await call.node.directory.refresh_state()
-    head = await call.node.ledger.get_head()
-    return replace(call.node.directory.settings, settlement_paused=head.is_paused)
+    await call.services.directory.refresh_state()
+    head = await call.services.ledger.get_head()
+    return replace(call.services.directory.settings, settlement_paused=head.is_paused)
 
 
 @implement_route(api_routes.UPDATE_SETTINGS)
@@ -137,13 +136,13 @@ async def update_settings(
     call: ApiCall, data: SettingsUpdate, directory_version: Precondition = None
 ) -> MarketSettings:
     """Change the tariff or the default quota, or pause settlement. Issued quotes stay valid."""
-    settings = await call.node.directory.update_settings(data, directory_version)
+    settings = await call.services.directory.update_settings(data, directory_version)
     if data.settlement_paused is not None:
-        directory = call.node.directory
-        await call.node.ledger.set_settlement_paused(
+        directory = call.services.directory
+        await call.services.ledger.set_settlement_paused(
             directory.settings.settlement_paused, version=directory.version
         )
-    return replace(settings, settlement_paused=(await call.node.ledger.get_head()).is_paused)
+    return replace(settings, settlement_paused=(await call.services.ledger.get_head()).is_paused)
 
 
 @implement_route(api_routes.LIST_ACTIONS)
@@ -151,38 +150,40 @@ async def list_actions(
     call: ApiCall, cursor: Cursor = None, limit: PageSize = 100
 ) -> Page[OperatorAction]:
     """List the operator's actions, newest first."""
-    return await call.node.directory.list_actions(cursor, limit)
+    return await call.services.directory.list_actions(cursor, limit)
 
 
 @implement_route(api_routes.GET_CLUSTER_STATUS)
 async def get_cluster_status(call: ApiCall) -> ClusterStatus:
     """Return the live nodes, the replicas, and each seller's enrollment and pilot progress."""
-    await call.node.directory.refresh_state()
-    sellers = [party for party in call.node.directory.list_parties() if party.role == "seller"]
-    store_status = await call.node.store.get_status()
+    await call.services.directory.refresh_state()
+    sellers = [party for party in call.services.directory.list_parties() if party.role == "seller"]
+    store_status = await call.services.store.get_status()
     return ClusterStatus(
-        nodes=await call.node.list_nodes(),
+        nodes=await call.services.nodes.list_nodes(),
         replicas=[ReplicaStatus(item.address, item.role) for item in store_status.replicas],
-        sellers=await call.market.list_seller_statuses([party.party_id for party in sellers]),
-        pending_joint_pilot_count=await call.market.count_pending_joint_pilots(),
+        sellers=await call.services.seller_statuses.list_seller_statuses(
+            [party.party_id for party in sellers]
+        ),
+        pending_joint_pilot_count=await call.services.joint_pilots.count_pending(),
     )
 
 
 @implement_route(api_routes.GET_METRICS, media_type="text/plain")
 async def get_metrics(call: ApiCall) -> bytes:
     """Return this node's metrics in the Prometheus text format."""
-    return generate_latest(call.node.metrics.registry)
+    return generate_latest(call.services.metrics.registry)
 
 
 async def _record_transfer(
     call: ApiCall, request: TransferRequest, submit: Callable[..., Awaitable[Transfer]]
 ) -> Account:
-    await call.node.directory.refresh_state()
-    party = call.node.directory.require_party(request.party_id)
+    await call.services.directory.refresh_state()
+    party = call.services.directory.require_party(request.party_id)
     transfer = await submit(
         build_account_id(party), request.amount_cents, idempotency_key=request.idempotency_key
     )
-    await call.node.directory.log_action(
+    await call.services.directory.log_action(
         f"record_{transfer.kind}",
         party.party_id,
         once_key=f"journal-{transfer.receipt.journal_sequence}",

@@ -32,17 +32,17 @@ async def create_payment(
     A quote has at most one payment. After `outcome_unknown` or a timeout, repeat the request with
     the same `idempotency_key`.
     """
-    payment = await call.market.payments.create_payment(call.identity.party_id, data)
-    payment = await call.market.payments.wait_until_final(payment, wait_seconds)
-    return describe_payment(payment, call.node.signer)
+    payment = await call.services.payments.create_payment(call.identity.party_id, data)
+    payment = await call.services.payments.wait_until_final(payment, wait_seconds)
+    return describe_payment(payment, call.services.signer)
 
 
 @implement_route(api_routes.GET_PAYMENT)
 async def get_payment(call: ApiCall, payment_id: str, wait_seconds: WaitSeconds = 0) -> Payment:
     """Return a payment in its current state, with a signed receipt once that state is final."""
     payment = await _get_visible_payment(call, payment_id)
-    payment = await call.market.payments.wait_until_final(payment, wait_seconds)
-    return describe_payment(payment, call.node.signer)
+    payment = await call.services.payments.wait_until_final(payment, wait_seconds)
+    return describe_payment(payment, call.services.signer)
 
 
 @implement_route(api_routes.LIST_PAYMENTS)
@@ -50,25 +50,29 @@ async def list_payments(
     call: ApiCall, cursor: Cursor = None, limit: PageSize = 100
 ) -> Page[Payment]:
     """List the caller's payments, newest first."""
-    page = await call.node.ledger.list_payments(call.identity.party_id, cursor=cursor, limit=limit)
-    return Page([describe_payment(item, call.node.signer) for item in page.items], page.next_cursor)
+    page = await call.services.ledger.list_payments(
+        call.identity.party_id, cursor=cursor, limit=limit
+    )
+    return Page(
+        [describe_payment(item, call.services.signer) for item in page.items], page.next_cursor
+    )
 
 
 @implement_route(api_routes.GET_DELIVERY)
 async def get_delivery(call: ApiCall, payment_id: str) -> Delivery:
     """Return the progress of the purchased model, and its realized gain once it is delivered."""
     payment = await _get_visible_payment(call, payment_id)
-    return await call.market.delivery_reader.get_delivery(payment)
+    return await call.services.delivery_reader.get_delivery(payment)
 
 
 @implement_route(api_routes.GET_MODEL, media_type="application/octet-stream")
 async def get_model(call: ApiCall, payment_id: str) -> bytes:
     """Download the delivered model, an `.npz` archive of weights for the original features."""
     payment = await _get_visible_payment(call, payment_id)
-    return await call.market.delivery_reader.export_model(payment)
+    return await call.services.delivery_reader.export_model(payment)
 
 
-PAYMENT_ENDPOINTS = [create_payment, get_payment, list_payments, get_delivery, get_model]
+ENDPOINTS = [create_payment, get_payment, list_payments, get_delivery, get_model]
 
 
 def describe_payment(payment: ledger_types.Payment, signer: DocumentSigner) -> Payment:
@@ -99,7 +103,7 @@ def describe_payment(payment: ledger_types.Payment, signer: DocumentSigner) -> P
 
 async def _get_visible_payment(call: ApiCall, payment_id: str) -> ledger_types.Payment:
     """Return the payment. Another buyer's is indistinguishable from one that does not exist."""
-    payment = await call.node.ledger.get_payment(payment_id)
+    payment = await call.services.ledger.get_payment(payment_id)
     is_operator = call.identity.role == "operator"
     if payment is None or not (is_operator or payment.buyer_id == call.identity.party_id):
         raise LatticeError(ErrorCode.NOT_FOUND, f"no payment has {payment_id=}")

@@ -18,7 +18,7 @@ ReviewCount = Annotated[
 @implement_route(api_routes.GET_SELLER_STATUS)
 async def get_seller_status(call: ApiCall) -> SellerStatus:
     """Return the caller's listing, connection, pilots and remaining privacy budget."""
-    (status,) = await call.market.list_seller_statuses([call.identity.party_id])
+    (status,) = await call.services.seller_statuses.list_seller_statuses([call.identity.party_id])
     return status
 
 
@@ -27,7 +27,9 @@ async def list_seller_audits(
     call: ApiCall, cursor: Cursor = None, limit: PageSize = 100
 ) -> Page[AuditReport]:
     """List the caller's audits, newest first. Passed audits are kept for 90 days."""
-    return await reports.list_seller_reports(call.node.store, call.identity.party_id, cursor, limit)
+    return await reports.list_seller_reports(
+        call.services.store, call.identity.party_id, cursor, limit
+    )
 
 
 @implement_route(api_routes.LIST_FAILED_AUDITS)
@@ -35,13 +37,13 @@ async def list_failed_audits(
     call: ApiCall, cursor: Cursor = None, limit: PageSize = 100
 ) -> Page[AuditReport]:
     """List the failed audits of all sellers, newest first."""
-    return await reports.list_failed_reports(call.node.store, cursor, limit)
+    return await reports.list_failed_reports(call.services.store, cursor, limit)
 
 
 @implement_route(api_routes.GET_FAILED_AUDIT)
 async def get_failed_audit(call: ApiCall, audit_id: str) -> AuditReport:
     """Return one failed audit, with its latest review."""
-    return await reports.get_failed_report(call.node.store, audit_id)
+    return await reports.get_failed_report(call.services.store, audit_id)
 
 
 @implement_route(api_routes.REVIEW_AUDIT)
@@ -49,14 +51,14 @@ async def review_audit(
     call: ApiCall, audit_id: str, data: AuditReview, review_count: ReviewCount = None
 ) -> AuditReport:
     """Uphold a failed audit, or reinstate its seller so that it can enroll a new commitment."""
-    report = await reports.review_failure(call.node.store, audit_id, data, review_count)
-    await call.node.directory.log_action(
+    report = await reports.review_failure(call.services.store, audit_id, data, review_count)
+    await call.services.directory.log_action(
         "review_audit", report.seller_id, audit_id=audit_id, decision=data.decision
     )
     return report
 
 
-SELLER_ENDPOINTS = [
+ENDPOINTS = [
     get_seller_status,
     list_seller_audits,
     list_failed_audits,

@@ -5,9 +5,9 @@ from collections.abc import Sequence, Set
 from lattice_exchange.audit.release import build_released_sketch
 from lattice_exchange.audit.sketch import Sketch
 from lattice_exchange.datasets.schema import Schema
+from lattice_exchange.exchange.market.dataset_decoding import decode_dataset
 from lattice_exchange.exchange.market.mapped_market import MarketPaths, map_market_files
 from lattice_exchange.exchange.market.worker_state import load_shared_object
-from lattice_exchange.exchange.tasks.task_validation import decode_dataset
 from lattice_exchange.exchange.workers.cache_files import (
     FilePath,
     is_file_intact,

@@ -6,7 +6,7 @@ import msgspec
 import numpy as np
 
 from lattice_exchange.datasets.schema import Schema, build_schema
-from lattice_exchange.exchange.tasks.task_validation import decode_dataset
+from lattice_exchange.exchange.market.dataset_decoding import decode_dataset
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.protocol.api import Dataset, SchemaInfo
 from lattice_exchange.protocol.api_operator import SchemaRequest

@@ -5,13 +5,14 @@ import os
 import time
 from dataclasses import dataclass
 
+from lattice_exchange.exchange.background import Clock
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.exchange.parties.directory import Directory
+from lattice_exchange.exchange.quotes import quote_jobs
 from lattice_exchange.exchange.quotes.quote_store import QuoteStore, generate_quote_id
 from lattice_exchange.exchange.quotes.seller_selection import SellerSelector
 from lattice_exchange.exchange.tasks.task_service import TaskService
-from lattice_exchange.exchange.workers import worker_jobs
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.protocol.api_quotes import (
     MAX_MIX_SIZE,
@@ -42,6 +43,7 @@ class QuoteService:
     signer: DocumentSigner
     quote_store: QuoteStore
     metrics: NodeMetrics
+    clock: Clock = time.time
 
     async def create_quote(self, buyer_id: str, request: QuoteRequest) -> SignedDocument:
         """Value `request`, and return the signed quote once it is stored."""
@@ -55,7 +57,7 @@ class QuoteService:
         valuation = await self.workers.run_for_buyer(
             buyer_id,
             os.fspath(cached.file),
-            worker_jobs.value_request,
+            quote_jobs.value_request,
             selection.snapshot.files,
             cached.file,
             ValuationRequest(
@@ -76,7 +78,7 @@ class QuoteService:
         results = await self.workers.run_for_buyer(
             buyer_id,
             os.fspath(cached.file),
-            worker_jobs.rank_sellers,
+            quote_jobs.rank_sellers,
             selection.snapshot.files,
             cached.file,
             selection.available_ids,
@@ -104,7 +106,7 @@ class QuoteService:
     def _build_quote(
         self, task: Task, valuation: Valuation, unavailable: list[OmittedSeller]
     ) -> Quote:
-        issued_at = time.time()
+        issued_at = self.clock()
         expires_at = issued_at + self.directory.settings.quote_lifetime_seconds
         class_names = self.schemas.get_schema().class_names
         return Quote(

@@ -82,6 +82,14 @@ class SellerSelector:
             raise selection.build_refusal()
         return selection
 
+    def is_quotable(self, listing: Listing) -> bool:
+        """Return whether this node can offer `listing` with all of its stored evidence."""
+        return (
+            listing.is_listed
+            and self._market_cache.is_up_to_date(listing)
+            and not self.get_unavailable_reason(listing, self._market_cache.snapshot, None)
+        )
+
     def get_unavailable_reason(
         self, listing: Listing, snapshot: MarketSnapshot | None, buyer_id: str | None
     ) -> str | None:

@@ -10,21 +10,30 @@ import time
 from collections import Counter
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
+from dataclasses import dataclass
 
 import structlog
 
+from lattice_exchange.exchange.background import Clock
 from lattice_exchange.exchange.errors import RateLimitError, WorkerCrashError
-from lattice_exchange.exchange.node_context import NodeContext
+from lattice_exchange.exchange.market.evidence import EvidenceStore
+from lattice_exchange.exchange.market_config import MarketConfig
+from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.exchange.settlement.delivery_queue import DeliveryQueue
-from lattice_exchange.exchange.settlement.model_building import build_model
+from lattice_exchange.exchange.settlement.model_building import ModelBuilder
 from lattice_exchange.exchange.settlement.purchases import Purchase, PurchaseStore
 from lattice_exchange.exchange.settlement.stall_detector import StallDetector
-from lattice_exchange.exchange.settlement.training_jobs import is_job_pending, plan_job, train_mix
+from lattice_exchange.exchange.settlement.training_jobs import (
+    TrainingJobService,
+)
 from lattice_exchange.exchange.training.runner import PilotRunner
 from lattice_exchange.exchange.training.slots import MAX_HOLD_SECONDS
+from lattice_exchange.exchange.workers.worker_pool import WorkerPool
+from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.types import Payment
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.store.base import StoreError
+from lattice_exchange.store.base import Store, StoreError
+from lattice_exchange.store.leases import LeaseManager
 
 _LEASE_SECONDS = 4.0
 _RETRY_AFTER_SECONDS = 2.0
@@ -35,18 +44,29 @@ _MAX_OUTAGE_SECONDS = 86_400.0
 _logger = structlog.get_logger()
 
 
+@dataclass(kw_only=True)
 class DeliveryService:
     """This node's queue of deliveries."""
 
-    def __init__(self, node: NodeContext, runner: PilotRunner) -> None:
-        self._node = node
-        self._runner = runner
-        self._purchases = PurchaseStore(node.store)
-        job_slot_count = node.config.market.max_concurrent_pilots
+    config: MarketConfig
+    store: Store
+    ledger: Ledger
+    leases: LeaseManager
+    directory: Directory
+    evidence: EvidenceStore
+    workers: WorkerPool
+    runner: PilotRunner
+    jobs: TrainingJobService
+    builder: ModelBuilder
+    clock: Clock = time.time
+
+    def __post_init__(self) -> None:
+        self._purchases = PurchaseStore(self.store)
+        job_slot_count = self.config.max_concurrent_pilots
         self._job_queue = DeliveryQueue(
             "training job", job_slot_count, self._train_mix, MAX_HOLD_SECONDS
         )
-        build_slot_count = 2 * node.config.worker_count
+        build_slot_count = 2 * self.workers.worker_count
         self._build_queue = DeliveryQueue("delivery", build_slot_count, self._deliver_payment)
         self._stall_detector = StallDetector()
         self._undelivered_ids: set[str] = set()
@@ -54,7 +74,7 @@ class DeliveryService:
 
     def require_capacity(self, buyer_id: str) -> None:
         """Raise `rate_limited` if the latest sweep found too many undelivered purchases."""
-        max_count = self._node.directory.get_quota(buyer_id).pending_valuation_count
+        max_count = self.directory.get_quota(buyer_id).pending_valuation_count
         if (count := self._undelivered_counts[buyer_id]) >= max_count:
             message = f"{count} purchases of buyer {buyer_id} await delivery (limit {max_count})"
             raise RateLimitError(message, _RETRY_AFTER_SECONDS)
@@ -63,19 +83,17 @@ class DeliveryService:
         """Return the purchase of a held payment, with any job planned and its budget reserved."""
         purchase = await self._purchases.get_purchase(payment_id)
         is_undecided = purchase.job is None and not purchase.is_confirmed
-        if is_undecided and (
-            job := await plan_job(self._node, payment_id, purchase.decode_quote())
-        ):
+        if is_undecided and (job := await self.jobs.plan_job(payment_id, purchase.decode_quote())):
             purchase = await self._purchases.record_job(payment_id, job)
         if purchase.job is not None:
-            await self._runner.reserve_budgets(purchase.job)
+            await self.runner.reserve_budgets(purchase.job)
         return purchase
 
     async def cancel_job(self, payment_id: str) -> None:
         """Free the budget that the sellers of a voided payment have reserved for its job."""
         purchase = await self._purchases.get_purchase(payment_id)
         if purchase.job is not None:
-            await self._runner.cancel_job(purchase.job)
+            await self.runner.cancel_job(purchase.job)
 
     def start_delivery(self, payment: Payment) -> None:
         """Deliver the settled `payment` in the background, unless this node already does."""
@@ -84,7 +102,7 @@ class DeliveryService:
 
     async def sweep_deliveries(self) -> None:
         """Queue the stalled deliveries. Call it every `SWEEP_INTERVAL_SECONDS` on every node."""
-        undelivered = await self._node.ledger.list_undelivered_payments()
+        undelivered = await self.ledger.list_undelivered_payments()
         self._undelivered_counts = Counter(payment.buyer_id for payment in undelivered)
         undelivered_ids = {payment.payment_id for payment in undelivered}
         for queue in (self._job_queue, self._build_queue):
@@ -99,16 +117,16 @@ class DeliveryService:
 
     async def _deliver_payment(self, payment: Payment) -> bool:
         """Return whether this node delivered `payment`. One with a pending job is requeued."""
-        node, payment_id = self._node, payment.payment_id
+        payment_id = payment.payment_id
         purchase = await self._purchases.get_purchase(payment_id)
         if purchase.is_final:
-            current = await node.ledger.get_payment(payment_id)
+            current = await self.ledger.get_payment(payment_id)
             if current is not None and current.is_released:
                 return False
-        elif purchase.job is not None and await is_job_pending(node, purchase.job):
+        elif purchase.job is not None and await self.jobs.is_job_pending(purchase.job):
             self._job_queue.add_payments([payment])
             return False
-        return await node.leases.run_exclusively(
+        return await self.leases.run_exclusively(
             f"delivery/{payment_id}", lambda _: self._complete_purchase(payment), _LEASE_SECONDS
         )
 
@@ -117,24 +135,24 @@ class DeliveryService:
         purchase = await self._purchases.get_purchase(payment.payment_id)
         if purchase.job is not None and not purchase.is_final:
             async with self._count_failure(payment):
-                if not await train_mix(self._node, self._runner, purchase.job):
+                if not await self.jobs.train_mix(purchase.job):
                     return False
         self._build_queue.add_payments([payment])
         return True
 
     async def _complete_purchase(self, payment: Payment) -> None:
-        node, payment_id = self._node, payment.payment_id
+        payment_id = payment.payment_id
         purchase = await self._purchases.get_purchase(payment_id)
         if not purchase.is_final:
             async with self._count_failure(payment):
-                result, model = await build_model(node, purchase.decode_quote())
+                result, model = await self.builder.build_model(purchase.decode_quote())
                 await self._purchases.record_delivery(payment_id, result, model)
             purchase = await self._purchases.get_purchase(payment_id)
-        if (job := purchase.job) and node.evidence.get_pilot_entry(job.plan.pilot_id) is None:
-            await self._runner.cancel_job(job)  # It was not needed, so its budget is free again.
+        if (job := purchase.job) and self.evidence.get_pilot_entry(job.plan.pilot_id) is None:
+            await self.runner.cancel_job(job)  # It was not needed, so its budget is free again.
         full_refunds = {line.seller_id: line.amount_cents for line in payment.lines}
         refunds = full_refunds if purchase.result is None else purchase.result.refunds
-        await node.ledger.release_credits(payment_id, refunds)
+        await self.ledger.release_credits(payment_id, refunds)
 
     @asynccontextmanager
     async def _count_failure(self, payment: Payment) -> AsyncIterator[None]:
@@ -142,18 +160,18 @@ class DeliveryService:
         try:
             yield
         except Exception as error:
-            if _is_outage(error, payment):
+            if _is_outage(error, self.clock() - payment.updated_at):
                 raise
             if not (await self._purchases.record_build_failure(payment.payment_id)).is_final:
                 raise
             _logger.exception("final_model_build_failed", payment_id=payment.payment_id)
 
 
-def _is_outage(error: Exception, payment: Payment) -> bool:
+def _is_outage(error: Exception, payment_age_seconds: float) -> bool:
     """Return whether `error` is a fault of the store or this node, not one of the purchase."""
     if isinstance(error, StoreError | WorkerCrashError):
         return isinstance(error, StoreError)
     is_transient = isinstance(error, OSError) or (
         isinstance(error, LatticeError) and error.code in _OUTAGE_CODES
     )
-    return is_transient and time.time() < payment.updated_at + _MAX_OUTAGE_SECONDS
+    return is_transient and payment_age_seconds < _MAX_OUTAGE_SECONDS

@@ -1,8 +1,10 @@
 """What a buyer reads about a purchase: the progress of its delivery, and the model file."""
 
 import asyncio
+from dataclasses import dataclass
 
-from lattice_exchange.exchange.node_context import NodeContext
+from lattice_exchange.exchange.market.evidence import EvidenceStore
+from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.settlement.purchases import Purchase, PurchaseStore
 from lattice_exchange.exchange.training.runner import PilotRunner
 from lattice_exchange.ledger.types import Payment, PaymentStatus
@@ -11,16 +13,21 @@ from lattice_exchange.models.input_map import get_input_scale
 from lattice_exchange.models.network import split_layers
 from lattice_exchange.protocol.api_payments import Delivery, DeliveryStatus
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.store.base import Store
 from lattice_exchange.valuation.pilots.coordinator import decode_parameters
 
 
+@dataclass(kw_only=True)
 class DeliveryReader:
     """Reads only the store, so any node answers for any payment."""
 
-    def __init__(self, node: NodeContext, runner: PilotRunner) -> None:
-        self._node = node
-        self._runner = runner
-        self._purchases = PurchaseStore(node.store)
+    store: Store
+    evidence: EvidenceStore
+    schemas: SchemaRegistry
+    runner: PilotRunner
+
+    def __post_init__(self) -> None:
+        self._purchases = PurchaseStore(self.store)
 
     async def get_delivery(self, payment: Payment) -> Delivery:
         """Return the progress of delivery. It is final once the ledger has released the funds."""
@@ -28,8 +35,8 @@ class DeliveryReader:
         quote, job = purchase.decode_quote(), purchase.job
         result = purchase.result if payment.is_released else None
         round_count = completed_round_count = 0 if job is None else job.plan.round_count
-        if job is not None and self._node.evidence.get_pilot_entry(job.plan.pilot_id) is None:
-            completed_round_count = await self._runner.count_completed_rounds(job)
+        if job is not None and self.evidence.get_pilot_entry(job.plan.pilot_id) is None:
+            completed_round_count = await self.runner.count_completed_rounds(job)
         return Delivery(
             payment_id=payment.payment_id,
             status=_get_delivery_status(payment, purchase),
@@ -50,7 +57,7 @@ class DeliveryReader:
             is_failed = (await self._purchases.get_purchase(payment.payment_id)).is_failed
             cause = "could not be built and is refunded" if is_failed else "is not delivered yet"
             raise LatticeError(ErrorCode.NOT_FOUND, f"the model of {payment.payment_id} {cause}")
-        schema = await self._node.schemas.wait_for_schema()
+        schema = await self.schemas.wait_for_schema()
 
         def encode_model() -> bytes:
             layers = export.fold_transform(

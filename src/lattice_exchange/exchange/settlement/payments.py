@@ -6,6 +6,8 @@ can therefore drive any held payment from the top, also while another node is st
 
 import asyncio
 import time
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
 
 from prometheus_client import Counter
 
@@ -13,18 +15,23 @@ from lattice_exchange.exchange.audits.challenges import AUDIT_FAILED_REASON
 from lattice_exchange.exchange.audits.outcome import OutcomeAuditor
 from lattice_exchange.exchange.audits.possession import PossessionAuditor
 from lattice_exchange.exchange.errors import RateLimitError
+from lattice_exchange.exchange.gateway.presence import PresenceView
 from lattice_exchange.exchange.gateway.relay_messages import AuditRequest
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
-from lattice_exchange.exchange.node_context import NodeContext
+from lattice_exchange.exchange.market_config import MarketConfig
+from lattice_exchange.exchange.metrics import NodeMetrics
+from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.exchange.settlement.delivery import DeliveryService
 from lattice_exchange.exchange.settlement.purchases import Purchase, PurchaseStore
 from lattice_exchange.exchange.settlement.stall_detector import StallDetector
+from lattice_exchange.exchange.tasks.task_service import TaskService
+from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.types import Payment, PaymentLine, PaymentStatus, derive_payment_id
 from lattice_exchange.protocol.api_payments import PaymentRequest
 from lattice_exchange.protocol.api_quotes import Quote
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.protocol.signatures import verify_document
-from lattice_exchange.store.base import Fence
+from lattice_exchange.protocol.signatures import DocumentSigner, SignedDocument, verify_document
+from lattice_exchange.store.base import Fence, Store
 
 _POLL_INTERVAL_SECONDS = 0.2
 _VOID_REASONS = {
@@ -34,21 +41,25 @@ _VOID_REASONS = {
 }
 
 
+@dataclass(kw_only=True)
 class PaymentService:
     """Holds payments and drives them to their final state."""
 
-    def __init__(
-        self,
-        node: NodeContext,
-        possession_auditor: PossessionAuditor,
-        outcome_auditor: OutcomeAuditor,
-        deliveries: DeliveryService,
-    ) -> None:
-        self._node = node
-        self._possession_auditor = possession_auditor
-        self._outcome_auditor = outcome_auditor
-        self._deliveries = deliveries
-        self._purchases = PurchaseStore(node.store)
+    config: MarketConfig
+    store: Store
+    ledger: Ledger
+    signer: DocumentSigner
+    metrics: NodeMetrics
+    directory: Directory
+    presence: PresenceView
+    tasks: TaskService
+    possession_auditor: PossessionAuditor
+    outcome_auditor: OutcomeAuditor
+    deliveries: DeliveryService
+    retain_quote: Callable[[SignedDocument], Awaitable[None]]
+
+    def __post_init__(self) -> None:
+        self._purchases = PurchaseStore(self.store)
         self._settlements: KeyedTasks[None] = KeyedTasks("settlement")
         self._stall_detector = StallDetector()
         self._sweep_fence: Fence | None = None
@@ -56,7 +67,7 @@ class PaymentService:
             "lattice_settlements",
             "Payments that this node drove to their end, by void reason or `settled`.",
             ["outcome"],
-            registry=node.metrics.registry,
+            registry=self.metrics.registry,
         )
 
     async def create_payment(self, buyer_id: str, request: PaymentRequest) -> Payment:
@@ -65,7 +76,7 @@ class PaymentService:
         Raises:
             LatticeError: A refusal, or `outcome_unknown`: repeat the request with the same key.
         """
-        quote = verify_document(request.quote, Quote, self._node.signer.public_key)
+        quote = verify_document(request.quote, Quote, self.signer.public_key)
         if quote.buyer_id != buyer_id:
             raise LatticeError(ErrorCode.FORBIDDEN, f"quote {quote.quote_id} is another buyer's")
         if not quote.lines:
@@ -73,9 +84,9 @@ class PaymentService:
         payment_id = derive_payment_id(quote.quote_id)
         await self._require_delivery_capacity(buyer_id, payment_id)
         # Stored first, so that a node that finds the hold after a crash also finds its quote.
-        purchase = Purchase(request.quote, self._outcome_auditor.draw_selection(quote))
+        purchase = Purchase(request.quote, self.outcome_auditor.draw_selection(quote))
         await self._purchases.create_purchase(payment_id, purchase, quote)
-        payment = await self._node.ledger.hold_payment(
+        payment = await self.ledger.hold_payment(
             buyer_id=buyer_id,
             idempotency_key=request.idempotency_key,
             quote_id=quote.quote_id,
@@ -85,7 +96,7 @@ class PaymentService:
                 PaymentLine(line.seller_id, line.commitment_id, line.amount_cents)
                 for line in quote.lines
             ],
-            hold_seconds=self._node.config.market.hold_seconds,
+            hold_seconds=self.config.hold_seconds,
         )
         if payment.status is PaymentStatus.HELD:
             self.start_settlement(payment)
@@ -105,7 +116,7 @@ class PaymentService:
                 await asyncio.sleep(min(remaining, _POLL_INTERVAL_SECONDS))
             else:
                 await asyncio.wait([settlement], timeout=min(remaining, 5 * _POLL_INTERVAL_SECONDS))
-            payment = await self._node.ledger.get_payment(payment.payment_id) or payment
+            payment = await self.ledger.get_payment(payment.payment_id) or payment
         return payment
 
     async def sweep_payments(self, fence: Fence) -> None:
@@ -113,7 +124,7 @@ class PaymentService:
 
         The lease of `fence` only saves duplicate work, because the ledger applies each step once.
         """
-        ledger = self._node.ledger
+        ledger = self.ledger
         held = await ledger.list_held_payments()
         # After a takeover, the payments have already waited for the previous holder's lease.
         stalled = self._stall_detector.find_stalled(held, is_overdue=fence != self._sweep_fence)
@@ -124,13 +135,13 @@ class PaymentService:
             for payment in stalled:
                 if not is_paused and payment.payment_id not in expired_ids:
                     self.start_settlement(payment)
-            await asyncio.gather(*map(self._deliveries.cancel_job, expired_ids))
+            await asyncio.gather(*map(self.deliveries.cancel_job, expired_ids))
 
     async def void_payment(self, payment_id: str, reason: str) -> Payment:
         """Return the escrow and free the sellers' budgets, unless the payment has settled."""
-        payment = await self._node.ledger.void_payment(payment_id, reason)
+        payment = await self.ledger.void_payment(payment_id, reason)
         if payment.status is PaymentStatus.VOIDED:
-            await self._deliveries.cancel_job(payment_id)
+            await self.deliveries.cancel_job(payment_id)
         return payment
 
     async def close(self) -> None:
@@ -140,9 +151,9 @@ class PaymentService:
     async def _require_delivery_capacity(self, buyer_id: str, payment_id: str) -> None:
         """Refuse a new payment, but never a repeated one, of a buyer with a full backlog."""
         try:
-            self._deliveries.require_capacity(buyer_id)
+            self.deliveries.require_capacity(buyer_id)
         except RateLimitError:
-            if await self._node.ledger.get_payment(payment_id) is None:
+            if await self.ledger.get_payment(payment_id) is None:
                 raise
 
     async def _run_settlement(self, payment: Payment) -> None:
@@ -150,8 +161,8 @@ class PaymentService:
         self._outcome_counter.labels(payment.void_reason or payment.status).inc()
 
     async def _settle_payment(self, payment: Payment) -> Payment:
-        ledger, payment_id = self._node.ledger, payment.payment_id
-        purchase = await self._deliveries.reserve_job(payment_id)
+        ledger, payment_id = self.ledger, payment.payment_id
+        purchase = await self.deliveries.reserve_job(payment_id)
         void_reason = (
             await self._audit_possession(payment)
             or await self._audit_outcome(payment, purchase)
@@ -163,8 +174,8 @@ class PaymentService:
         if not purchase.is_confirmed:
             quote = purchase.decode_quote()
             await asyncio.gather(
-                self._node.quotes.retain_quote(purchase.signed_quote),
-                self._node.tasks.retain_task(quote.buyer_id, quote.task_id),
+                self.retain_quote(purchase.signed_quote),
+                self.tasks.retain_task(quote.buyer_id, quote.task_id),
             )
             await self._purchases.confirm_purchase(payment_id)
 
@@ -172,9 +183,9 @@ class PaymentService:
         commitment_ids = [line.commitment_id for line in payment.lines]
         payment = await ledger.settle_payment(payment_id, commitment_ids)
         if payment.status is PaymentStatus.SETTLED:
-            self._deliveries.start_delivery(payment)
+            self.deliveries.start_delivery(payment)
         else:
-            await self._deliveries.cancel_job(payment_id)
+            await self.deliveries.cancel_job(payment_id)
         return payment
 
     async def _audit_outcome(self, payment: Payment, purchase: Purchase) -> str | None:
@@ -182,13 +193,13 @@ class PaymentService:
         if purchase.is_confirmed or not purchase.needs_outcome_audit:
             return None
         # The audit spends the sellers' privacy, so it runs only for a payment that can settle.
-        return await self._check_parties(payment) or await self._outcome_auditor.audit_purchase(
+        return await self._check_parties(payment) or await self.outcome_auditor.audit_purchase(
             payment, purchase.decode_quote()
         )
 
     async def _check_parties(self, payment: Payment) -> str | None:
         """Return a void reason if a party is inactive, or a clinic has withdrawn its approval."""
-        directory, presence = self._node.directory, self._node.presence
+        directory, presence = self.directory, self.presence
         seller_ids = [line.seller_id for line in payment.lines]
         await directory.refresh_state()
         parties = map(directory.require_party, [payment.buyer_id, *seller_ids])
@@ -202,7 +213,7 @@ class PaymentService:
         """Audit all sellers at once, and return the void reason of the first that does not pass."""
         audits = [
             asyncio.create_task(
-                self._possession_auditor.audit_for_payment(
+                self.possession_auditor.audit_for_payment(
                     AuditRequest(line.seller_id, line.commitment_id, payment.hold_sequence)
                 )
             )

@@ -6,21 +6,13 @@ from lattice_exchange.protocol.api_quotes import Quote
 _TOLERANCE_POINTS = 0.1
 
 
-def compute_paid_gain(quote: Quote) -> float:
-    """Return the gain over the baseline that the price stands for.
-
-    The priced gain excludes what the public reference set gives, so that part is added back.
-    """
-    return min(quote.deliverable_gain, quote.priced_gain + max(quote.reference_gain, 0.0))
-
-
 def compute_refunds(quote: Quote, realized_gain: float) -> dict[str, int]:
     """Return the cents that each seller gives back: its amount times the undelivered share.
 
     A seller keeps its quoted reserve. Otherwise a buyer could get a model for nothing, by quoting
     it on a validation set so noisy that the delivered gain misses the quoted one by chance.
     """
-    shortfall = compute_paid_gain(quote) - realized_gain
+    shortfall = quote.paid_gain - realized_gain
     if shortfall <= _TOLERANCE_POINTS:
         return {}
     share = shortfall / max(quote.priced_gain, shortfall)

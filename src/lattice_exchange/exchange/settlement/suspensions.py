@@ -5,40 +5,49 @@ completes a request whose node failed between them.
 """
 
 import asyncio
+from dataclasses import dataclass
 
-from lattice_exchange.exchange.node_context import NodeContext
 from lattice_exchange.exchange.parties.accounts import build_account_id
+from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.exchange.settlement.payments import PaymentService
+from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.protocol.errors import ErrorCode
 
 RECONCILE_INTERVAL_SECONDS = 2.0
 
 
-async def apply_party_status(node: NodeContext, payments: PaymentService, party_id: str) -> None:
-    """Give the party's account its status in this node's directory, and void what it may not hold.
+@dataclass(kw_only=True)
+class SuspensionService:
+    """Keeps the ledger's accounts in step with this node's directory."""
 
-    The ledger ignores an older version of the directory than it has seen, so a delayed call
-    cannot undo a later one.
-    """
-    party, version = node.directory.require_party(party_id), node.directory.version
-    account = await node.ledger.set_account_suspended(
-        build_account_id(party), party.status != "active", version=version
-    )
-    if account.is_suspended:
-        await asyncio.gather(
-            *(
-                payments.void_payment(payment.payment_id, ErrorCode.ACCOUNT_SUSPENDED)
-                for payment in await node.ledger.list_held_payments()
-                if party_id in (payment.buyer_id, *(line.seller_id for line in payment.lines))
-            )
+    ledger: Ledger
+    directory: Directory
+    payments: PaymentService
+
+    async def apply_party_status(self, party_id: str) -> None:
+        """Give the party's account its status in the directory, and void what it may not hold.
+
+        The ledger ignores an older version of the directory than it has seen, so a delayed call
+        cannot undo a later one.
+        """
+        party, version = self.directory.require_party(party_id), self.directory.version
+        account = await self.ledger.set_account_suspended(
+            build_account_id(party), party.status != "active", version=version
         )
+        if account.is_suspended:
+            await asyncio.gather(
+                *(
+                    self.payments.void_payment(payment.payment_id, ErrorCode.ACCOUNT_SUSPENDED)
+                    for payment in await self.ledger.list_held_payments()
+                    if party_id in (payment.buyer_id, *(line.seller_id for line in payment.lines))
+                )
+            )
 
-
-async def reconcile_suspensions(node: NodeContext, payments: PaymentService) -> None:
-    """Apply the status of each party whose account disagrees with the directory."""
-    accounts = await node.ledger.list_accounts()
-    suspended_ids = {account.account_id for account in accounts if account.is_suspended}
-    await node.directory.refresh_state()
-    for party in node.directory.list_parties():
-        if (party.status != "active") != (build_account_id(party) in suspended_ids):
-            await apply_party_status(node, payments, party.party_id)
+    async def reconcile_suspensions(self) -> None:
+        """Apply the status of each party whose account disagrees with the directory."""
+        accounts = await self.ledger.list_accounts()
+        suspended_ids = {account.account_id for account in accounts if account.is_suspended}
+        await self.directory.refresh_state()
+        for party in self.directory.list_parties():
+            if (party.status != "active") != (build_account_id(party) in suspended_ids):
+                await self.apply_party_status(party.party_id)

@@ -14,6 +14,7 @@ from lattice_exchange.exchange.market.market_cache import MarketCache
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.exchange.tasks.prepared_tasks import PreparedTaskStore
+from lattice_exchange.exchange.tasks.task_jobs import TaskUpload, fit_baseline, write_task
 from lattice_exchange.exchange.tasks.task_quota import TaskQuota
 from lattice_exchange.exchange.tasks.task_store import (
     TaskStore,
@@ -22,7 +23,6 @@ from lattice_exchange.exchange.tasks.task_store import (
     is_expired,
 )
 from lattice_exchange.exchange.workers.cache_files import CacheDirectory, CacheFile
-from lattice_exchange.exchange.workers.worker_jobs import TaskUpload, fit_baseline, write_task
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.ledger.reader import LedgerReader
 from lattice_exchange.protocol.api import Page

@@ -7,7 +7,6 @@ from contextlib import suppress
 from lattice_exchange.exchange.gateway.router import SellerRouter
 from lattice_exchange.exchange.gateway.session import SellerUnresponsiveError
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
-from lattice_exchange.exchange.node_context import NodeContext
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.seller_channel import RefusedError
 from lattice_exchange.valuation.pilots.coordinator import Participant, PilotPlan, RoundRequest
@@ -28,9 +27,13 @@ class Federation:
     """
 
     def __init__(
-        self, node: NodeContext, router: SellerRouter, plan: PilotPlan, buyer_id: str | None
+        self,
+        router: SellerRouter,
+        plan: PilotPlan,
+        buyer_id: str | None,
+        round_timeout_seconds: float,
     ) -> None:
-        self._node = node
+        self._round_timeout_seconds = round_timeout_seconds
         self._router = router
         self._plan = plan
         self._buyer_id = buyer_id
@@ -93,7 +96,7 @@ class Federation:
     async def _request_update(
         self, participant: Participant, request: RoundRequest
     ) -> bytes | None:
-        timeout_seconds = self._node.config.market.round_timeout_seconds
+        timeout_seconds = self._round_timeout_seconds
         try:
             latest_round_index = await self._open_session(participant, timeout_seconds)
             # After a crash the seller may be ahead of the stored state. Its latest update includes

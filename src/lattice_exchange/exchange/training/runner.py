@@ -9,19 +9,24 @@ import asyncio
 import math
 from collections.abc import Container
 from contextlib import suppress
+from dataclasses import dataclass
 from functools import partial
 
 import msgspec
 import structlog
 
+from lattice_exchange.exchange.gateway.presence import PresenceView
 from lattice_exchange.exchange.gateway.router import SellerRouter
-from lattice_exchange.exchange.market.evidence import PilotEntry, PilotKind
-from lattice_exchange.exchange.node_context import NodeContext
+from lattice_exchange.exchange.market.evidence import EvidenceStore, PilotEntry, PilotKind
+from lattice_exchange.exchange.market.market_cache import MarketCache
+from lattice_exchange.exchange.market_config import MarketConfig
+from lattice_exchange.exchange.training.initialization import initialize_pilot
 from lattice_exchange.exchange.training.rounds import Federation
-from lattice_exchange.exchange.workers.worker_jobs import initialize_pilot
+from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.seller_messages import TrainingPurpose
-from lattice_exchange.store.base import Fence, StoreError
+from lattice_exchange.store.base import Fence, Store, StoreError
+from lattice_exchange.store.leases import LeaseManager
 from lattice_exchange.valuation.pilots import coordinator as pilots
 from lattice_exchange.valuation.pilots.planning import PilotCandidate
 
@@ -56,54 +61,58 @@ class PilotJob(msgspec.Struct, frozen=True):
         return _build_job_prefix(self.kind, seller_id) + self.plan.pilot_id
 
 
-def build_candidate(
-    node: NodeContext, seller_id: str, commitment_id: str, purpose: TrainingPurpose
-) -> PilotCandidate:
-    """Describe a commitment to the planner. It has no budget if offline or not approved."""
-    original_id = node.evidence.get_original_id(commitment_id)
-    row_count = node.evidence.get_row_count(commitment_id)
-    presence = node.presence.sellers.get(seller_id)
-    if presence is None or purpose not in presence.heartbeat.policy.approved_purposes:
-        return PilotCandidate(seller_id, original_id, row_count, remaining_rho=0.0)
-    budget = presence.heartbeat.budget
-    rho, fresh_rho = {
-        "pilot": (budget.pilot_rho, budget.fresh_pilot_rho),
-        "training": (budget.training_rho, budget.fresh_training_rho),
-    }[purpose]
-    # Private training is worth rows**2 * rho, so the newest batches alone may beat the whole table.
-    if budget.fresh_row_share**2 * fresh_rho > rho:
-        row_count, rho = math.ceil(budget.fresh_row_share * row_count), fresh_rho
-    return PilotCandidate(seller_id, original_id, row_count, rho, budget.order)
-
-
-def choose_attempt(
-    node: NodeContext, plan: pilots.PilotPlan, rejected_ids: Container[str] = ()
-) -> pilots.PilotPlan | None:
-    """Give `plan` a new ID if earlier attempts were incomplete or rejected; None after too many."""
-    for attempt_index in range(_MAX_PILOT_ATTEMPT_COUNT):
-        pilot_id = f"{plan.pilot_id}.{attempt_index}" if attempt_index else plan.pilot_id
-        entry = node.evidence.get_pilot_entry(pilot_id)
-        is_complete = entry is not None and len(entry.commitment_ids) == len(plan.participants)
-        if entry is None or (
-            is_complete and entry.has_checkpoints and pilot_id not in rejected_ids
-        ):
-            return msgspec.structs.replace(plan, pilot_id=pilot_id)
-    return None
-
-
+@dataclass(kw_only=True)
 class PilotRunner:
     """Stores jobs and runs them. Any node may run any job."""
 
-    def __init__(self, node: NodeContext, router: SellerRouter) -> None:
-        self._node = node
-        self._router = router
+    config: MarketConfig
+    store: Store
+    leases: LeaseManager
+    evidence: EvidenceStore
+    presence: PresenceView
+    workers: WorkerPool
+    market_cache: MarketCache
+    router: SellerRouter
+
+    def build_candidate(
+        self, seller_id: str, commitment_id: str, purpose: TrainingPurpose
+    ) -> PilotCandidate:
+        """Describe a commitment to the planner. It has no budget if offline or not approved."""
+        original_id = self.evidence.get_original_id(commitment_id)
+        row_count = self.evidence.get_row_count(commitment_id)
+        presence = self.presence.sellers.get(seller_id)
+        if presence is None or purpose not in presence.heartbeat.policy.approved_purposes:
+            return PilotCandidate(seller_id, original_id, row_count, remaining_rho=0.0)
+        budget = presence.heartbeat.budget
+        rho, fresh_rho = {
+            "pilot": (budget.pilot_rho, budget.fresh_pilot_rho),
+            "training": (budget.training_rho, budget.fresh_training_rho),
+        }[purpose]
+        # Private training is worth rows**2 * rho, so new batches alone may beat the whole table.
+        if budget.fresh_row_share**2 * fresh_rho > rho:
+            row_count, rho = math.ceil(budget.fresh_row_share * row_count), fresh_rho
+        return PilotCandidate(seller_id, original_id, row_count, rho, budget.order)
+
+    def choose_attempt(
+        self, plan: pilots.PilotPlan, rejected_ids: Container[str] = ()
+    ) -> pilots.PilotPlan | None:
+        """Give `plan` a new ID after incomplete or rejected attempts; None after too many."""
+        for attempt_index in range(_MAX_PILOT_ATTEMPT_COUNT):
+            pilot_id = f"{plan.pilot_id}.{attempt_index}" if attempt_index else plan.pilot_id
+            entry = self.evidence.get_pilot_entry(pilot_id)
+            is_complete = entry is not None and len(entry.commitment_ids) == len(plan.participants)
+            if entry is None or (
+                is_complete and entry.has_checkpoints and pilot_id not in rejected_ids
+            ):
+                return msgspec.structs.replace(plan, pilot_id=pilot_id)
+        return None
 
     async def submit_job(self, job: PilotJob, fence: Fence | None = None) -> PilotJob:
         """Store `job`, or return the stored job with its pilot ID, whose settings may differ."""
-        store = self._node.store
+        store = self.store
         if (stored_job := await store.get_object(job.key, PilotJob)) is not None:
             return stored_job
-        if self._node.evidence.get_pilot_entry(job.plan.pilot_id) is not None:
+        if self.evidence.get_pilot_entry(job.plan.pilot_id) is not None:
             return job  # It has ended.
         job = msgspec.structs.replace(job, plan=await self._initialize_plan(job.plan))
         if await store.put_if_absent(job.key, msgspec.msgpack.encode(job), fence=fence):
@@ -114,49 +123,51 @@ class PilotRunner:
         """Return the stored jobs of `kind`. Solo pilots are listed for one `seller_id`."""
         prefix = _build_job_prefix(kind, seller_id)
         return [
-            document.decode(PilotJob)
-            async for document in self._node.store.iterate_documents(prefix)
+            document.decode(PilotJob) async for document in self.store.iterate_documents(prefix)
         ]
 
     async def reserve_budgets(self, job: PilotJob) -> None:
         """Have the participants reserve the privacy cost of `job`, which need not be submitted."""
-        await Federation(self._node, self._router, job.plan, job.buyer_id).reserve_budgets()
+        await self._build_federation(job).reserve_budgets()
 
     async def count_completed_rounds(self, job: PilotJob) -> int:
         """Return the progress of a job that has not ended."""
         key = _build_state_key(job.plan.pilot_id)
-        state = await self._node.store.get_object(key, pilots.PilotState, allow_stale=True)
+        state = await self.store.get_object(key, pilots.PilotState, allow_stale=True)
         return 0 if state is None else state.round_index
 
     async def cancel_job(self, job: PilotJob) -> None:
         """Tell the participants that a job for which they reserved budget will not run."""
-        await Federation(self._node, self._router, job.plan, job.buyer_id).close_sessions()
+        await self._build_federation(job).close_sessions()
 
     async def run_job(self, job: PilotJob) -> PilotEntry:
         """Run a stored job, or wait while another node does, and return its evidence entry."""
         pilot_id = job.plan.pilot_id
         while True:
             try:
-                await self._node.leases.run_exclusively(
+                await self.leases.run_exclusively(
                     f"pilot/{pilot_id}", partial(self._run_under_lease, job), _LEASE_SECONDS
                 )
-                await self._node.evidence.refresh_index()
-                if (entry := self._node.evidence.get_pilot_entry(pilot_id)) is not None:
+                await self.evidence.refresh_index()
+                if (entry := self.evidence.get_pilot_entry(pilot_id)) is not None:
                     return entry
             except StoreError as error:
                 _logger.warning("pilot_interrupted", pilot_id=pilot_id, error=str(error))
             await asyncio.sleep(_RETRY_DELAY_SECONDS)
 
+    def _build_federation(self, job: PilotJob) -> Federation:
+        return Federation(self.router, job.plan, job.buyer_id, self.config.round_timeout_seconds)
+
     async def _initialize_plan(self, plan: pilots.PilotPlan) -> pilots.PilotPlan:
-        node, sketch = self._node, None
+        sketch = None
         if len(plan.participants) == 1:
-            sketch = await node.evidence.get_sketch(plan.participants[0].commitment_id)
-        context_file = await node.market_cache.get_context_file()
-        return await node.workers.run_job(initialize_pilot, context_file, plan, sketch)
+            sketch = await self.evidence.get_sketch(plan.participants[0].commitment_id)
+        context_file = await self.market_cache.get_context_file()
+        return await self.workers.run_job(initialize_pilot, context_file, plan, sketch)
 
     async def _run_under_lease(self, job: PilotJob, fence: Fence) -> None:
-        store, evidence, plan = self._node.store, self._node.evidence, job.plan
-        federation = Federation(self._node, self._router, plan, job.buyer_id)
+        store, evidence, plan = self.store, self.evidence, job.plan
+        federation = self._build_federation(job)
         await evidence.refresh_index()
         if evidence.get_pilot_entry(plan.pilot_id) is None:
             try:
@@ -177,10 +188,10 @@ class PilotRunner:
         self, job: PilotJob, federation: Federation, fence: Fence
     ) -> pilots.PilotState:
         """Return the state after the last round that has a quorum and meets the job's deadline."""
-        store, plan = self._node.store, job.plan
+        store, plan = self.store, job.plan
         state_key = _build_state_key(plan.pilot_id)
         state = await store.get_object(state_key, pilots.PilotState) or pilots.start_pilot(plan)
-        timeout_seconds = plan.round_count * self._node.config.market.round_timeout_seconds
+        timeout_seconds = plan.round_count * self.config.round_timeout_seconds
         deadline = asyncio.get_running_loop().time() + timeout_seconds
         while state.round_index < plan.round_count:
             next_state = None

@@ -1,0 +1,52 @@
+"""The services that request handlers may call."""
+
+from dataclasses import dataclass
+
+from lattice_exchange.exchange.config import ExchangeConfig
+from lattice_exchange.exchange.enrollment.status import SellerStatusReader
+from lattice_exchange.exchange.market.evidence import EvidenceStore
+from lattice_exchange.exchange.market.market_cache import MarketCache
+from lattice_exchange.exchange.market.schemas import SchemaRegistry
+from lattice_exchange.exchange.metrics import NodeMetrics
+from lattice_exchange.exchange.node_registry import NodeRegistry
+from lattice_exchange.exchange.parties.directory import Directory
+from lattice_exchange.exchange.quotes.quote_service import QuoteService
+from lattice_exchange.exchange.quotes.quote_store import QuoteStore
+from lattice_exchange.exchange.quotes.seller_selection import SellerSelector
+from lattice_exchange.exchange.quotes.valuation_jobs import ValuationJobService
+from lattice_exchange.exchange.settlement.delivery_reader import DeliveryReader
+from lattice_exchange.exchange.settlement.payments import PaymentService
+from lattice_exchange.exchange.settlement.suspensions import SuspensionService
+from lattice_exchange.exchange.tasks.task_service import TaskService
+from lattice_exchange.exchange.training.joint_pilots import JointPilotScheduler
+from lattice_exchange.exchange.workers.worker_pool import WorkerPool
+from lattice_exchange.ledger.service import Ledger
+from lattice_exchange.protocol.signatures import DocumentSigner
+from lattice_exchange.store.base import Store
+
+
+@dataclass(frozen=True, kw_only=True)
+class ApiServices:
+    """What the API and the console are built from. No handler reaches a seller's connection."""
+
+    config: ExchangeConfig
+    store: Store
+    ledger: Ledger
+    signer: DocumentSigner
+    metrics: NodeMetrics
+    directory: Directory
+    evidence: EvidenceStore
+    workers: WorkerPool
+    schemas: SchemaRegistry
+    market_cache: MarketCache
+    tasks: TaskService
+    nodes: NodeRegistry
+    selector: SellerSelector
+    quotes: QuoteStore
+    quote_service: QuoteService
+    valuation_jobs: ValuationJobService
+    payments: PaymentService
+    suspensions: SuspensionService
+    delivery_reader: DeliveryReader
+    joint_pilots: JointPilotScheduler
+    seller_statuses: SellerStatusReader

@@ -1,0 +1,398 @@
+"""The components of one exchange node, and how they are wired together."""
+
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import AsyncExitStack, asynccontextmanager
+from pathlib import Path
+
+from prometheus_client import Gauge
+
+from lattice_exchange.exchange import node_registry
+from lattice_exchange.exchange.audits import possession
+from lattice_exchange.exchange.audits.challenges import Challenger
+from lattice_exchange.exchange.audits.outcome import OutcomeAuditor
+from lattice_exchange.exchange.audits.possession import PossessionAuditor
+from lattice_exchange.exchange.background import run_in_background, run_periodically
+from lattice_exchange.exchange.config import ExchangeConfig
+from lattice_exchange.exchange.enrollment.credentials import SellerCredentials
+from lattice_exchange.exchange.enrollment.enrollment import EnrollmentService
+from lattice_exchange.exchange.enrollment.requests import SellerRequestHandler
+from lattice_exchange.exchange.enrollment.status import SellerStatusReader
+from lattice_exchange.exchange.gateway import presence
+from lattice_exchange.exchange.gateway.gateway import MONITOR_INTERVAL_SECONDS, Gateway
+from lattice_exchange.exchange.gateway.presence import PresenceView
+from lattice_exchange.exchange.gateway.router import SellerRouter
+from lattice_exchange.exchange.http.services import ApiServices
+from lattice_exchange.exchange.market.evidence import EvidenceStore
+from lattice_exchange.exchange.market.market_cache import MarketCache
+from lattice_exchange.exchange.market.market_snapshots import SnapshotBuilder
+from lattice_exchange.exchange.market.profile_cache import ProfileCache
+from lattice_exchange.exchange.market.schemas import SchemaRegistry
+from lattice_exchange.exchange.metrics import NodeMetrics
+from lattice_exchange.exchange.parties.directory import Directory
+from lattice_exchange.exchange.quotes.quote_service import QuoteService
+from lattice_exchange.exchange.quotes.quote_store import QuoteStore
+from lattice_exchange.exchange.quotes.seller_selection import SellerSelector
+from lattice_exchange.exchange.quotes.valuation_jobs import ValuationJobService
+from lattice_exchange.exchange.settlement import suspensions
+from lattice_exchange.exchange.settlement.delivery import DeliveryService
+from lattice_exchange.exchange.settlement.delivery_reader import DeliveryReader
+from lattice_exchange.exchange.settlement.model_building import ModelBuilder
+from lattice_exchange.exchange.settlement.payments import PaymentService
+from lattice_exchange.exchange.settlement.stall_detector import SWEEP_INTERVAL_SECONDS
+from lattice_exchange.exchange.settlement.suspensions import SuspensionService
+from lattice_exchange.exchange.settlement.training_jobs import TrainingJobService
+from lattice_exchange.exchange.tasks.prepared_tasks import PreparedTaskStore
+from lattice_exchange.exchange.tasks.task_service import TaskService
+from lattice_exchange.exchange.training import joint_pilots, solo_pilots
+from lattice_exchange.exchange.training.joint_pilots import JointPilotScheduler
+from lattice_exchange.exchange.training.runner import PilotRunner
+from lattice_exchange.exchange.training.solo_pilots import SoloPilotScheduler
+from lattice_exchange.exchange.worker_setup import initialize_worker
+from lattice_exchange.exchange.workers.cache_files import CacheDirectory
+from lattice_exchange.exchange.workers.shared_cache import create_cache_memory
+from lattice_exchange.exchange.workers.worker_pool import WorkerPool
+from lattice_exchange.exchange.workers.worker_process import WorkerSetup
+from lattice_exchange.ledger.service import Ledger
+from lattice_exchange.protocol.certificates import CertificateAuthority
+from lattice_exchange.protocol.signatures import load_signer
+from lattice_exchange.protocol.tls import TlsFiles
+from lattice_exchange.store.base import Fence, Store
+from lattice_exchange.store.config import open_store
+from lattice_exchange.store.leases import LeaseManager
+
+_LEASE_SECONDS = 3.0
+_LEASE_RETRY_SECONDS = 0.5
+_REFRESH_INTERVAL_SECONDS = 0.5
+_JOB_RESUME_INTERVAL_SECONDS = 2.0
+_PURGE_INTERVAL_SECONDS = 10.0
+
+
+class ExchangeNode:
+    """Every service of one node. Only `main` and tests may depend on this class."""
+
+    def __init__(self, config: ExchangeConfig, store: Store) -> None:
+        cache_directory = CacheDirectory(Path(config.data_directory) / "cache")
+        self.config = config
+        self.store = store
+        self.ledger = Ledger(store)
+        self.leases = LeaseManager(store, config.node_id)
+        self.signer = load_signer(Path(config.signing_key_file))
+        self.metrics = NodeMetrics()
+        self.directory = Directory(store, config.operator_key_hash)
+        self.evidence = EvidenceStore(store)
+        self.presence = PresenceView(
+            store, config.node_id, config.gateway_url, config.market.presence_timeout_seconds
+        )
+        self.workers = WorkerPool(config.worker_count, config.max_queue_seconds, self.metrics)
+        self.schemas = SchemaRegistry(store, self.workers)
+        self.market_cache = MarketCache(
+            store,
+            self.ledger,
+            self.evidence,
+            self.schemas,
+            SnapshotBuilder(self.workers, cache_directory),
+            ProfileCache(self.evidence, self.workers, Path(config.data_directory) / "profiles"),
+        )
+        self.selector = SellerSelector(
+            self.ledger, self.directory, self.presence, self.market_cache
+        )
+        self.tasks = TaskService(
+            config,
+            store,
+            self.directory,
+            self.schemas,
+            self.market_cache,
+            self.workers,
+            cache_directory,
+            PreparedTaskStore(store, self.signer, config.task_lifetime_seconds),
+        )
+        self.quotes = QuoteStore(store, config.unsold_quote_retention_seconds)
+        self.quote_service = QuoteService(
+            directory=self.directory,
+            schemas=self.schemas,
+            tasks=self.tasks,
+            selector=self.selector,
+            workers=self.workers,
+            signer=self.signer,
+            quote_store=self.quotes,
+            metrics=self.metrics,
+        )
+        self.valuation_jobs = ValuationJobService(store, self.leases, self.quote_service)
+        self.nodes = node_registry.NodeRegistry(config, store, self.workers)
+        self.tls_files = TlsFiles(config.ca_file, config.certificate_file, config.key_file)
+        self.router = SellerRouter(self.presence, self.tls_files)
+        self._build_training()
+        self._build_audits()
+        self._build_enrollment()
+        self._build_settlement()
+
+    def _build_training(self) -> None:
+        self.runner = PilotRunner(
+            config=self.config.market,
+            store=self.store,
+            leases=self.leases,
+            evidence=self.evidence,
+            presence=self.presence,
+            workers=self.workers,
+            market_cache=self.market_cache,
+            router=self.router,
+        )
+        self.solo_pilots = SoloPilotScheduler(
+            config=self.config.market,
+            ledger=self.ledger,
+            evidence=self.evidence,
+            schemas=self.schemas,
+            router=self.router,
+            runner=self.runner,
+        )
+        self.joint_pilots = JointPilotScheduler(
+            config=self.config.market,
+            store=self.store,
+            ledger=self.ledger,
+            evidence=self.evidence,
+            presence=self.presence,
+            schemas=self.schemas,
+            runner=self.runner,
+        )
+
+    def _build_audits(self) -> None:
+        self.challenger = Challenger(
+            config=self.config.market,
+            store=self.store,
+            ledger=self.ledger,
+            metrics=self.metrics,
+            evidence=self.evidence,
+            workers=self.workers,
+        )
+        self.possession_auditor = PossessionAuditor(
+            config=self.config.market,
+            store=self.store,
+            ledger=self.ledger,
+            router=self.router,
+            challenger=self.challenger,
+        )
+        self.outcome_auditor = OutcomeAuditor(
+            config=self.config.market,
+            store=self.store,
+            ledger=self.ledger,
+            evidence=self.evidence,
+            presence=self.presence,
+            workers=self.workers,
+            schemas=self.schemas,
+            market_cache=self.market_cache,
+            tasks=self.tasks,
+            runner=self.runner,
+        )
+
+    def _build_enrollment(self) -> None:
+        self.credentials = SellerCredentials(
+            directory=self.directory,
+            authority=CertificateAuthority.load_files(Path(self.config.ca_key_file).parent),
+        )
+        self.enrollments = EnrollmentService(
+            config=self.config.market,
+            store=self.store,
+            ledger=self.ledger,
+            evidence=self.evidence,
+            workers=self.workers,
+            schemas=self.schemas,
+            auditor=self.possession_auditor,
+        )
+        self.seller_requests = SellerRequestHandler(
+            config=self.config.market,
+            store=self.store,
+            ledger=self.ledger,
+            schemas=self.schemas,
+            credentials=self.credentials,
+            enrollments=self.enrollments,
+            challenger=self.challenger,
+        )
+        self.seller_statuses = SellerStatusReader(
+            store=self.store,
+            ledger=self.ledger,
+            directory=self.directory,
+            evidence=self.evidence,
+            presence=self.presence,
+            is_quotable=self.selector.is_quotable,
+        )
+        self.gateway = Gateway(
+            config=self.config.market,
+            presence=self.presence,
+            router=self.router,
+            address=(self.config.listen_host, self.config.gateway_port),
+            tls_files=self.tls_files,
+            credentials=self.credentials,
+            handle_request=self.seller_requests.handle_request,
+            audit_locally=self.possession_auditor.audit_locally,
+        )
+
+    def _build_settlement(self) -> None:
+        self.training_jobs = TrainingJobService(
+            store=self.store,
+            leases=self.leases,
+            evidence=self.evidence,
+            presence=self.presence,
+            schemas=self.schemas,
+            tasks=self.tasks,
+            runner=self.runner,
+        )
+        self.model_builder = ModelBuilder(
+            evidence=self.evidence,
+            workers=self.workers,
+            market_cache=self.market_cache,
+            tasks=self.tasks,
+            jobs=self.training_jobs,
+        )
+        self.deliveries = DeliveryService(
+            config=self.config.market,
+            store=self.store,
+            ledger=self.ledger,
+            leases=self.leases,
+            directory=self.directory,
+            evidence=self.evidence,
+            workers=self.workers,
+            runner=self.runner,
+            jobs=self.training_jobs,
+            builder=self.model_builder,
+        )
+        self.delivery_reader = DeliveryReader(
+            store=self.store, evidence=self.evidence, schemas=self.schemas, runner=self.runner
+        )
+        self.payments = PaymentService(
+            config=self.config.market,
+            store=self.store,
+            ledger=self.ledger,
+            signer=self.signer,
+            metrics=self.metrics,
+            directory=self.directory,
+            presence=self.presence,
+            tasks=self.tasks,
+            possession_auditor=self.possession_auditor,
+            outcome_auditor=self.outcome_auditor,
+            deliveries=self.deliveries,
+            retain_quote=self.quotes.retain_quote,
+        )
+        self.suspensions = SuspensionService(
+            ledger=self.ledger, directory=self.directory, payments=self.payments
+        )
+
+    def build_api_services(self) -> ApiServices:
+        """Return the services that request handlers may call."""
+        return ApiServices(
+            config=self.config,
+            store=self.store,
+            ledger=self.ledger,
+            signer=self.signer,
+            metrics=self.metrics,
+            directory=self.directory,
+            evidence=self.evidence,
+            workers=self.workers,
+            schemas=self.schemas,
+            market_cache=self.market_cache,
+            tasks=self.tasks,
+            nodes=self.nodes,
+            selector=self.selector,
+            quotes=self.quotes,
+            quote_service=self.quote_service,
+            valuation_jobs=self.valuation_jobs,
+            payments=self.payments,
+            suspensions=self.suspensions,
+            delivery_reader=self.delivery_reader,
+            joint_pilots=self.joint_pilots,
+            seller_statuses=self.seller_statuses,
+        )
+
+    async def refresh_market_cache(self) -> None:
+        """Follow the ledger and the evidence log, once a schema is published."""
+        if await self.schemas.find_schema() is not None:
+            snapshot = await self.market_cache.refresh_snapshot()
+            self.metrics.cached_profiles.set(len(snapshot.profiles))
+
+    async def purge_expired_documents(self) -> None:
+        """Delete the unsold tasks and quotes, and finished jobs whose retention has ended."""
+        await self.store.purge_expired(time.time())
+
+
+@asynccontextmanager
+async def open_node(config: ExchangeConfig) -> AsyncIterator[ExchangeNode]:
+    """Connect to the store, and run the workers and the periodic work while the context is open."""
+    async with AsyncExitStack() as stack:
+        store = await open_store(config.store)
+        stack.push_async_callback(store.close)
+        node = ExchangeNode(config, store)
+        stack.push_async_callback(node.ledger.close)
+        cache_bytes = config.worker_count * config.result_cache_bytes_per_worker
+        cache_memory = stack.enter_context(create_cache_memory(cache_bytes))
+        setup = WorkerSetup(initialize_worker, (cache_memory.fileno(),))
+        await stack.enter_async_context(node.workers.start_workers(setup))
+        stack.push_async_callback(node.tasks.close)
+        stack.push_async_callback(node.valuation_jobs.close)
+        async with run_in_background(
+            run_periodically(node.directory.refresh_state, _REFRESH_INTERVAL_SECONDS),
+            run_periodically(node.refresh_market_cache, _REFRESH_INTERVAL_SECONDS),
+            run_periodically(
+                node.nodes.publish_heartbeat, node_registry.HEARTBEAT_INTERVAL_SECONDS
+            ),
+            run_periodically(node.valuation_jobs.resume_jobs, _JOB_RESUME_INTERVAL_SECONDS),
+            run_periodically(node.purge_expired_documents, _PURGE_INTERVAL_SECONDS),
+        ):
+            yield node
+
+
+@asynccontextmanager
+async def run_market_services(node: ExchangeNode) -> AsyncIterator[None]:
+    """Listen for sellers and run the background work while the context is open."""
+    router, gateway, auditor = node.router, node.gateway, node.possession_auditor
+    solo, joint = node.solo_pilots, node.joint_pilots
+    deliveries, payments = node.deliveries, node.payments
+    Gauge(
+        "lattice_connected_sellers",
+        "Sellers connected to this node.",
+        registry=node.metrics.registry,
+    ).set_function(lambda: len(router.sessions))
+
+    async with AsyncExitStack() as stack:
+        await stack.enter_async_context(gateway.create_server())
+        for close in (router.close, auditor.close, joint.close, deliveries.close, payments.close):
+            stack.push_async_callback(close)
+        loops = run_in_background(
+            run_periodically(gateway.monitor_sessions, MONITOR_INTERVAL_SECONDS),
+            run_periodically(node.presence.publish_roster, presence.POLL_INTERVAL_SECONDS),
+            run_periodically(node.presence.poll_rosters, presence.POLL_INTERVAL_SECONDS),
+            run_periodically(auditor.schedule_audits, possession.SCHEDULE_INTERVAL_SECONDS),
+            run_periodically(solo.schedule_pilots, solo_pilots.SCHEDULE_INTERVAL_SECONDS),
+            _run_on_one_node(
+                node, "joint-pilots", joint.schedule_pilots, joint_pilots.SCHEDULE_INTERVAL_SECONDS
+            ),
+            _run_on_one_node(node, "payments", payments.sweep_payments, SWEEP_INTERVAL_SECONDS),
+            run_periodically(deliveries.sweep_deliveries, SWEEP_INTERVAL_SECONDS),
+            _run_on_one_node(
+                node,
+                "suspensions",
+                lambda _: node.suspensions.reconcile_suspensions(),
+                suspensions.RECONCILE_INTERVAL_SECONDS,
+            ),
+        )
+        await stack.enter_async_context(loops)
+        yield
+
+
+async def _run_on_one_node(
+    node: ExchangeNode,
+    lease_name: str,
+    function: Callable[[Fence], Awaitable[None]],
+    interval_seconds: float,
+) -> None:
+    """Compete for the lease `lease_name`, and call `function` periodically while holding it."""
+
+    async def run_while_holding(fence: Fence) -> None:
+        async def run_leased_step() -> None:
+            await function(fence)
+
+        await run_periodically(run_leased_step, interval_seconds)
+
+    async def compete_for_lease() -> None:
+        await node.leases.run_exclusively(lease_name, run_while_holding, _LEASE_SECONDS)
+
+    await run_periodically(compete_for_lease, _LEASE_RETRY_SECONDS)
