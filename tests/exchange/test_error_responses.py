@@ -35,7 +35,7 @@ def test_full_disk_is_an_outage_that_clients_retry(route, expected_code):
 def test_console_form_that_times_out_has_an_unknown_outcome():
     node = AsyncMock()
     node.directory.update_party.side_effect = LatticeError(ErrorCode.UNAVAILABLE, "store timeout")
-    page = PageContext(None, ApiCall(node, None, OPERATOR_IDENTITY), "token")
+    page = PageContext(None, ApiCall(node, OPERATOR_IDENTITY), "token")
 
     with pytest.raises(LatticeError, match="outcome_unknown"):
         asyncio.run(page.call_api(api_routes.UPDATE_PARTY, party_id="s", data=PartyUpdate()))

@@ -605,6 +605,6 @@ def test_refund_is_the_undelivered_share_above_the_reserve(realized_gain, expect
         SimpleNamespace(seller_id="a", amount_cents=300, reserve_cents=0),
         SimpleNamespace(seller_id="b", amount_cents=100, reserve_cents=40),
     ]
-    quote = SimpleNamespace(deliverable_gain=6.0, priced_gain=4.0, reference_gain=2.0, lines=lines)
+    quote = SimpleNamespace(paid_gain=6.0, priced_gain=4.0, lines=lines)
 
     assert compute_refunds(quote, realized_gain) == expected_refunds
