@@ -54,12 +54,12 @@ def write_records(path, row_count, seed):
     return path
 
 
-def create_state(directory):
-    """Return a node's database that already has `SCHEMA`."""
+def create_state(directory, schema=SCHEMA):
+    """Return a node's database that already has `schema`."""
     state = SellerState(directory)
-    state.schema_file.write_bytes(msgspec.msgpack.encode(SCHEMA))
+    state.schema_file.write_bytes(msgspec.msgpack.encode(schema))
     with state.edit_settings() as settings:
-        settings.schema_hash = SCHEMA.hash
+        settings.schema_hash = schema.hash
     return state
 
 
@@ -257,16 +257,17 @@ class NodeProcess:
             initial_data_file=str(self.data_file),
         )
         self.process = None
+        self.working_directory, self.python_options = REPOSITORY_ROOT, ()
 
     def start(self, module="lattice_exchange.seller", *arguments, **config_changes):
         self.config = msgspec.structs.replace(self.config, **config_changes)
         self.config_file.write_bytes(msgspec.toml.encode(self.config))
         with self.log_file.open("ab") as log:
             self.process = subprocess.Popen(
-                [sys.executable, "-m", module, self.config_file, *arguments],
+                [sys.executable, *self.python_options, "-m", module, self.config_file, *arguments],
                 stdout=log,
                 stderr=log,
-                cwd=REPOSITORY_ROOT,
+                cwd=self.working_directory,
             )
 
     def kill(self):

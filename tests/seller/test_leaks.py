@@ -16,6 +16,7 @@ from lattice_exchange.protocol.seller_channel import decode_frame
 from lattice_exchange.protocol.seller_messages import RefusalCode
 from lattice_exchange.seller.records.projection import ExactProjection
 from lattice_exchange.seller.records.record_store import METADATA_DTYPE
+from testing.waiting import wait_until
 from tests.seller.harness import (
     CLASS_COUNT,
     PARAMETER_COUNT,
@@ -167,3 +168,15 @@ def test_invalid_file_is_logged_by_its_error_code_only(node, gateway):
 
     assert "unknown_label" in node.log_file.read_text()
     assert b"Jane" not in node.log_file.read_bytes() + b"".join(gateway.frames)
+
+
+def test_worker_imports_nothing_from_the_working_directory(node, gateway, tmp_path):
+    for name in ("secrets", "numpy", "lattice_exchange"):
+        (tmp_path / f"{name}.py").write_text("open('imported', 'w')")
+    # The `lattice` script does not have the working directory on its own module path either.
+    node.working_directory, node.python_options = tmp_path, ("-P",)
+
+    node.start()
+
+    wait_until(lambda: gateway.manifests or (tmp_path / "imported").exists(), "the worker has run")
+    assert not (tmp_path / "imported").exists()

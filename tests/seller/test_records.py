@@ -62,7 +62,7 @@ def test_repeated_and_known_records_get_no_new_budget(state, tmp_path):
     assert (first.record_count, first.duplicate_count, first.known_count) == (100, 2, 0)
     assert (second.record_count, second.duplicate_count, second.known_count) == (100, 0, 40)
     assert (checked.record_count, checked.batch_id, second.batch_id) == (100, None, 2)
-    store = RecordStore(state, WIDTH)
+    store = RecordStore(state, SCHEMA)
     labels = store.select_labels([1, 2])
     np.testing.assert_array_equal(store.map_rows()[labels >= 0], ROWS[:200])
     np.testing.assert_array_equal(labels[labels >= 0], LABELS[:200])
@@ -75,7 +75,7 @@ def test_named_columns_are_read_in_the_order_of_the_schema(tmp_path):
     source = SourceFile(tmp_path / "reversed.parquet")
     named_schema = msgspec.structs.replace(SCHEMA, feature_names=tuple(names))
 
-    ((rows, _),) = read_blocks(source, named_schema, bytes(32))
+    ((rows, *_),) = read_blocks(source, named_schema, bytes(32))
 
     np.testing.assert_array_equal(rows, ROWS)
     with pytest.raises(LatticeError, match="the schema names no features"):
@@ -112,7 +112,7 @@ def test_rows_left_by_an_interrupted_ingestion_are_discarded(state, tmp_path):
 
     ingest_file(state, write_selection(tmp_path / "b.npz", np.arange(100, 200)))
 
-    np.testing.assert_array_equal(RecordStore(state, WIDTH).map_rows(), ROWS[:200])
+    np.testing.assert_array_equal(RecordStore(state, SCHEMA).map_rows(), ROWS[:200])
 
 
 def test_patient_keeps_a_bounded_number_of_records_in_one_batch(state, tmp_path):

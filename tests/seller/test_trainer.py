@@ -28,7 +28,9 @@ def run_step(state, batch_ids, parameters, learning_rate, seed, **settings):
     """Return the noisy gradient sum of one step on all records of `batch_ids`."""
     request = build_open_request("c", sampling_rate=1.0, **settings)
     session = TrainingSession(request, batch_ids, class_ids=(0, 1), unit_count=1, rho=0.0)
-    trainer = Trainer(session, SCHEMA, RecordStore(state, WIDTH), np.random.default_rng(seed).bytes)
+    trainer = Trainer(
+        session, SCHEMA, RecordStore(state, SCHEMA), np.random.default_rng(seed).bytes
+    )
     update = trainer.run_round(
         build_round_request(0, parameters=parameters.tobytes(), learning_rates=(learning_rate,))
     )
@@ -70,7 +72,7 @@ def test_update_has_the_stated_noise_and_no_low_bits(state, tmp_path):
 def build_trainer(state, batch_ids, class_ids=(0, 1), random_bytes=os.urandom, **settings):
     request = build_open_request("c", **settings)
     session = TrainingSession(request, batch_ids, class_ids, unit_count=300, rho=0.0)
-    return Trainer(session, SCHEMA, RecordStore(state, WIDTH), random_bytes)
+    return Trainer(session, SCHEMA, RecordStore(state, SCHEMA), random_bytes)
 
 
 def test_rows_in_a_step_depend_on_the_noisy_count_only(state, tmp_path):

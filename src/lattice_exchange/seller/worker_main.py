@@ -1,4 +1,4 @@
-"""Entry point of the worker subprocess: `python -m ... ENGINE_NAME DATA_DIRECTORY`."""
+"""The worker subprocess: `python -m ... ENGINE_NAME DATA_DIRECTORY IMPORT_ROOT`."""
 
 import os
 import pickle
@@ -46,4 +46,5 @@ def serve_jobs(engine_name: str, data_directory: Path) -> None:
 
 
 if __name__ == "__main__":
+    sys.path.append(sys.argv[3])
     serve_jobs(sys.argv[1], Path(sys.argv[2]))

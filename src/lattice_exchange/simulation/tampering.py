@@ -14,9 +14,9 @@ def change_committed_record(data_directory: Path) -> None:
         commitment = state.find_commitment("listed")
         if commitment is None:
             raise LatticeError(ErrorCode.NOT_FOUND, f"{data_directory} has no listed commitment")
-        dimension = load_schema(state).dimension
-        labels = RecordStore(state, dimension).select_labels(commitment.unit_counts).tolist()
-    offset = dimension * labels.index(commitment.class_ids[0])
+        schema = load_schema(state)
+        labels = RecordStore(state, schema).select_labels(commitment.unit_counts).tolist()
+    offset = schema.dimension * labels.index(commitment.class_ids[0])
     with (data_directory / "records" / ROWS_FILE).open("r+b") as file:
         file.seek(offset)
         (value,) = file.read(1)

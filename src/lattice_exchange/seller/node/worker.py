@@ -9,6 +9,7 @@ import asyncio
 import os
 import pickle
 import sys
+from importlib import import_module
 from pathlib import Path
 from typing import Any, cast
 
@@ -22,7 +23,11 @@ class Worker:
     """Runs methods of an engine, one at a time, in a subprocess that starts on demand."""
 
     def __init__(self, engine_name: str, data_directory: Path, idle_seconds: float) -> None:
-        self._arguments = ("-m", "lattice_exchange.seller.worker_main", engine_name, data_directory)
+        # Without -P, a file in the working directory could replace any module of the worker.
+        self._arguments = (
+            *("-P", "-m", "lattice_exchange.seller.worker_main"),
+            *(engine_name, data_directory, _find_import_root(engine_name)),
+        )
         self._idle_seconds = idle_seconds
         self._lock = asyncio.Lock()
         self._process: asyncio.subprocess.Process | None = None
@@ -79,6 +84,12 @@ class Worker:
         if self._process is not None and self._process.stdin is not None:
             self._process.stdin.close()
         self._process = None
+
+
+def _find_import_root(engine_name: str) -> Path:
+    """Return the directory that holds the top-level package of `engine_name`."""
+    package = import_module(engine_name.partition(".")[0])
+    return Path(next(iter(package.__path__))).parent
 
 
 def encode_reply(reply: object) -> bytes:

@@ -51,7 +51,7 @@ class Engine:
     def __init__(self, data_directory: Path) -> None:
         self.state = SellerState(data_directory)
         self.schema = load_schema(self.state)
-        self.store = RecordStore(self.state, self.schema.dimension)
+        self.store = RecordStore(self.state, self.schema)
         self.random_bytes = RandomStream()
         self.sample_noise = sample_discrete_gaussian
         self._trainers: dict[OpenTraining, Trainer] = {}

@@ -40,12 +40,12 @@ def erase_records(
     interrupted erasure completes it.
     """
     schema, key = load_schema(state), state.get_settings().fingerprint_key
-    store = RecordStore(state, schema.dimension)
+    store = RecordStore(state, schema)
     with store.get_lock():
         metadata = store.map_metadata()
         queries = [("patient", fingerprint_patients(np.array(patient_ids, str), key))]
         if source is not None:
-            blocks = [block["fingerprint"] for _, block in read_blocks(source, schema, key)]
+            blocks = [block["fingerprint"] for *_, block in read_blocks(source, schema, key)]
             queries.append(("fingerprint", np.concatenate(blocks)))
         is_erased = store.select_labels(batch_ids) != NO_LABEL
         unmatched_count = 0

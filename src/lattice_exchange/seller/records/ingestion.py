@@ -85,9 +85,12 @@ class FileReport(msgspec.Struct, frozen=True):
     inherits_spending: bool = False
 
 
-def read_blocks(source: SourceFile, schema: Schema, key: bytes) -> Iterator[tuple[Rows, Metadata]]:
-    """Yield the quantized rows and the metadata of each block of `source`."""
-    projection = ExactProjection(schema.transform)
+def read_blocks(
+    source: SourceFile, schema: Schema, key: bytes
+) -> Iterator[tuple[Rows, np.typing.NDArray[np.float16], Metadata]]:
+    """Yield the table rows, the full-width rows and the metadata of each block of `source`."""
+    transform = schema.transform
+    projection = ExactProjection(transform)
     for block in stream_table(
         source.path,
         columns=source.columns,
@@ -106,15 +109,18 @@ def read_blocks(source: SourceFile, schema: Schema, key: bytes) -> Iterator[tupl
         metadata["fingerprint"] = fingerprint_records(features, key)
         if block.patients is not None:
             metadata["patient"] = fingerprint_patients(block.patients, key)
-        yield projection.quantize_features(features), metadata
+        full_width_rows = np.empty((len(features), 0), np.float16)
+        if transform.has_dropped_columns:
+            full_width_rows = transform.encode_full_width_rows(features)
+        yield projection.quantize_features(features), full_width_rows, metadata
 
 
 def check_file(state: SellerState, source: SourceFile) -> FileReport:
     """Return what `ingest_file` would do, or raise what it would raise. Nothing is stored."""
     schema = load_schema(state)
     blocks = read_blocks(source, schema, state.get_settings().fingerprint_key)
-    metadata = np.concatenate([block_metadata for _, block_metadata in blocks])
-    stored = RecordStore(state, schema.dimension).map_metadata()
+    metadata = np.concatenate([block_metadata for *_, block_metadata in blocks])
+    stored = RecordStore(state, schema).map_metadata()
     return _select_records(metadata, stored, schema, source.max_records_per_patient)[1]
 
 
@@ -130,7 +136,7 @@ def ingest_file(
         LatticeError: The file is invalid, has no new record, or exceeds a limit. Nothing changes.
     """
     schema = load_schema(state)
-    store = RecordStore(state, schema.dimension)
+    store = RecordStore(state, schema)
     with store.open_tail() as tail:
         batch_id = len(state.get_all(Batch)) + 1
         if batch_id > MAX_BATCH_COUNT:
@@ -138,8 +144,10 @@ def ingest_file(
                 ErrorCode.LIMIT_EXCEEDED, f"a node may have at most {MAX_BATCH_COUNT} batches"
             )
         blocks = []
-        for rows, block in read_blocks(source, schema, state.get_settings().fingerprint_key):
-            tail.append_block(rows, block)
+        for rows, full_width_rows, block in read_blocks(
+            source, schema, state.get_settings().fingerprint_key
+        ):
+            tail.append_block(rows, full_width_rows, block)
             blocks.append(block)
         metadata, stored = np.concatenate(blocks), store.map_metadata()
         is_kept, report = _select_records(metadata, stored, schema, source.max_records_per_patient)

@@ -4,6 +4,7 @@ A commitment stores an order of these rows instead of a second copy. Dropping or
 overwrites its row with zeros and keeps its fingerprints, so it cannot return with a new budget.
 """
 
+import os
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -22,6 +23,7 @@ from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import Batch
 
 ROWS_FILE = "rows.bin"
+FULL_WIDTH_FILE = "full_width_rows.bin"
 METADATA_FILE = "metadata.bin"
 METADATA_DTYPE = np.dtype([("label", "i1"), ("fingerprint", "<u8"), ("patient", "<u8")])
 NO_LABEL = -1
@@ -51,9 +53,10 @@ def load_schema(state: SellerState) -> Schema:
 class RecordStore:
     """Memory-mapped access to the rows of all batches."""
 
-    def __init__(self, state: SellerState, dimension: int) -> None:
+    def __init__(self, state: SellerState, schema: Schema) -> None:
         self._state = state
-        self._dimension = dimension
+        self._dimension = schema.dimension
+        self._full_width = schema.input_width if schema.transform.has_dropped_columns else 0
         self._directory = state.directory / "records"
 
     def get_lock(self) -> FileLock:
@@ -68,6 +71,14 @@ class RecordStore:
     def map_rows(self) -> Rows:
         """Return the quantized rows, of shape (row_count, dimension), read-only."""
         return self._map_file(ROWS_FILE, np.int8, (self.count_rows(), self._dimension), "r")
+
+    def map_full_width_rows(self) -> NDArray[np.float16]:
+        """Return each row's `encode_full_width_rows` form, read-only.
+
+        There are no columns if the transform drops none. A row is zero if its record was erased,
+        or was stored in format 1 and has not been added again.
+        """
+        return self._map_file(FULL_WIDTH_FILE, "<f2", (self.count_rows(), self._full_width), "r")
 
     def map_metadata(self) -> Metadata:
         """Return one `METADATA_DTYPE` entry per row, read-only."""
@@ -97,6 +108,8 @@ class RecordStore:
         # Rows go first: a record that still has a label is found again by a repeated erasure.
         self._map_file(ROWS_FILE, np.int8, (row_count, self._dimension), "r+")[indices] = 0
         sync_path(self._directory / ROWS_FILE)
+        self._map_file(FULL_WIDTH_FILE, "<f2", (row_count, self._full_width), "r+")[indices] = 0
+        sync_path(self._directory / FULL_WIDTH_FILE)
         metadata = self._map_file(METADATA_FILE, METADATA_DTYPE, (row_count,), "r+")
         metadata["label"][indices] = NO_LABEL
         sync_path(self._directory / METADATA_FILE)
@@ -112,11 +125,13 @@ class RecordStore:
                 raise LatticeError(ErrorCode.INVALID_FILE, f"{path} has under {row_count} rows")
             with path.open("r+b") as file:
                 file.truncate(row_count * size)
+        (self._directory / FULL_WIDTH_FILE).touch(mode=0o600)
+        os.truncate(self._directory / FULL_WIDTH_FILE, 2 * row_count * self._full_width)
 
     def _map_file(
         self, name: str, dtype: Any, shape: tuple[int, ...], mode: Literal["r", "r+"]
     ) -> NDArray[Any]:
-        if shape[0] == 0:
+        if 0 in shape:
             return np.empty(shape, dtype)
         return np.asarray(np.memmap(self._directory / name, dtype, mode, shape=shape))
 
@@ -127,9 +142,15 @@ class TailWriter:
     def __init__(self, directory: Path) -> None:
         self._directory = directory
 
-    def append_block(self, rows: Rows, metadata: Metadata) -> None:
-        """Append `rows` and their `metadata`."""
-        for name, block in ((ROWS_FILE, rows), (METADATA_FILE, metadata)):
+    def append_block(
+        self, rows: Rows, full_width_rows: NDArray[np.float16], metadata: Metadata
+    ) -> None:
+        """Append both forms of some records, and their `metadata`."""
+        for name, block in (
+            (ROWS_FILE, rows),
+            (FULL_WIDTH_FILE, full_width_rows),
+            (METADATA_FILE, metadata),
+        ):
             with (self._directory / name).open("ab") as file:
                 file.write(block.tobytes())
 

@@ -37,7 +37,7 @@ def start_process(
     record: ProcessRecord, command: Sequence[str] | None, environment: Mapping[str, str]
 ) -> None:
     """Start a detached process for `record`, and set `record.pid`."""
-    arguments = command or ("-m", ROLE_MODULES[record.role])
+    arguments = command or ("-P", "-m", ROLE_MODULES[record.role])
     with open(record.log_file, "ab") as log_file:
         child = subprocess.Popen(
             [sys.executable, *arguments, record.config_file],

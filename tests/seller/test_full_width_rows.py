@@ -1,0 +1,33 @@
+"""A market whose transform drops columns also stores each record at its full width."""
+
+from contextlib import closing
+
+import numpy as np
+
+from lattice_exchange.datasets.schema import build_schema
+from lattice_exchange.seller.records.erasure import erase_records
+from lattice_exchange.seller.records.ingestion import SourceFile, ingest_file
+from lattice_exchange.seller.records.record_store import RecordStore
+from tests.seller.harness import SCHEMA, create_state, sample_records, write_records
+
+PROJECTED_SCHEMA = build_schema(*sample_records(2_000, seed=0), max_dimension=8)
+
+
+def test_full_width_row_is_stored_and_erased_with_its_record(tmp_path):
+    features, labels = sample_records(100, seed=1)
+    expected_rows = PROJECTED_SCHEMA.transform.encode_full_width_rows(features)
+    np.savez(tmp_path / "erased.npz", features=features[7:8], labels=labels[7:8])
+    with closing(create_state(tmp_path / "data", PROJECTED_SCHEMA)) as state:
+        ingest_file(state, SourceFile(write_records(tmp_path / "a.npz", 100, seed=1)))
+
+        erase_records(state, source=SourceFile(tmp_path / "erased.npz"))
+
+        expected_rows[7] = 0
+        stored_rows = RecordStore(state, PROJECTED_SCHEMA).map_full_width_rows()
+        np.testing.assert_array_equal(stored_rows, expected_rows)
+
+
+def test_market_without_dropped_columns_stores_no_second_form(state, tmp_path):
+    ingest_file(state, SourceFile(write_records(tmp_path / "a.npz", 100, seed=1)))
+
+    assert RecordStore(state, SCHEMA).map_full_width_rows().shape == (100, 0)
