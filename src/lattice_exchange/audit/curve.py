@@ -111,6 +111,20 @@ def add_points(left: PointArray, right: PointArray) -> PointArray:
     return _sum_groups(pairs, np.flatnonzero(is_finite), is_finite.sum(axis=1))
 
 
+def negate_points(points: PointArray) -> PointArray:
+    """Return the additive inverse of each of `points`."""
+    inverses = points.copy()
+    output = _get_pointer(inverses)
+    for i in np.flatnonzero(find_finite_points(points)).tolist():
+        lib.secp256k1_ec_pubkey_negate(_CONTEXT, output + i)
+    return inverses
+
+
+def subtract_points(left: PointArray, right: PointArray) -> PointArray:
+    """Return the element-wise difference of two arrays of equal length."""
+    return add_points(left, negate_points(right))
+
+
 def sum_products(scalars: ScalarArray, points: PointArray) -> PointArray:
     """Return the one point `sum(scalars[i] * points[i])`, by Pippenger's bucket method."""
     is_finite = find_finite_points(points)
@@ -142,10 +156,7 @@ class MultipleTable:
         table = np.zeros((256, base_count, _WORDS_PER_POINT), np.uint64)
         for multiple in range(1, 129):
             table[multiple] = add_points(table[multiple - 1], base_points)
-        table[129:] = table[127:0:-1]
-        negative_half = _get_pointer(table[128:])
-        for i in range(128 * base_count):
-            lib.secp256k1_ec_pubkey_negate(_CONTEXT, negative_half + i)
+        table[128:] = negate_points(table[128:0:-1])
         self._table = table
         self._base_indices = np.arange(base_count)
 

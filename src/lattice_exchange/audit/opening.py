@@ -11,7 +11,7 @@ from lattice_exchange.audit.errors import SelfCheckError
 from lattice_exchange.audit.layout import Layout
 from lattice_exchange.audit.parameters import MAX_VECTOR_LENGTH
 from lattice_exchange.audit.scalars import UNIFORM_SOURCE_SIZE, reduce_uniform_bytes
-from lattice_exchange.audit.types import RowSource, ScalarArray
+from lattice_exchange.audit.types import RowSource, ScalarArray, TableOpening
 from lattice_exchange.protocol.arrays import IntArray
 from lattice_exchange.protocol.errors import ErrorCode
 
@@ -74,7 +74,7 @@ def compute_table_hash(rows: RowSource) -> bytes:
     return hasher.digest()
 
 
-def check_table(rows: RowSource, layout: Layout, opening: Opening) -> None:
+def check_table(rows: RowSource, layout: Layout, opening: TableOpening) -> None:
     """Raise `SelfCheckError` unless `rows` is, bit for bit, the table that was committed."""
     has_committed_shape = tuple(rows.shape) == (layout.row_count, layout.dimension)
     if not has_committed_shape or compute_table_hash(rows) != opening.table_hash:

@@ -15,7 +15,7 @@ from lattice_exchange.audit.encoding import VersionedMessage, decode_message, en
 from lattice_exchange.audit.errors import SelfCheckError, build_audit_error, check_length
 from lattice_exchange.audit.layout import Layout
 from lattice_exchange.audit.manifest import Manifest
-from lattice_exchange.audit.opening import Opening, check_table, derive_blindings
+from lattice_exchange.audit.opening import check_table, derive_blindings
 from lattice_exchange.audit.parameters import SEED_SIZE
 from lattice_exchange.audit.pedersen import commit_scalar_vector, is_vector_opening
 from lattice_exchange.audit.scalars import (
@@ -26,8 +26,9 @@ from lattice_exchange.audit.scalars import (
     draw_uniform_scalars,
     encode_scalars,
 )
+from lattice_exchange.audit.segment import SegmentVersion
 from lattice_exchange.audit.transcript import Transcript
-from lattice_exchange.audit.types import RandomBytes, RowSource, ScalarArray
+from lattice_exchange.audit.types import RandomBytes, RowSource, ScalarArray, TableOpening
 from lattice_exchange.protocol.arrays import IntArray
 from lattice_exchange.protocol.errors import LatticeError
 
@@ -38,7 +39,11 @@ _COLUMN_BATCH_SIZE = 128
 
 
 class PossessionChallenge(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """One audit of one commitment. `seed` is fresh and random."""
+    """One audit, with a random `seed`.
+
+    A segment's proof has its segment ID as `commitment_id`. That ID is the same in every version,
+    so an update cannot change which columns a known seed selects.
+    """
 
     commitment_id: str
     audit_id: str
@@ -69,8 +74,8 @@ class ColumnSample:
 
 
 def prove_possession(
-    manifest: Manifest,
-    opening: Opening,
+    table: Manifest | SegmentVersion,
+    opening: TableOpening,
     rows: RowSource,
     challenge: PossessionChallenge,
     *,
@@ -79,27 +84,27 @@ def prove_possession(
     """Answer `challenge`, after verifying the answer.
 
     Raises:
-        SelfCheckError: The table or the opening no longer matches the manifest.
+        SelfCheckError: `rows` or `opening` no longer matches `table`.
     """
-    check_table(rows, Layout(manifest.header), opening)
-    encoded = build_unchecked_proof(manifest, opening, rows, challenge, random_bytes=random_bytes)
+    check_table(rows, Layout(table.header), opening)
+    encoded = build_unchecked_proof(table, opening, rows, challenge, random_bytes=random_bytes)
     try:
-        verify_possession(manifest, challenge, encoded)
+        verify_possession(table, challenge, encoded)
     except LatticeError as error:
         raise SelfCheckError(error.code, error.message) from None
     return encoded
 
 
 def build_unchecked_proof(
-    manifest: Manifest,
-    opening: Opening,
+    table: Manifest | SegmentVersion,
+    opening: TableOpening,
     rows: RowSource,
     challenge: PossessionChallenge,
     *,
     random_bytes: RandomBytes,
 ) -> bytes:
     """Return a proof that, if `rows` has changed, reveals the changed values to the verifier."""
-    layout = Layout(manifest.header)
+    layout = Layout(table.header)
     sample = sample_columns(layout, challenge)
     vector = _combine_sampled_columns(rows, layout, sample)
     blindings = derive_blindings(opening.blinding_key, sample.commitment_indices)
@@ -112,20 +117,20 @@ def build_unchecked_proof(
 
 
 def verify_possession(
-    manifest: Manifest, challenge: PossessionChallenge, encoded_proof: bytes
+    table: Manifest | SegmentVersion, challenge: PossessionChallenge, encoded_proof: bytes
 ) -> None:
-    """Verify the untrusted `encoded_proof` against the `manifest` of `challenge.commitment_id`.
+    """Verify the untrusted `encoded_proof` against the commitments of `table`.
 
     Raises:
         LatticeError: The proof is malformed or invalid.
     """
     proof = decode_message(encoded_proof, PossessionProof, MAX_PROOF_SIZE)
     mask = decode_points("mask", proof.mask, 1)
-    layout = Layout(manifest.header)
+    layout = Layout(table.header)
     response = decode_scalars("response", proof.response, layout.vector_length + 1)
     sample = sample_columns(layout, challenge)
     encoded_columns = b"".join(
-        manifest.commitments[POINT_SIZE * index : POINT_SIZE * (index + 1)]
+        table.commitments[POINT_SIZE * index : POINT_SIZE * (index + 1)]
         for index in sample.commitment_indices
     )
     columns = decode_points("sampled commitments", encoded_columns, len(sample.scalars))

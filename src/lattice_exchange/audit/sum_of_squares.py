@@ -93,9 +93,20 @@ class SumOfSquaresProver:
         statement = self._statement
         column_challenges = self._fold_columns(grid) if statement.column_count > 1 else []
         column_scalars = _expand_challenges(column_challenges, statement.column_count)
-        vector, row_challenges = self._fold_rows(grid.combine_columns(column_scalars))
-        row_scalars = _expand_challenges(row_challenges, statement.row_count)
-        commitment_scalars, _ = statement.combine_grid(row_scalars, column_scalars)
+        return self._prove_combination(
+            grid.combine_columns(column_scalars), column_scalars, blindings
+        )
+
+    def prove_rows(self, rows: list[ScalarArray], blindings: ScalarArray) -> SumOfSquaresProof:
+        """Prove a statement about the one-column grid `rows`, which this call overwrites."""
+        return self._prove_combination(rows, build_scalars([1]), blindings)
+
+    def _prove_combination(
+        self, rows: list[ScalarArray], column_scalars: ScalarArray, blindings: ScalarArray
+    ) -> SumOfSquaresProof:
+        vector, row_challenges = self._fold_rows(rows)
+        row_scalars = _expand_challenges(row_challenges, self._statement.row_count)
+        commitment_scalars, _ = self._statement.combine_grid(row_scalars, column_scalars)
         return self._open_vector(vector, compute_dot_product(commitment_scalars, blindings))
 
     def _fold_columns(self, grid: Grid) -> list[int]:

@@ -30,3 +30,15 @@ class RowSource(Protocol):
 
     def __getitem__(self, row_range: slice, /) -> IntArray:
         """Return the consecutive rows in `row_range`."""
+
+
+class TableOpening(Protocol):
+    """The secrets that open a table's columns: an `Opening` or a `SegmentOpening`."""
+
+    @property
+    def blinding_key(self) -> bytes:
+        """Key of the blinding factors."""
+
+    @property
+    def table_hash(self) -> bytes:
+        """BLAKE3 hash of the rows."""

@@ -10,36 +10,46 @@ Both sides treat what they receive as untrusted: the annotations below are enfor
 
 import hashlib
 from enum import StrEnum
-from typing import Annotated, Literal
+from typing import Annotated
 
 import msgspec
 from msgspec import Meta
 
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.message_types import Count as Count
+from lattice_exchange.protocol.message_types import Identifier as Identifier
+from lattice_exchange.protocol.message_types import Message as Message
+from lattice_exchange.protocol.message_types import Part as Part
+from lattice_exchange.protocol.message_types import PartyId as PartyId
+from lattice_exchange.protocol.message_types import Pem as Pem
+from lattice_exchange.protocol.message_types import Purpose as Purpose
+from lattice_exchange.protocol.message_types import Rho as Rho
+from lattice_exchange.protocol.message_types import Seed as Seed
+from lattice_exchange.protocol.message_types import TrainingPurpose as TrainingPurpose
+from lattice_exchange.protocol.training_messages import (
+    MAX_EXPECTED_BATCH_SIZE as MAX_EXPECTED_BATCH_SIZE,
+)
+from lattice_exchange.protocol.training_messages import MAX_HIDDEN_UNITS as MAX_HIDDEN_UNITS
+from lattice_exchange.protocol.training_messages import MAX_INPUT_MAP_BYTES as MAX_INPUT_MAP_BYTES
+from lattice_exchange.protocol.training_messages import MAX_MAGNITUDE as MAX_MAGNITUDE
+from lattice_exchange.protocol.training_messages import MAX_ROUND_COUNT as MAX_ROUND_COUNT
+from lattice_exchange.protocol.training_messages import MAX_STEP_COUNT as MAX_STEP_COUNT
+from lattice_exchange.protocol.training_messages import PARAMETER_DTYPE as PARAMETER_DTYPE
+from lattice_exchange.protocol.training_messages import AnyTrainingMessage
+from lattice_exchange.protocol.training_messages import Budget as Budget
+from lattice_exchange.protocol.training_messages import CloseTraining as CloseTraining
+from lattice_exchange.protocol.training_messages import OpenTraining as OpenTraining
+from lattice_exchange.protocol.training_messages import TrainingOpened as TrainingOpened
+from lattice_exchange.protocol.training_messages import TrainingRound as TrainingRound
+from lattice_exchange.protocol.training_messages import TrainingUpdate as TrainingUpdate
 
 PROTOCOL_VERSION = 1
 
-# The largest message is an enrollment answer of up to 32 MiB.
-MAX_FRAME_BYTES = 33 * 2**20
-MAX_HIDDEN_UNITS = 512
-MAX_ROUND_COUNT = 2_000
-MAX_STEP_COUNT = 20_000
-MAX_EXPECTED_BATCH_SIZE = 65_536
-MAX_INPUT_MAP_BYTES = 2 * 257 * 256
+# The largest message is an enrollment answer of up to 40 MiB.
+MAX_FRAME_BYTES = 41 * 2**20
+MAX_SEGMENT_COUNT = 32
 MAX_BATCH_COUNT = 1_000
 MAX_STATEMENT_ENTRY_COUNT = 1_000
-MAX_MAGNITUDE = 1e6  # Of a model parameter, a learning rate or a weight decay.
-PARAMETER_DTYPE = "<f4"
-
-Identifier = Annotated[str, Meta(pattern=r"\A[A-Za-z0-9_.:/@+=-]{1,200}\Z")]
-PartyId = Annotated[str, Meta(pattern=r"\A[A-Za-z0-9_.-]{1,64}\Z")]
-Seed = Annotated[bytes, Meta(min_length=32, max_length=32)]
-Pem = Annotated[str, Meta(max_length=16_384)]
-Count = Annotated[int, Meta(ge=0, le=2**53)]
-Rho = Annotated[float, Meta(ge=0, le=1e300)]
-Coefficient = Annotated[float, Meta(ge=0, le=MAX_MAGNITUDE)]
-TrainingPurpose = Literal["pilot", "training"]
-Purpose = Literal["sketch", "pilot", "training"]
 
 
 class RefusalCode(StrEnum):
@@ -59,20 +69,18 @@ class RefusalCode(StrEnum):
     CONFLICT = "conflict"  # A second seed for a manifest, or other settings for a `pilot_id`.
     STALE_ROUND = "stale_round"
     SELF_CHECK_FAILED = "self_check_failed"
+    SUPERSEDED = "superseded"  # The seller has replaced a segment version, and will publish that.
 
 
 # Refusals that say nothing about the request: the sender repeats it later.
 TRANSIENT_REFUSALS = frozenset(
-    {RefusalCode.RATE_LIMITED, RefusalCode.UNAVAILABLE, RefusalCode.INTERNAL_ERROR}
+    {
+        RefusalCode.RATE_LIMITED,
+        RefusalCode.UNAVAILABLE,
+        RefusalCode.INTERNAL_ERROR,
+        RefusalCode.SUPERSEDED,
+    }
 )
-
-
-class Part(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """A value inside a message."""
-
-
-class Message(msgspec.Struct, frozen=True, forbid_unknown_fields=True, tag=True):
-    """A request or a reply, tagged on the wire with its class name."""
 
 
 class Acknowledgement(Message, frozen=True):
@@ -98,26 +106,6 @@ class Policy(Part, frozen=True):
         "pilot",
         "training",
     )
-
-
-class Budget(Part, frozen=True):
-    """The remaining rho, at Renyi order `order`, for new work on every committed record.
-
-    A session that costs more than `pilot_rho` or `training_rho` runs on the ingestion batches that
-    can pay for it. The batches that joined the listing last hold `fresh_row_share` of its rows (by
-    noisy counts, not audited), and have `fresh_pilot_rho` and `fresh_training_rho` left.
-    """
-
-    order: Annotated[int, Meta(ge=2, le=1024)]
-    sketch_rho: Rho
-    pilot_rho: Rho
-    training_rho: Rho
-    fresh_pilot_rho: Rho
-    fresh_training_rho: Rho
-    spent_epsilon: Rho
-    ceiling_epsilon: Rho
-    delta: Annotated[float, Meta(gt=0, lt=1)]
-    fresh_row_share: Annotated[float, Meta(gt=0, le=1)] = 1.0
 
 
 class Spending(Part, frozen=True):
@@ -146,6 +134,16 @@ class Checkpoint(Message, frozen=True):
     spending: Annotated[tuple[Spending, ...], Meta(max_length=3 * MAX_BATCH_COUNT)]
     answered_round_count: Count = 0
     decision_count: Count = 0
+
+
+class SegmentReference(Part, frozen=True):
+    """One version of a segment. The enrolled version has its `segment_id` as `version_id`."""
+
+    segment_id: Identifier
+    version_id: Identifier
+
+
+Segments = Annotated[tuple[SegmentReference, ...], Meta(max_length=MAX_SEGMENT_COUNT)]
 
 
 # Requests from the seller
@@ -218,6 +216,34 @@ class ManifestOffer(Message, frozen=True):
     """
 
     manifest: bytes
+
+
+class SegmentUpdate(Message, frozen=True):
+    """A new version of a segment, with its erasure proof. Reply: `Acknowledgement`.
+
+    It may start from any version that the exchange has verified, or else is refused with
+    `UNKNOWN_COMMITMENT`. An invalid proof is refused with `INVALID_REQUEST`.
+    """
+
+    update: bytes
+
+
+class PublishListing(Message, frozen=True):
+    """List `segments` under a new ID, if `previous_id` is the listed ID. Reply: `ListingState`.
+
+    This appends, updates or withdraws segments. The same segments reissue the listing, and none
+    retire it. If `previous_id` is stale, nothing changes and the reply has the current state.
+    """
+
+    previous_id: Identifier | None
+    segments: Segments
+
+
+class ListingState(Message, frozen=True):
+    """The seller's listed commitment, if any, and its segments, oldest first."""
+
+    commitment_id: Identifier | None = None
+    segments: Segments = ()
 
 
 class Reissue(Message, frozen=True):
@@ -308,68 +334,6 @@ class PossessionAnswer(Message, frozen=True):
     proof: bytes
 
 
-class OpenTraining(Message, frozen=True):
-    """Reserve the whole cost of a training session, once per `pilot_id`. Reply: `TrainingOpened`.
-
-    The first round charges that cost. `CloseTraining`, or a day without a first round, frees it.
-    `hidden_units=0` selects logistic regression. `buyer_id` is required for purpose "training".
-    `input_map` is an encoded `InputMap`, which is applied to each row before the network. It has
-    no effect on the cost, so a repeated request may add it until the first round.
-    """
-
-    pilot_id: Identifier
-    commitment_id: Identifier
-    purpose: TrainingPurpose
-    hidden_units: Annotated[int, Meta(ge=0, le=MAX_HIDDEN_UNITS)]
-    round_count: Annotated[int, Meta(ge=1, le=MAX_ROUND_COUNT)]
-    steps_per_round: Annotated[int, Meta(ge=1, le=MAX_STEP_COUNT)]
-    sampling_rate: Annotated[float, Meta(ge=1e-7, le=1)]
-    noise_multiplier: Annotated[float, Meta(ge=0.3, le=MAX_MAGNITUDE)]
-    clip_norm: Annotated[float, Meta(ge=1e-4, le=1e4)]
-    buyer_id: Identifier | None = None
-    input_map: Annotated[bytes, Meta(max_length=MAX_INPUT_MAP_BYTES)] = b""
-
-
-class TrainingOpened(Message, frozen=True):
-    """The session's cost is reserved or charged.
-
-    Attributes:
-        rho: That cost.
-        row_count: The noisy number of rows that it trains on. It is not audited.
-        next_round_index: The lowest round index that has not been answered or skipped.
-    """
-
-    rho: Rho
-    row_count: Count
-    next_round_index: Count
-
-
-class TrainingRound(Message, frozen=True):
-    """Run one local DP-SGD step per learning rate. Reply: `TrainingUpdate`.
-
-    Round indices must increase and may skip. Repeating the latest index returns the stored
-    update, and an earlier one is refused with `STALE_ROUND`. `parameters` is `PARAMETER_DTYPE`.
-    """
-
-    pilot_id: Identifier
-    round_index: Count
-    parameters: bytes
-    learning_rates: Annotated[tuple[Coefficient, ...], Meta(max_length=MAX_STEP_COUNT)]
-    weight_decay: Coefficient
-
-
-class TrainingUpdate(Message, frozen=True):
-    """The parameters after the round's steps, as `PARAMETER_DTYPE`."""
-
-    parameters: bytes
-
-
-class CloseTraining(Message, frozen=True):
-    """End a session, and free its cost if it has had no round. Reply: `Acknowledgement`."""
-
-    pilot_id: Identifier
-
-
 AnyMessage = (
     Acknowledgement
     | Refusal
@@ -381,6 +345,9 @@ AnyMessage = (
     | Welcome
     | Heartbeat
     | ManifestOffer
+    | SegmentUpdate
+    | PublishListing
+    | ListingState
     | Reissue
     | Retire
     | StatementRequest
@@ -390,11 +357,7 @@ AnyMessage = (
     | EnrollmentVerdict
     | PossessionChallenge
     | PossessionAnswer
-    | OpenTraining
-    | TrainingOpened
-    | TrainingRound
-    | TrainingUpdate
-    | CloseTraining
+    | AnyTrainingMessage
 )
 
 

@@ -1,0 +1,109 @@
+"""The messages of pilots and training jobs. `seller_messages` describes the channel."""
+
+from typing import Annotated
+
+from msgspec import Meta
+
+from lattice_exchange.protocol.message_types import (
+    Count,
+    Identifier,
+    Message,
+    Part,
+    Rho,
+    TrainingPurpose,
+)
+
+MAX_HIDDEN_UNITS = 512
+MAX_ROUND_COUNT = 2_000
+MAX_STEP_COUNT = 20_000
+MAX_EXPECTED_BATCH_SIZE = 65_536
+MAX_INPUT_MAP_BYTES = 2 * 257 * 256
+MAX_MAGNITUDE = 1e6  # Of a model parameter, a learning rate or a weight decay.
+PARAMETER_DTYPE = "<f4"
+
+Coefficient = Annotated[float, Meta(ge=0, le=MAX_MAGNITUDE)]
+
+
+class Budget(Part, frozen=True):
+    """The remaining rho, at Renyi order `order`, for new work on every committed record.
+
+    A session that costs more than `pilot_rho` or `training_rho` runs on the ingestion batches that
+    can pay for it. The batches that joined the listing last hold `fresh_row_share` of its rows (by
+    noisy counts, not audited), and have `fresh_pilot_rho` and `fresh_training_rho` left.
+    """
+
+    order: Annotated[int, Meta(ge=2, le=1024)]
+    sketch_rho: Rho
+    pilot_rho: Rho
+    training_rho: Rho
+    fresh_pilot_rho: Rho
+    fresh_training_rho: Rho
+    spent_epsilon: Rho
+    ceiling_epsilon: Rho
+    delta: Annotated[float, Meta(gt=0, lt=1)]
+    fresh_row_share: Annotated[float, Meta(gt=0, le=1)] = 1.0
+
+
+class OpenTraining(Message, frozen=True):
+    """Reserve the whole cost of a training session, once per `pilot_id`. Reply: `TrainingOpened`.
+
+    The first round charges that cost. `CloseTraining`, or a day without a first round, frees it.
+    `hidden_units=0` selects logistic regression. `buyer_id` is required for purpose "training".
+    `input_map` is an encoded `InputMap`, which is applied to each row before the network. It has
+    no effect on the cost, so a repeated request may add it until the first round.
+    """
+
+    pilot_id: Identifier
+    commitment_id: Identifier
+    purpose: TrainingPurpose
+    hidden_units: Annotated[int, Meta(ge=0, le=MAX_HIDDEN_UNITS)]
+    round_count: Annotated[int, Meta(ge=1, le=MAX_ROUND_COUNT)]
+    steps_per_round: Annotated[int, Meta(ge=1, le=MAX_STEP_COUNT)]
+    sampling_rate: Annotated[float, Meta(ge=1e-7, le=1)]
+    noise_multiplier: Annotated[float, Meta(ge=0.3, le=MAX_MAGNITUDE)]
+    clip_norm: Annotated[float, Meta(ge=1e-4, le=1e4)]
+    buyer_id: Identifier | None = None
+    input_map: Annotated[bytes, Meta(max_length=MAX_INPUT_MAP_BYTES)] = b""
+
+
+class TrainingOpened(Message, frozen=True):
+    """The session's cost is reserved or charged.
+
+    Attributes:
+        rho: That cost.
+        row_count: The noisy number of rows that it trains on. It is not audited.
+        next_round_index: The lowest round index that has not been answered or skipped.
+    """
+
+    rho: Rho
+    row_count: Count
+    next_round_index: Count
+
+
+class TrainingRound(Message, frozen=True):
+    """Run one local DP-SGD step per learning rate. Reply: `TrainingUpdate`.
+
+    Round indices must increase and may skip. Repeating the latest index returns the stored
+    update, and an earlier one is refused with `STALE_ROUND`. `parameters` is `PARAMETER_DTYPE`.
+    """
+
+    pilot_id: Identifier
+    round_index: Count
+    parameters: bytes
+    learning_rates: Annotated[tuple[Coefficient, ...], Meta(max_length=MAX_STEP_COUNT)]
+    weight_decay: Coefficient
+
+
+class TrainingUpdate(Message, frozen=True):
+    """The parameters after the round's steps, as `PARAMETER_DTYPE`."""
+
+    parameters: bytes
+
+
+class CloseTraining(Message, frozen=True):
+    """End a session, and free its cost if it has had no round. Reply: `Acknowledgement`."""
+
+    pilot_id: Identifier
+
+
+AnyTrainingMessage = OpenTraining | TrainingOpened | TrainingRound | TrainingUpdate | CloseTraining
