@@ -25,7 +25,8 @@ def test_released_sketch_is_the_true_moments_plus_the_stated_noise():
     released = build_released_sketch(sketch, class_count=5)
 
     assert sketch.commitment_id == answer.commitment_id
-    assert released.counts == pytest.approx([1_000, 0, 1_000, 1_000, 0], abs=30)
+    assert tuple(released.counts[[0, 2, 3]]) == sketch.header.tested_counts
+    assert released.sample_counts == pytest.approx([1_000, 0, 1_000, 1_000, 0], abs=30)
     assert not released.second_moments[[1, 4]].any()
     records = np.stack([rows[labels == class_id] for class_id in (0, 2, 3)]).astype(float)
     sum_noise = released.sums[[0, 2, 3]] - records.sum(axis=1)

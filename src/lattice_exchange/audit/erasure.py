@@ -86,7 +86,7 @@ class SupportStatement:
 
     Flag vector f has `u = 1 - f` and `v = flag_scalar * f`. A mask's v also has the terms
     `direction @ differences` and `previous_scalar * previous_mask`. With s from `vector_scalars`,
-    the grid has the rows `u + s v` and `IMAGINARY_UNIT * (u - s v)`, whose squares add to `4 s u v`.
+    the grid has rows `u + s v` and `IMAGINARY_UNIT * (u - s v)`, whose squares add to `4 s u v`.
     """
 
     def __init__(self, transcript: Transcript, layout: ErasureLayout) -> None:

@@ -90,6 +90,7 @@ def prove_erasure(
     """
     layout = ErasureLayout(previous, erasure_level)
     check_table(rows, layout.table, previous_opening)
+    _check_blinding_key(previous, previous_opening.blinding_key, rows)
     erased_indices = tuple(sorted({*previous_opening.erased_indices, *map(int, row_indices)}))
     if not all(0 <= index < layout.table.row_count for index in erased_indices):
         raise ValueError(f"row_indices must be in [0, {layout.table.row_count})")
@@ -197,6 +198,14 @@ def build_unchecked_update(
             count_proof=count_proof,
         )
     )
+
+
+def _check_blinding_key(version: SegmentVersion, blinding_key: bytes, rows: RowSource) -> None:
+    """The proof opens only differences, so it would verify with a wrong `blinding_key`."""
+    first_column = read_block_columns(rows, Layout(version.header).blocks[0])[:1]
+    commitment = commit_integer_vectors(first_column, derive_blindings(blinding_key, [0]))
+    if not version.commitments.startswith(encode_points(commitment)):
+        raise SelfCheckError(ErrorCode.AUDIT_FAILED, "blinding_key does not open the commitments")
 
 
 def _derive_update_blindings(

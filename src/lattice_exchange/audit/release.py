@@ -11,7 +11,7 @@ def build_released_sketch(sketch: Sketch, class_count: int) -> ReleasedSketch:
     header = sketch.header
     class_ids = np.array(header.class_ids)
     counts = np.zeros(class_count)
-    counts[class_ids] = np.array(header.tested_counts) + header.count_margin
+    counts[class_ids] = header.tested_counts
     sums = np.zeros((class_count, header.dimension))
     sums[class_ids] = sketch.get_sums()
     second_moments = np.zeros((class_count, header.dimension, header.dimension))
@@ -26,4 +26,5 @@ def build_released_sketch(sketch: Sketch, class_count: int) -> ReleasedSketch:
         sum_noise_variance=float(noise.sum_variance),
         moment_noise_variance=float(noise.moment_variance),
         credited_row_count=header.credited_row_count,
+        sample_counts=counts + header.count_margin * (counts > 0),
     )

@@ -103,9 +103,15 @@ def simulate_sketch(table: Table, class_count: int, rng: np.random.Generator) ->
         moment_noise = rng.normal(0, np.sqrt(noise.moment_variance / 2), (dimension, dimension))
         sums[label] = class_rows.sum(axis=0, dtype=np.float64) + sum_noise
         second_moments[label] = class_rows.T @ class_rows + moment_noise + moment_noise.T
-    credited_row_count = int(counts.sum() - margin * np.count_nonzero(counts))
+    tested_counts = np.maximum(counts - margin, 0)
     return ReleasedSketch(
-        counts, sums, second_moments, noise.sum_variance, noise.moment_variance, credited_row_count
+        counts=tested_counts,
+        sums=sums,
+        second_moments=second_moments,
+        sum_noise_variance=noise.sum_variance,
+        moment_noise_variance=noise.moment_variance,
+        credited_row_count=int(tested_counts.sum()),
+        sample_counts=counts,
     )
 
 

@@ -11,20 +11,22 @@ class ReleasedSketch:
     """An audited sketch, in the integer units of the committed table.
 
     Attributes:
-        counts: Shape (class_count,). Noisy row counts; 0 for a class that is not enrolled.
+        counts: Shape (class_count,). The tested rows, which are the classes' weights.
         sums: Shape (class_count, dimension).
         second_moments: Shape (class_count, dimension, dimension), symmetric sums of outer products.
-        sum_noise_variance: Noise variance of one entry of `sums`.
-        moment_noise_variance: Noise variance of one off-diagonal entry of `second_moments`.
+        sum_noise_variance: Noise variance of one entry of `sums`, for all classes or for each.
+        moment_noise_variance: The same for an off-diagonal entry of `second_moments`.
         credited_row_count: The audited size, discounted by the declared duplicate allowance.
+        sample_counts: The noisy number of rows in each class's sums, untested ones included.
     """
 
     counts: FloatArray
     sums: FloatArray
     second_moments: FloatArray
-    sum_noise_variance: float
-    moment_noise_variance: float
+    sum_noise_variance: FloatArray | float
+    moment_noise_variance: FloatArray | float
     credited_row_count: int
+    sample_counts: FloatArray
 
 
 @dataclass(frozen=True)

@@ -64,7 +64,8 @@ class Fingerprint:
 def build_fingerprint(released: NoisyMoments, denoised: ClassMoments) -> Fingerprint:
     """Combine the `released` moments with sampling variances that are taken from `denoised`."""
     counts, dimension = released.counts[:, None], released.means.shape[1]
-    inverse_counts = 1 / np.maximum(counts, 1)
+    sample_counts = counts if released.sample_counts is None else released.sample_counts[:, None]
+    inverse_counts = 1 / np.maximum(sample_counts, 1)
     means = MomentEstimates(
         released.means[:, None],
         counts,

@@ -17,13 +17,18 @@ MIN_VARIANCE = 0.02
 
 @dataclass(frozen=True)
 class NoisyMoments:
-    """Moments as released, with the variance that privacy noise adds to one entry of each class."""
+    """Moments as released, with the variance that privacy noise adds to one entry of each class.
+
+    Attributes:
+        sample_counts: The rows behind each class's moments, where they differ from `counts`.
+    """
 
     counts: FloatArray
     means: FloatArray
     covariances: FloatArray
     mean_variances: FloatArray
     covariance_variances: FloatArray
+    sample_counts: FloatArray | None = None
 
 
 def decode_sketch(sketch: ReleasedSketch) -> NoisyMoments:
@@ -37,7 +42,7 @@ def decode_sketch(sketch: ReleasedSketch) -> NoisyMoments:
         raise LatticeError(ErrorCode.NUMERICAL_FAILURE, "the sketch is empty or not finite")
     scale = get_input_scale(sketch.sums.shape[1])
     counts = np.maximum(sketch.counts, 0).astype(np.float64)
-    inverse_counts = 1 / np.maximum(counts, 1)
+    inverse_counts = 1 / np.maximum(sketch.sample_counts, 1)
     means = sketch.sums * (scale * inverse_counts[:, None])
     radius = MAX_ROW_NORM * scale
     means *= radius / np.maximum(np.linalg.norm(means, axis=1, keepdims=True), radius)
@@ -49,6 +54,7 @@ def decode_sketch(sketch: ReleasedSketch) -> NoisyMoments:
         covariances=covariances.astype(np.float32),
         mean_variances=sketch.sum_noise_variance * (scale * inverse_counts) ** 2,
         covariance_variances=sketch.moment_noise_variance * (scale**2 * inverse_counts) ** 2,
+        sample_counts=sketch.sample_counts,
     )
 
 
