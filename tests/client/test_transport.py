@@ -1,13 +1,14 @@
 """Failover, retries and error classification of the SDK, against a scripted network."""
 
+import asyncio
 import json
 import math
 import threading
 from types import SimpleNamespace
 
-import httpx
 import msgspec
 import pytest
+from yarl import URL
 
 from lattice_exchange import Client, ErrorCode, OperatorClient
 from lattice_exchange.client import (
@@ -21,59 +22,74 @@ from lattice_exchange.client import (
     connections,
     transport,
 )
+from lattice_exchange.client.messages import Failure, decode_failure
 from lattice_exchange.protocol.api_operator import SettingsUpdate
 from lattice_exchange.protocol.api_payments import Delivery, Payment
+from lattice_exchange.protocol.api_routes import GET_READINESS
 from lattice_exchange.protocol.signatures import SignedDocument
+from testing.virtual_time import VirtualTimeLoop
 
 API_URLS = ["https://localhost:1", "https://localhost:2", "https://localhost:3"]
 ACCOUNT = {"account_id": "buyer/b", "available_cents": 5, "held_cents": 0}
 SIGNED_QUOTE = SignedDocument("{}", b"signature", "key")
-CONNECTION_REFUSED = httpx.ConnectError("refused")
-ROWS = ([[0.0], [1.0]], [0, 1])
-RESPONSE_LOST = httpx.ReadError("reset")
+CONNECTION_REFUSED = Failure(ErrorCode.UNAVAILABLE, "refused", is_silent=True)
+RESPONSE_LOST = Failure(ErrorCode.UNAVAILABLE, "reset", is_ambiguous=True, is_silent=True)
+TIMED_OUT = Failure(ErrorCode.UNAVAILABLE, "timeout", is_ambiguous=True, is_silent=True)
 
 
 class ScriptedNetwork:
-    """Gives each request the next outcome, and repeats the last. Also a simulated clock."""
+    """Gives each request the next outcome, and repeats the last. Every probe succeeds."""
 
     def __init__(self):
         self.outcomes = []
         self.requests = []
-        self.now = 1.0
+        self.clients = []
+        self.loop = VirtualTimeLoop()
+        self.monotonic = self.loop.time
 
-    def handle_request(self, request):
+    async def send_request(self, api_url, request, timeout_seconds, *, reuse_connection):
+        if request.route is GET_READINESS:
+            return b""
         outcome = self.outcomes[min(len(self.requests), len(self.outcomes) - 1)]
-        self.requests.append(request)
-        if isinstance(outcome, Exception):
-            raise outcome
-        return outcome
-
-    def monotonic(self):
-        return self.now
+        url, method = URL(api_url + request.target, encoded=True), request.route.method
+        self.requests.append(SimpleNamespace(url=url, method=method, content=request.content))
+        if outcome is TIMED_OUT:
+            await asyncio.sleep(timeout_seconds)
+        return outcome if isinstance(outcome, bytes | Failure) else msgspec.json.encode(outcome)
 
     def sleep(self, seconds):
-        self.now += seconds
+        asyncio.run_coroutine_threadsafe(asyncio.sleep(seconds), self.loop).result()
 
     def create_client(self, *outcomes, client_type=Client, api_urls=API_URLS, **options):
         self.outcomes = outcomes
-        http_transport = httpx.MockTransport(self.handle_request)
-        return client_type(api_urls, api_key="key", http_transport=http_transport, **options)
+        self.clients.append(client_type(api_urls, api_key="key", **options))
+        return self.clients[-1]
 
 
 @pytest.fixture
 def network(monkeypatch):
     network = ScriptedNetwork()
+    monkeypatch.setattr(transport, "get_background_loop", lambda: network.loop)
     monkeypatch.setattr(transport, "time", network)
-    monkeypatch.setattr(connections, "PROBE_INTERVAL_SECONDS", None)  # Scripts hold no probes.
-    return network
+    monkeypatch.setattr(buyer, "time", network)
+    monkeypatch.setattr(connections.ConnectionPool, "send_request", network.send_request)
+    thread = threading.Thread(target=network.loop.run_forever)
+    thread.start()
+    yield network
+    for client in network.clients:
+        client.close()
+    network.loop.call_soon_threadsafe(network.loop.stop)
+    thread.join()
+    network.loop.close()
 
 
-def build_refusal(status_code, code, **headers):
-    return httpx.Response(status_code, json={"code": code, "message": "text"}, headers=headers)
+def build_refusal(status, code, retry_after=""):
+    content = json.dumps({"code": code, "message": "text"}).encode()
+    return decode_failure(API_URLS[0], status, content, retry_after)
 
 
 def build_payment(status):
-    payment = Payment(
+    return Payment(
         payment_id="p",
         quote_id="q",
         buyer_id="b",
@@ -82,14 +98,12 @@ def build_payment(status):
         lines=[],
         created_at=0.0,
     )
-    return httpx.Response(200, content=msgspec.json.encode(payment))
 
 
 def test_failed_delivery_ends_the_wait_and_has_no_model(network):
     gains = {"predicted_gain": 1.0, "deliverable_gain": 1.0, "priced_gain": 1.0}
     failed = Delivery(payment_id="p", status="failed", refunded_cents=5, **gains)
-    response = httpx.Response(200, content=msgspec.json.encode(failed))
-    client = network.create_client(response, response, build_refusal(404, "not_found"))
+    client = network.create_client(failed, failed, build_refusal(404, "not_found"))
 
     assert client.wait_for_delivery("p", timeout_seconds=0) == failed
     with pytest.raises(AccessError):
@@ -97,22 +111,19 @@ def test_failed_delivery_ends_the_wait_and_has_no_model(network):
 
 
 @pytest.mark.parametrize("delivery_seconds", [1.7, 3.2, 9.0])
-def test_wait_ends_within_a_tenth_of_its_length(network, monkeypatch, delivery_seconds):
-    monkeypatch.setattr(buyer, "time", network)
-    client, delivery_time = network.create_client(), network.now + delivery_seconds
+def test_wait_ends_within_a_tenth_of_its_length(network, delivery_seconds):
+    client, delivery_time = network.create_client(), network.monotonic() + delivery_seconds
     client.get_delivery = lambda _: SimpleNamespace(
-        status="delivered" if network.now >= delivery_time else "training"
+        status="delivered" if network.monotonic() >= delivery_time else "training"
     )
 
     client.wait_for_delivery("p")
 
-    assert 0 <= network.now - delivery_time <= delivery_seconds / 10
+    assert 0 <= network.monotonic() - delivery_time <= delivery_seconds / 10
 
 
 def test_fails_over_without_delay_and_stays_with_the_working_node(network):
-    client = network.create_client(
-        CONNECTION_REFUSED, build_refusal(503, "unavailable"), httpx.Response(200, json=ACCOUNT)
-    )
+    client = network.create_client(CONNECTION_REFUSED, build_refusal(503, "unavailable"), ACCOUNT)
 
     assert client.get_account().available_cents == 5
     client.get_account()
@@ -120,7 +131,7 @@ def test_fails_over_without_delay_and_stays_with_the_working_node(network):
     ports = [request.url.port for request in network.requests]
     assert sorted(ports[:3]) == [1, 2, 3]
     assert ports[3] == ports[2]
-    assert network.now == 1.0
+    assert network.monotonic() == 0
 
 
 def test_every_client_sends_one_task_to_one_node_and_tasks_spread_over_all(network):
@@ -135,88 +146,37 @@ def test_every_client_sends_one_task_to_one_node_and_tasks_spread_over_all(netwo
     assert {tuple(ports) for ports in ports_by_task.values()} == {(1,), (2,), (3,)}
 
 
-def create_slow_node_client(handle_probe, handle_first_request):
-    """Return a client whose first request goes to `handle_first_request`, and the ports it uses."""
-    ports = []
+@pytest.mark.parametrize(
+    ("method_name", "argument", "expected_type"),
+    [
+        ("settle_quote", SIGNED_QUOTE, OutcomeUnknownError),
+        ("wait_for_delivery", "p", UnavailableError),
+        ("wait_for_job", "j", UnavailableError),
+    ],
+)
+def test_timeout_of_a_wait_also_bounds_its_requests(network, method_name, argument, expected_type):
+    with pytest.raises(expected_type):
+        getattr(network.create_client(TIMED_OUT), method_name)(argument, timeout_seconds=5)
 
-    def handle_request(request):
-        if request.url.path == "/health":
-            return handle_probe()
-        ports.append(request.url.port)
-        if len(ports) == 1:
-            handle_first_request()
-        return httpx.Response(200, json=ACCOUNT)
-
-    http_transport = httpx.MockTransport(handle_request)
-    return Client(API_URLS, api_key="key", http_transport=http_transport), ports
-
-
-def test_request_fails_over_while_its_node_is_still_paused():
-    is_resumed = threading.Event()
-
-    def time_out_probe():
-        raise httpx.ReadTimeout("paused")
-
-    client, ports = create_slow_node_client(time_out_probe, lambda: is_resumed.wait(60))
-    with client:
-        client.get_account()
-    is_resumed.set()
-
-    assert len(set(ports)) == len(ports) == 2
-
-
-def test_slow_request_stays_at_a_node_that_answers_probes():
-    probes = threading.Semaphore(0)
-    observed_probes = []
-
-    def answer_probe():
-        probes.release()
-        return httpx.Response(200)
-
-    def wait_for_two_probes():
-        observed_probes.extend(probes.acquire(timeout=60) for _ in range(2))
-
-    client, ports = create_slow_node_client(answer_probe, wait_for_two_probes)
-    client.get_account()
-
-    assert (observed_probes, len(ports)) == ([True, True], 1)
-
-
-def test_upload_is_sent_only_to_a_node_that_answered_a_probe(network):
-    outcomes = (httpx.ReadTimeout("paused"), httpx.Response(200), build_refusal(400, "wrong_width"))
-
-    with pytest.raises(InputError):
-        network.create_client(*outcomes, timeout_seconds=99).create_task(
-            train=ROWS, validation=ROWS
-        )
-
-    failed_probe, answered_probe, request = network.requests
-    assert (failed_probe.url.path, answered_probe.url.path) == ("/health", "/health")
-    assert failed_probe.url.port != answered_probe.url.port == request.url.port
-    assert request.extensions["timeout"]["read"] == 99
+    assert network.monotonic() == pytest.approx(5 + buyer.LAST_RESPONSE_SECONDS)
 
 
 def test_operator_change_whose_response_was_lost_is_repeated_under_a_new_version(network):
-    versions = [httpx.Response(200, json={"version": version}) for version in (7, 8)]
+    versions = [{"version": version} for version in (7, 8)]
     outcomes = [versions[0], RESPONSE_LOST, build_refusal(409, "version_conflict"), versions[1]]
-    client = network.create_client(
-        *outcomes, httpx.Response(200, json={}), client_type=OperatorClient
-    )
+    client = network.create_client(*outcomes, {}, client_type=OperatorClient)
 
     client.update_settings(SettingsUpdate(settlement_paused=True))
 
     changes = [request for request in network.requests if request.method == "PATCH"]
-    assert [request.url.params["directory_version"] for request in changes] == ["7", "7", "8"]
+    assert [request.url.query["directory_version"] for request in changes] == ["7", "7", "8"]
 
 
 def test_audit_review_whose_response_was_lost_is_repeated_under_a_new_review_count(network):
     report = dict.fromkeys(
         ("audit_id", "seller_id", "commitment_id", "kind", "outcome", "reason"), ""
     )
-    unreviewed, reviewed = (
-        httpx.Response(200, json=report | {"created_at": 0, "review_count": count})
-        for count in (0, 1)
-    )
+    unreviewed, reviewed = (report | {"created_at": 0, "review_count": count} for count in (0, 1))
     outcomes = [
         unreviewed,
         RESPONSE_LOST,
@@ -228,7 +188,7 @@ def test_audit_review_whose_response_was_lost_is_repeated_under_a_new_review_cou
     network.create_client(*outcomes, client_type=OperatorClient).review_audit("a", "uphold")
 
     reviews = [request for request in network.requests if request.method == "POST"]
-    assert [request.url.params["review_count"] for request in reviews] == ["0", "0", "1"]
+    assert [request.url.query["review_count"] for request in reviews] == ["0", "0", "1"]
 
 
 def test_lost_response_is_retried_with_the_same_generated_key(network):
@@ -248,7 +208,7 @@ def test_lost_response_is_retried_with_the_same_generated_key(network):
         ([RESPONSE_LOST, build_refusal(429, "rate_limited")], OutcomeUnknownError),
         ([RESPONSE_LOST, build_refusal(401, "unauthenticated")], OutcomeUnknownError),
         ([build_refusal(500, "internal_error")], OutcomeUnknownError),
-        ([httpx.Response(502, text="<h1>Bad Gateway</h1>")], OutcomeUnknownError),
+        ([decode_failure(API_URLS[0], 502, b"<h1>Bad Gateway</h1>", "")], OutcomeUnknownError),
         ([RESPONSE_LOST, build_refusal(402, "insufficient_funds")], PaymentError),
         ([build_payment("held"), CONNECTION_REFUSED], OutcomeUnknownError),
     ],
@@ -277,20 +237,20 @@ def test_held_payment_is_polled_until_it_is_final(network):
 
 
 def test_retry_after_is_honored(network):
-    refusal = build_refusal(429, "rate_limited", **{"Retry-After": "7"})
-    client = network.create_client(refusal, httpx.Response(200, json=ACCOUNT), api_urls=API_URLS[0])
+    refusal = build_refusal(429, "rate_limited", retry_after="7")
+    client = network.create_client(refusal, ACCOUNT, api_urls=API_URLS[0])
 
     client.get_account()
 
-    assert network.now > 8.0
+    assert network.monotonic() > 7
 
 
 def test_retry_after_beyond_retry_seconds_raises_without_waiting(network):
-    client = network.create_client(build_refusal(429, "rate_limited", **{"Retry-After": "3600"}))
+    client = network.create_client(build_refusal(429, "rate_limited", retry_after="3600"))
 
     with pytest.raises(RateLimitError):
         client.get_account()
-    assert network.now == 1.0
+    assert network.monotonic() == 0
 
 
 def test_refusal_is_typed_and_not_retried(network):
@@ -300,33 +260,25 @@ def test_refusal_is_typed_and_not_retried(network):
         client.get_task("../account?x")
 
     assert error.value.code == ErrorCode.NOT_FOUND == "not_found"
-    assert [r.url.raw_path for r in network.requests] == [b"/v1/tasks/..%2Faccount%3Fx"]
+    assert [r.url.raw_path for r in network.requests] == ["/v1/tasks/..%2Faccount%3Fx"]
 
 
 def test_pages_are_requested_lazily_by_cursor(network):
     entry = {"created_at": 0, "kind": "deposit", "amount_cents": 1, "reference": ""}
     client = network.create_client(
-        httpx.Response(200, json={"items": [entry | {"journal_sequence": 2}], "next_cursor": "c"}),
-        httpx.Response(200, json={"items": [entry | {"journal_sequence": 1}]}),
+        {"items": [entry | {"journal_sequence": 2}], "next_cursor": "c"},
+        {"items": [entry | {"journal_sequence": 1}]},
     )
     entries = client.iterate_statement()
 
     assert next(entries).journal_sequence == 2
     assert len(network.requests) == 1
     assert [entry.journal_sequence for entry in entries] == [1]
-    assert network.requests[1].url.params["cursor"] == "c"
-
-
-def test_untrusted_certificate_is_tried_once_at_each_node_and_names_ca_file(network):
-    client = network.create_client(httpx.ConnectError("[SSL: CERTIFICATE_VERIFY_FAILED]"))
-
-    with pytest.raises(UnavailableError, match="ca_file"):
-        client.get_account()
-    assert len(network.requests) == len(API_URLS)
+    assert network.requests[1].url.query["cursor"] == "c"
 
 
 def test_payment_with_an_undecodable_response_has_an_unknown_outcome(network):
-    client = network.create_client(httpx.Response(200, text="<h1>Sign in</h1>"))
+    client = network.create_client(b"<h1>Sign in</h1>")
 
     with pytest.raises(OutcomeUnknownError):
         client.settle_quote(SIGNED_QUOTE, "key")

@@ -4,8 +4,6 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Self
 
-import httpx
-
 from lattice_exchange.client.transport import Transport
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import Health, Identity, SchemaInfo
@@ -20,12 +18,12 @@ class BaseClient:
             fail over between them.
         api_key: The key that the operator issued.
         ca_file: The market's root certificate. Defaults to the system's trust store.
-        timeout_seconds: How long to wait for one response.
+        timeout_seconds: How long to wait for one response. A call with all of its retries ends
+            within `timeout_seconds + retry_seconds`.
         retry_seconds: How long to keep retrying after a transient failure. With 0, each node is
-            tried once.
+            tried at most once.
         public_key: The raw Ed25519 key that signs quotes and receipts. Defaults to the key that
             the exchange publishes.
-        http_transport: Replaces the network layer of `httpx`.
     """
 
     def __init__(
@@ -37,7 +35,6 @@ class BaseClient:
         timeout_seconds: float = 150.0,
         retry_seconds: float = 30.0,
         public_key: bytes | None = None,
-        http_transport: httpx.BaseTransport | None = None,
     ) -> None:
         self._transport = Transport(
             api_urls,
@@ -45,7 +42,6 @@ class BaseClient:
             ca_file=ca_file,
             timeout_seconds=timeout_seconds,
             retry_seconds=retry_seconds,
-            http_transport=http_transport,
         )
         self._public_key = public_key
 

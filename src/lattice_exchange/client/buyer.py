@@ -1,5 +1,6 @@
 """The buyer's SDK: tasks, quotes, payments and delivered models."""
 
+import asyncio
 import time
 import uuid
 from collections.abc import Callable, Iterable, Iterator
@@ -16,6 +17,7 @@ from lattice_exchange.client.errors import (
 )
 from lattice_exchange.client.estimators import build_model_spec
 from lattice_exchange.client.quote import Quote, require_unmodified, verify_quote
+from lattice_exchange.client.transport import limit_call_time
 from lattice_exchange.datasets.uploads import DataSource, read_task_datasets
 from lattice_exchange.models.export import load_estimator
 from lattice_exchange.protocol import api_routes
@@ -40,6 +42,8 @@ StateT = TypeVar("StateT", ValuationJob, Delivery)
 # Longer than an escrow hold, so that a payment always reaches its final state first.
 DEFAULT_WAIT_SECONDS = 900.0
 LONG_POLL_SECONDS = 10
+# How long the last response of a wait may take beyond that wait's `timeout_seconds`.
+LAST_RESPONSE_SECONDS = 3.0
 _MIN_POLL_SECONDS = 0.1
 _MAX_POLL_SECONDS = 2.0
 
@@ -118,6 +122,24 @@ class Client(AccountHolderClient):
             task, seller_ids, max_seller_count, budget_cents, require_all, excluded_seller_ids
         )
         return self._verify_quote(self._transport.call_route(api_routes.CREATE_QUOTE, request))
+
+    async def request_quote_async(
+        self,
+        task: Task | str,
+        seller_ids: Iterable[str] | None = None,
+        *,
+        max_seller_count: int | None = None,
+        budget_cents: int | None = None,
+        require_all: bool = False,
+        excluded_seller_ids: Iterable[str] = (),
+    ) -> Quote:
+        """Like `request_quote`, for asyncio. Concurrent calls need no threads."""
+        request = _build_quote_request(
+            task, seller_ids, max_seller_count, budget_cents, require_all, excluded_seller_ids
+        )
+        signed = await self._transport.call_route_async(api_routes.CREATE_QUOTE, request)
+        public_key = self._public_key or await asyncio.to_thread(self.get_public_key)
+        return verify_quote(signed, public_key)
 
     def get_quote(self, quote_id: str) -> Quote:
         """Return a stored quote. Unsold quotes are purged some time after they expire."""
@@ -199,13 +221,14 @@ class Client(AccountHolderClient):
         """
         deadline = time.monotonic() + timeout_seconds
         wait_seconds = min(LONG_POLL_SECONDS, int(timeout_seconds))
-        payment = self.submit_payment(quote, idempotency_key, wait_seconds=wait_seconds)
-        try:
-            while payment.status == "held" and (remaining := deadline - time.monotonic()) > 0:
-                wait_seconds = min(LONG_POLL_SECONDS, int(remaining) + 1)
-                payment = self.get_payment(payment, wait_seconds=wait_seconds)
-        except LatticeError as error:
-            raise _build_unresolved_error(payment, str(error)) from error
+        with limit_call_time(timeout_seconds + LAST_RESPONSE_SECONDS):
+            payment = self.submit_payment(quote, idempotency_key, wait_seconds=wait_seconds)
+            try:
+                while payment.status == "held" and (remaining := deadline - time.monotonic()) > 0:
+                    wait_seconds = min(LONG_POLL_SECONDS, int(remaining) + 1)
+                    payment = self.get_payment(payment, wait_seconds=wait_seconds)
+            except LatticeError as error:
+                raise _build_unresolved_error(payment, str(error)) from error
         if payment.status == "held":
             raise _build_unresolved_error(payment, f"{timeout_seconds=} elapsed")
         return payment
@@ -275,13 +298,14 @@ def _poll_state(
 ) -> StateT:
     """Poll at a tenth of the elapsed time, so that the wait ends at most that much late."""
     start_time = time.monotonic()
-    while (state := get_state()).status not in final_statuses:
-        if (elapsed_seconds := time.monotonic() - start_time) >= timeout_seconds:
-            raise UnavailableError(
-                ErrorCode.UNAVAILABLE,
-                f"the status is still {state.status} after {timeout_seconds=}",
-            )
-        time.sleep(min(max(elapsed_seconds / 10, _MIN_POLL_SECONDS), _MAX_POLL_SECONDS))
+    with limit_call_time(timeout_seconds + LAST_RESPONSE_SECONDS):
+        while (state := get_state()).status not in final_statuses:
+            if (elapsed_seconds := time.monotonic() - start_time) >= timeout_seconds:
+                raise UnavailableError(
+                    ErrorCode.UNAVAILABLE,
+                    f"the status is still {state.status} after {timeout_seconds=}",
+                )
+            time.sleep(min(max(elapsed_seconds / 10, _MIN_POLL_SECONDS), _MAX_POLL_SECONDS))
     return state
 
 

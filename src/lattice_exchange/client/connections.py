@@ -1,93 +1,168 @@
-"""The HTTPS connections to the exchange nodes, and detection of an unresponsive node.
+"""The HTTPS connections to the exchange nodes. Each request here is a single attempt."""
 
-A paused or partitioned node keeps its connections open. A health probe tells it from a node that
-is still computing a response.
-"""
-
+import asyncio
+import io
+import socket
 import ssl
-from concurrent import futures
+from collections.abc import AsyncIterator, Sequence
+from contextlib import asynccontextmanager, nullcontext, suppress
 from pathlib import Path
 
-import httpx
+import aiohttp
+from yarl import URL
 
 from lattice_exchange.client.errors import InputError
-from lattice_exchange.client.threads import start_daemon_call
-from lattice_exchange.protocol import api_routes
+from lattice_exchange.client.messages import Failure, Request, decode_failure
+from lattice_exchange.protocol.api import MESSAGEPACK_MEDIA_TYPE, TIMEOUT_HEADER
+from lattice_exchange.protocol.api_routes import GET_READINESS
 from lattice_exchange.protocol.errors import ErrorCode
+from lattice_exchange.protocol.proxies import find_proxy_url
 
 CONNECT_TIMEOUT_SECONDS = 5.0
-PROBE_INTERVAL_SECONDS = 0.5
-PROBE_TIMEOUT_SECONDS = 2.0
+# Below the idle timeouts of the exchange and of common NAT gateways.
+IDLE_TIMEOUT_SECONDS = 25.0
+# Without a limit, every call opens another connection once a node's handshakes fall behind.
+MAX_HANDSHAKE_COUNT = 8
+# The kernel ends a connection whose peer has vanished. macOS names the first option TCP_KEEPALIVE.
+_KEEPALIVE_OPTIONS = {"TCP_KEEPIDLE": 5, "TCP_KEEPALIVE": 5, "TCP_KEEPINTVL": 2, "TCP_KEEPCNT": 5}
+_UNSENT_ERRORS = (
+    aiohttp.ClientConnectorError,
+    aiohttp.ClientHttpProxyError,
+    aiohttp.ConnectionTimeoutError,
+)
 
-# Each calling thread gets a connection. Idle ones close before the server closes them.
-_CONNECTION_LIMITS = httpx.Limits(max_keepalive_connections=64, keepalive_expiry=60.0)
+
+class _NodeSession:
+    """The pooled connections to one node. Each new connection adds one of the `request_slots`."""
+
+    def __init__(self, tls_context: ssl.SSLContext) -> None:
+        self.request_count = 0
+        self.request_slots = asyncio.Semaphore(MAX_HANDSHAKE_COUNT)
+        tracing = aiohttp.TraceConfig()
+        tracing.on_connection_create_end.append(self._add_request_slot)
+        self.http = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(
+                ssl=tls_context,
+                limit=0,
+                keepalive_timeout=IDLE_TIMEOUT_SECONDS,
+                socket_factory=_create_socket,
+            ),
+            timeout=aiohttp.ClientTimeout(connect=CONNECT_TIMEOUT_SECONDS),
+            cookie_jar=aiohttp.DummyCookieJar(),
+            trace_configs=[tracing],
+        )
+
+    async def _add_request_slot(self, *_trace_arguments: object) -> None:
+        self.request_slots.release()
 
 
 class ConnectionPool:
-    """Sends single attempts, and raises `httpx.TransportError` if one gets no response."""
+    """Sends requests on the event loop that first uses it."""
 
-    def __init__(
-        self,
-        *,
-        api_key: str,
-        ca_file: str | Path | None,
-        timeout_seconds: float,
-        http_transport: httpx.BaseTransport | None,
-    ) -> None:
+    def __init__(self, api_urls: Sequence[str], api_key: str, ca_file: str | Path | None) -> None:
         api_key = api_key.strip() if isinstance(api_key, str) else ""
         if not (api_key and api_key.isascii() and api_key.isprintable()):
             raise InputError(ErrorCode.INVALID_REQUEST, "api_key must be printable ASCII text")
-        self._http = httpx.Client(
-            headers={"Authorization": f"Bearer {api_key}"},
-            verify=_create_tls_context(ca_file),
-            timeout=httpx.Timeout(timeout_seconds, connect=CONNECT_TIMEOUT_SECONDS),
-            transport=http_transport,
-            limits=_CONNECTION_LIMITS,
-            mounts={"all://127.0.0.1": None, "all://localhost": None},  # Never through a proxy.
-        )
-        self._monitored_attempts: set[futures.Future[httpx.Response]] = set()
-        self.build_request = self._http.build_request
-
-    def send_request(self, request: httpx.Request) -> httpx.Response:
-        """Send `request`, and wait for the response for up to `timeout_seconds`."""
-        return self._http.send(request)
-
-    def send_monitored_request(self, api_url: str, request: httpx.Request) -> httpx.Response:
-        """Like `send_request`, but abandon the attempt as soon as `api_url` fails a probe."""
-        attempt = start_daemon_call(lambda: self._http.send(request))
-        self._monitored_attempts.add(attempt)
-        attempt.add_done_callback(self._monitored_attempts.discard)
-        while not futures.wait([attempt], PROBE_INTERVAL_SECONDS).done:
-            try:
-                self.probe_node(api_url)
-            except httpx.TransportError as error:
-                if not attempt.done():
-                    raise httpx.ReadTimeout("the node failed a health probe") from error
-        return attempt.result()
-
-    def probe_node(self, api_url: str) -> None:
-        """Raise `httpx.ConnectError` unless the node responds in `PROBE_TIMEOUT_SECONDS`."""
         try:
-            self._http.get(api_url + api_routes.GET_HEALTH.path, timeout=PROBE_TIMEOUT_SECONDS)
-        except httpx.TransportError as error:
-            raise httpx.ConnectError(f"health probe: {error}") from error
+            self._tls_context = ssl.create_default_context(cafile=ca_file)
+        except OSError as error:
+            raise InputError(ErrorCode.INVALID_FILE, f"ca_file {ca_file}: {error}") from None
+        self._authorization = f"Bearer {api_key}"
+        self._proxy_urls = {api_url: find_proxy_url(api_url) for api_url in api_urls}
+        self._reusable_sessions: dict[str, _NodeSession] = {}
+        self._closing_tasks: set[asyncio.Task[None]] = set()
 
-    def close(self) -> None:
-        """Close the connections, in the background if an abandoned attempt still reads one."""
-        attempts = self._monitored_attempts.copy()
+    async def send_request(
+        self, api_url: str, request: Request, timeout_seconds: float, *, reuse_connection: bool
+    ) -> bytes | Failure:
+        """Return the body of a successful response, or else the failure."""
+        try:
+            async with (
+                self._use_session(api_url, reuse_connection) as session,
+                asyncio.timeout(timeout_seconds),
+                nullcontext() if request.route is GET_READINESS else session.request_slots,
+            ):
+                return await self._fetch_response(session.http, api_url, request, timeout_seconds)
+        except aiohttp.ClientConnectorCertificateError as error:
+            message = (
+                f"cannot verify {api_url}; ca_file must be the market's root certificate: "
+                f"{error.certificate_error}"
+            )
+            return Failure(ErrorCode.UNAVAILABLE, message, is_certificate_error=True)
+        except (aiohttp.ClientError, OSError) as error:
+            message = f"no response from {api_url}: {_describe_error(error, timeout_seconds)}"
+            was_sent = not isinstance(error, _UNSENT_ERRORS)
+            return Failure(ErrorCode.UNAVAILABLE, message, is_ambiguous=was_sent, is_silent=True)
 
-        def close_after_attempts() -> None:
-            futures.wait(attempts)
-            self._http.close()
+    def discard_connections(self, api_url: str) -> None:
+        """Reuse none of the present connections to `api_url`. Their requests continue."""
+        if session := self._reusable_sessions.pop(api_url, None):
+            self._close_unused_session(session)
 
-        if attempts:
-            start_daemon_call(close_after_attempts)
-        else:
-            self._http.close()
+    async def close(self) -> None:
+        """Close the idle connections now, and the others when their requests end."""
+        for api_url in list(self._reusable_sessions):
+            self.discard_connections(api_url)
+        await asyncio.gather(*self._closing_tasks)
+
+    @asynccontextmanager
+    async def _use_session(self, api_url: str, is_shared: bool) -> AsyncIterator[_NodeSession]:
+        session = self._reusable_sessions.get(api_url) if is_shared else None
+        session = session or _NodeSession(self._tls_context)
+        if is_shared:
+            self._reusable_sessions[api_url] = session
+        session.request_count += 1
+        try:
+            yield session
+        finally:
+            session.request_count -= 1
+            if self._reusable_sessions.get(api_url) is not session:
+                self._close_unused_session(session)
+
+    def _close_unused_session(self, session: _NodeSession) -> None:
+        if not session.request_count:
+            task = asyncio.create_task(session.http.close())
+            self._closing_tasks.add(task)
+            task.add_done_callback(self._closing_tasks.discard)
+
+    async def _fetch_response(
+        self, http: aiohttp.ClientSession, api_url: str, request: Request, timeout_seconds: float
+    ) -> bytes | Failure:
+        headers = {"Authorization": self._authorization, TIMEOUT_HEADER: f"{timeout_seconds:.3f}"}
+        body: bytes | io.BytesIO | None = request.content
+        if request.content and request.route.is_upload:
+            # aiohttp writes a stream in chunks, so that encrypting it does not block the loop.
+            headers["Content-Type"], body = MESSAGEPACK_MEDIA_TYPE, io.BytesIO(request.content)
+        elif request.content:
+            headers["Content-Type"] = "application/json"
+        async with http.request(
+            request.route.method,
+            URL(api_url + request.target, encoded=True),
+            data=body,
+            headers=headers,
+            proxy=self._proxy_urls[api_url],
+            allow_redirects=False,
+        ) as response:
+            content = await response.read()
+        if response.status // 100 == 2:
+            return content
+        retry_after = response.headers.get("Retry-After", "")
+        return decode_failure(api_url, response.status, content, retry_after)
 
 
-def _create_tls_context(ca_file: str | Path | None) -> ssl.SSLContext:
-    try:
-        return ssl.create_default_context(cafile=ca_file)
-    except OSError as error:
-        raise InputError(ErrorCode.INVALID_FILE, f"ca_file {ca_file}: {error}") from None
+def _describe_error(error: Exception, timeout_seconds: float) -> str:
+    """Omit the proxy's URL, which can hold a password."""
+    if isinstance(error, aiohttp.ClientHttpProxyError):
+        return f"the proxy answered HTTP {error.status}"
+    if isinstance(error, aiohttp.InvalidURL):
+        return "HTTPS_PROXY is not a valid URL"
+    return f"{type(error).__name__}: {str(error) or f'{timeout_seconds:.3g} s elapsed'}"
+
+
+def _create_socket(address: aiohttp.AddrInfoType) -> socket.socket:
+    connection = socket.socket(*address[:3])
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, True)
+    for name, value in _KEEPALIVE_OPTIONS.items():
+        with suppress(AttributeError, OSError):  # The platform lacks the option.
+            connection.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
+    return connection

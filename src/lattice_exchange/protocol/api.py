@@ -13,6 +13,8 @@ from numpy.typing import ArrayLike, NDArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 MESSAGEPACK_MEDIA_TYPE = "application/x-msgpack"
+# The seconds for which the caller still waits. A node abandons a valuation after them.
+TIMEOUT_HEADER = "Lattice-Timeout-Seconds"
 MAX_ROW_COUNT = 200_000
 MAX_INPUT_WIDTH = 8_192
 MAX_CLASS_COUNT = 64

@@ -11,7 +11,6 @@ from typing import Any, Self
 from filelock import FileLock
 
 from lattice_exchange.client import Client, OperatorClient, SellerClient
-from lattice_exchange.client.threads import start_daemon_call
 from lattice_exchange.protocol.api_operator import SellerStatus
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.simulation.cluster import admission, processes, readiness
@@ -27,6 +26,7 @@ from lattice_exchange.simulation.cluster.state import (
     read_state,
     write_state,
 )
+from lattice_exchange.simulation.cluster.threads import start_daemon_call
 from lattice_exchange.simulation.market_directory import MarketDirectory
 from lattice_exchange.store.replication.installation import locate_mongod
 from lattice_exchange.store.replication.provisioning import initialize_replica_set

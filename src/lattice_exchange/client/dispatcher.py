@@ -1,0 +1,238 @@
+"""The attempts of one call: failover, hedging, backoff and the deadline.
+
+Tasks are identified by content, payments and transfers carry an idempotency key, an operator's
+changes carry a precondition, and a duplicate quote commits nobody to anything. So every call is
+safe to repeat at another node, even while an earlier attempt is outstanding.
+
+An attempt that replaces one at a slow or failed node is free. One that overload alone could cause
+needs a token of the retry budget: a hedge against a healthy node, or a failover after HTTP 429.
+"""
+
+import asyncio
+import math
+import uuid
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from lattice_exchange.client.connections import ConnectionPool
+from lattice_exchange.client.event_loop import get_loop_time
+from lattice_exchange.client.health import PROMPT_RESPONSE_SECONDS, HealthMonitor
+from lattice_exchange.client.messages import RETRYABLE_CODES, Failure, Request, build_final_error
+from lattice_exchange.client.retry_policy import (
+    LatencyEstimator,
+    RetryBudget,
+    iterate_backoff_delays,
+)
+from lattice_exchange.client.routing import Node, NodeHealth, select_node
+from lattice_exchange.protocol.api_routes import GET_READINESS, RANK_SELLERS
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+
+PROBE_TIMEOUT_SECONDS = 5.0
+INITIAL_HEDGE_DELAY_SECONDS = 2.0
+INITIAL_RANKING_HEDGE_DELAY_SECONDS = 15.0
+# How often a waiting call reads the health of its nodes. This causes no I/O.
+_POLL_INTERVAL_SECONDS = 0.15
+_PROBE_REQUEST = Request(GET_READINESS, GET_READINESS.path)
+
+
+class Dispatcher:
+    """The state that the calls of one client share. All of them run on one event loop."""
+
+    def __init__(
+        self,
+        api_urls: Sequence[str],
+        connections: ConnectionPool,
+        timeout_seconds: float,
+        retry_seconds: float,
+    ) -> None:
+        self.nodes = [Node(api_url) for api_url in api_urls]
+        self.connections = connections
+        self.timeout_seconds = timeout_seconds
+        self.retry_seconds = retry_seconds
+        self.monitor = HealthMonitor(self.nodes, self._probe_node, connections.discard_connections)
+        self.budget = RetryBudget()
+        self._latencies: dict[tuple[str, str], LatencyEstimator] = {}
+        self._default_affinity_key = uuid.uuid4().hex
+
+    async def send_request(self, request: Request, max_seconds: float = math.inf) -> bytes:
+        """Return the body of the first successful response, or raise within `max_seconds`."""
+        self.monitor.check_degraded_nodes()
+        max_seconds = min(max_seconds, self.timeout_seconds + self.retry_seconds)
+        affinity_key = request.task_id or self._default_affinity_key
+        latency = self._get_latency_estimator(request)
+        return await _Call(self, request, affinity_key, latency, max_seconds).run()
+
+    async def close(self) -> None:
+        """End the health checks, and close the connections."""
+        await self.monitor.close()
+        await self.connections.close()
+
+    def _get_latency_estimator(self, request: Request) -> LatencyEstimator:
+        key = request.route.method, request.route.path
+        if key not in self._latencies:
+            is_ranking = request.route is RANK_SELLERS
+            self._latencies[key] = LatencyEstimator(
+                INITIAL_RANKING_HEDGE_DELAY_SECONDS if is_ranking else INITIAL_HEDGE_DELAY_SECONDS
+            )
+        return self._latencies[key]
+
+    async def _probe_node(self, api_url: str) -> bool:
+        result = await self.connections.send_request(
+            api_url, _PROBE_REQUEST, PROBE_TIMEOUT_SECONDS, reuse_connection=True
+        )
+        return isinstance(result, bytes)
+
+
+@dataclass(frozen=True)
+class _Attempt:
+    node: Node
+    started_at: float
+
+    @property
+    def is_suspect(self) -> bool:
+        return self.node.degraded_at >= self.started_at
+
+
+class _Call:
+    """Tries each node once in a round, and backs off between rounds."""
+
+    def __init__(
+        self,
+        dispatcher: Dispatcher,
+        request: Request,
+        affinity_key: str,
+        latency: LatencyEstimator,
+        max_seconds: float,
+    ) -> None:
+        self._dispatcher = dispatcher
+        self._request = request
+        self._affinity_key = affinity_key
+        self._latency = latency
+        self._deadline = self._retry_deadline = get_loop_time() + max_seconds
+        self._attempts: dict[asyncio.Task[bytes | Failure], _Attempt] = {}
+        self._last_attempt_at = -math.inf
+        self._round_failures: dict[Node, Failure] = {}
+        self._last_failure = Failure(ErrorCode.UNAVAILABLE, "timeout_seconds elapsed")
+        self._is_ambiguous = False
+        self._backoff_delays = iterate_backoff_delays()
+
+    async def run(self) -> bytes:
+        try:
+            # No attempt's timeout exceeds the deadline.
+            while self._attempts or get_loop_time() < self._deadline:
+                if not self._attempts:
+                    self._start_attempt(await self._wait_for_next_node())
+                done, _ = await asyncio.wait(
+                    self._attempts,
+                    timeout=_POLL_INTERVAL_SECONDS,
+                    return_when=asyncio.FIRST_COMPLETED,
+                )
+                for task in done:
+                    attempt, result = self._attempts.pop(task), task.result()
+                    if isinstance(result, bytes):
+                        self._record_success(attempt)
+                        return result
+                    self._record_failure(attempt.node, result)
+                if self._attempts and get_loop_time() < self._deadline:
+                    self._hedge_attempts()
+            raise self._build_error()
+        finally:
+            for task in self._attempts:
+                task.cancel()
+
+    async def _wait_for_next_node(self) -> Node:
+        """Return the next node of this round, or the first of a new round after a backoff."""
+        failure, budget = self._last_failure, self._dispatcher.budget
+        node = self._select_unused_node()
+        if node and failure.code is ErrorCode.RATE_LIMITED:
+            is_usable = node.health is not NodeHealth.FAILED
+            node = node if is_usable and budget.acquire_token(get_loop_time()) else None
+        while node is None:
+            delay_seconds = failure.retry_after_seconds + next(self._backoff_delays)
+            is_untrusted = all(x.is_certificate_error for x in self._round_failures.values())
+            if is_untrusted or get_loop_time() + delay_seconds > self._retry_deadline:
+                raise self._build_error()
+            await asyncio.sleep(delay_seconds)
+            self._round_failures.clear()
+            node = self._select_unused_node()
+        return node
+
+    def _hedge_attempts(self) -> None:
+        """Add an attempt if a healthier node exists, or if the latest attempt is an outlier."""
+        now, attempts = get_loop_time(), list(self._attempts.values())
+        for attempt in attempts:
+            if now - attempt.started_at >= PROMPT_RESPONSE_SECONDS:
+                self._dispatcher.monitor.request_check(attempt.node)
+        self._dispatcher.monitor.check_degraded_nodes()
+        # A node that has recovered need not wait for the next round, which a silent attempt delays.
+        self._round_failures = {
+            node: failure
+            for node, failure in self._round_failures.items()
+            if node.health is not NodeHealth.HEALTHY or failure.code is ErrorCode.RATE_LIMITED
+        }
+        current_node = min((attempt.node for attempt in attempts), key=lambda node: node.health)
+        if current_node.health is not NodeHealth.HEALTHY:
+            node = self._select_unused_node()
+            if node and node.health < current_node.health:
+                self._start_attempt(node)
+                return
+        delay_seconds = self._request.wait_seconds + self._latency.compute_hedge_delay()
+        max_attempt_count = 1 if self._request.route.is_upload else 2
+        if (
+            now - self._last_attempt_at >= delay_seconds
+            and sum(not attempt.is_suspect for attempt in attempts) < max_attempt_count
+            and self._dispatcher.budget.acquire_token(now)
+        ):
+            node = self._select_unused_node()
+            if node is None or node.health > current_node.health:
+                node = current_node
+            # Whatever dropped one idle connection may have dropped all of them.
+            self._start_attempt(node, reuse_connection=False)
+
+    def _select_unused_node(self) -> Node | None:
+        used_nodes = {*self._round_failures, *(x.node for x in self._attempts.values())}
+        unused_nodes = (node for node in self._dispatcher.nodes if node not in used_nodes)
+        return select_node(unused_nodes, self._affinity_key)
+
+    def _start_attempt(self, node: Node, *, reuse_connection: bool = True) -> None:
+        def release_node(_: object) -> None:
+            node.request_count -= 1
+
+        now = self._last_attempt_at = get_loop_time()
+        task = asyncio.create_task(
+            self._dispatcher.connections.send_request(
+                node.api_url,
+                self._request,
+                max(0.0, min(self._dispatcher.timeout_seconds, self._deadline - now)),
+                # An upload is too large to hedge on suspicion, so it cannot risk a dead connection.
+                reuse_connection=reuse_connection and not self._request.route.is_upload,
+            )
+        )
+        node.request_count += 1
+        task.add_done_callback(release_node)
+        self._attempts[task] = _Attempt(node, now)
+
+    def _record_success(self, attempt: _Attempt) -> None:
+        monitor, now = self._dispatcher.monitor, get_loop_time()
+        monitor.record_success(attempt.node, now - attempt.started_at)
+        self._latency.record_latency(max(0, now - attempt.started_at - self._request.wait_seconds))
+        for other in self._attempts.values():
+            # The overtaken node passes its checks, but has completed no call in the meantime.
+            if other.node.succeeded_at <= other.started_at < attempt.started_at:
+                health = max(other.node.health, NodeHealth.SLOW)
+                monitor.degrade_node(other.node, health, is_silent=True)
+
+    def _record_failure(self, node: Node, failure: Failure) -> None:
+        self._last_failure = self._round_failures[node] = failure
+        self._is_ambiguous |= failure.is_ambiguous
+        if failure.code not in RETRYABLE_CODES:
+            raise self._build_error()
+        if failure.code is not ErrorCode.RATE_LIMITED:
+            monitor = self._dispatcher.monitor
+            monitor.degrade_node(node, NodeHealth.FAILED, is_silent=failure.is_silent)
+        retry_deadline = get_loop_time() + self._dispatcher.retry_seconds
+        self._retry_deadline = min(self._retry_deadline, retry_deadline)
+
+    def _build_error(self) -> LatticeError:
+        is_ambiguous = self._is_ambiguous or bool(self._attempts)
+        return build_final_error(self._request.route, self._last_failure, is_ambiguous)

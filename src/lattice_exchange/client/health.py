@@ -1,0 +1,118 @@
+"""Tells a slow or failed node from a busy one, and notices its recovery.
+
+A readiness probe does not wait for a worker, so a busy node answers it quickly. A node is slow only
+in comparison with another that is probed at the same time: a slow link, a saturated client or an
+outage of the store delays both. All calls of a client share one check for each node.
+"""
+
+import asyncio
+import random
+from collections.abc import Callable, Coroutine, Sequence
+from typing import Any
+
+from lattice_exchange.client.event_loop import get_loop_time
+from lattice_exchange.client.routing import Node, NodeHealth
+
+# A response within this time shows that its node is healthy.
+PROMPT_RESPONSE_SECONDS = 0.25
+CHECK_INTERVAL_SECONDS = 0.5
+# The delay before a degraded node's first check doubles while it passes checks but fails calls.
+MAX_RECOVERY_DELAY_SECONDS = 8.0
+
+# Its result is the latency in seconds, or None if the node is not ready.
+_Probe = asyncio.Task[float | None]
+
+
+class HealthMonitor:
+    """Maintains `Node.health`.
+
+    Args:
+        nodes: All nodes of the market.
+        probe_node: Returns whether the node at an API URL reports that it is ready.
+        discard_connections: Stops the reuse of the present connections to an API URL.
+    """
+
+    def __init__(
+        self,
+        nodes: Sequence[Node],
+        probe_node: Callable[[str], Coroutine[Any, Any, bool]],
+        discard_connections: Callable[[str], None],
+    ) -> None:
+        self._nodes = nodes
+        self._probe_node = probe_node
+        self._discard_connections = discard_connections
+        self._checks: dict[Node, asyncio.Task[None]] = {}
+        self._probes: dict[Node, _Probe] = {}
+
+    def request_check(self, node: Node) -> None:
+        """Check `node` in the background, unless a check is running or not yet due."""
+        if node not in self._checks and get_loop_time() >= node.next_check_at:
+            self._checks[node] = asyncio.create_task(self._check_node(node))
+            self._checks[node].add_done_callback(lambda _: self._checks.pop(node))
+
+    def check_degraded_nodes(self) -> None:
+        """Call `request_check` for each node that is not healthy."""
+        for node in self._nodes:
+            if node.health is not NodeHealth.HEALTHY:
+                self.request_check(node)
+
+    def record_success(self, node: Node, elapsed_seconds: float) -> None:
+        """Record a successful attempt. A prompt one replaces the next check."""
+        node.succeeded_at, node.degradation_count = get_loop_time(), 0
+        if elapsed_seconds < PROMPT_RESPONSE_SECONDS:
+            node.health = NodeHealth.HEALTHY
+            node.next_check_at = get_loop_time() + PROMPT_RESPONSE_SECONDS
+
+    def degrade_node(self, node: Node, health: NodeHealth, *, is_silent: bool) -> None:
+        """Avoid `node` until it passes a check. If it `is_silent`, its connections may be dead."""
+        if node.health is NodeHealth.HEALTHY:
+            node.degraded_at = get_loop_time()
+            delay_seconds = CHECK_INTERVAL_SECONDS * 2 ** min(node.degradation_count, 16)
+            node.next_check_at = node.degraded_at + min(delay_seconds, MAX_RECOVERY_DELAY_SECONDS)
+            node.degradation_count += 1
+            if is_silent:
+                self._discard_connections(node.api_url)
+        node.health = health
+
+    async def close(self) -> None:
+        """Cancel the running checks."""
+        tasks = [*self._checks.values(), *self._probes.values()]
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+
+    async def _check_node(self, node: Node) -> None:
+        probe, is_slow = self._start_probe(node), False
+        await asyncio.wait([probe], timeout=PROMPT_RESPONSE_SECONDS)
+        while not (probe.done() or (is_slow := await self._is_slower_than_peer(node, probe))):
+            await asyncio.wait([probe], timeout=CHECK_INTERVAL_SECONDS)
+        if is_slow:
+            self.degrade_node(node, max(node.health, NodeHealth.SLOW), is_silent=True)
+        if await probe is None:
+            self.degrade_node(node, NodeHealth.FAILED, is_silent=True)
+        else:
+            node.health = NodeHealth.SLOW if is_slow else NodeHealth.HEALTHY
+        node.next_check_at = max(node.next_check_at, get_loop_time() + CHECK_INTERVAL_SECONDS)
+
+    async def _is_slower_than_peer(self, node: Node, probe: _Probe) -> bool:
+        """Return whether `probe` is still unanswered after twice the latency of a peer's probe."""
+        peers = [x for x in self._nodes if x is not node and x.health is NodeHealth.HEALTHY]
+        # Two peers, because one may have failed together with `node`.
+        peer_probes = set(map(self._start_probe, random.sample(peers, min(2, len(peers)))))
+        while peer_probes and not probe.done():
+            done, _ = await asyncio.wait([probe, *peer_probes], return_when=asyncio.FIRST_COMPLETED)
+            peer_probes -= done
+            for task in done:
+                if (latency_seconds := task.result()) is not None:
+                    await asyncio.wait([probe], timeout=latency_seconds)
+                    return not probe.done()
+        return False
+
+    def _start_probe(self, node: Node) -> _Probe:
+        async def measure_latency() -> float | None:
+            started_at = get_loop_time()
+            return get_loop_time() - started_at if await self._probe_node(node.api_url) else None
+
+        if node not in self._probes or self._probes[node].done():
+            self._probes[node] = asyncio.create_task(measure_latency())
+        return self._probes[node]

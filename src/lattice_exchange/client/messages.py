@@ -1,0 +1,147 @@
+"""Encodes a call as an HTTP request, and decodes its response or failure."""
+
+import math
+from collections.abc import Mapping
+from dataclasses import dataclass
+from typing import Any, cast
+from urllib.parse import urlencode
+
+import msgspec
+import numpy as np
+
+from lattice_exchange.client.errors import (
+    InputError,
+    OutcomeUnknownError,
+    build_error,
+    classify_errors,
+)
+from lattice_exchange.protocol import api_routes
+from lattice_exchange.protocol.api import ErrorResponse, RequestBody
+from lattice_exchange.protocol.api_quotes import TaskRequest, derive_task_id
+from lattice_exchange.protocol.api_routes import ResponseT, Route
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.formats import decode_record
+
+Query = Mapping[str, str | float]
+
+RETRYABLE_CODES = (ErrorCode.UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN, ErrorCode.RATE_LIMITED)
+# These refusals precede the ledger, so they say nothing about another attempt.
+_INCONCLUSIVE_CODES = (
+    *RETRYABLE_CODES,
+    ErrorCode.UNAUTHENTICATED,
+    ErrorCode.FORBIDDEN,
+    ErrorCode.INTERNAL_ERROR,
+)
+_FUND_MOVING_ROUTES = (
+    api_routes.CREATE_PAYMENT,
+    api_routes.RECORD_DEPOSIT,
+    api_routes.RECORD_WITHDRAWAL,
+)
+
+
+@dataclass(frozen=True)
+class Request:
+    """An encoded call.
+
+    Attributes:
+        target: The percent-encoded path and query.
+        task_id: The task whose node should serve the call.
+        wait_seconds: How long the node may deliberately delay its response.
+    """
+
+    route: Route[Any]
+    target: str
+    content: bytes | None = None
+    task_id: str | None = None
+    wait_seconds: float = 0.0
+
+
+@dataclass(frozen=True)
+class Failure:
+    """An unsuccessful attempt.
+
+    Attributes:
+        is_ambiguous: The node may have acted on the request.
+        is_silent: No HTTP response arrived.
+    """
+
+    code: ErrorCode
+    message: str
+    is_ambiguous: bool = False
+    is_silent: bool = False
+    retry_after_seconds: float = 0.0
+    is_certificate_error: bool = False
+
+
+def encode_request(
+    route: Route[Any], body: RequestBody | None, query: Query, path_parameters: Mapping[str, str]
+) -> Request:
+    """Return the request for one call, or raise `InputError`."""
+    with classify_errors():
+        path = route.format_path(**path_parameters)
+    content, task_id = None, getattr(body, "task_id", None)
+    if body is not None:
+        _require_finite_fields(body)
+        encode = msgspec.msgpack.encode if route.is_upload else msgspec.json.encode
+        content = encode(body, enc_hook=_encode_array_value)
+        if isinstance(body, TaskRequest):
+            task_id = derive_task_id(content)
+    target = f"{path}?{urlencode(query)}" if query else path
+    wait_seconds = query.get("wait_seconds")
+    if not isinstance(wait_seconds, int | float):
+        wait_seconds = 0.0
+    return Request(route, target, content, task_id, wait_seconds)
+
+
+def decode_response(route: Route[ResponseT], content: bytes) -> ResponseT:
+    """Return the result in the body of a successful response."""
+    if route.response_type is bytes:
+        return cast(ResponseT, content)
+    try:
+        return decode_record(content, route.response_type, msgspec.json.decode)
+    except msgspec.DecodeError as error:
+        failure = Failure(ErrorCode.INTERNAL_ERROR, f"invalid response to {route.path}: {error}")
+        raise build_final_error(route, failure, is_ambiguous=True) from None
+
+
+def decode_failure(api_url: str, status: int, content: bytes, retry_after: str) -> Failure:
+    """Describe an error response, whose `Retry-After` header is `retry_after`."""
+    is_server_error = status >= 500
+    try:
+        error = msgspec.json.decode(content, type=ErrorResponse)
+    except msgspec.DecodeError:  # A proxy answered instead of the exchange.
+        code = ErrorCode.UNAVAILABLE if is_server_error else ErrorCode.INVALID_REQUEST
+        error = ErrorResponse(code, f"{api_url} answered HTTP {status}")
+    return Failure(
+        error.code,
+        error.message,
+        is_ambiguous=is_server_error,
+        retry_after_seconds=float(retry_after) if retry_after.isdecimal() else 0.0,
+    )
+
+
+def build_final_error(route: Route[Any], failure: Failure, is_ambiguous: bool) -> LatticeError:
+    """Return the error of a call that ends with `failure`. `is_ambiguous` covers all attempts."""
+    if is_ambiguous and route in _FUND_MOVING_ROUTES and failure.code in _INCONCLUSIVE_CODES:
+        return OutcomeUnknownError(
+            ErrorCode.OUTCOME_UNKNOWN, f"{failure.message}; retry with the same idempotency_key"
+        )
+    return build_error(failure.code, failure.message)
+
+
+def _require_finite_fields(body: RequestBody) -> None:
+    """Refuse NaN and infinity. JSON encodes them as null, which would mean "not set"."""
+    for name, value in msgspec.structs.asdict(body).items():
+        if isinstance(value, RequestBody):
+            _require_finite_fields(value)
+        elif isinstance(value, float | np.floating) and not math.isfinite(value):
+            raise InputError(ErrorCode.INVALID_REQUEST, f"{name} must be finite, got {value}")
+
+
+def _encode_array_value(value: object) -> object:
+    """Convert the NumPy scalars and arrays that callers pass for numbers and lists."""
+    if not hasattr(value, "tolist"):
+        raise InputError(
+            ErrorCode.INVALID_REQUEST, f"cannot send a value of type {type(value).__name__}"
+        )
+    return value.tolist()

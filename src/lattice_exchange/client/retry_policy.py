@@ -1,0 +1,59 @@
+"""When a call may send another attempt: backoff, the retry budget and the hedging delay."""
+
+import random
+from collections.abc import Iterator
+
+INITIAL_BACKOFF_SECONDS = 0.1
+MAX_BACKOFF_SECONDS = 2.0
+MIN_HEDGE_DELAY_SECONDS = 1.0
+MAX_TOKEN_COUNT = 10.0
+TOKENS_PER_SUCCESS = 0.05
+TOKENS_PER_SECOND = 0.2
+
+
+class RetryBudget:
+    """A token bucket for the attempts that overload alone could cause."""
+
+    def __init__(self) -> None:
+        self._token_count = MAX_TOKEN_COUNT
+        self._refilled_at = 0.0
+
+    def record_success(self) -> None:
+        """Earn a fraction of a token."""
+        self._token_count += TOKENS_PER_SUCCESS
+
+    def acquire_token(self, now: float) -> bool:
+        """Spend one token and return True, or return False if there is none."""
+        refill_count = TOKENS_PER_SECOND * (now - self._refilled_at)
+        self._token_count = min(self._token_count + refill_count, MAX_TOKEN_COUNT)
+        self._refilled_at = now
+        if self._token_count < 1:
+            return False
+        self._token_count -= 1
+        return True
+
+
+class LatencyEstimator:
+    """The smoothed latency of one route and its deviation, as in TCP's retransmission timer."""
+
+    def __init__(self, initial_delay_seconds: float) -> None:
+        self._mean_seconds = 0.0
+        self._deviation_seconds = initial_delay_seconds / 4
+
+    def record_latency(self, latency_seconds: float) -> None:
+        """Add the latency of one successful attempt."""
+        error_seconds = latency_seconds - self._mean_seconds
+        self._mean_seconds += error_seconds / 8
+        self._deviation_seconds += (abs(error_seconds) - self._deviation_seconds) / 4
+
+    def compute_hedge_delay(self) -> float:
+        """Return the seconds after which an attempt is an outlier. It grows under overload."""
+        return max(MIN_HEDGE_DELAY_SECONDS, self._mean_seconds + 4 * self._deviation_seconds)
+
+
+def iterate_backoff_delays() -> Iterator[float]:
+    """Yield exponentially growing delays in seconds, with jitter."""
+    delay_seconds = INITIAL_BACKOFF_SECONDS
+    while True:
+        yield random.uniform(delay_seconds / 2, delay_seconds)
+        delay_seconds = min(2 * delay_seconds, MAX_BACKOFF_SECONDS)

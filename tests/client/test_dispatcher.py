@@ -1,0 +1,203 @@
+"""Routing around slow and failed nodes, and restraint under overload, on a simulated clock."""
+
+import asyncio
+import math
+from dataclasses import dataclass, field
+
+import pytest
+
+from lattice_exchange.client import OutcomeUnknownError, UnavailableError, retry_policy
+from lattice_exchange.client.dispatcher import Dispatcher
+from lattice_exchange.client.event_loop import get_loop_time
+from lattice_exchange.client.health import CHECK_INTERVAL_SECONDS
+from lattice_exchange.client.messages import Failure, Request
+from lattice_exchange.protocol import api_routes
+from lattice_exchange.protocol.errors import ErrorCode
+from testing.virtual_time import VirtualTimeLoop
+
+CALLS_PER_SECOND = 30
+RATE_LIMITED = Failure(ErrorCode.RATE_LIMITED, "overloaded", retry_after_seconds=5)
+UNAVAILABLE = Failure(ErrorCode.UNAVAILABLE, "no majority", retry_after_seconds=1)
+
+
+@dataclass
+class SimulatedNode:
+    """`delay_seconds` applies to every response, and `work_seconds` to all but the probes'."""
+
+    delay_seconds: float = 0.003
+    work_seconds: float = 0.05
+    failure: Failure | None = None
+    has_dead_connections: bool = False
+    probe_count: int = 0
+    attempt_times: list[float] = field(default_factory=list)
+
+
+class SimulatedMarket:
+    """Replaces the connection pool of a dispatcher."""
+
+    def __init__(self, runner, node_count=3, retry_seconds=30.0):
+        self.run = runner.run
+        self.nodes = [SimulatedNode() for _ in range(node_count)]
+        self.dispatcher = Dispatcher(list(map(str, range(node_count))), self, 150.0, retry_seconds)
+
+    async def send_request(self, api_url, request, timeout_seconds, *, reuse_connection):
+        node, is_probe = self.nodes[int(api_url)], request.route is api_routes.GET_READINESS
+        latency_seconds = node.delay_seconds
+        node.probe_count += is_probe
+        if not is_probe:
+            node.attempt_times.append(get_loop_time())
+            is_lost = node.has_dead_connections and reuse_connection
+            latency_seconds += math.inf if is_lost else node.work_seconds
+        await asyncio.sleep(min(latency_seconds, timeout_seconds))
+        if latency_seconds > timeout_seconds:
+            return Failure(ErrorCode.UNAVAILABLE, "timeout", is_ambiguous=True, is_silent=True)
+        is_served = node.failure is None or (is_probe and node.failure is RATE_LIMITED)
+        return b"" if is_served else node.failure
+
+    def discard_connections(self, api_url):
+        self.nodes[int(api_url)].has_dead_connections = False
+
+    def update_nodes(self, **fields):
+        for node in self.nodes:
+            vars(node).update(fields)
+
+    def count_attempts(self):
+        return sum(len(node.attempt_times) for node in self.nodes)
+
+    async def measure_call(self, index=0, route=api_routes.CREATE_QUOTE, wait_seconds=0):
+        await asyncio.sleep(index / CALLS_PER_SECOND)
+        started_at = get_loop_time()
+        await self.dispatcher.send_request(Request(route, "/", None, f"task-{index}", wait_seconds))
+        return get_loop_time() - started_at
+
+    def run_load(self, seconds):
+        """Return the latency, or the error, of each call of an open-loop load."""
+
+        async def gather_calls():
+            calls = map(self.measure_call, range(seconds * CALLS_PER_SECOND))
+            return await asyncio.gather(*calls, return_exceptions=True)
+
+        for node in self.nodes:
+            node.attempt_times, node.probe_count = [], 0
+        return self.run(gather_calls())
+
+
+@pytest.fixture
+def runner():
+    with asyncio.Runner(loop_factory=VirtualTimeLoop) as runner:
+        yield runner
+
+
+@pytest.fixture
+def market(runner):
+    return SimulatedMarket(runner)
+
+
+@pytest.mark.parametrize("delay_seconds", [0.4, 0.8, math.inf])
+@pytest.mark.parametrize("slow_node_count", [1, 2])
+def test_slow_node_gets_no_calls_until_it_recovers(market, delay_seconds, slow_node_count):
+    market.run_load(5)
+    for node in market.nodes[:slow_node_count]:
+        node.delay_seconds, node.work_seconds = delay_seconds, 10 * delay_seconds
+
+    assert max(market.run_load(2)) < 1.0
+    market.run_load(10)
+    assert market.nodes[0].attempt_times == []
+
+    market.update_nodes(delay_seconds=0.003, work_seconds=0.05)
+    market.run_load(6)
+    call_count = len(market.run_load(10))
+    assert len(market.nodes[0].attempt_times) > call_count / 4
+
+
+def test_node_that_passes_probes_but_completes_no_call_is_avoided(market):
+    market.run_load(5)
+    market.nodes[0].work_seconds = math.inf
+
+    latencies = market.run_load(60)
+
+    assert max(latencies) < 3.0
+    assert len(market.nodes[0].attempt_times) < len(latencies) / 10
+
+
+@pytest.mark.parametrize("fields", [{"work_seconds": 4.0}, {"delay_seconds": 0.6}])
+def test_uniform_slowness_causes_few_extra_attempts_and_no_probe_per_call(market, fields):
+    market.run_load(5)
+    market.update_nodes(**fields)
+
+    call_count = len(market.run_load(60))
+
+    assert market.count_attempts() <= 1.02 * call_count
+    assert all(node.probe_count <= 65 / CHECK_INTERVAL_SECONDS for node in market.nodes)
+
+
+def test_prompt_nodes_get_no_probes_and_no_hedges(market):
+    assert len(market.run_load(10)) == market.count_attempts()
+    assert [node.probe_count for node in market.nodes] == [0, 0, 0]
+
+
+def test_rate_limited_calls_fail_over_only_within_the_retry_budget(runner):
+    market = SimulatedMarket(runner, retry_seconds=0)
+    market.update_nodes(failure=RATE_LIMITED)
+
+    errors = market.run_load(10)
+
+    assert {error.code for error in errors} == {"rate_limited"}
+    max_token_count = retry_policy.MAX_TOKEN_COUNT + 11 * retry_policy.TOKENS_PER_SECOND
+    assert 0 < market.count_attempts() - len(errors) <= max_token_count
+
+
+@pytest.mark.parametrize("node_count", [1, 3])
+def test_call_on_a_dead_connection_is_hedged_although_probes_succeed(runner, node_count):
+    market = SimulatedMarket(runner, node_count)
+    market.run_load(5)
+    market.update_nodes(has_dead_connections=True)
+
+    assert market.run(market.measure_call()) < 1.5
+
+
+def test_call_at_the_last_node_returns_to_one_that_has_recovered(market):
+    async def measure_calls_across_outage():
+        calls = asyncio.gather(*(market.measure_call(index) for index in range(30)))
+        await asyncio.sleep(3)
+        market.update_nodes(failure=None)
+        return await calls
+
+    market.update_nodes(failure=UNAVAILABLE)
+    market.nodes[2].delay_seconds = math.inf
+
+    assert max(market.run(measure_calls_across_outage())) < 5.0
+
+
+@pytest.mark.parametrize(
+    ("route", "wait_seconds"), [(api_routes.CREATE_TASK, 0), (api_routes.GET_PAYMENT, 10)]
+)
+def test_upload_or_long_poll_at_a_healthy_node_is_not_hedged(market, route, wait_seconds):
+    market.update_nodes(work_seconds=10.0)
+
+    market.run(market.measure_call(0, route, wait_seconds))
+
+    assert market.count_attempts() == 1
+
+
+def test_upload_leaves_a_paused_node(market):
+    market.nodes[0].delay_seconds = market.nodes[1].delay_seconds = math.inf
+
+    for index in range(10):
+        assert market.run(market.measure_call(index, api_routes.CREATE_TASK)) < 2.0
+
+
+@pytest.mark.parametrize(
+    ("route", "expected_type"),
+    [(api_routes.CREATE_QUOTE, UnavailableError), (api_routes.CREATE_PAYMENT, OutcomeUnknownError)],
+)
+@pytest.mark.parametrize(("max_seconds", "expected_seconds"), [(7.0, 7.0), (math.inf, 180.0)])
+def test_call_to_silent_nodes_ends_at_its_deadline(
+    runner, market, route, expected_type, max_seconds, expected_seconds
+):
+    market.update_nodes(delay_seconds=math.inf)
+
+    with pytest.raises(expected_type):
+        market.run(market.dispatcher.send_request(Request(route, "/"), max_seconds))
+
+    assert runner.get_loop().time() == pytest.approx(expected_seconds)
