@@ -4,9 +4,8 @@ import asyncio
 import itertools
 import json
 import signal
-import time
 from collections import Counter
-from contextlib import aclosing
+from contextlib import aclosing, closing
 from functools import partial
 from pathlib import Path
 from typing import Annotated
@@ -17,26 +16,27 @@ import uvloop
 from lattice_exchange.simulation.market_directory import MarketDirectory
 from lattice_exchange.simulation.truth_cache import TruthCache
 from testing.faults import deployment, quote_accuracy
+from testing.faults.availability import format_worst_runs, measure_availability
 from testing.faults.checker import check_history
 from testing.faults.history import (
+    HISTORY_FILE_NAME,
     FaultRecord,
+    History,
     append_fault,
     read_clock,
     read_faults,
     read_history,
-    write_history,
 )
 from testing.faults.injector import Injector
+from testing.faults.layout import Layout
+from testing.faults.quote_load import QuoteLoad, QuoteSample
+from testing.faults.record_log import RecordLog, iterate_records
 from testing.faults.report import summarize_history
-from testing.faults.schedule import (
-    NODE_GAP_SECONDS,
-    Fault,
-    schedule_all_faults,
-    schedule_replica_faults,
-)
+from testing.faults.schedule import SINGLE_SITE_FAULTS, Fault, schedule_faults
 from testing.faults.workload import Workload, WorkloadOptions
 
-LEADER_FAULT_KINDS = ("kill_leader", "pause_leader")
+QUOTE_FILE_NAME = "quotes.jsonl.gz"
+CRASH_TIMEOUT_SECONDS = 5.0
 # Every machine must have found the leader before any of them applies the fault.
 LEAD_SECONDS = 0.5
 EXAMPLES_PER_PROMISE = 5
@@ -67,8 +67,8 @@ def deploy_host(
     sellers: HostsOption,
 ) -> None:
     """Configure and start this machine's processes. On the client's, also open the market."""
-    layout = deployment.Layout(client, replicas.split(","), nodes.split(","), sellers.split(","))
-    deployment.configure_host(layout, host, MarketDirectory(market), keys, state)
+    layout = Layout(host, client, replicas.split(","), nodes.split(","), sellers.split(","))
+    deployment.configure_host(layout, MarketDirectory(market), keys, state)
     start_processes(market, state)
     if host == client:
         deployment.open_market(deployment.open_host(market, state))
@@ -82,27 +82,43 @@ def start_processes(market: MarketOption, state: StateOption) -> None:
         cluster.start_process(record.id)
 
 
+@app.command("save-disks")
+def save_disks(market: MarketOption, state: StateOption) -> None:
+    """Take the snapshots that the `old_disk` faults restore. This pauses each process briefly."""
+    Injector(deployment.open_host(market, state), print, CRASH_TIMEOUT_SECONDS).save_disks()
+
+
 @app.command("load")
 def run_load(
-    output_file: Path,
+    run_directory: Path,
     market: MarketOption,
     state: StateOption,
     seed: int = 0,
-    purchase_rate: float = 30.0,
-    quote_rate: float = 30.0,
+    purchase_rate: float = 6.0,
+    load_share: Annotated[float, typer.Option(help="Of the measured peak quote rate.")] = 0.8,
+    caller_count: Annotated[int, typer.Option(help="Callers that saturate the nodes.")] = 200,
+    peak_seconds: Annotated[float, typer.Option(help="Each of three saturated periods.")] = 20.0,
 ) -> None:
-    """Send traffic until SIGTERM. Then read the final state, and write the history."""
+    """Measure the peak quote rate, and send traffic until SIGTERM. Then read the final state."""
+    cluster = deployment.open_host(market, state)
+    quote_load = QuoteLoad(cluster, seed)
+
+    async def send_quotes() -> None:
+        rates = [await quote_load.measure_throughput(caller_count, peak_seconds) for _ in range(3)]
+        rate, stop_event = load_share * max(rates), asyncio.Event()
+        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop_event.set)
+        print(json.dumps({"saturated_rates": rates, "offered_rate": rate}), flush=True)
+        with closing(RecordLog(run_directory / QUOTE_FILE_NAME)) as log:
+            await quote_load.send_quotes(rate, log, stop_event)
 
     async def record_history() -> None:
-        options = WorkloadOptions(seed, purchase_rate, quote_rate)
-        async with aclosing(Workload(deployment.open_host(market, state), options)) as workload:
+        options = WorkloadOptions(seed, purchase_rate, quote_rate=purchase_rate)
+        workload = Workload(cluster, options, run_directory / HISTORY_FILE_NAME)
+        async with aclosing(workload):
             await workload.prepare_market()
-            stop_event = asyncio.Event()
-            asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop_event.set)
-            print("The load has started.", flush=True)
             async with workload.generate_load():
-                await stop_event.wait()
-            write_history(output_file, await workload.read_history())
+                await send_quotes()
+            await workload.read_history()
 
     uvloop.run(record_history())
 
@@ -113,18 +129,14 @@ def inject_faults(
     state: StateOption,
     fault_log: FaultLogOption,
     start_time: Annotated[float, typer.Option(help="Unix seconds; the same on every machine.")],
-    cycle_count: Annotated[int, typer.Option(help="Faults of each kind for the replicas.")] = 2,
+    kinds: Annotated[list[str] | None, typer.Argument(help="Default: all but the sites'.")] = None,
+    cycle_count: Annotated[int, typer.Option(help="Faults of each kind.")] = 1,
     seed: int = 0,
-    leader_only: Annotated[bool, typer.Option(help="Only kill and pause the leader.")] = False,
 ) -> None:
-    """Follow the seeded schedule. This sets the machine's clock and fills its disk."""
-    cluster = deployment.open_host(market, state)
-    injector = Injector(cluster, partial(append_fault, fault_log), NODE_GAP_SECONDS)
-    if leader_only:
-        schedule = schedule_replica_faults(LEADER_FAULT_KINDS, cycle_count, seed)
-    else:
-        injector.save_disks()
-        schedule = schedule_all_faults(cycle_count, seed)
+    """Follow the seeded schedule. This sets the machine's clock and routes, and fills its disk."""
+    cluster, layout = deployment.open_host(market, state), deployment.read_layout(state)
+    injector = Injector(cluster, partial(append_fault, fault_log), CRASH_TIMEOUT_SECONDS, layout)
+    schedule = schedule_faults(kinds or list(SINGLE_SITE_FAULTS), cycle_count, seed)
 
     async def inject_later(offset_seconds: float, fault: Fault) -> None:
         await asyncio.sleep(start_time + offset_seconds - LEAD_SECONDS - read_clock())
@@ -137,31 +149,33 @@ def inject_faults(
 
 
 @app.command("mark")
-def mark_fault(
-    kind: str,
-    host: str,
-    seconds: float,
-    fault_log: FaultLogOption,
-    start_time: Annotated[float, typer.Option(help="Unix seconds at which it was in force.")],
-    minority_nodes: Annotated[str, typer.Option(help="Node indices, separated by commas.")] = "",
-) -> None:
-    """Record a fault that another tool has applied, and return when that tool should undo it."""
-    time.sleep(max(0.0, start_time + seconds - read_clock()))
+def mark_fault(kind: str, start_time: float, end_time: float, fault_log: FaultLogOption) -> None:
+    """Record a fault that another tool applied. A `kind` that ends in `_leader` hit the leader."""
     record = FaultRecord(
         fault_id=f"{kind}-{start_time}",
         kind=kind,
-        target=host,
+        target="",
         start=start_time,
-        end=read_clock(),
-        minority_node_indices=[int(index) for index in minority_nodes.split(",") if index],
+        end=end_time,
+        hits_leader=kind.endswith("_leader"),
     )
     append_fault(fault_log, record)
 
 
+@app.command("report")
+def report_availability(run_directories: list[Path]) -> None:
+    """Print the quotes' worst figures for each kind of fault, over all runs."""
+    results = []
+    for directory in run_directories:
+        samples = list(iterate_records(directory / QUOTE_FILE_NAME, QuoteSample))
+        results += measure_availability(samples, _read_fault_logs(directory))
+    print(format_worst_runs(results))
+
+
 @app.command("check")
-def check_run(history_file: Path, fault_logs: list[Path]) -> None:
+def check_run(run_directory: Path) -> None:
     """Print the figures and violations of a run. The exit status is 1 if there is a violation."""
-    history = _read_run(history_file, fault_logs)
+    history = _read_run(run_directory)
     print(json.dumps(summarize_history(history), indent=1))
     counts: Counter[str] = Counter()
     for promise, message in check_history(history):
@@ -174,22 +188,25 @@ def check_run(history_file: Path, fault_logs: list[Path]) -> None:
 
 @app.command("compare-quotes")
 def compare_quotes(
-    history_file: Path,
-    fault_logs: list[Path],
+    run_directory: Path,
     market: MarketOption,
     truth_cache: Annotated[Path, typer.Option()],
     mix_count: int = 40,
 ) -> None:
     """Compare the quotes issued during faults with fault-free quotes and with real training."""
-    history = _read_run(history_file, fault_logs)
+    history = _read_run(run_directory)
     print(json.dumps(quote_accuracy.compare_with_fault_free_quotes(history)), flush=True)
     truth = TruthCache(MarketDirectory(market), truth_cache)
     print(json.dumps(quote_accuracy.compare_with_training(history, truth, mix_count)))
 
 
-def _read_run(history_file: Path, fault_logs: list[Path]):
-    history = read_history(history_file)
-    history.faults += itertools.chain.from_iterable(map(read_faults, fault_logs))
+def _read_fault_logs(run_directory: Path) -> list[FaultRecord]:
+    return [record for path in run_directory.glob("*.jsonl") for record in read_faults(path)]
+
+
+def _read_run(run_directory: Path) -> History:
+    history = read_history(run_directory / HISTORY_FILE_NAME)
+    history.faults += _read_fault_logs(run_directory)
     return history
 
 

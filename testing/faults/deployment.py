@@ -4,8 +4,9 @@ import asyncio
 import os
 import shutil
 import time
-from dataclasses import dataclass
 from pathlib import Path
+
+import msgspec
 
 from lattice_exchange.exchange.provisioning import MarketKeys, NodeEndpoint, provision_node
 from lattice_exchange.protocol.api_operator import ClusterStatus
@@ -28,26 +29,10 @@ from lattice_exchange.store.replication.provisioning import (
     initialize_replica_set,
     provision_replica_set,
 )
+from testing.faults.layout import API_PORT, DATABASE_PORT, GATEWAY_PORT, SUPERVISOR_PORT, Layout
 from testing.faults.local_run import build_cluster_options
-from testing.faults.roles import REISSUING_SELLER_COUNT
 
-API_PORT, GATEWAY_PORT, DATABASE_PORT, SUPERVISOR_PORT = 8443, 8444, 8445, 8446
-
-
-@dataclass(frozen=True)
-class Layout:
-    """Host names. The client's host also runs the sellers whose commitments it replaces."""
-
-    client_host: str
-    replica_hosts: list[str]
-    node_hosts: list[str]
-    seller_hosts: list[str]
-
-    def get_seller_host(self, index: int) -> str:
-        """Return the host of the seller with the zero-based `index`."""
-        if index < REISSUING_SELLER_COUNT:
-            return self.client_host
-        return self.seller_hosts[index % len(self.seller_hosts)]
+LAYOUT_FILE_NAME = "layout.json"
 
 
 def create_shared_keys(directory: Path) -> None:
@@ -57,10 +42,12 @@ def create_shared_keys(directory: Path) -> None:
 
 
 def configure_host(
-    layout: Layout, host: str, market: MarketDirectory, key_directory: Path, directory: Path
+    layout: Layout, market: MarketDirectory, key_directory: Path, directory: Path
 ) -> None:
-    """Write the configuration of the processes of `host`, and a `cluster.json` that lists them."""
+    """Write the configuration of this machine's processes, and a `cluster.json` that lists them."""
+    host = layout.local_host
     shutil.copytree(key_directory, directory)
+    (directory / LAYOUT_FILE_NAME).write_bytes(msgspec.json.encode(layout))
     keys = MarketKeys.load_or_create(directory / "keys")
     endpoints = [ReplicaEndpoint(x, DATABASE_PORT, SUPERVISOR_PORT) for x in layout.replica_hosts]
     replica_files = provision_replica_set(directory / REPLICA_DIRECTORY_NAME, endpoints)
@@ -100,6 +87,11 @@ def open_host(market_directory: Path, state_directory: Path) -> LocalCluster:
     cluster = LocalCluster(market_directory, state_directory, options)
     cluster.state = state
     return cluster
+
+
+def read_layout(state_directory: Path) -> Layout:
+    """Return the layout that `configure_host` was given."""
+    return msgspec.json.decode((state_directory / LAYOUT_FILE_NAME).read_bytes(), type=Layout)
 
 
 def open_market(cluster: LocalCluster) -> None:

@@ -4,7 +4,6 @@ Times are Unix seconds from `read_clock`. All calls of a history come from one p
 order does not depend on any server's clock.
 """
 
-import gzip
 import time
 from pathlib import Path
 from typing import Literal
@@ -15,7 +14,9 @@ from lattice_exchange.protocol.api_operator import AuditReport, ClusterStatus, O
 from lattice_exchange.protocol.api_payments import Account, Delivery, Payment, StatementEntry
 from lattice_exchange.protocol.api_quotes import QuoteRequest, Task, ValuationJob
 from lattice_exchange.protocol.signatures import SignedDocument
+from testing.faults.record_log import RecordLog, iterate_records
 
+HISTORY_FILE_NAME = "history.jsonl.gz"
 # The code of a call that never reached a node, because no connection could be opened.
 NOT_SENT = "not_sent"
 
@@ -144,19 +145,42 @@ class History(msgspec.Struct, kw_only=True):
         ]
 
 
+class _Entry(msgspec.Struct, omit_defaults=True):
+    index: int = 0
+    call: Call | None = None
+    state: History | None = None
+
+
 def read_clock() -> float:
     """Return Unix seconds that ignore any later change of the system clock."""
     return time.monotonic() + _CLOCK_OFFSET_SECONDS
 
 
-def write_history(path: Path, history: History) -> None:
-    """Write `history` as compressed JSON."""
-    path.write_bytes(gzip.compress(msgspec.json.encode(history), compresslevel=3))
+class HistoryWriter:
+    """Writes a history as it happens. A later record of the same call or state replaces it."""
+
+    def __init__(self, path: Path) -> None:
+        self._log = RecordLog(path)
+        self.close = self._log.close
+
+    def write_call(self, index: int, call: Call) -> None:
+        """Write the present state of the call at `index` of `History.calls`."""
+        self._log.append_record(_Entry(index, call))
+
+    def write_state(self, history: History) -> None:
+        """Write all of `history` but its calls."""
+        self._log.append_record(_Entry(state=msgspec.structs.replace(history, calls=[])))
 
 
 def read_history(path: Path) -> History:
-    """Read a file of `write_history`."""
-    return msgspec.json.decode(gzip.decompress(path.read_bytes()), type=History)
+    """Read what a `HistoryWriter` has written so far."""
+    calls, states = {}, []
+    for entry in iterate_records(path, _Entry):
+        if entry.state is None:
+            calls[entry.index] = entry.call
+        else:
+            states.append(entry.state)
+    return msgspec.structs.replace(states[-1], calls=[calls[index] for index in sorted(calls)])
 
 
 def append_fault(path: Path, record: FaultRecord) -> None:

@@ -17,13 +17,16 @@ from lattice_exchange.store.replication.messages import Phase
 from lattice_exchange.store.replication.transport import SupervisorClient
 from testing.faults.crashing_node import get_trigger_path
 from testing.faults.history import FaultRecord, read_clock
+from testing.faults.layout import Layout
 from testing.faults.roles import assign_roles
-from testing.faults.schedule import DISK_LOSS_ACTIONS, Fault, Step
+from testing.faults.schedule import DISK_LOSS_ACTIONS, Fault, Step, Target
+from testing.faults.traffic_faults import TRAFFIC_ACTIONS, run_traffic_step
 
 # Ahead exceeds both the lifetime of a quote and that of a hold.
 CLOCK_SKEW_SECONDS = {"clock_ahead": 70 * 60, "clock_behind": -20 * 60}
 POLL_INTERVAL_SECONDS = 0.1
 REPLICA_TARGETS = ("leader", "follower_0", "follower_1", "replica")
+_GUARDED_TARGETS = {*REPLICA_TARGETS, "site_0", "site_1", "site_2"}
 
 
 class Injector:
@@ -33,6 +36,7 @@ class Injector:
         cluster: Lists the processes on this machine.
         record_fault: Receives each step that took effect.
         crash_timeout_seconds: How long to wait for a request to reach a crash point.
+        layout: The machines. Only a run with a layout can have the steps of `TRAFFIC_ACTIONS`.
     """
 
     def __init__(
@@ -40,8 +44,10 @@ class Injector:
         cluster: LocalCluster,
         record_fault: Callable[[FaultRecord], None],
         crash_timeout_seconds: float,
+        layout: Layout | None = None,
     ) -> None:
         self._cluster = cluster
+        self._layout = layout
         self._seller_ids = assign_roles(cluster.market).steady_seller_ids
         self._node_ids = [f"exchange-{index}" for index in range(len(cluster.state.api_urls))]
         self._record_fault = record_fault
@@ -75,21 +81,29 @@ class Injector:
         tolerates one lost disk at a time.
         """
         leader_index = None
-        has_replica_step = any(step.target in REPLICA_TARGETS for step in fault.steps)
+        has_replica_step = any({step.target, step.peer} & _GUARDED_TARGETS for step in fault.steps)
         if has_replica_step and (leader_index := await self.find_healthy_leader()) is None:
             return
         await asyncio.sleep(start_time - read_clock())
-        await asyncio.gather(
-            *[
-                self._run_step(fault, step, self._records[process_id], leader_index)
-                for step in fault.steps
-                for process_id in self._select_targets(step, fault.draw, leader_index)
-                if process_id in self._records
-            ]
-        )
+        async with asyncio.TaskGroup() as group:
+            for step in fault.steps:
+                if step.action in TRAFFIC_ACTIONS:
+                    group.create_task(self._run_traffic_step(fault, step, leader_index))
+                    continue
+                for process_id in self._select_targets(step.target, fault.draw, leader_index):
+                    if record := self._records.get(process_id):
+                        group.create_task(self._run_step(fault, step, record, leader_index))
 
-    def _select_targets(self, step: Step, draw: int, leader_index: int | None) -> list[str]:
-        match step.target:
+    def _select_targets(self, target: Target, draw: int, leader_index: int | None) -> list[str]:
+        match target:
+            case "client":
+                return ["client"]
+            case "all_hosts":
+                return list(self._layout.index_hosts())
+            case "site_0" | "site_1" | "site_2":
+                return [f"replica-{target[-1]}", *self._node_ids[int(target[-1]) :: 3]]
+            case "all_replicas":
+                return [f"replica-{index}" for index in range(3)]
             case "all_nodes":
                 return self._node_ids
             case "node":
@@ -98,7 +112,17 @@ class Injector:
                 return [self._seller_ids[draw % len(self._seller_ids)]]
             case "replica":
                 return [f"replica-{draw % 3}"]
-        return [f"replica-{(leader_index + REPLICA_TARGETS.index(step.target)) % 3}"]
+        return [f"replica-{(leader_index + REPLICA_TARGETS.index(target)) % 3}"]
+
+    async def _run_traffic_step(self, fault: Fault, step: Step, leader_index: int | None) -> None:
+        target_ids, peer_ids = (
+            self._select_targets(x, fault.draw, leader_index) for x in (step.target, step.peer)
+        )
+        if record := await run_traffic_step(
+            self._cluster, self._layout, fault, step, target_ids, peer_ids
+        ):
+            record.hits_leader = record.target == f"replica-{leader_index}"
+            self._record_fault(record)
 
     async def _run_step(
         self, fault: Fault, step: Step, record: ProcessRecord, leader_index: int | None

@@ -9,7 +9,7 @@ from pathlib import Path
 from lattice_exchange.simulation import dishonest_seller
 from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster, readiness
 from lattice_exchange.simulation.market_directory import MarketDirectory
-from testing.faults.history import FaultRecord, History
+from testing.faults.history import HISTORY_FILE_NAME, FaultRecord, History
 from testing.faults.injector import Injector
 from testing.faults.planted_bugs import BUGS
 from testing.faults.roles import assign_roles
@@ -52,7 +52,7 @@ async def record_history(
     """Inject `faults` one after another under load that lasts at least `min_seconds`."""
     records: list[FaultRecord] = []
     injector = Injector(cluster, records.append, RECOVERY_TIMEOUT_SECONDS)
-    workload = Workload(cluster, options)
+    workload = Workload(cluster, options, cluster.state_directory / HISTORY_FILE_NAME)
     async with asyncio.timeout(HANG_TIMEOUT_SECONDS), aclosing(workload):
         await workload.prepare_market()
         await asyncio.to_thread(injector.save_disks)
@@ -63,9 +63,7 @@ async def record_history(
                     await _wait_until_healthy(cluster, injector)
                     await injector.inject_fault(fault)
             await _wait_until_healthy(cluster, injector)
-        history = await workload.read_history()
-    history.faults = records
-    return history
+        return await workload.read_history(records)
 
 
 async def _wait_until_healthy(cluster: LocalCluster, injector: Injector) -> None:

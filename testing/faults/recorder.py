@@ -6,7 +6,8 @@ import hashlib
 import random
 import ssl
 import sys
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 import aiohttp
@@ -27,7 +28,7 @@ from lattice_exchange.protocol.api_quotes import Quote, QuoteRequest, ValuationJ
 from lattice_exchange.protocol.api_routes import Route
 from lattice_exchange.protocol.signatures import SignedDocument, decode_document
 from lattice_exchange.simulation.cluster import LocalCluster
-from testing.faults.history import NOT_SENT, Call, read_clock
+from testing.faults.history import NOT_SENT, Call, HistoryWriter, read_clock
 
 # Shorter than most faults, so that retries overlap the attempts that they replace.
 TIMEOUT_SECONDS = 6.0
@@ -47,12 +48,15 @@ class Recorder:
         api_keys: The latest key of each buyer.
     """
 
-    def __init__(self, cluster: LocalCluster, generator: random.Random) -> None:
+    def __init__(
+        self, cluster: LocalCluster, generator: random.Random, writer: HistoryWriter
+    ) -> None:
         self.calls: list[Call] = []
         self.api_keys = dict(cluster.state.buyer_api_keys)
         self._state = state = cluster.state
         self._market = cluster.market
         self._generator = generator
+        self._writer = writer
         context = ssl.create_default_context(cafile=state.ca_file)
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=context, limit=0),
@@ -224,20 +228,35 @@ class Recorder:
     async def reissue_commitment(self, seller_id: str) -> Call:
         """Replace the commitment of a seller on this machine through its command line."""
         seller = self._state.get_process(seller_id)
-        call = Call(kind="reissue", party_id=seller_id, start=read_clock(), code="no_response")
-        self.calls.append(call)
-        process = await asyncio.create_subprocess_exec(
-            *(sys.executable, "-m", "lattice_exchange", "seller", "reissue", "--json"),
-            *("--config", seller.config_file, "--timeout-seconds", str(REISSUE_TIMEOUT_SECONDS)),
-            stdout=asyncio.subprocess.PIPE,
-            stderr=asyncio.subprocess.DEVNULL,
-        )
-        output, _ = await process.communicate()
-        call.end = read_clock()
+        call = Call(kind="reissue", party_id=seller_id)
+        with self._record_call(call):
+            process = await asyncio.create_subprocess_exec(
+                *(sys.executable, "-m", "lattice_exchange", "seller", "reissue", "--json"),
+                *("--config", seller.config_file),
+                *("--timeout-seconds", str(REISSUE_TIMEOUT_SECONDS)),
+                stdout=asyncio.subprocess.PIPE,
+                stderr=asyncio.subprocess.DEVNULL,
+            )
+            output, _ = await process.communicate()
         if process.returncode == 0:
             call.outcome, call.code = "success", None
             call.value = msgspec.json.decode(output)["commitment_id"]
         return call
+
+    @contextmanager
+    def _record_call(self, call: Call) -> Iterator[None]:
+        """Write `call` with an unknown outcome before it is sent, and again with its result."""
+        index = len(self.calls)
+        self.calls.append(call)
+        call.start = call.end = read_clock()
+        call.code = "no_response"
+        self._writer.write_call(index, call)
+        try:
+            yield
+        finally:
+            call.end = read_clock()
+            # The caller stores the result before it next yields to the event loop.
+            asyncio.get_running_loop().call_soon(self._writer.write_call, index, call)
 
     async def _send_change(self, call: Call, route: Route, body, **path):
         """Make an operator's change under a precondition, as the SDK does."""
@@ -258,21 +277,18 @@ class Recorder:
         url = state.api_urls[call.node_index] + route.format_path(**path)
         content = None if body is None else msgspec.json.encode(body)
         headers = {"Authorization": f"Bearer {api_key or state.operator_api_key}"}
-        self.calls.append(call)
-        call.start, call.code = read_clock(), "no_response"
         try:
-            async with self._session.request(
-                route.method, url, data=content, params=query, headers=headers
-            ) as response:
-                received = await response.read()
+            with self._record_call(call):
+                async with self._session.request(
+                    route.method, url, data=content, params=query, headers=headers
+                ) as response:
+                    received = await response.read()
         except aiohttp.ClientConnectorError:
             call.code = NOT_SENT
         except (aiohttp.ClientError, TimeoutError):
             pass
         else:
             call.code = None if response.status == 200 else _decode_error_code(received)
-        finally:
-            call.end = read_clock()
         if call.code is not None:
             call.outcome = "unknown" if call.code in UNKNOWN_CODES else "refusal"
             return None

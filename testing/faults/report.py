@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from testing.faults.availability import LEAD_SECONDS, NO_FAULT
 from testing.faults.checker.escrow_model import replay_statements
 from testing.faults.checker.linearizability import linearize_calls
 from testing.faults.checker.quotes import decode_quote, index_quotes
@@ -15,7 +16,9 @@ from testing.faults.history import FaultRecord, History
 # Faults after which the other two replicas must elect a leader.
 LEADER_LOSS_KINDS = (
     *("kill_leader", "pause_leader", "old_disk", "empty_disk"),
-    *("isolated_replica", "one_way_partition_replica", "power_loss_replica", "destroyed_replica"),
+    *("isolated_leader", "leader_cannot_send", "leader_cannot_receive", "leader_cut_from_nodes"),
+    *("long_pause_leader", "kill_leader_and_node", "slow_node_and_paused_leader"),
+    *("power_loss_leader", "destroyed_leader", "lost_site_0", "lost_site_1", "lost_site_2"),
 )
 # A pause of settlement this close to a loss of the leader may lengthen the gap.
 PAUSE_MARGIN_SECONDS = 6.0
@@ -40,6 +43,7 @@ def summarize_history(history: History) -> dict:
         "errors": dict(sorted(errors.items())),
         "payment_count": len(history.payments),
         "payments": Counter(payment.void_reason or payment.status for payment in history.payments),
+        "audit_timeouts": _count_audit_timeouts(history),
         "refunded_payment_count": sum(payment.refunded_cents > 0 for payment in history.payments),
         "delivery_seconds": _measure_deliveries(history),
         "drain_seconds": round(history.idle_time - history.load_end_time, 1),
@@ -94,8 +98,22 @@ def measure_failovers(history: History) -> list[dict]:
     return [
         measure_failover(fault)
         for fault in sorted(history.faults, key=lambda fault: fault.kind)
-        if fault.kind in LEADER_LOSS_KINDS and _hits_leader(history, fault)
+        if fault.hits_leader
+        and (
+            fault.kind in LEADER_LOSS_KINDS
+            or (fault.kind == "bridge_then_dead_leader" and fault.stops_replica)
+        )
     ]
+
+
+def _count_audit_timeouts(history: History) -> Counter[str]:
+    """Count the payments voided as `audit_timeout`, by the latest fault before their hold."""
+    faults = sorted(history.faults, key=lambda fault: -fault.start)
+    return Counter(
+        next((x.kind for x in faults if x.start - LEAD_SECONDS < payment.created_at), NO_FAULT)
+        for payment in history.payments
+        if payment.void_reason == "audit_timeout"
+    )
 
 
 def _measure_deliveries(history: History) -> dict:
@@ -132,14 +150,3 @@ def _list_longest_write_gaps(history: History) -> list[dict]:
         }
         for start, end in gaps[:REPORTED_GAP_COUNT]
     ]
-
-
-def _hits_leader(history: History, fault: FaultRecord) -> bool:
-    """A fault that was recorded from outside names a host. Look it up in the preceding status."""
-    statuses = history.list_calls("get_cluster_status", outcome="success")
-    previous = [call.cluster_status for call in statuses if call.end < fault.start][-1:]
-    return fault.hits_leader or any(
-        replica.state == "primary" and replica.address.startswith(f"{fault.target}:")
-        for status in previous
-        for replica in status.replicas
-    )

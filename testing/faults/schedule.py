@@ -1,33 +1,45 @@
-"""The kinds of process, disk and clock fault, and a seeded order for them."""
+"""The kinds of fault, and a seeded order for them."""
 
 import itertools
 import random
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from typing import Literal, NamedTuple
 
 from testing.faults.crashing_node import STEP_METHODS
 
-# `replica`, `node` and `seller` are one drawn process of that role.
-Target = Literal["leader", "follower_0", "follower_1", "replica", "node", "all_nodes", "seller"]
+# `replica`, `node` and `seller` are one drawn process of that role. Site N has replica N and every
+# third node.
+Target = Literal[
+    "leader", "follower_0", "follower_1", "replica", "all_replicas", "node", "all_nodes", "seller",
+    "client", "site_0", "site_1", "site_2", "all_hosts",
+]  # fmt: skip
 Action = Literal[
-    "kill", "pause", "old_disk", "empty_disk", "full_disk", "clock_ahead", "clock_behind", "crash"
-]
+    "kill", "pause", "old_disk", "empty_disk", "full_disk", "clock_ahead", "clock_behind", "crash",
+    "partition", "drop_outgoing", "drop_incoming", "delay", "lose_packets", "drop_connections",
+    "silent_connections", "large_task",
+]  # fmt: skip
 DISK_LOSS_ACTIONS = ("old_disk", "empty_disk")
 # These affect the whole machine, so they need one that runs nothing else.
 HOST_ACTIONS = ("full_disk", "clock_ahead", "clock_behind")
-# From the end of one fault to the start of the next that hits the same role.
-REPLICA_GAP_SECONDS = 12.0
-NODE_GAP_SECONDS = 5.0
+# From the end of one fault to the start of the next.
+GAP_SECONDS = 12.0
+# The same after a fault that stops all service. At 80% load, its backlog takes long to drain.
+OUTAGE_GAP_SECONDS = 45.0
 
 
 class Step(NamedTuple):
-    """`action` is in force on `target` from `start` to `end` seconds into its fault."""
+    """`action` is in force on `target` from `start` to `end` seconds into its fault.
+
+    A network action applies to the traffic between `target` and `peer`.
+    """
 
     action: Action
     target: Target
     start: float
     end: float
     crash_step: str | None = None
+    peer: Target = "all_hosts"
+    delay_seconds: float = 0.0
 
 
 class Fault(NamedTuple):
@@ -92,7 +104,57 @@ NODE_AND_SELLER_FAULTS: dict[str, list[Step]] = {
     "clock_behind_seller": [Step("clock_behind", "seller", 0, 3)],
     **{f"crash_after_{step}": [Step("crash", "node", 0, 2, step)] for step in STEP_METHODS},
 }
-FAULT_KINDS = REPLICA_FAULTS | NODE_AND_SELLER_FAULTS
+# These need each role on a machine, or in a network namespace, of its own.
+MULTI_HOST_FAULTS: dict[str, list[Step]] = {
+    "isolated_leader": [Step("partition", "leader", 0, 10)],
+    "leader_cannot_send": [Step("drop_outgoing", "leader", 0, 10)],
+    "leader_cannot_receive": [Step("drop_incoming", "leader", 0, 10)],
+    "leader_cut_from_nodes": [Step("partition", "leader", 0, 20, peer="all_nodes")],
+    "long_pause_leader": [Step("pause", "leader", 0, 25)],
+    "slow_leader": [Step("delay", "leader", 0, 20, delay_seconds=0.3)],
+    "packet_loss_leader": [Step("lose_packets", "leader", 0, 15)],
+    "isolated_follower": [Step("partition", "follower_0", 0, 10)],
+    "no_majority_long": [Step("partition", x, 0, 25) for x in ("follower_0", "follower_1")],
+    "isolated_node": [Step("partition", "node", 0, 15)],
+    "node_cannot_send": [Step("drop_outgoing", "node", 0, 10)],
+    "slow_node_400ms": [Step("delay", "node", 0, 20, delay_seconds=0.4)],
+    "slow_node_800ms": [Step("delay", "node", 0, 20, delay_seconds=0.8)],
+    "packet_loss_node": [Step("lose_packets", "node", 0, 15)],
+    "dropped_connections": [Step("drop_connections", "client", 0, 15, peer="all_nodes")],
+    "silent_connections": [Step("silent_connections", "client", 0, 15, peer="node")],
+    "large_task": [Step("large_task", "client", 0, 20)],
+    # Bridge partitions: a third party still reaches both sides.
+    "leader_cut_from_follower": [Step("partition", "leader", 0, 15, peer="follower_0")],
+    "node_cut_from_leader": [Step("partition", "node", 0, 15, peer="leader")],
+    "node_cut_from_replicas": [Step("partition", "node", 0, 15, peer="all_replicas")],
+    "node_cut_from_nodes": [Step("partition", "node", 0, 30, peer="all_nodes")],
+    "node_cut_from_client": [Step("partition", "node", 0, 10, peer="client")],
+    # Overlapping faults.
+    "bridge_then_dead_leader": [
+        Step("partition", "leader", 0, 45, peer="follower_0"),
+        Step("partition", "leader", 45, 60),
+        Step("kill", "leader", 45.5, 60),
+    ],
+    "kill_leader_and_node": [Step("kill", "leader", 0, 7), Step("kill", "node", 0, 2)],
+    "slow_node_and_paused_leader": [
+        Step("delay", "node", 0, 15, delay_seconds=0.4),
+        Step("pause", "leader", 5, 12),
+    ],
+    "isolated_node_and_empty_disk": [
+        Step("partition", "node", 0, 12),
+        Step("empty_disk", "follower_0", 2, 4),
+    ],
+}
+SITE_FAULTS: dict[str, list[Step]] = {
+    f"lost_{site}": [Step("partition", site, 0, 15)] for site in ("site_0", "site_1", "site_2")
+}
+SINGLE_SITE_FAULTS = REPLICA_FAULTS | NODE_AND_SELLER_FAULTS | MULTI_HOST_FAULTS
+FAULT_KINDS = SINGLE_SITE_FAULTS | SITE_FAULTS
+# These leave no majority, or no exchange node.
+OUTAGE_KINDS = (
+    *("no_majority_paused", "no_majority_killed", "no_majority_long"),
+    *("clock_step_then_dead_nodes", "leader_alone_then_empty_disk", "old_disk_outvotes_leader"),
+)
 
 
 def iterate_faults(kinds: Sequence[str], seed: int) -> Iterator[Fault]:
@@ -105,27 +167,12 @@ def iterate_faults(kinds: Sequence[str], seed: int) -> Iterator[Fault]:
             )
 
 
-def schedule_replica_faults(
-    kinds: Sequence[str], cycle_count: int, seed: int
-) -> list[tuple[float, Fault]]:
-    """Return each of `kinds` `cycle_count` times, with its start in seconds."""
-    faults = itertools.islice(iterate_faults(kinds, seed), cycle_count * len(kinds))
-    return list(_assign_start_times(faults, REPLICA_GAP_SECONDS))
-
-
-def schedule_all_faults(cycle_count: int, seed: int) -> list[tuple[float, Fault]]:
-    """Return the replicas' faults, and concurrent ones of nodes and sellers until those end."""
-    schedule = schedule_replica_faults(list(REPLICA_FAULTS), cycle_count, seed)
-    end_seconds = max(start + fault.duration_seconds for start, fault in schedule)
-    faults = iterate_faults(list(NODE_AND_SELLER_FAULTS), seed)
-    concurrent = _assign_start_times(faults, NODE_GAP_SECONDS)
-    return [*schedule, *itertools.takewhile(lambda item: item[0] <= end_seconds, concurrent)]
-
-
-def _assign_start_times(
-    faults: Iterable[Fault], gap_seconds: float
-) -> Iterator[tuple[float, Fault]]:
-    start_seconds = 0.0
-    for fault in faults:
-        yield start_seconds, fault
-        start_seconds += fault.duration_seconds + gap_seconds
+def schedule_faults(kinds: Sequence[str], cycle_count: int, seed: int) -> list[tuple[float, Fault]]:
+    """Return each of `kinds` `cycle_count` times, one at a time, with its start in seconds."""
+    schedule, start_seconds = [], 0.0
+    for fault in itertools.islice(iterate_faults(kinds, seed), cycle_count * len(kinds)):
+        schedule.append((start_seconds, fault))
+        has_backlog = fault.kind in OUTAGE_KINDS or fault.kind in SITE_FAULTS
+        start_seconds += fault.duration_seconds
+        start_seconds += OUTAGE_GAP_SECONDS if has_backlog else GAP_SECONDS
+    return schedule

@@ -6,7 +6,7 @@ import itertools
 from lattice_exchange.simulation.cluster import LocalCluster
 from testing.cli import run_lattice_json
 from testing.faults.checker import check_history
-from testing.faults.history import write_history
+from testing.faults.history import HISTORY_FILE_NAME, read_history
 from testing.faults.local_run import build_cluster_options, record_history
 from testing.faults.schedule import HOST_ACTIONS, iterate_faults
 from testing.faults.workload import LOGISTIC_MODEL, WorkloadOptions
@@ -39,11 +39,10 @@ def create_fault_cluster(directory, *, replica_count, node_count, bugs=()):
 
 
 def run_faults(cluster, kinds, workload=WORKLOAD):
-    """Return the history of one fault of each of `kinds`. A copy stays beside the nodes' logs."""
+    """Return the history of one fault of each of `kinds`, from its file beside the nodes' logs."""
     faults = itertools.islice(iterate_faults(kinds, SEED), len(kinds))
-    history = asyncio.run(record_history(cluster, workload, faults))
-    write_history(cluster.state_directory / "history.json.gz", history)
-    return history
+    asyncio.run(record_history(cluster, workload, faults))
+    return read_history(cluster.state_directory / HISTORY_FILE_NAME)
 
 
 def assert_promises_hold(directory, steps_by_kind, *, replica_count):

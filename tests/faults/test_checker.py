@@ -15,7 +15,7 @@ from lattice_exchange.protocol.api_payments import Account
 from lattice_exchange.protocol.api_quotes import OmittedSeller, Task, ValuationJob
 from lattice_exchange.protocol.specs import ModelSpec
 from testing.faults.checker import check_history
-from testing.faults.history import FaultRecord, read_history, write_history
+from testing.faults.history import FaultRecord, HistoryWriter, read_history
 from tests.faults.example_history import (
     build_call,
     build_delivery_call,
@@ -545,6 +545,11 @@ def test_answer_without_majority_is_reported(faults, expected):
 
 
 def test_history_survives_file_round_trip(tmp_path):
-    write_history(tmp_path / "history.json.gz", build_history())
+    history, writer = build_history(), HistoryWriter(tmp_path / "history.gz")
+    writer.write_state(history)
+    for index, call in reversed(list(enumerate(history.calls))):
+        writer.write_call(index, replace(call, outcome="unknown"))
+        writer.write_call(index, call)
 
-    assert read_history(tmp_path / "history.json.gz") == build_history()
+    assert read_history(tmp_path / "history.gz") == history
+    writer.close()

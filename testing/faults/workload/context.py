@@ -5,10 +5,11 @@ import itertools
 import random
 from collections.abc import Awaitable, Callable, Coroutine
 from dataclasses import dataclass
+from pathlib import Path
 
 from lattice_exchange import ModelSpec
 from lattice_exchange.simulation.cluster import LocalCluster
-from testing.faults.history import History
+from testing.faults.history import History, HistoryWriter
 from testing.faults.recorder import Recorder
 from testing.faults.roles import assign_roles
 
@@ -52,12 +53,13 @@ class TrafficContext:
 
     task_group: asyncio.TaskGroup
 
-    def __init__(self, cluster: LocalCluster, options: WorkloadOptions) -> None:
+    def __init__(self, cluster: LocalCluster, options: WorkloadOptions, history_file: Path) -> None:
         self.cluster = cluster
         self.options = options
         self.roles = assign_roles(cluster.market)
         self.random = random.Random(options.seed)
-        self.recorder = Recorder(cluster, self.random)
+        self.writer = HistoryWriter(history_file)
+        self.recorder = Recorder(cluster, self.random, self.writer)
         self._unfinished: set[asyncio.Task] = set()
         self._key_counter = itertools.count()
         with cluster.create_operator_client() as operator:
@@ -68,6 +70,7 @@ class TrafficContext:
                 cheating_seller_ids=self.roles.cheating_seller_ids,
                 calls=self.recorder.calls,
             )
+        self.writer.write_state(self.history)
 
     async def repeat_action(self, action: Callable[[], Coroutine], rate: float) -> None:
         """Start `action` at Poisson times, `rate` times a second, until cancelled."""
