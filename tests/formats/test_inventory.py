@@ -50,7 +50,7 @@ RAW_DECODER_COUNTS = {
     "cli.buyer": 1,
     "models.export": 1,
     # The HTTP API: this file.
-    "client.transport": 1,
+    "client.messages": 1,
     "exchange.http.requests": 2,
     # The gateway's frames: `tests/protocol/test_seller_channel.py`.
     "exchange.gateway.relay_messages": 1,

@@ -31,6 +31,7 @@ class ExchangeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
             allocated at start-up.
         max_queue_seconds: Estimated queueing delay above which a request gets HTTP 429.
         request_timeout_seconds: Deadline of a synchronous quote or ranking.
+        max_connection_count: Open API connections, above which idle ones are closed.
         task_lifetime_seconds: Time from the creation of a task to its expiry, unless it is sold.
         unsold_quote_retention_seconds: Time from the expiry of an unsold quote to its purge.
     """
@@ -54,6 +55,7 @@ class ExchangeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     result_cache_bytes_per_worker: Annotated[int, msgspec.Meta(ge=2**20)] = DEFAULT_CACHE_BYTES
     max_queue_seconds: PositiveFloat = 5.0
     request_timeout_seconds: PositiveFloat = 120.0
+    max_connection_count: PositiveInt = 8_192
     max_upload_bytes: PositiveInt = 256 * 2**20
     task_lifetime_seconds: PositiveFloat = 30 * 86_400.0
     unsold_quote_retention_seconds: PositiveFloat = 3_600.0

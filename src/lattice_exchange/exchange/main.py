@@ -7,19 +7,16 @@ import signal
 from pathlib import Path
 
 import structlog
-import uvicorn
 import uvloop
 from filelock import FileLock, Timeout
 
 from lattice_exchange.exchange.config import ExchangeConfig
 from lattice_exchange.exchange.console.router import build_console_router
 from lattice_exchange.exchange.http.app import create_app
+from lattice_exchange.exchange.http.server import ApiServer
 from lattice_exchange.exchange.wiring import open_node, run_market_services
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-
-# Longer than the idle timeout of common clients, so that the client closes a connection first.
-_KEEP_ALIVE_SECONDS = 120
-_SHUTDOWN_TIMEOUT_SECONDS = 3
+from lattice_exchange.protocol.tls import TlsFiles
 
 
 def run_node(config: ExchangeConfig) -> None:
@@ -37,25 +34,11 @@ def run_node(config: ExchangeConfig) -> None:
 
 async def _serve_node(config: ExchangeConfig) -> None:
     async with open_node(config) as node, run_market_services(node):
-        server = uvicorn.Server(
-            uvicorn.Config(
-                create_app(
-                    node.build_api_services(), [build_console_router(config.max_upload_bytes)]
-                ),
-                host=config.listen_host,
-                port=config.api_port,
-                ssl_certfile=config.certificate_file,
-                ssl_keyfile=config.key_file,
-                interface="asgi3",
-                lifespan="off",
-                ws="none",
-                log_level="warning",
-                access_log=False,
-                server_header=False,
-                proxy_headers=False,
-                timeout_keep_alive=_KEEP_ALIVE_SECONDS,
-                timeout_graceful_shutdown=_SHUTDOWN_TIMEOUT_SECONDS,
-            )
+        server = ApiServer(
+            create_app(node.build_api_services(), [build_console_router(config.max_upload_bytes)]),
+            (config.listen_host, config.api_port),
+            TlsFiles(config.ca_file, config.certificate_file, config.key_file),
+            config.max_connection_count,
         )
         # Uvicorn raises a caught signal again when it returns, which would skip the cleanup.
         for signal_number in (signal.SIGINT, signal.SIGTERM):

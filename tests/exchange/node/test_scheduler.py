@@ -86,7 +86,7 @@ def test_delay_estimate_of_a_light_flow_ignores_the_length_of_a_flood():
     enqueue_jobs(scheduler, "flood", 99)
 
     assert scheduler.estimate_delay_seconds("light") == light_delay_seconds
-    assert scheduler.estimate_delay_seconds("flood") == 100 * light_delay_seconds
+    assert scheduler.estimate_delay_seconds("flood") == pytest.approx(100 * light_delay_seconds)
 
 
 def start_jobs(scheduler, now):
@@ -142,6 +142,33 @@ def test_uploads_at_their_limit_do_not_block_background_work():
     assert start_jobs(scheduler, now=0.0) == ["profiles"]
 
 
+@pytest.mark.parametrize("worker_count", [2, 8])
+@pytest.mark.parametrize("task_count", [1, 8])
+@pytest.mark.parametrize("is_measured", [False, True])
+def test_large_tasks_leave_a_worker_for_a_new_buyer(worker_count, task_count, is_measured):
+    scheduler = Scheduler(worker_count)
+    for index in range(3 * 8):
+        enqueue_jobs(scheduler, "large", cost_seconds=7.0, cost_key=f"task-{index % task_count}")
+    run_jobs(scheduler, task_count * is_measured)
+
+    assert len(start_jobs(scheduler, now=0.0)) == worker_count - 1
+    enqueue_jobs(scheduler, "other", cost_key="new task")
+    assert start_jobs(scheduler, now=0.0) == ["other"]
+
+
+def test_slow_valuations_share_half_of_the_workers_and_do_not_block_short_ones():
+    scheduler = Scheduler(worker_count=8)
+    for cost_key, cost_seconds in [("small", 0.05), ("first", 7.0), ("second", 7.0)]:
+        enqueue_jobs(scheduler, "first", cost_seconds=cost_seconds, cost_key=cost_key)
+    run_jobs(scheduler, 3)
+    for flow_id in ("first", "second"):
+        enqueue_jobs(scheduler, flow_id, 8, cost_key=flow_id)
+
+    assert len(start_jobs(scheduler, now=0.0)) == 4
+    enqueue_jobs(scheduler, "first", cost_key="small")
+    assert scheduler.assign_job([0], now=0.0)[0].cost_key == "small"
+
+
 def test_urgent_jobs_go_first():
     scheduler = Scheduler(worker_count=1)
     enqueue_jobs(scheduler, "buyer", 2)
@@ -158,7 +185,9 @@ def record_demand(scheduler, flow_id, worker_count):
         scheduler.remove_job(job)
 
 
-@pytest.mark.parametrize(("regular_demand", "expected_count"), [(0, 12), (1, 10), (4, 4), (5.9, 3)])
+@pytest.mark.parametrize(
+    ("regular_demand", "expected_count"), [(0, 12), (0.1, 11), (1, 10), (4, 4), (5.9, 3)]
+)
 def test_flood_leaves_twice_the_others_demand_idle_but_keeps_a_quarter(
     regular_demand, expected_count
 ):

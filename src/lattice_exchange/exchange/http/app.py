@@ -22,6 +22,7 @@ from lattice_exchange.exchange.http import (
     payment_routes,
     seller_routes,
 )
+from lattice_exchange.exchange.http.deadlines import cancel_abandoned_valuations
 from lattice_exchange.exchange.http.endpoints import ApiCall, Endpoint
 from lattice_exchange.exchange.http.load_shedding import shed_excess_valuations
 from lattice_exchange.exchange.http.middleware import (
@@ -82,7 +83,9 @@ def create_app(
         ),
     )
     guarded_app = shed_excess_valuations(
-        refuse_stalled_bodies(app), services.directory, services.workers
+        cancel_abandoned_valuations(refuse_stalled_bodies(app)),
+        services.directory,
+        services.workers,
     )
     return record_latency(guarded_app, services.metrics)
 

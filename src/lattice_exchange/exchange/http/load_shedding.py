@@ -6,20 +6,14 @@ and never enough to serve one.
 """
 
 from collections import Counter
-from http import HTTPStatus
 
-import msgspec
 from litestar.types import ASGIApp, Receive, Scope, Send
 
 from lattice_exchange.exchange.errors import RateLimitError
-from lattice_exchange.exchange.http.requests import get_api_key
-from lattice_exchange.exchange.http.responses import build_error_headers
+from lattice_exchange.exchange.http.requests import get_api_key, is_valuation_request
+from lattice_exchange.exchange.http.responses import send_error_response
 from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
-from lattice_exchange.protocol.api import ErrorResponse
-from lattice_exchange.protocol.api_routes import CREATE_QUOTE, RANK_SELLERS
-
-_VALUATION_ROUTES = {(route.method, route.path) for route in (CREATE_QUOTE, RANK_SELLERS)}
 
 
 def shed_excess_valuations(app: ASGIApp, directory: Directory, workers: WorkerPool) -> ASGIApp:
@@ -27,7 +21,7 @@ def shed_excess_valuations(app: ASGIApp, directory: Directory, workers: WorkerPo
     pending_counts: Counter[str] = Counter()
 
     async def handle_request(scope: Scope, receive: Receive, send: Send) -> None:
-        is_valuation = (scope.get("method"), scope["path"]) in _VALUATION_ROUTES
+        is_valuation = is_valuation_request(scope)
         party = directory.find_key_owner(get_api_key(scope) or "") if is_valuation else None
         if party is None or party.status != "active":
             return await app(scope, receive, send)
@@ -37,7 +31,7 @@ def shed_excess_valuations(app: ASGIApp, directory: Directory, workers: WorkerPo
             workers.check_admission(buyer_id, pending_counts[buyer_id], max_pending_count)
         except RateLimitError as error:
             scope["path_template"] = scope["path"]
-            return await _send_refusal(error, send)
+            return await send_error_response(error, send)
         pending_counts[buyer_id] += 1
         try:
             await app(scope, receive, send)
@@ -45,17 +39,3 @@ def shed_excess_valuations(app: ASGIApp, directory: Directory, workers: WorkerPo
             pending_counts[buyer_id] -= 1
 
     return handle_request
-
-
-async def _send_refusal(error: RateLimitError, send: Send) -> None:
-    body = msgspec.json.encode(ErrorResponse(error.code, error.message))
-    headers = {"Content-Type": "application/json", "Content-Length": str(len(body))}
-    headers |= build_error_headers(error)
-    await send(
-        {
-            "type": "http.response.start",
-            "status": HTTPStatus.TOO_MANY_REQUESTS,
-            "headers": [(name.lower().encode(), value.encode()) for name, value in headers.items()],
-        }
-    )
-    await send({"type": "http.response.body", "body": body, "more_body": False})

@@ -10,7 +10,10 @@ from litestar.types import Scope
 
 from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.protocol.api import Role
+from lattice_exchange.protocol.api_routes import CREATE_QUOTE, RANK_SELLERS
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+
+_VALUATION_ROUTES = {(route.method, route.path) for route in (CREATE_QUOTE, RANK_SELLERS)}
 
 
 class TypedRequest(Request[Any, Any, Any]):
@@ -39,10 +42,20 @@ class TypedRequest(Request[Any, Any, Any]):
             ) from None
 
 
+def is_valuation_request(scope: Scope) -> bool:
+    """Return whether the request asks for a synchronous quote or ranking."""
+    return (scope.get("method"), scope["path"]) in _VALUATION_ROUTES
+
+
+def get_header(scope: Scope, name: str) -> str:
+    """Return the first value of the request's header `name`, or an empty string."""
+    key = name.lower().encode()
+    return next((value for other, value in scope["headers"] if other == key), b"").decode("latin-1")
+
+
 def get_api_key(scope: Scope) -> str | None:
     """Return the request's bearer token, or None if it has none."""
-    value = next((value for name, value in scope["headers"] if name == b"authorization"), b"")
-    scheme, _, api_key = value.decode("latin-1").partition(" ")
+    scheme, _, api_key = get_header(scope, "Authorization").partition(" ")
     return api_key.strip() if scheme.lower() == "bearer" else None
 
 

@@ -4,9 +4,11 @@ import math
 from http import HTTPStatus
 from typing import Any
 
+import msgspec
 import structlog
 from litestar import Request, Response
 from litestar.exceptions import HTTPException
+from litestar.types import Send
 
 from lattice_exchange.exchange.errors import RateLimitError
 from lattice_exchange.protocol.api import ErrorResponse
@@ -49,6 +51,21 @@ def build_error_response(
         status_code=get_http_status(error.code),
         headers=build_error_headers(error),
     )
+
+
+async def send_error_response(error: LatticeError, send: Send) -> None:
+    """Answer with `error` from middleware that runs outside the Litestar application."""
+    body = msgspec.json.encode(ErrorResponse(error.code, error.message))
+    headers = {"Content-Type": "application/json", "Content-Length": str(len(body))}
+    headers |= build_error_headers(error)
+    await send(
+        {
+            "type": "http.response.start",
+            "status": get_http_status(error.code).value,
+            "headers": [(name.lower().encode(), value.encode()) for name, value in headers.items()],
+        }
+    )
+    await send({"type": "http.response.body", "body": body, "more_body": False})
 
 
 def get_http_status(code: ErrorCode) -> HTTPStatus:

@@ -5,7 +5,11 @@ flows go first. Buyers within their burst allowance follow in order of arrival, 
 delay of a burst evenly, and then the flow that has received the least worker time. Equal shares
 would still let one buyer's flood keep every worker busy, which slows all jobs. So a buyer that asks
 for more than half of the workers is throttled: it has no allowance, and leaves workers idle for the
-others' bursts. The scheduler does no I/O and is given the time.
+others' bursts.
+
+A job cannot be preempted, so long ones never get every worker. They are uploads, background work,
+and the valuations of a task whose last ones were slow. The scheduler does no I/O and is given the
+time.
 """
 
 import math
@@ -16,6 +20,7 @@ from typing import Generic, Literal, TypeVar
 
 PayloadT = TypeVar("PayloadT")
 JobKind = Literal["urgent", "valuation", "upload", "background"]
+CostClass = Literal["short", "slow", "unmeasured"]
 
 # Valuators that a worker keeps. Each holds a few MB, and takes about 1 ms to build.
 AFFINITY_CACHE_SIZE = 8
@@ -27,6 +32,8 @@ DEMAND_WINDOW_SECONDS = 1.5
 _HEADROOM_FACTOR = 2.0
 # An unthrottled buyer may lead the least served flow by this many seconds of every worker.
 BURST_ALLOWANCE_SECONDS = 0.5
+SLOW_VALUATION_SECONDS = 1.0
+_MAX_COST_KEY_COUNT = 16_384
 _LONG_JOB_KINDS: tuple[JobKind, ...] = ("upload", "background")
 _SMOOTHING_FACTOR = 0.02
 _FLOW_SMOOTHING_FACTOR = 0.1
@@ -38,6 +45,7 @@ class Job(Generic[PayloadT]):
 
     Attributes:
         affinity_key: Among the idle workers, one that recently ran this key is preferred.
+        cost_key: Valuations with the same key are expected to take a similar time.
     """
 
     payload: PayloadT
@@ -45,7 +53,9 @@ class Job(Generic[PayloadT]):
     queued_at: float
     kind: JobKind = "valuation"
     affinity_key: str | None = None
+    cost_key: str | None = None
     charged_seconds: float = 0.0
+    cost_class: CostClass = "short"
 
 
 @dataclass(eq=False)
@@ -55,6 +65,7 @@ class _Flow(Generic[PayloadT]):
     mean_job_seconds: float
     jobs: deque[Job[PayloadT]] = field(default_factory=deque)
     running_count: int = 0
+    running_cost_counts: Counter[CostClass] = field(default_factory=Counter)
     request_rate: float = 0.0
     last_requested_at: float = -math.inf
 
@@ -77,6 +88,8 @@ class Scheduler(Generic[PayloadT]):
             OrderedDict() for _ in range(worker_count)
         ]
         self._running_job_counts: Counter[JobKind] = Counter()
+        self._running_cost_counts: Counter[CostClass] = Counter()
+        self._expected_seconds: dict[str, float] = {}
         self._last_valuation_at = -math.inf
         self._virtual_seconds = 0.0
         self._mean_job_seconds = 0.05
@@ -88,10 +101,12 @@ class Scheduler(Generic[PayloadT]):
         return len(self._flows[flow_id].jobs) if flow_id in self._flows else 0
 
     def estimate_delay_seconds(self, flow_id: str) -> float:
-        """Estimate the wait of a new job: other flows get at most as many turns as its own."""
-        turn_count = self.count_queued_jobs(flow_id) + 1
-        job_count = sum(min(len(flow.jobs), turn_count) for flow in self._backlogged_flows.values())
-        return job_count * self._mean_job_seconds / self._worker_count
+        """Estimate the wait of a new job: other flows get at most as much time as its own."""
+        own_flow = self._flows.get(flow_id)
+        job_seconds = own_flow.mean_job_seconds if own_flow else self._mean_job_seconds
+        own_seconds = (self.count_queued_jobs(flow_id) + 1) * job_seconds
+        backlogs = (len(x.jobs) * x.mean_job_seconds for x in self._backlogged_flows.values())
+        return sum(min(seconds, own_seconds) for seconds in backlogs) / self._worker_count
 
     def enqueue_job(self, job: Job[PayloadT]) -> None:
         """Append `job` to its flow. A flow earns no credit while it is idle."""
@@ -127,7 +142,12 @@ class Scheduler(Generic[PayloadT]):
         self, idle_worker_indices: Sequence[int], now: float
     ) -> tuple[Job[PayloadT], int] | None:
         """Dequeue the next job and choose its worker, or return None if no job may start."""
-        flows = [flow for flow in self._backlogged_flows.values() if self._can_start(flow, now)]
+        next_jobs = {
+            flow: job
+            for flow in self._backlogged_flows.values()
+            if (job := self._find_startable_job(flow, now))
+        }
+        flows = list(next_jobs)
         # A throttled buyer keeps a quarter of the workers. With less than its real load, the
         # retries of its refused requests would keep it throttled.
         min_count = max(1, self._worker_count // 4)
@@ -141,7 +161,10 @@ class Scheduler(Generic[PayloadT]):
         min_service_seconds = min(flow.service_seconds for flow in flows)
         self._virtual_seconds = max(self._virtual_seconds, min_service_seconds)
         flow = min(flows, key=lambda flow: self._compute_rank(flow, now))
-        job = flow.jobs[0]
+        job = next_jobs[flow]
+        job.cost_class = self._classify_job(job)
+        flow.running_cost_counts[job.cost_class] += 1
+        self._running_cost_counts[job.cost_class] += 1
         flow.running_count += 1
         self.remove_job(job)
         job.charged_seconds = self._mean_job_seconds
@@ -156,6 +179,10 @@ class Scheduler(Generic[PayloadT]):
         flow.running_count -= 1
         flow.mean_job_seconds += _FLOW_SMOOTHING_FACTOR * (elapsed_seconds - flow.mean_job_seconds)
         self._running_job_counts[job.kind] -= 1
+        flow.running_cost_counts[job.cost_class] -= 1
+        self._running_cost_counts[job.cost_class] -= 1
+        if job.cost_key is not None:
+            self._record_cost(job.cost_key, elapsed_seconds)
         if job.kind == "valuation":
             self._mean_job_seconds += _SMOOTHING_FACTOR * (elapsed_seconds - self._mean_job_seconds)
 
@@ -177,15 +204,53 @@ class Scheduler(Generic[PayloadT]):
         """Return the number of idle workers beyond the headroom of the unthrottled buyers."""
         flows = (flow for flow in self._flows.values() if not self._is_throttled(flow, now))
         headroom = _HEADROOM_FACTOR * sum(flow.compute_demand(now) for flow in flows)
-        return self._worker_count - self._running_job_counts.total() - round(headroom)
+        return self._worker_count - self._running_job_counts.total() - math.ceil(round(headroom, 2))
 
-    def _can_start(self, flow: _Flow[PayloadT], now: float) -> bool:
-        """Limit the long jobs, which cannot be preempted. One of each kind may always run."""
-        if flow.kind not in _LONG_JOB_KINDS or self._running_job_counts[flow.kind] == 0:
+    def _find_startable_job(self, flow: _Flow[PayloadT], now: float) -> Job[PayloadT] | None:
+        """Return the first job of `flow` that the limits on long jobs let start."""
+        if flow.kind in _LONG_JOB_KINDS:
+            is_first = self._running_job_counts[flow.kind] == 0
+            is_reserved = now - self._last_valuation_at < RESERVATION_SECONDS
+            return flow.jobs[0] if is_first or self._count_long_job_slots(is_reserved) > 0 else None
+        blocked_classes = set()
+        for job in flow.jobs:
+            if (cost_class := self._classify_job(job)) not in blocked_classes:
+                if self._can_start_valuation(flow, cost_class, now):
+                    return job
+                blocked_classes.add(cost_class)
+        return None
+
+    def _can_start_valuation(
+        self, flow: _Flow[PayloadT], cost_class: CostClass, now: float
+    ) -> bool:
+        """One slow valuation may always run, and one unmeasured valuation of each buyer."""
+        counts = self._running_cost_counts if cost_class == "slow" else flow.running_cost_counts
+        if cost_class == "short" or counts[cost_class] == 0:
             return True
-        is_reserved = now - self._last_valuation_at < RESERVATION_SECONDS
+        is_reserved = any(
+            other is not flow and now - other.last_requested_at < RESERVATION_SECONDS
+            for other in self._flows.values()
+        )
+        return self._count_long_job_slots(is_reserved) > flow.running_cost_counts["unmeasured"]
+
+    def _count_long_job_slots(self, is_reserved: bool) -> int:
         max_count = self._worker_count // 2 if is_reserved else self._worker_count - 1
-        return sum(self._running_job_counts[kind] for kind in _LONG_JOB_KINDS) < max_count
+        running_count = sum(self._running_job_counts[kind] for kind in _LONG_JOB_KINDS)
+        return max_count - running_count - self._running_cost_counts["slow"]
+
+    def _classify_job(self, job: Job[PayloadT]) -> CostClass:
+        if job.cost_key is None:
+            return "short"
+        if job.cost_key not in self._expected_seconds:
+            return "unmeasured"
+        return "slow" if self._expected_seconds[job.cost_key] > SLOW_VALUATION_SECONDS else "short"
+
+    def _record_cost(self, cost_key: str, elapsed_seconds: float) -> None:
+        """Keep a decaying maximum, because a slow task also has requests that hit the cache."""
+        previous_seconds = self._expected_seconds.pop(cost_key, 0.0)
+        self._expected_seconds[cost_key] = max(elapsed_seconds, previous_seconds / 2)
+        if len(self._expected_seconds) > _MAX_COST_KEY_COUNT:
+            del self._expected_seconds[next(iter(self._expected_seconds))]
 
     def _select_worker(self, affinity_key: str | None, idle_worker_indices: Sequence[int]) -> int:
         """Return the first idle worker that has `affinity_key`, or else the first idle worker."""

@@ -130,6 +130,8 @@ class WorkerPool:
     ) -> Any:
         call = _Call(function, arguments, asyncio.get_running_loop().create_future())
         job = Job(call, flow_id, time.monotonic(), kind, affinity_key)
+        if kind == "valuation":
+            job.cost_key = f"{function.__name__}/{affinity_key}"
         self._scheduler.enqueue_job(job)
         self._dispatch_jobs()
         timer = asyncio.get_running_loop().call_later(self._max_queue_seconds, self._shed_job, job)

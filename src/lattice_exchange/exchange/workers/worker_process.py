@@ -65,7 +65,7 @@ class WorkerProcess:
         node_socket, worker_socket = socket.socketpair()
         with worker_socket:
             process = await asyncio.create_subprocess_exec(
-                *(sys.executable, "-m", __name__, str(worker_socket.fileno())),
+                *(sys.executable, "-P", "-m", __name__, str(worker_socket.fileno())),
                 stdin=asyncio.subprocess.PIPE,
                 pass_fds=[worker_socket.fileno(), *descriptors],
                 env=_ALLOCATOR_ENVIRONMENT | os.environ | _SINGLE_THREAD_ENVIRONMENT,

@@ -1,0 +1,84 @@
+"""Accepts the API's connections, and keeps their number within a limit.
+
+At the limit, a new connection evicts the oldest unauthenticated one, or else an idle one. Refusing
+it instead would let silent connections lock every client out.
+"""
+
+import asyncio
+import resource
+import socket
+import ssl
+from collections.abc import Callable
+from contextlib import suppress
+
+from lattice_exchange.exchange.http.connection import HEADER_TIMEOUT_SECONDS, HttpConnection
+
+_ACCEPT_BATCH_SIZE = 32
+_ACCEPT_RETRY_SECONDS = 0.1
+# Each eviction sorts all connections, so it frees this share of the limit at once.
+_EVICTED_SHARE = 1 / 16
+
+
+class LimitedListener:
+    """Counts a connection from before its TLS handshake."""
+
+    def __init__(
+        self,
+        tls_context: ssl.SSLContext,
+        create_connection: Callable[[], HttpConnection],
+        max_connection_count: int,
+    ) -> None:
+        self._tls_context = tls_context
+        self._create_connection = create_connection
+        # The other half of the file descriptors is for sellers, the store and cache files.
+        descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+        self._max_connection_count = min(max_connection_count, descriptor_limit // 2)
+        self._tasks: dict[HttpConnection, asyncio.Task[None]] = {}
+
+    async def accept_connections(self, listening_socket: socket.socket) -> None:
+        """Accept until cancelled. The accepted connections stay open."""
+        listening_socket.setblocking(False)
+        while True:
+            try:
+                client, _ = await asyncio.get_running_loop().sock_accept(listening_socket)
+                self._add_connection(client)
+                for _ in range(_ACCEPT_BATCH_SIZE):
+                    self._add_connection(listening_socket.accept()[0])
+            except (BlockingIOError, ConnectionAbortedError):
+                await asyncio.sleep(0)
+            except OSError:  # No file descriptor is free.
+                self._evict_connections()
+                await asyncio.sleep(_ACCEPT_RETRY_SECONDS)
+
+    def _add_connection(self, client: socket.socket) -> None:
+        if len(self._tasks) >= self._max_connection_count:
+            self._evict_connections()
+        if len(self._tasks) >= self._max_connection_count:
+            client.close()
+            return
+        connection = self._create_connection()
+        self._tasks[connection] = asyncio.create_task(self._run_connection(connection, client))
+
+    def _evict_connections(self) -> None:
+        candidates = [x for x in self._tasks if not (x.is_authenticated and x.is_serving)]
+        candidates.sort(key=lambda connection: (connection.is_authenticated, connection.is_serving))
+        for connection in candidates[: 1 + int(_EVICTED_SHARE * self._max_connection_count)]:
+            # Deferred: a task that is cancelled before its start would not close its socket.
+            asyncio.get_running_loop().call_soon(self._tasks.pop(connection).cancel)
+
+    async def _run_connection(self, connection: HttpConnection, client: socket.socket) -> None:
+        with suppress(OSError):
+            client.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
+        try:
+            with suppress(OSError):
+                await asyncio.get_running_loop().connect_accepted_socket(
+                    lambda: connection,
+                    client,
+                    ssl=self._tls_context,
+                    ssl_handshake_timeout=HEADER_TIMEOUT_SECONDS,
+                )
+                await connection.closed.wait()
+        finally:
+            self._tasks.pop(connection, None)
+            if connection.transport is not None and not connection.closed.is_set():
+                connection.transport.abort()

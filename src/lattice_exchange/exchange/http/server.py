@@ -1,0 +1,63 @@
+"""The HTTPS server of a node's API and console."""
+
+import asyncio
+import socket
+import ssl
+
+import uvicorn
+from litestar.types import ASGIApp
+
+from lattice_exchange.exchange.http.connection import HttpConnection
+from lattice_exchange.exchange.http.listener import LimitedListener
+from lattice_exchange.protocol.tls import TlsFiles, create_server_context
+
+# Longer than the idle timeout of common clients, so that the client closes a connection first.
+_KEEP_ALIVE_SECONDS = 120
+_SHUTDOWN_TIMEOUT_SECONDS = 3
+_BACKLOG = 2_048
+
+
+class ApiServer(uvicorn.Server):
+    """Uvicorn behind a `LimitedListener`, with TLS 1.3 only."""
+
+    def __init__(
+        self, app: ASGIApp, address: tuple[str, int], tls: TlsFiles, max_connection_count: int
+    ) -> None:
+        super().__init__(
+            uvicorn.Config(
+                app,
+                interface="asgi3",
+                lifespan="off",
+                ws="none",
+                log_level="warning",
+                access_log=False,
+                server_header=False,
+                proxy_headers=False,
+                timeout_keep_alive=_KEEP_ALIVE_SECONDS,
+                timeout_graceful_shutdown=_SHUTDOWN_TIMEOUT_SECONDS,
+            )
+        )
+        self._address = address
+        self._listener = LimitedListener(
+            create_server_context(tls, ssl.CERT_NONE),
+            lambda: HttpConnection(self.config, self.server_state, {}),
+            max_connection_count,
+        )
+
+    async def startup(self, sockets: list[socket.socket] | None = None) -> None:
+        """Bind the address, and start accepting."""
+        family = socket.AF_INET6 if ":" in self._address[0] else socket.AF_INET
+        self.listening_socket = socket.create_server(self._address, family=family, backlog=_BACKLOG)
+        self._accept_task = asyncio.create_task(
+            self._listener.accept_connections(self.listening_socket)
+        )
+        await super().startup(sockets=[])
+
+    async def main_loop(self) -> None:
+        """Run until the exit is requested, and then stop accepting."""
+        with self.listening_socket:
+            try:
+                await super().main_loop()
+            finally:
+                self._accept_task.cancel()
+                await asyncio.wait([self._accept_task])
