@@ -21,7 +21,7 @@ def test_root_help_imports_no_group_and_no_heavy_library():
 
     modules = subprocess.check_output([sys.executable, "-c", code], text=True).split()
 
-    assert {"httpx", "litestar", "numpy", "lattice_exchange.cli.buyer"}.isdisjoint(modules)
+    assert {"aiohttp", "litestar", "numpy", "lattice_exchange.cli.buyer"}.isdisjoint(modules)
 
 
 def test_refusal_is_json_on_stderr_with_exit_status_1(tmp_path):

@@ -219,8 +219,8 @@ def test_second_node_on_the_same_directory_is_refused(node, gateway):
 @pytest.mark.parametrize(
     ("module", "forbidden_packages"),
     [
-        ("node", {"numpy", "scipy", "opendp", "typer", "rich", "pandas", "pyarrow", "httpx"}),
-        ("engine", {"scipy", "sklearn", "pandas", "pyarrow", "websockets", "httpx"}),
+        ("node", {"numpy", "scipy", "opendp", "typer", "rich", "pandas", "pyarrow", "aiohttp"}),
+        ("engine", {"scipy", "sklearn", "pandas", "pyarrow", "websockets", "aiohttp"}),
     ],
 )
 def test_import_list(module, forbidden_packages):
