@@ -57,6 +57,7 @@ _CODES_BY_ERROR_TYPE: dict[type[LatticeError], tuple[ErrorCode, ...]] = {
         ErrorCode.INVALID_SIGNATURE,
         ErrorCode.QUOTE_EXPIRED,
         ErrorCode.COMMITMENT_REPLACED,
+        ErrorCode.ALREADY_PURCHASED,
         ErrorCode.INSUFFICIENT_FUNDS,
         ErrorCode.IDEMPOTENCY_CONFLICT,
         ErrorCode.ACCOUNT_SUSPENDED,
@@ -71,12 +72,14 @@ _CODES_BY_ERROR_TYPE: dict[type[LatticeError], tuple[ErrorCode, ...]] = {
 }
 
 
-def build_error(code: ErrorCode, message: str) -> LatticeError:
+def build_error(
+    code: ErrorCode, message: str, seller_id: str | None = None, payment_id: str | None = None
+) -> LatticeError:
     """Return an instance of the most specific error type for `code`."""
-    for error_type, codes in _CODES_BY_ERROR_TYPE.items():
-        if code in codes:
-            return error_type(code, message)
-    return LatticeError(code, message)
+    error_types = (
+        error_type for error_type, codes in _CODES_BY_ERROR_TYPE.items() if code in codes
+    )
+    return next(error_types, LatticeError)(code, message, seller_id, payment_id)
 
 
 @contextmanager

@@ -1,5 +1,6 @@
 """Verified quotes and receipts."""
 
+from collections import Counter
 from html import escape
 
 import msgspec
@@ -8,6 +9,7 @@ from lattice_exchange.client.errors import PaymentError
 from lattice_exchange.protocol import api_quotes
 from lattice_exchange.protocol.api_payments import Receipt
 from lattice_exchange.protocol.errors import ErrorCode
+from lattice_exchange.protocol.explanations import describe_free_alternative, describe_no_sale
 from lattice_exchange.protocol.formatting import format_cents, format_time
 from lattice_exchange.protocol.signatures import SignedDocument, decode_document, verify_document
 
@@ -36,20 +38,42 @@ class Quote(api_quotes.Quote, frozen=True, kw_only=True):
         )
 
     def _list_summary_fields(self) -> list[tuple[str, str]]:
-        lower, upper = self.gain_interval
         defect = self.validation_defect
-        interval = f"90% interval {lower:+.1f} to {upper:+.1f}"
-        return [
+        fields = [
             ("Quote", f"{self.quote_id} ({self.status})"),
             ("Baseline", f"{self.baseline_score:.1f}% {self.metric}"),
-            ("Predicted gain", f"{self.predicted_gain:+.1f} points ({interval})"),
-            ("Deliverable gain", f"{self.deliverable_gain:+.1f} points"),
-            ("Priced gain", f"{self.priced_gain:+.1f} points"),
-            ("Price", format_cents(self.price_cents)),
-            *([] if self.lines else [("Sellers", "none adds gain within the request's limits")]),
-            *([("Validation set", f"{defect}, which raises the reserve")] if defect else []),
+            *self._list_gain_fields(),
+            ("Recall by class", _format_gains(self.class_gains)),
+            ("Gain by subgroup", _format_gains(self.group_gains)),
+            ("Validation set", f"{defect}, which raises the reserve" if defect else ""),
             ("Expires", format_time(self.expires_at)),
-            *(("Omitted", f"{seller.seller_id}: {seller.reason}") for seller in self.omitted),
+            *(("Builds on", f"{x.seller_id}: {x.payment_id}") for x in self.purchased_sellers),
+            *(("Omitted", text) for text in self._list_omissions()),
+        ]
+        return [(name, text) for name, text in fields if text]
+
+    def _list_gain_fields(self) -> list[tuple[str, str]]:
+        fields = []
+        if not self.lines:
+            fields.append(("Nothing is sold", describe_no_sale(self)))
+        elif self.offered_gain is not None:
+            fields.append(("Offered gain", _format_gain(self.offered_gain, self.offered_interval)))
+        deliverable = _format_gain(self.deliverable_gain, self.deliverable_interval, " on new rows")
+        fields += [
+            ("Price", format_cents(self.price_cents)),
+            ("Priced gain", _format_gain(self.priced_gain)),
+            ("Deliverable gain", deliverable),
+        ]
+        if (free := self.free_alternative) is not None:
+            text = f"{_format_gain(free.gain)}: {describe_free_alternative(free)}"
+            fields.append(("Free alternative", text))
+        return [*fields, ("Predicted gain", _format_gain(self.predicted_gain, self.gain_interval))]
+
+    def _list_omissions(self) -> list[str]:
+        unlisted_counts = Counter(self.omitted_counts) - Counter(x.reason for x in self.omitted)
+        return [
+            *(f"{seller.seller_id}: {seller.reason}" for seller in self.omitted),
+            *(f"{count} of the market: {reason}" for reason, count in unlisted_counts.items()),
         ]
 
     def _list_line_rows(self) -> list[tuple[str, ...]]:
@@ -93,6 +117,16 @@ def require_unmodified(quote: Quote) -> None:
         raise PaymentError(
             ErrorCode.INVALID_SIGNATURE, "the fields of quote differ from its signed payload"
         )
+
+
+def _format_gain(gain: float, interval: tuple[float, float] | None = None, scope: str = "") -> str:
+    if interval is None:
+        return f"{gain:+.1f} points"
+    return f"{gain:+.1f} points (90% interval {interval[0]:+.1f} to {interval[1]:+.1f}{scope})"
+
+
+def _format_gains(gains: dict[str, float]) -> str:
+    return ", ".join(f"{name}: {gain:+.0f}" for name, gain in gains.items())
 
 
 def _render_row(cell_tag: str, cells: tuple[str, ...]) -> str:

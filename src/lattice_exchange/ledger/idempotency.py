@@ -13,6 +13,8 @@ class Outcome(msgspec.Struct, frozen=True, omit_defaults=True):
     request: str
     transfer: Transfer | None = None
     refusal: tuple[ErrorCode, str] | None = None
+    refusal_seller_id: str | None = None
+    refusal_payment_id: str | None = None
 
 
 def find_outcome(state: LedgerState, key: str, request: str) -> Outcome | None:
@@ -30,10 +32,21 @@ def find_outcome(state: LedgerState, key: str, request: str) -> Outcome | None:
         )
     if outcome.refusal is not None:
         code, message = outcome.refusal
-        raise LatticeError(code, f"{message} (a stored answer: retry with a new idempotency_key)")
+        raise LatticeError(
+            code,
+            f"{message} (a stored answer: retry with a new idempotency_key)",
+            outcome.refusal_seller_id,
+            outcome.refusal_payment_id,
+        )
     return outcome
 
 
 def record_refusal(state: LedgerState, key: str, request: str, refusal: LatticeError) -> None:
     """Make `refusal` final, so that a delayed duplicate cannot succeed after it was reported."""
-    state.put_row(key, Outcome(request, refusal=(refusal.code, refusal.message)))
+    outcome = Outcome(
+        request,
+        refusal=(refusal.code, refusal.message),
+        refusal_seller_id=refusal.seller_id,
+        refusal_payment_id=refusal.payment_id,
+    )
+    state.put_row(key, outcome)

@@ -31,6 +31,11 @@ def build_retired_key(seller_id: str, commitment_id: str) -> str:
     return f"{TRANSACTION_PREFIX}retired/{_escape_identifier(seller_id)}/{commitment_id}"
 
 
+def build_lineage_key(buyer_id: str, lineage_id: str) -> str:
+    """Return the key of a buyer's purchases for one lineage of tasks."""
+    return f"{TRANSACTION_PREFIX}lineage/{_escape_identifier(buyer_id)}/{lineage_id}"
+
+
 def build_statement_prefix(account_id: str) -> str:
     """Return the prefix of an account's statement log."""
     return f"{TRANSACTION_PREFIX}statement/{_escape_identifier(account_id)}/"

@@ -8,6 +8,12 @@ from msgspec.structs import replace
 from lattice_exchange.ledger import keys
 from lattice_exchange.ledger.account_rules import require_active_account, require_available_funds
 from lattice_exchange.ledger.idempotency import Outcome, find_outcome, record_refusal
+from lattice_exchange.ledger.lineage_rules import (
+    get_lineage,
+    list_lineage_keys,
+    require_new_seller,
+    update_lineage,
+)
 from lattice_exchange.ledger.state import LedgerState
 from lattice_exchange.ledger.types import (
     EntryKind,
@@ -15,6 +21,7 @@ from lattice_exchange.ledger.types import (
     PaymentLine,
     PaymentStatus,
     Posting,
+    PurchaseScope,
     build_buyer_account_id,
     build_seller_account_id,
     derive_payment_id,
@@ -34,6 +41,7 @@ class HoldPayment(msgspec.Struct, frozen=True):
     amount_cents: int
     lines: tuple[PaymentLine, ...]
     hold_seconds: float
+    scope: PurchaseScope | None = None
 
     def __post_init__(self) -> None:
         validate_text(
@@ -55,7 +63,10 @@ class HoldPayment(msgspec.Struct, frozen=True):
     def list_required_keys(self, rows: Mapping[str, bytes | None]) -> list[str]:
         payment_key = keys.PAYMENT_PREFIX + derive_payment_id(self.quote_id)
         party_keys = _list_party_keys(self.buyer_id, self.lines)
-        return [self._build_outcome_key(), payment_key, *party_keys]
+        lineage_keys = list_lineage_keys(
+            self.buyer_id, self.scope.lineage_id if self.scope else None
+        )
+        return [self._build_outcome_key(), payment_key, *party_keys, *lineage_keys]
 
     def apply_to_state(self, state: LedgerState) -> Payment:
         payment = state.get_row(keys.PAYMENT_PREFIX + derive_payment_id(self.quote_id), Payment)
@@ -76,6 +87,8 @@ class HoldPayment(msgspec.Struct, frozen=True):
 
     def _check_conditions(self, state: LedgerState) -> None:
         _require_unpaused(state)
+        if self.scope is not None:
+            require_new_seller(state, self.buyer_id, self.scope, self.lines)
         if state.now >= self.quote_expires_at:
             raise LatticeError(ErrorCode.QUOTE_EXPIRED, f"quote {self.quote_id} has expired")
         _require_payable_lines(state, self.lines)
@@ -106,6 +119,8 @@ class HoldPayment(msgspec.Struct, frozen=True):
             expires_at=state.now + self.hold_seconds,
             hold_sequence=receipt.journal_sequence,
             receipt=receipt,
+            task_id=self.scope.task_id if self.scope else None,
+            lineage_id=self.scope.lineage_id if self.scope else None,
         )
         state.put_row(keys.HELD_PREFIX + payment_id, payment_id)
         for owner_id in (self.buyer_id, None):
@@ -132,7 +147,11 @@ class _PaymentCommand(msgspec.Struct, frozen=True):
             # If a hold in this batch creates the payment, it reads the same parties.
             return [payment_key]
         payment = decode_record(encoded, Payment)
-        return [payment_key, *_list_party_keys(payment.buyer_id, payment.lines)]
+        return [
+            payment_key,
+            *_list_party_keys(payment.buyer_id, payment.lines),
+            *list_lineage_keys(payment.buyer_id, payment.lineage_id),
+        ]
 
     def _get_payment(self, state: LedgerState) -> Payment:
         payment = state.get_row(keys.PAYMENT_PREFIX + self.payment_id, Payment)
@@ -155,7 +174,7 @@ class SettlePayment(_PaymentCommand, frozen=True):
             _require_payable_lines(state, payment.lines)
             require_active_account(state.get_account(buyer_account_id))
         except LatticeError as refusal:
-            return _void_payment(state, payment, refusal.code.value)
+            return _void_payment(state, payment, refusal.code.value, refusal.seller_id)
         _require_unpaused(state)
         self._require_audits(payment)
         postings = [Posting(buyer_account_id, held_cents=-payment.amount_cents)] + [
@@ -169,9 +188,11 @@ class SettlePayment(_PaymentCommand, frozen=True):
         receipt = state.append_entry(EntryKind.SETTLEMENT, self.payment_id, postings, details)
         state.delete_row(keys.HELD_PREFIX + self.payment_id)
         state.put_row(keys.UNDELIVERED_PREFIX + self.payment_id, self.payment_id)
-        return _store_payment(
-            state, replace(payment, status=PaymentStatus.SETTLED, receipt=receipt)
+        earlier_ids = get_lineage(state, payment.buyer_id, payment.lineage_id).settled_payment_ids
+        settled = replace(
+            payment, status=PaymentStatus.SETTLED, receipt=receipt, earlier_payment_ids=earlier_ids
         )
+        return _store_payment(state, settled)
 
     def _require_audits(self, payment: Payment) -> None:
         for line in payment.lines:
@@ -186,6 +207,7 @@ class VoidPayment(_PaymentCommand, frozen=True):
     """Return the escrow of a payment that is still held."""
 
     reason: str
+    seller_id: str | None = None
 
     def __post_init__(self) -> None:
         validate_text(payment_id=self.payment_id, reason=self.reason)
@@ -194,7 +216,7 @@ class VoidPayment(_PaymentCommand, frozen=True):
         payment = self._get_payment(state)
         if payment.status is not PaymentStatus.HELD:
             return payment
-        return _void_payment(state, payment, self.reason)
+        return _void_payment(state, payment, self.reason, self.seller_id)
 
 
 class ReleaseCredits(_PaymentCommand, frozen=True):
@@ -249,13 +271,19 @@ def _require_payable_lines(state: LedgerState, lines: Sequence[PaymentLine]) -> 
         if listing is None or not listing.is_listed or listing.commitment_id != line.commitment_id:
             raise LatticeError(
                 ErrorCode.COMMITMENT_REPLACED,
-                f"commitment {line.commitment_id} of {line.seller_id} is no longer listed",
+                f"seller {line.seller_id} no longer lists the quoted commitment; no funds moved, "
+                "request a new quote",
+                line.seller_id,
             )
         if state.get_account(build_seller_account_id(line.seller_id)).is_suspended:
-            raise LatticeError(ErrorCode.ACCOUNT_SUSPENDED, f"seller {line.seller_id} is suspended")
+            raise LatticeError(
+                ErrorCode.ACCOUNT_SUSPENDED, f"seller {line.seller_id} is suspended", line.seller_id
+            )
 
 
-def _void_payment(state: LedgerState, payment: Payment, reason: str) -> Payment:
+def _void_payment(
+    state: LedgerState, payment: Payment, reason: str, seller_id: str | None
+) -> Payment:
     posting = Posting(
         build_buyer_account_id(payment.buyer_id),
         available_cents=payment.amount_cents,
@@ -265,9 +293,8 @@ def _void_payment(state: LedgerState, payment: Payment, reason: str) -> Payment:
     state.head.voided_count += 1
     receipt = state.append_entry(EntryKind.VOID, payment.payment_id, [posting], {"reason": reason})
     state.delete_row(keys.HELD_PREFIX + payment.payment_id)
-    return _store_payment(
-        state, replace(payment, status=PaymentStatus.VOIDED, void_reason=reason, receipt=receipt)
-    )
+    payment = replace(payment, status=PaymentStatus.VOIDED, receipt=receipt)
+    return _store_payment(state, replace(payment, void_reason=reason, void_seller_id=seller_id))
 
 
 def _refund_buyer(state: LedgerState, payment: Payment, refunds: dict[str, int]) -> None:
@@ -283,4 +310,5 @@ def _refund_buyer(state: LedgerState, payment: Payment, refunds: dict[str, int])
 def _store_payment(state: LedgerState, payment: Payment) -> Payment:
     payment = replace(payment, updated_at=state.now)
     state.put_row(keys.PAYMENT_PREFIX + payment.payment_id, payment)
+    update_lineage(state, payment)
     return payment

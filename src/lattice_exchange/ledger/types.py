@@ -89,6 +89,33 @@ class PaymentLine(msgspec.Struct, frozen=True):
     amount_cents: int
 
 
+class PurchaseScope(msgspec.Struct, frozen=True):
+    """The task of a quote, and the payments of that task's lineage that its price accounts for."""
+
+    task_id: str
+    lineage_id: str
+    known_payment_ids: frozenset[str] = frozenset()
+
+
+class LineageEntry(msgspec.Struct, frozen=True):
+    """A payment that is held, or is settled and was not refunded in full."""
+
+    payment_id: str
+    seller_ids: tuple[str, ...]
+    is_settled: bool = False
+
+
+class Lineage(msgspec.Struct, frozen=True):
+    """One buyer's purchases for the tasks that train the same model, in order of their holds."""
+
+    entries: tuple[LineageEntry, ...] = ()
+
+    @property
+    def settled_payment_ids(self) -> tuple[str, ...]:
+        """The payments whose models the buyer owns, or will own at delivery."""
+        return tuple(entry.payment_id for entry in self.entries if entry.is_settled)
+
+
 class Payment(msgspec.Struct, frozen=True):
     """The payment of one quote.
 
@@ -98,6 +125,7 @@ class Payment(msgspec.Struct, frozen=True):
         receipt: The entry that gave the payment its `status`.
         is_released: Whether delivery has unlocked the sellers' credits.
         refunds: Cents that each seller returned to the buyer at delivery.
+        earlier_payment_ids: The payments of the same lineage that were settled before this one.
     """
 
     payment_id: str
@@ -114,6 +142,10 @@ class Payment(msgspec.Struct, frozen=True):
     void_reason: str | None = None
     is_released: bool = False
     refunds: dict[str, int] = {}
+    void_seller_id: str | None = None
+    task_id: str | None = None
+    lineage_id: str | None = None
+    earlier_payment_ids: tuple[str, ...] = ()
 
     @property
     def refunded_cents(self) -> int:

@@ -9,6 +9,7 @@ from lattice_exchange.protocol.signatures import SignedDocument
 
 PaymentStatus = Literal["held", "settled", "voided"]
 DeliveryStatus = Literal["pending", "training", "delivered", "failed"]
+ModelSource = Literal["surrogate", "training_job", "free_alternative"]
 
 
 class PaymentRequest(RequestBody, frozen=True):
@@ -46,7 +47,13 @@ class Receipt(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class Payment(msgspec.Struct, frozen=True, kw_only=True):
-    """A payment. `receipt` is a signed `Receipt` once `status` is `settled` or `voided`."""
+    """A payment. `receipt` is a signed `Receipt` once `status` is `settled` or `voided`.
+
+    Attributes:
+        void_reason: A stable code. `void_message` says the same in a sentence.
+        void_seller_id: The seller that caused the void, if one did.
+        task_id: Null for a payment that release 0.1.0 stored.
+    """
 
     payment_id: str
     quote_id: str
@@ -58,12 +65,16 @@ class Payment(msgspec.Struct, frozen=True, kw_only=True):
     void_reason: str | None = None
     refunded_cents: int = 0
     receipt: SignedDocument | None = None
+    task_id: str | None = None
+    void_seller_id: str | None = None
+    void_message: str | None = None
 
 
 class Delivery(msgspec.Struct, frozen=True, kw_only=True):
     """The model that a settled payment bought, and its gain beside the quoted gains.
 
-    `delivered` and `failed` are final. A failed delivery has no model and is refunded in full.
+    `delivered` and `failed` are final. A failed delivery has no model and is refunded in full. So is
+    one whose `model_source` is `free_alternative`, because the sellers' model was no better.
     """
 
     payment_id: str
@@ -72,10 +83,12 @@ class Delivery(msgspec.Struct, frozen=True, kw_only=True):
     deliverable_gain: float
     priced_gain: float
     realized_gain: float | None = None
-    model_source: Literal["surrogate", "training_job"] | None = None
+    model_source: ModelSource | None = None
     refunded_cents: int = 0
     completed_round_count: int = 0
     round_count: int = 0
+    offered_gain: float | None = None
+    free_gain: float | None = None
 
 
 class Account(msgspec.Struct, frozen=True):

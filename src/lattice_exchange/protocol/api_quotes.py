@@ -1,7 +1,7 @@
 """HTTP wire types for tasks, quotes, rankings and accepted valuations."""
 
 import hashlib
-from typing import Annotated, Literal
+from typing import Annotated, ClassVar, Literal
 
 import msgspec
 
@@ -15,11 +15,18 @@ from lattice_exchange.protocol.api import (
     RequestBody,
 )
 from lattice_exchange.protocol.signatures import SignedDocument
-from lattice_exchange.protocol.specs import Metric, ModelSpec, ValidationDefect, Weighting
+from lattice_exchange.protocol.specs import (
+    Metric,
+    ModelKind,
+    ModelSpec,
+    ValidationDefect,
+    Weighting,
+)
 
 MAX_MIX_SIZE = 64
 MAX_CANDIDATE_COUNT = 10_000
 
+NoSaleReason = Literal["no_gain", "over_budget", "already_purchased"]
 SellerIds = Annotated[list[Identifier], msgspec.Meta(min_length=1, max_length=MAX_CANDIDATE_COUNT)]
 
 
@@ -62,7 +69,7 @@ class QuoteRequest(RequestBody, frozen=True):
     Attributes:
         seller_ids: The mix, or the candidates of a search. Null searches all listed sellers.
         require_all: Refuse with `seller_unavailable` instead of returning a partial quote.
-        excluded_seller_ids: Sellers to leave out, such as those that the buyer has already bought.
+        excluded_seller_ids: Sellers to leave out.
     """
 
     task_id: Identifier
@@ -96,28 +103,78 @@ class QuoteLine(msgspec.Struct, frozen=True):
     reserve_cents: int = 0
 
 
-class OmittedSeller(msgspec.Struct, frozen=True):
-    """A seller that the request covered and the quote does not sell."""
+class OmittedSeller(msgspec.Struct, frozen=True, omit_defaults=True):
+    """A seller that the request covered and the quote does not sell.
+
+    Attributes:
+        payment_id: For the reason `already_purchased`, the payment that bought the seller.
+    """
 
     seller_id: str
     reason: str
+    payment_id: str | None = None
+
+
+class PurchasedSeller(msgspec.Struct, frozen=True):
+    """A seller of an earlier payment, whose evidence the quoted model includes at no charge."""
+
+    seller_id: str
+    commitment_id: str
+    payment_id: str
+
+
+class FreeModelSpec(msgspec.Struct, frozen=True):
+    """How to train a model without any seller.
+
+    Attributes:
+        class_weight_exponent: A class's weight is its row count to the power of minus this. 0 is
+            unweighted, and 1 is scikit-learn's `balanced`.
+        has_reference: Whether it trains on the public reference set as well as the buyer's rows.
+    """
+
+    kind: ModelKind
+    l2_penalty: float
+    class_weight_exponent: float
+    has_reference: bool
+
+
+class FreeAlternative(msgspec.Struct, frozen=True):
+    """The best model that costs the buyer nothing: a tuned `model`, or that of `payment_id`."""
+
+    gain: float
+    model: FreeModelSpec | None = None
+    payment_id: str | None = None
 
 
 class Quote(msgspec.Struct, frozen=True, kw_only=True):
-    """The payload of a signed quote.
+    """The payload of a signed quote. Format 1 lacks the fields from `offered_gain` on.
 
     Attributes:
         status: `partial` if an unavailable seller was omitted and the others were revalued.
+        predicted_gain: Gain of full-scale training with all named sellers, sold or not.
         gain_interval: The 90% interval of `predicted_gain`.
         surrogate_gain: Gain of the model that the audited sketches alone give.
-        reference_gain: Gain that the public reference set would give, which is not priced.
+        reference_gain: Gain that the public reference set gives the task's untuned model.
+        omitted: Every named seller that is not sold. A search of the whole market lists only a
+            few: see `omitted_counts`.
         class_gains: Recall gain by class name.
         group_gains: Metric gain by subgroup name.
         learning_curve: (row_count, gain) points of the scaling law for this mix.
         validation_defect: The check that the validation set fails, which raises the reserve.
+        offered_gain: Gain of full-scale training with `lines` and `purchased_sellers`.
+        offered_interval: Its 90% interval.
+        deliverable_interval: The 90% interval of the delivered model's gain on new rows.
+        free_alternative: Its gain is not priced, and no delivery gains less.
+        no_sale_reason: Why there are no `lines`.
+        cheapest_price_cents: For `over_budget`, the least budget that buys one seller.
+        omitted_counts: The number of covered sellers that are not sold, by reason.
+        lineage_id: See `Task`.
+        known_payment_ids: The settled payments of that lineage, which the price accounts for.
     """
 
-    format_version: int = 1
+    EARLIER_VERSIONS: ClassVar[tuple[int, ...]] = (1,)
+
+    format_version: int = 2
     quote_id: str
     buyer_id: str
     task_id: str
@@ -141,11 +198,34 @@ class Quote(msgspec.Struct, frozen=True, kw_only=True):
     group_gains: dict[str, float]
     learning_curve: list[tuple[int, float]]
     validation_defect: ValidationDefect | None = None
+    offered_gain: float | None = None
+    offered_interval: tuple[float, float] | None = None
+    deliverable_interval: tuple[float, float] | None = None
+    free_alternative: FreeAlternative | None = None
+    no_sale_reason: NoSaleReason | None = None
+    cheapest_price_cents: int | None = None
+    omitted_counts: dict[str, int] = {}
+    lineage_id: str | None = None
+    known_payment_ids: list[str] = []
+    purchased_sellers: list[PurchasedSeller] = []
+
+    def get_offered_gain(self) -> tuple[float, tuple[float, float]]:
+        """Return the gain to show beside the price and its interval; in format 1, the predicted."""
+        if self.offered_gain is None or self.offered_interval is None:
+            return self.predicted_gain, self.gain_interval
+        return self.offered_gain, self.offered_interval
+
+    @property
+    def free_gain(self) -> float:
+        """The gain that is not priced."""
+        if self.free_alternative is None:
+            return max(self.reference_gain, 0.0)
+        return self.free_alternative.gain
 
     @property
     def paid_gain(self) -> float:
         """The gain over the baseline that the price stands for, including the unpriced part."""
-        return min(self.deliverable_gain, self.priced_gain + max(self.reference_gain, 0.0))
+        return min(self.deliverable_gain, self.priced_gain + self.free_gain)
 
 
 class RankingRequest(RequestBody, frozen=True):
@@ -165,6 +245,8 @@ class RankedSeller(msgspec.Struct, frozen=True):
     gain_interval: tuple[float, float]
     priced_gain: float
     price_cents: int
+    offered_gain: float | None = None
+    offered_interval: tuple[float, float] | None = None
 
 
 class Ranking(msgspec.Struct, frozen=True):

@@ -32,6 +32,7 @@ class ErrorCode(StrEnum):
     INVALID_SIGNATURE = "invalid_signature"
     QUOTE_EXPIRED = "quote_expired"
     COMMITMENT_REPLACED = "commitment_replaced"
+    ALREADY_PURCHASED = "already_purchased"
     INSUFFICIENT_FUNDS = "insufficient_funds"
     IDEMPOTENCY_CONFLICT = "idempotency_conflict"
     SETTLEMENT_PAUSED = "settlement_paused"
@@ -46,12 +47,25 @@ class ErrorCode(StrEnum):
 
 
 class LatticeError(Exception):
-    """A refusal with a stable `code`. The message never contains record values."""
+    """A refusal with a stable `code`. The message never contains record values.
 
-    def __init__(self, code: ErrorCode, message: str) -> None:
+    Attributes:
+        seller_id: The seller that caused the refusal of a payment, if one did.
+        payment_id: For `already_purchased`, the earlier payment.
+    """
+
+    def __init__(
+        self,
+        code: ErrorCode,
+        message: str,
+        seller_id: str | None = None,
+        payment_id: str | None = None,
+    ) -> None:
         super().__init__(code, message)
         self.code = code
         self.message = message
+        self.seller_id = seller_id
+        self.payment_id = payment_id
 
     def __str__(self) -> str:
         return f"{self.code}: {self.message}"

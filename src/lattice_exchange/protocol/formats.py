@@ -14,9 +14,11 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 T = TypeVar("T")
 
 
-def require_format_version(name: str, version: int, expected_version: int) -> None:
-    """Raise `unsupported_version` unless the format called `name` has `expected_version`."""
-    if version != expected_version:
+def require_format_version(
+    name: str, version: int, expected_version: int, earlier_versions: tuple[int, ...] = ()
+) -> None:
+    """Raise `unsupported_version` unless `version` is the expected or a readable earlier one."""
+    if version != expected_version and version not in earlier_versions:
         raise LatticeError(
             ErrorCode.UNSUPPORTED_VERSION,
             f"{name} has format version {version}, expected {expected_version}; "
@@ -29,7 +31,8 @@ def decode_record(
 ) -> T:
     """Decode `data`, and require the default `format_version` of each record in it that has one.
 
-    The versions are read first, because the other fields of another version may not decode.
+    The versions are read first, because the other fields of another version may not decode. A
+    type that also decodes earlier versions lists them in the class variable `EARLIER_VERSIONS`.
 
     Raises:
         LatticeError: `unsupported_version`.
@@ -71,7 +74,7 @@ def _build_struct_header_type(info: inspect.StructType) -> Any:
     if version := next((item for item in info.fields if item.name == "format_version"), None):
         fields.append((version.name, int, version.default))
         namespace["__post_init__"] = lambda header: require_format_version(
-            name, header.format_version, version.default
+            name, header.format_version, version.default, getattr(info.cls, "EARLIER_VERSIONS", ())
         )
     if not fields:
         return None

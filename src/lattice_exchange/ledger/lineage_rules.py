@@ -1,0 +1,75 @@
+"""The index of a buyer's purchases by lineage, which makes the refusal of a repeat atomic.
+
+A repeat is defined by sellers and not by commitments, because a reissue, an append or an erasure
+replaces a commitment and keeps its evidence. Only a quote that was priced with an earlier payment
+in view can sell that payment's sellers again.
+"""
+
+from collections.abc import Sequence
+
+from lattice_exchange.ledger import keys
+from lattice_exchange.ledger.state import LedgerState
+from lattice_exchange.ledger.types import (
+    Lineage,
+    LineageEntry,
+    Payment,
+    PaymentLine,
+    PaymentStatus,
+    PurchaseScope,
+)
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+
+
+def list_lineage_keys(buyer_id: str, lineage_id: str | None) -> list[str]:
+    """Return the keys that the other functions read."""
+    return [] if lineage_id is None else [keys.build_lineage_key(buyer_id, lineage_id)]
+
+
+def get_lineage(state: LedgerState, buyer_id: str, lineage_id: str | None) -> Lineage:
+    """Return the lineage, which is empty before its first hold."""
+    if lineage_id is None:
+        return Lineage()
+    return state.get_row(keys.build_lineage_key(buyer_id, lineage_id), Lineage) or Lineage()
+
+
+def require_new_seller(
+    state: LedgerState, buyer_id: str, scope: PurchaseScope, lines: Sequence[PaymentLine]
+) -> None:
+    """Raise `already_purchased` if payments that the quote did not know cover all of `lines`."""
+    payment_ids = {
+        seller_id: entry.payment_id
+        for entry in get_lineage(state, buyer_id, scope.lineage_id).entries
+        if entry.payment_id not in scope.known_payment_ids
+        for seller_id in entry.seller_ids
+    }
+    if all(line.seller_id in payment_ids for line in lines):
+        raise build_repeat_error(lines[0].seller_id, payment_ids[lines[0].seller_id])
+
+
+def build_repeat_error(seller_id: str, payment_id: str) -> LatticeError:
+    """Return the refusal of a quote that has no seller beyond those already purchased."""
+    return LatticeError(
+        ErrorCode.ALREADY_PURCHASED,
+        f"payment {payment_id} already purchased seller {seller_id} for this training set, and "
+        "the quote adds no other seller; no funds moved",
+        seller_id,
+        payment_id,
+    )
+
+
+def update_lineage(state: LedgerState, payment: Payment) -> None:
+    """Index the current state of `payment`. A void or a full refund removes it."""
+    if payment.lineage_id is None:
+        return
+    lineage = get_lineage(state, payment.buyer_id, payment.lineage_id)
+    entries = {entry.payment_id: entry for entry in lineage.entries}
+    if payment.status is PaymentStatus.VOIDED or 0 < payment.amount_cents == payment.refunded_cents:
+        del entries[payment.payment_id]
+    else:
+        entries[payment.payment_id] = LineageEntry(
+            payment.payment_id,
+            tuple(line.seller_id for line in payment.lines),
+            is_settled=payment.status is PaymentStatus.SETTLED,
+        )
+    key = keys.build_lineage_key(payment.buyer_id, payment.lineage_id)
+    state.put_row(key, Lineage(tuple(entries.values())))

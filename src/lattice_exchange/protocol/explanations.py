@@ -1,0 +1,46 @@
+"""The sentences that explain quotes and payments, shared by the API, the SDK and the console."""
+
+from lattice_exchange.protocol.api_quotes import FreeAlternative, Quote
+from lattice_exchange.protocol.formatting import format_cents
+
+_VOID_CAUSES = {
+    "audit_failed": "{party} failed its possession audit",
+    "audit_timeout": "{party} did not answer its possession audit in time",
+    "outcome_audit_failed": "{party} did not reproduce its pilot in an outcome audit",
+    "commitment_replaced": "{party} no longer lists the quoted commitment",
+    "account_suspended": "{party} is suspended",
+    "buyer_not_approved": "{party} no longer approves this buyer",
+    "hold_expired": "The hold expired before the audits ended",
+}
+
+
+def describe_void(reason: str, seller_id: str | None) -> str:
+    """Say which seller caused a void and why."""
+    party = "A party" if seller_id is None else f"Seller {seller_id}"
+    cause = _VOID_CAUSES.get(reason, "The payment was voided").format(party=party)
+    return f"{cause}. The escrow was returned and no seller was paid. Request a new quote."
+
+
+def describe_no_sale(quote: Quote) -> str:
+    """Say why `quote` has no lines."""
+    if quote.cheapest_price_cents is not None:
+        price = format_cents(quote.cheapest_price_cents)
+        return f"The budget is below the cheapest offer, which costs {price}."
+    if quote.no_sale_reason == "already_purchased":
+        payment_ids = sorted({seller.payment_id for seller in quote.omitted if seller.payment_id})
+        return f"These sellers were already purchased by {', '.join(payment_ids)}."
+    if quote.no_sale_reason == "no_gain":
+        return f"No seller adds gain beyond the free alternative's {quote.free_gain:+.1f} points."
+    return "No seller adds gain within the request's limits."
+
+
+def describe_free_alternative(alternative: FreeAlternative) -> str:
+    """Say how the buyer obtains `alternative`."""
+    if (model := alternative.model) is None:
+        return f"the model of payment {alternative.payment_id}"
+    exponent = model.class_weight_exponent
+    weights = {0.0: "no class weights", 1.0: "balanced class weights"}.get(
+        exponent, f"class weights of row_count^-{exponent:g}"
+    )
+    rows = "your rows and the reference set" if model.has_reference else "your rows"
+    return f"{model.kind} on {rows}, l2_penalty={model.l2_penalty:.3g}, {weights}"
