@@ -11,7 +11,13 @@ from lattice_exchange import LatticeError
 from lattice_exchange.client import verify_quote, verify_receipt, write_statement_csv
 from lattice_exchange.client.quote import require_unmodified
 from lattice_exchange.protocol.api_payments import StatementEntry
-from lattice_exchange.protocol.api_quotes import OmittedSeller, Quote, QuoteLine
+from lattice_exchange.protocol.api_quotes import (
+    FreeAlternative,
+    FreeModelSpec,
+    OmittedSeller,
+    Quote,
+    QuoteLine,
+)
 from lattice_exchange.protocol.formatting import format_cents
 from lattice_exchange.protocol.signatures import DocumentSigner
 from testing.cli import run_lattice_json
@@ -58,10 +64,43 @@ def test_saved_quote_verifies_as_a_shell_or_an_editor_encodes_it(tmp_path, encod
     assert quote["price_cents"] == 123_456
 
 
-def test_quote_text_says_that_an_empty_quote_sells_nothing():
-    quote = msgspec.structs.replace(verify_quote(SIGNED_QUOTE, SIGNER.public_key), lines=[])
+def format_quote(**changes):
+    return str(msgspec.structs.replace(verify_quote(SIGNED_QUOTE, SIGNER.public_key), **changes))
 
-    assert "none adds gain" in str(quote)
+
+@pytest.mark.parametrize(
+    ("reason", "changes", "expected_text"),
+    [
+        ("no_gain", {"free_alternative": FreeAlternative(5.8, None, "p")}, "alternative's +5.8"),
+        ("over_budget", {"cheapest_price_cents": 4_000}, "cheapest offer, which costs 40.00"),
+        (
+            "already_purchased",
+            {"omitted": [OmittedSeller("s1", "", "pay_1")]},
+            "purchased by pay_1",
+        ),
+    ],
+)
+def test_quote_text_states_why_nothing_is_sold(reason, changes, expected_text):
+    assert expected_text in format_quote(lines=[], no_sale_reason=reason, **changes)
+
+
+def test_quote_text_leads_with_the_offered_gain_and_shows_the_breakdown():
+    text = format_quote(
+        offered_gain=8.0,
+        offered_interval=(7.0, 9.0),
+        free_alternative=FreeAlternative(0.5, FreeModelSpec("mlp", 30.0, 1.0, has_reference=True)),
+        class_gains={"nevus": 4.0, "melanoma": -2.0},
+        group_gains={"type VI": 11.0},
+        omitted_counts={"<script>": 1, "offline": 20},
+    )
+
+    offered_line, price_line = text.splitlines()[2:4]
+    assert offered_line == "Offered gain      +8.0 points (90% interval +7.0 to +9.0)"
+    assert price_line == "Price             1,234.56"
+    assert "the reference set, l2_penalty=30, balanced class weights" in text
+    assert "nevus: +4, melanoma: -2" in text
+    assert "type VI: +11" in text
+    assert "20 of the market: offline" in text
 
 
 def test_quote_text_states_negative_gain_price_and_omissions():

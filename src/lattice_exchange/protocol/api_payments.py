@@ -73,8 +73,8 @@ class Payment(msgspec.Struct, frozen=True, kw_only=True):
 class Delivery(msgspec.Struct, frozen=True, kw_only=True):
     """The model that a settled payment bought, and its gain beside the quoted gains.
 
-    `delivered` and `failed` are final. A failed delivery has no model and is refunded in full. So is
-    one whose `model_source` is `free_alternative`, because the sellers' model was no better.
+    `delivered` and `failed` are final. A failed delivery has no model and is refunded in full.
+    So is one whose `model_source` is `free_alternative`, because the sellers' model was no better.
     """
 
     payment_id: str

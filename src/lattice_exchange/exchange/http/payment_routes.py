@@ -20,6 +20,7 @@ from lattice_exchange.protocol.api_payments import (
     Receipt,
 )
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.explanations import describe_void
 from lattice_exchange.protocol.signatures import DocumentSigner
 
 
@@ -98,6 +99,10 @@ def describe_payment(payment: ledger_types.Payment, signer: DocumentSigner) -> P
         void_reason=payment.void_reason,
         refunded_cents=payment.refunded_cents,
         receipt=signer.sign_document(receipt) if is_final else None,
+        task_id=payment.task_id,
+        void_seller_id=payment.void_seller_id,
+        void_message=payment.void_reason
+        and describe_void(payment.void_reason, payment.void_seller_id),
     )
 
 
