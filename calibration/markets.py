@@ -7,8 +7,8 @@ from pathlib import Path
 
 import numpy as np
 
-from calibration.families import RandomFamily
-from calibration.latents import draw_log_uniform
+from calibration.corpus.latents import draw_log_uniform
+from calibration.corpus.random_family import RandomFamily
 from lattice_exchange.datasets.transform import MAX_DIMENSION
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.protocol.specs import ModelSpec

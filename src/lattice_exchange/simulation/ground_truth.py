@@ -12,12 +12,13 @@ import msgspec
 import numpy as np
 from sklearn.exceptions import ConvergenceWarning
 from sklearn.linear_model import LogisticRegression
-from sklearn.metrics import roc_auc_score
+from sklearn.metrics import roc_auc_score, roc_curve
 from sklearn.neural_network import MLPClassifier
 from sklearn.preprocessing import StandardScaler
+from sklearn.utils.class_weight import compute_class_weight
 
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
-from lattice_exchange.protocol.specs import Metric, ModelSpec
+from lattice_exchange.protocol.specs import Metric, ModelSpec, OperatingPoint
 
 LabelledRows = tuple[FloatArray, IntArray]
 """Original features of shape (row_count, input_width), and class indices."""
@@ -39,12 +40,14 @@ class Scores(msgspec.Struct, frozen=True):
         balanced_accuracy: Mean of `class_recalls`.
         auroc: Mean one-against-rest area under the ROC curve.
         class_recalls: Recall by class index.
+        sensitivity: Recall at the operating point, if one was given.
     """
 
     accuracy: float
     balanced_accuracy: float
     auroc: float
     class_recalls: dict[int, float]
+    sensitivity: float | None = None
 
     def get_score(self, metric: Metric) -> float:
         """Return the score named `metric`."""
@@ -61,6 +64,36 @@ class TrueGain:
     def get_gain(self, metric: Metric) -> float:
         """Return the gain in `metric`, in percentage points."""
         return self.combined.get_score(metric) - self.baseline.get_score(metric)
+
+
+@dataclass(frozen=True)
+class FittedModels:
+    """The buyer's scaler, and one fitted estimator for each seed."""
+
+    scaler: StandardScaler
+    estimators: Sequence[LogisticRegression | MLPClassifier]
+
+    @property
+    def classes(self) -> IntArray:
+        """The class indices of the training rows."""
+        return np.asarray(self.estimators[0].classes_)
+
+    def predict_probabilities(self, features: FloatArray) -> FloatArray:
+        """Return shape (seed_count, row_count, len(classes)).
+
+        The result is float64, because confident float32 probabilities tie at 1.
+        """
+        standardized = self.scaler.transform(features.astype(np.float64))
+        return np.stack([fit.predict_proba(standardized) for fit in self.estimators])
+
+    def score_rows(self, rows: LabelledRows, operating_point: OperatingPoint | None) -> Scores:
+        """Return the mean of the estimators' scores on `rows`."""
+        return _average_scores(
+            [
+                score_probabilities(probabilities, self.classes, rows[1], operating_point)
+                for probabilities in self.predict_probabilities(rows[0])
+            ]
+        )
 
 
 def measure_true_gain(
@@ -86,17 +119,30 @@ def measure_scores(
     *,
     seller_weights: Sequence[float] | None = None,
     seeds: Sequence[int] = MLP_SEEDS,
+    operating_point: OperatingPoint | None = None,
 ) -> Scores:
-    """Train `model` on the buyer's and the sellers' rows, and score it on `validation`.
+    """Call `fit_models`, and return their mean scores on `validation`."""
+    models = fit_models(train, sellers, model, seller_weights=seller_weights, seeds=seeds)
+    return models.score_rows(validation, operating_point)
+
+
+def fit_models(
+    train: LabelledRows,
+    sellers: Sequence[LabelledRows],
+    model: ModelSpec,
+    *,
+    seller_weights: Sequence[float] | None = None,
+    seeds: Sequence[int] = MLP_SEEDS,
+) -> FittedModels:
+    """Train `model` on the buyer's and the sellers' rows.
 
     Args:
         train: The buyer's rows, on which the scaler is fitted.
-        validation: The rows to score.
         sellers: Each seller's full table.
         model: The buyer's model.
         seller_weights: Each seller's share of the loss, as in a quote's lines; the buyer has the
             rest. Sample weights sum to the row count. By default all rows count equally.
-        seeds: The MLP's scores are averaged over one fit for each seed.
+        seeds: An MLP is fitted once for each seed.
     """
     scaler = StandardScaler().fit(train[0].astype(np.float32))
     sources = [train, *sellers]
@@ -109,19 +155,19 @@ def measure_scores(
         shares = np.array([max(0.0, 1 - sum(seller_weights)), *seller_weights])
         row_weights = shares / shares.sum() * len(labels) / row_counts
         sample_weight = np.repeat(row_weights, row_counts).astype(np.float32)
+    if model.class_weight is not None:
+        classes, indices = np.unique(labels, return_inverse=True)
+        class_weights = compute_class_weight(
+            model.class_weight, classes=classes, y=labels, sample_weight=sample_weight
+        ).astype(np.float32)
+        sample_weight = class_weights[indices] * (1 if sample_weight is None else sample_weight)
 
     if model.kind == "logistic_regression":
         estimator = LogisticRegression(C=1 / model.l2_penalty, max_iter=_MAX_LBFGS_ITERATIONS)
         estimators = [estimator.fit(features, labels, sample_weight=sample_weight)]
     else:
         estimators = [fit_mlp(features, labels, model, sample_weight, seed) for seed in seeds]
-    validation_features = scaler.transform(validation[0].astype(np.float32))
-    return _average_scores(
-        [
-            score_probabilities(fit.predict_proba(validation_features), fit.classes_, validation[1])
-            for fit in estimators
-        ]
-    )
+    return FittedModels(scaler, estimators)
 
 
 def fit_mlp(
@@ -154,24 +200,37 @@ def fit_mlp(
         return estimator.fit(features, labels, sample_weight=sample_weight)
 
 
-def score_probabilities(probabilities: FloatArray, classes: IntArray, labels: IntArray) -> Scores:
+def score_probabilities(
+    probabilities: FloatArray,
+    classes: IntArray,
+    labels: IntArray,
+    operating_point: OperatingPoint | None = None,
+) -> Scores:
     """Score `probabilities`, whose columns are `classes`. Other classes get probability 0."""
     predictions = classes[probabilities.argmax(axis=1)]
     recalls = {}
     areas = []
+    sensitivity = None
     for label in np.unique(labels):
         is_positive = labels == label
         recalls[int(label)] = 100 * float(np.mean(predictions[is_positive] == label))
-        areas.append(roc_auc_score(is_positive, probabilities[:, classes == label].sum(axis=1)))
+        values = probabilities[:, classes == label].sum(axis=1)
+        areas.append(roc_auc_score(is_positive, values))
+        if operating_point is not None and label == operating_point.positive_class:
+            false_rates, true_rates, _ = roc_curve(is_positive, values, drop_intermediate=False)
+            is_specific = 1 - false_rates >= operating_point.specificity - 1e-12
+            sensitivity = 100 * float(true_rates[is_specific].max())
     return Scores(
         accuracy=100 * float(np.mean(predictions == labels)),
         balanced_accuracy=float(np.mean(list(recalls.values()))),
         auroc=100 * float(np.mean(areas)),
         class_recalls=recalls,
+        sensitivity=sensitivity,
     )
 
 
 def _average_scores(scores: Sequence[Scores]) -> Scores:
+    sensitivities = [score.sensitivity for score in scores if score.sensitivity is not None]
     return Scores(
         accuracy=float(np.mean([score.accuracy for score in scores])),
         balanced_accuracy=float(np.mean([score.balanced_accuracy for score in scores])),
@@ -180,4 +239,5 @@ def _average_scores(scores: Sequence[Scores]) -> Scores:
             label: float(np.mean([score.class_recalls[label] for score in scores]))
             for label in scores[0].class_recalls
         },
+        sensitivity=float(np.mean(sensitivities)) if sensitivities else None,
     )

@@ -124,6 +124,7 @@ def write_table(
     shape: tuple[int, int],
     dtype: DTypeLike,
     groups: NDArray[Any] | None = None,
+    patients: NDArray[Any] | None = None,
 ) -> None:
     """Stream (features, labels) `blocks` into an NPZ file that appears atomically.
 
@@ -139,7 +140,8 @@ def write_table(
             for features, labels in blocks:
                 member.write(np.ascontiguousarray(features, dtype).data.cast("B"))
                 label_blocks.append(labels)
-        for name, values in (("labels", np.concatenate(label_blocks)), ("groups", groups)):
+        columns = {"labels": np.concatenate(label_blocks), "groups": groups, "patients": patients}
+        for name, values in columns.items():
             if values is not None:
                 with _open_member(archive, name) as member:
                     np.lib.format.write_array(member, values, allow_pickle=False)

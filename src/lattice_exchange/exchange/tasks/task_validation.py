@@ -19,6 +19,8 @@ def decode_task(
     request: TaskRequest, input_width: int, class_names: Sequence[str]
 ) -> tuple[TaskData, list[str]]:
     """Return the data of the untrusted `request`, and its subgroup names by group index."""
+    if request.model.class_weight is not None:
+        raise LatticeError(ErrorCode.INVALID_REQUEST, "class_weight is not supported")
     train = decode_dataset(request.train, "train", input_width, class_names)
     validation = decode_dataset(request.validation, "validation", input_width, class_names)
     group_indices, group_names = _encode_groups(request.validation)

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from calibration.latents import LATENTS, draw_log_uniform
+from calibration.corpus.latents import LATENTS, draw_log_uniform
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.simulation.families.base import FeatureSampler, draw_normal, draw_tail_scales
 
@@ -12,13 +12,16 @@ _OUTPUTS = ("linear", "linear", "rectified", "unit", "squashed", "counts")
 class RandomFamily:
     """A latent structure, seen through a random encoder that each site distorts."""
 
-    def __init__(self, random: np.random.Generator, latent_name: str) -> None:
+    def __init__(
+        self, random: np.random.Generator, latent_name: str, class_count: int | None = None
+    ) -> None:
         widths, class_counts = [32, 48, 64, 64, 64, 96, 128], [2, 3, 5, 7, 8, 8, 10, 12, 16, 24]
         if latent_name == "factors":
             widths = [64, 96, 128, 192, 256]
         if latent_name == "boundary":
             class_counts = [2, 2, 3, 4, 5, 8]
-        self.width, class_count = int(random.choice(widths)), int(random.choice(class_counts))
+        self.width = int(random.choice(widths))
+        class_count = class_count or int(random.choice(class_counts))
         frequencies = np.arange(1, class_count + 1) ** -random.uniform(0, 1.7)
         self.class_prior: FloatArray = frequencies / frequencies.sum()
         latent_width = int(self.width * random.uniform(0.2, 1.0))

@@ -1,0 +1,1 @@
+"""Markets of real embeddings and synthetic features, with their ground truth."""

@@ -1,0 +1,187 @@
+"""Markets cut from the embeddings of one image set.
+
+Patients are split between the reference set, the buyers and the sellers. Sellers draw from one
+pool, so they share images with each other, mostly as views by different cameras.
+"""
+
+import hashlib
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from calibration.corpus.embeddings import ENCODERS, EmbeddingStore
+from calibration.corpus.label_schemes import LabelScheme, draw_label_errors, draw_label_scheme
+from calibration.corpus.latents import draw_log_uniform
+from calibration.corpus.market import LARGE_SELLER_ROW_COUNT, Buyer, CorpusMarket, Table
+from lattice_exchange.protocol.arrays import FloatArray, IntArray
+from lattice_exchange.simulation.market_directory import format_buyer_id, format_seller_id
+
+_HOME_CAMERA_WEIGHT = 50.0
+_LARGE_SELLER_COUNT = 6
+_SMALL_SELLER_ROW_COUNTS = (6_000, 3_500, 2_000, 1_000)
+_MAX_ROWS_PER_PATIENT = 2
+_TEST_ROW_COUNT = 3_000
+# Rows beyond a buyer's needs, which replace those of a patient who would be in two of its sets.
+_SPARE_ROW_COUNT = 200
+
+
+@dataclass(frozen=True)
+class Layout:
+    """The parties of a market.
+
+    Attributes:
+        label_scheme: How the image set's classes become the market's.
+        extra_seller_count: Further sellers of 1,000 to 2,000 rows, for mixes of dozens.
+        max_train_row_count: Size of the largest buyer's training set.
+        pool_boundaries: Cumulative shares of the patients for the reference set and the buyers.
+    """
+
+    label_scheme: LabelScheme
+    extra_seller_count: int = 0
+    max_train_row_count: int = 10_000
+    pool_boundaries: tuple[float, float] = (0.08, 0.40)
+
+
+LAYOUTS = {
+    "native": Layout("native"),
+    "tail": Layout("long_tail", extra_seller_count=22),
+    "binary": Layout("binary"),
+    "large": Layout("merged", max_train_row_count=100_000, pool_boundaries=(0.03, 0.58)),
+}
+
+
+class _MarketCutter:
+    """Draws each party's rows. The order of calls determines the result."""
+
+    def __init__(
+        self, store: EmbeddingStore, encoder_name: str, layout: Layout, random: np.random.Generator
+    ) -> None:
+        self._random = random
+        self._views = store.read_index()
+        self._features_path = store.get_features_path(encoder_name)
+        self._identity = f"{store.image_set} {ENCODERS[encoder_name]}"
+        class_map, self.prior = draw_label_scheme(
+            store.image_set, layout.label_scheme, np.bincount(self._views.labels), random
+        )
+        self._labels = class_map[self._views.labels]
+        self._cameras = random.permutation(self._views.camera_indices.max() + 1)
+        pools = np.searchsorted(layout.pool_boundaries, self._draw_patient_quantiles())
+        self._reference_pool, self._buyer_pool, self.seller_pool = (
+            np.flatnonzero(pools == index) for index in range(3)
+        )
+        self._small_seller_counts = np.zeros(self._views.image_indices.max() + 1)
+
+    def draw_reference(self) -> Table:
+        """Draw the public set, which has every class and oversamples the rare ones."""
+        pool, row_count = self._reference_pool, max(2_000, 30 * len(self.prior))
+        rows = self._draw_rows(pool, row_count, np.sqrt(self.prior), self._weigh_cameras(pool, -1))
+        first_rows = pool[np.unique(self._labels[pool], return_index=True)[1]]
+        return self._build_table(self._random.permutation(np.union1d(rows, first_rows)))
+
+    def draw_buyer(self, train_row_count: int, camera_rank: int | None) -> Buyer:
+        """Draw a buyer with one main camera, or with all cameras if `camera_rank` is None."""
+        counts = (train_row_count, int(self._random.integers(2_000, 3_001)), _TEST_ROW_COUNT)
+        shares = self.prior * self._random.lognormal(0, 0.3, len(self.prior))
+        weights = self._weigh_cameras(self._buyer_pool, camera_rank)
+        rows = self._draw_rows(self._buyer_pool, sum(counts) + _SPARE_ROW_COUNT, shares, weights)
+        patients = self._views.patient_indices
+        patient_ranks = self._random.permutation(patients.max() + 1)
+        rows = rows[np.argsort(patient_ranks[patients[rows]], kind="stable")]
+        tables = []
+        for count in counts:
+            tables.append(self._build_table(self._random.permutation(rows[:count])))
+            rows = rows[~np.isin(patients[rows], patients[rows[:count]])]
+        return Buyer(*tables)
+
+    def draw_seller(self, index: int, row_count: int) -> Table:
+        """Draw a seller. One in three declares patients, and one in four lacks some classes."""
+        pool, images, random = self.seller_pool, self._views.image_indices, self._random
+        shares = self.prior * random.lognormal(0, random.uniform(0.2, 0.8), len(self.prior))
+        if random.random() < 0.25:
+            shares[(random.random(len(shares)) < 0.3) & (shares < np.sort(shares)[-2])] = 0
+        if declares_patients := random.random() < 1 / 3:
+            pool = pool[_rank_within_groups(images[pool], pool) < _MAX_ROWS_PER_PATIENT]
+        weights = self._weigh_cameras(pool, index)
+        if row_count < LARGE_SELLER_ROW_COUNT:
+            weights *= 0.01 ** self._small_seller_counts[images[pool]]
+        rows = random.permutation(self._draw_rows(pool, row_count, shares, weights))
+        self._small_seller_counts[images[rows]] += row_count < LARGE_SELLER_ROW_COUNT
+        errors = draw_label_errors(shares, random, is_exact=index == 0)
+        # All views of an image get one label, as the images of one lesion do.
+        _, first, inverse = np.unique(images[rows], return_index=True, return_inverse=True)
+        labels = errors.corrupt_labels(self._labels[rows[first]], random)[inverse]
+        return replace(self._build_table(rows, labels), declares_patients=declares_patients)
+
+    def _draw_patient_quantiles(self) -> FloatArray:
+        """Return for each view its patient's random quantile within the source class."""
+        first_views = np.unique(self._views.patient_indices, return_index=True)[1]
+        labels = self._views.labels[first_views]
+        ranks = _rank_within_groups(labels, self._random.random(len(labels)))
+        return (ranks / np.bincount(labels)[labels])[self._views.patient_indices]
+
+    def _weigh_cameras(self, pool: IntArray, camera_rank: int | None) -> FloatArray:
+        if camera_rank is None:
+            return np.ones(len(pool))
+        camera = self._cameras[camera_rank % len(self._cameras)]
+        return np.where(self._views.camera_indices[pool] == camera, _HOME_CAMERA_WEIGHT, 1.0)
+
+    def _draw_rows(
+        self, pool: IntArray, row_count: int, class_shares: FloatArray, weights: FloatArray
+    ) -> IntArray:
+        """Approach `class_shares` as far as `pool` allows, and follow `weights` within a class."""
+        labels = self._labels[pool]
+        class_weights = np.maximum(class_shares[labels], 1e-12) / np.bincount(labels)[labels]
+        keys = self._random.exponential(size=(2, len(pool)))
+        drawn_labels = labels[np.argsort(keys[0] / class_weights)[:row_count]]
+        counts = np.bincount(drawn_labels, minlength=len(class_shares))
+        return pool[_rank_within_groups(labels, keys[1] / weights) < counts[labels]]
+
+    def _build_table(self, rows: IntArray, labels: IntArray | None = None) -> Table:
+        labels = self._labels[rows] if labels is None else labels
+        content = self._identity.encode() + np.stack([rows, labels]).astype("<i8").tobytes()
+        return Table(
+            fingerprint=hashlib.sha256(content).hexdigest(),
+            labels=labels,
+            load_features=lambda: np.load(self._features_path, mmap_mode="r")[rows],
+            label_error_rate=float(np.mean(labels != self._labels[rows])),
+            image_indices=self._views.image_indices[rows],
+        )
+
+
+def cut_real_market(
+    name: str, store: EmbeddingStore, encoder_name: str, layout: Layout, random: np.random.Generator
+) -> CorpusMarket:
+    """Cut three buyers, six large sellers and the small sellers of `layout`."""
+    cutter = _MarketCutter(store, encoder_name, layout, random)
+    class_count = len(cutter.prior)
+    reference = cutter.draw_reference()
+    buyers = [
+        cutter.draw_buyer(max(int(draw_log_uniform(random, 250, 900)), 8 * class_count), 0),
+        cutter.draw_buyer(int(draw_log_uniform(random, 1_200, 3_000)), 1),
+        cutter.draw_buyer(layout.max_train_row_count, None),
+    ]
+    max_row_count = max(len(cutter.seller_pool) // 2, LARGE_SELLER_ROW_COUNT + 1)
+    row_counts = [
+        *random.integers(LARGE_SELLER_ROW_COUNT, max_row_count, _LARGE_SELLER_COUNT),
+        *_SMALL_SELLER_ROW_COUNTS,
+        *random.integers(1_000, 2_000, layout.extra_seller_count),
+    ]
+    return CorpusMarket(
+        name=name,
+        width=ENCODERS[encoder_name].width,
+        class_count=class_count,
+        reference=reference,
+        sellers={
+            format_seller_id(index): cutter.draw_seller(index, int(row_count))
+            for index, row_count in enumerate(row_counts)
+        },
+        buyers={format_buyer_id(index): buyer for index, buyer in enumerate(buyers)},
+    )
+
+
+def _rank_within_groups(groups: IntArray, keys: FloatArray | IntArray) -> IntArray:
+    """Return each element's zero-based rank by `keys` among the elements of its group."""
+    order = np.lexsort((keys, groups))
+    ranks = np.empty(len(order), np.int64)
+    ranks[order] = np.arange(len(order)) - np.searchsorted(groups[order], groups[order])
+    return ranks

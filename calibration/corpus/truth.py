@@ -1,0 +1,117 @@
+"""The corpus's ground truth: scores in a committed table, and per-row outcomes in a cache."""
+
+import csv
+import itertools
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+
+from calibration.corpus.market import SPLITS, CorpusMarket, Split, Table
+from calibration.corpus.tasks import CorpusTask, Mix, Training
+from lattice_exchange.protocol.arrays import FloatArray, IntArray
+from lattice_exchange.simulation.ground_truth import LabelledRows, fit_models
+
+SCORES_PATH = Path(__file__).with_name("true_scores.csv")
+METRICS = ("accuracy", "balanced_accuracy", "auroc", "sensitivity")
+_COLUMNS = list(itertools.product(SPLITS, METRICS))
+
+
+@dataclass(frozen=True)
+class RowOutcomes:
+    """What one training predicts for the validation rows, in their order.
+
+    Attributes:
+        predictions: Shape (seed_count, row_count). The most probable class.
+        label_probabilities: Shape (row_count,). The seeds' mean probability of the row's label.
+    """
+
+    predictions: IntArray
+    label_probabilities: FloatArray
+
+
+def run_training(market: CorpusMarket, training: Training) -> tuple[list[float], RowOutcomes]:
+    """Train with scikit-learn. Return one row of the score table, and the per-row outcomes."""
+
+    def load_rows(table: Table) -> LabelledRows:
+        return table.load_features(), training.map_labels(table.labels)
+
+    buyer = market.buyers[training.buyer_id]
+    sources = [load_rows(table) for table in training.list_sources(market)]
+    weights = None
+    if training.buyer_share is not None:
+        row_counts = np.array([len(labels) for _, labels in sources])
+        weights = (1 - training.buyer_share) * row_counts / row_counts.sum()
+    models = fit_models(load_rows(buyer.train), sources, training.model, seller_weights=weights)
+    scores = {
+        split: models.score_rows(load_rows(buyer.get_split(split)), training.operating_point)
+        for split in SPLITS
+    }
+    features, labels = load_rows(buyer.validation)
+    probabilities = models.predict_probabilities(features)
+    label_probabilities = np.vecdot(probabilities.mean(axis=0), labels[:, None] == models.classes)
+    outcomes = RowOutcomes(
+        models.classes[probabilities.argmax(axis=2)].astype(np.uint8),
+        label_probabilities.astype(np.float16),
+    )
+    # A split without a positive row has no sensitivity, and None converts to NaN.
+    values = np.array([getattr(scores[split], metric) for split, metric in _COLUMNS], float)
+    return values.tolist(), outcomes
+
+
+def get_outcomes_path(corpus_directory: Path, key: str) -> Path:
+    """Return the cache file of the training with `key`."""
+    return corpus_directory / "outcomes" / f"{key}.npz"
+
+
+def load_outcomes(corpus_directory: Path, market: CorpusMarket, training: Training) -> RowOutcomes:
+    """Load the cached per-row outcomes of `training`."""
+    with np.load(get_outcomes_path(corpus_directory, training.compute_key(market))) as arrays:
+        return RowOutcomes(**arrays)
+
+
+def append_scores(path: Path, key: str, scores: list[float]) -> None:
+    """Add the result of `run_training` to the table at `path`, creating it if necessary."""
+    with path.open("a") as file:
+        writer = csv.writer(file, lineterminator="\n")
+        if file.tell() == 0:
+            writer.writerow(["key", *map(".".join, _COLUMNS)])
+        writer.writerow([key, *(f"{score:.4g}" for score in scores)])
+
+
+class TrueScores:
+    """The score table, in points. A look-up raises KeyError if its training has not been run."""
+
+    def __init__(self, path: Path = SCORES_PATH) -> None:
+        lines = path.read_text().splitlines()[1:] if path.exists() else []
+        self._rows = {key: list(map(float, values)) for key, *values in csv.reader(lines)}
+
+    def has_scores(self, market: CorpusMarket, training: Training) -> bool:
+        """Return whether `training` has been run."""
+        return training.compute_key(market) in self._rows
+
+    def get_score(
+        self, market: CorpusMarket, training: Training, metric: str, split: Split = "validation"
+    ) -> float:
+        """Return the score of `training`."""
+        return self._rows[training.compute_key(market)][_COLUMNS.index((split, metric))]
+
+    def get_gain(
+        self,
+        market: CorpusMarket,
+        task: CorpusTask,
+        mix: Mix,
+        metric: str,
+        split: Split = "validation",
+    ) -> float:
+        """Return the true gain of `mix`: the quantity that a quote predicts."""
+        score = self.get_score(market, task.get_training(mix), metric, split)
+        return score - self.get_score(market, task.baseline, metric, split)
+
+    def get_tuned_score(
+        self, market: CorpusMarket, task: CorpusTask, mix: Mix, metric: str, split: Split = "test"
+    ) -> float:
+        """Return the score of the model tuned on validation rows. See `list_tuning_trainings`."""
+        trainings = task.list_tuning_trainings(mix)
+        best = max(trainings, key=lambda training: self.get_score(market, training, metric))
+        return self.get_score(market, best, metric, split)
