@@ -14,6 +14,7 @@ from websockets.exceptions import WebSocketException
 from lattice_exchange.exchange.background import run_in_background
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.seller_channel import Channel, RefusedError
+from lattice_exchange.protocol.seller_handshake import build_handshake_headers
 from lattice_exchange.protocol.tls import TlsFiles, create_client_context
 
 _HEARTBEAT = messages.Heartbeat(
@@ -43,7 +44,14 @@ async def _keep_connected(urls: Sequence[str], context: ssl.SSLContext) -> None:
 
 
 async def _run_session(url: str, context: ssl.SSLContext) -> None:
-    async with connect(url, ssl=context, proxy=None, compression=None, **_TIMEOUTS) as connection:
+    async with connect(
+        url,
+        ssl=context,
+        proxy=None,
+        compression=None,
+        additional_headers=build_handshake_headers("benchmark"),
+        **_TIMEOUTS,
+    ) as connection:
         channel = Channel(connection)
         async with run_in_background(channel.serve_requests(None, print)):
             welcome = await channel.send_request(

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import msgspec
 import pytest
+from cryptography import x509
 
 from lattice_exchange.protocol import certificates, tls
 from lattice_exchange.protocol.certificates import CertificateAuthority
@@ -66,3 +67,13 @@ def test_malformed_request_and_foreign_certificate_are_refused(authority, tmp_pa
         authority.sign_seller_request(other_request[:-80], "s0")
     with pytest.raises(LatticeError, match="not for the key"):
         certificates.install_certificate(files, authority.sign_seller_request(other_request, "s0"))
+
+
+def test_server_certificate_is_valid_for_less_than_825_days(tmp_path):
+    files = CertificateAuthority.load_or_create(tmp_path).issue_files(
+        tmp_path / "e", "exchange", "e"
+    )
+
+    certificate = x509.load_pem_x509_certificate(Path(files.certificate_file).read_bytes())
+
+    assert 800 < (certificate.not_valid_after_utc - certificate.not_valid_before_utc).days < 825

@@ -1,6 +1,8 @@
 """Atomic writes of private files."""
 
+import os
 import stat
+import sys
 
 import pytest
 
@@ -23,3 +25,19 @@ def test_failed_write_leaves_no_copy_of_the_content(tmp_path):
         write_private_file(tmp_path / "model", b"content")
 
     assert [path.name for path in tmp_path.iterdir()] == ["model"]
+
+
+def test_file_is_written_where_a_directory_cannot_be_opened(tmp_path, monkeypatch):
+    open_descriptor = os.open
+
+    def refuse_directory(path, *arguments):
+        if os.path.isdir(path):
+            raise PermissionError(path)
+        return open_descriptor(path, *arguments)
+
+    with monkeypatch.context() as patches:
+        patches.setattr(sys, "platform", "win32")
+        patches.setattr(os, "open", refuse_directory)
+        write_private_file(tmp_path / "model.npz", b"weights")
+
+    assert (tmp_path / "model.npz").read_bytes() == b"weights"

@@ -16,6 +16,7 @@ from lattice_exchange.cli.connection import (
 from lattice_exchange.cli.output import JsonOption, print_result, print_statement, show_progress
 from lattice_exchange.client import OperatorClient
 from lattice_exchange.protocol.api_operator import PartyStatus, SettingsUpdate
+from lattice_exchange.protocol.formatting import format_time
 
 app = typer.Typer(callback=store_connection_options)
 
@@ -227,8 +228,21 @@ def show_status(context: typer.Context, as_json: JsonOption = False) -> None:
         print_result(status, as_json=True)
         return
     node_columns = ("node_id", "api_url", "worker_count", "queued_job_count")
-    seller_columns = ("seller_id", "state", "online", "quotable", "row_count", "reason")
+    seller_columns = (
+        "seller_id",
+        "state",
+        "online",
+        "quotable",
+        "row_count",
+        "reason",
+        "connection_problem",
+    )
     print_result(status.nodes, as_json=False, text_fields=node_columns)
+    for node in status.offline_nodes:
+        print(f"{node.node_id} has been offline since {format_time(node.heartbeat_at)}")
+    for node in status.nodes:
+        if node.certificate_warning is not None:
+            print(f"{node.node_id}: {node.certificate_warning}")
     print()
     print_result(status.replicas, as_json=False)
     print()

@@ -54,11 +54,17 @@ def join_exchange(
     ca_file: Annotated[Path, typer.Option(help="The market's root certificate.")],
     gateway_urls: Annotated[list[str], typer.Option("--gateway-url", help="Repeat for each.")],
     directory: Annotated[Path, typer.Option(help="Where the node keeps everything.")] = Path(),
+    proxy_url: Annotated[
+        str | None,
+        typer.Option(help="An HTTP proxy, kept in the configuration. Default: HTTPS_PROXY."),
+    ] = None,
     as_json: JsonOption = False,
 ) -> None:
     """Generate the node's key, obtain its certificate and write its configuration."""
     config = asyncio.run(
-        join_market(directory, token=token, ca_file=ca_file, gateway_urls=gateway_urls)
+        join_market(
+            directory, token=token, ca_file=ca_file, gateway_urls=gateway_urls, proxy_url=proxy_url
+        )
     )
     result = {"seller_id": config.seller_id, "config": directory / CONFIG_FILE_NAME}
     print_result(result, as_json=as_json)
@@ -230,7 +236,7 @@ def set_ceiling(
 
 @app.command("status")
 def show_status(config: ConfigOption = DEFAULT_CONFIG, as_json: JsonOption = False) -> None:
-    """Show the listing and the policy."""
+    """Show the connection, the listing and the policy."""
     with _open_clinic(config) as clinic:
         print_result(clinic.get_status(), as_json=as_json)
 

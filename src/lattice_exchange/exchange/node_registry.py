@@ -2,34 +2,65 @@
 
 import time
 from dataclasses import dataclass
+from pathlib import Path
+
+import structlog
+from prometheus_client import Gauge
 
 from lattice_exchange.exchange.background import Clock
 from lattice_exchange.exchange.config import ExchangeConfig
+from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.protocol.api_operator import NodeStatus
+from lattice_exchange.protocol.certificates import get_expiry_time
+from lattice_exchange.protocol.formatting import format_time
 from lattice_exchange.store.base import Store
+from lattice_exchange.store.config import MongoConfig
 
 HEARTBEAT_INTERVAL_SECONDS = 2.0
+CERTIFICATE_CHECK_INTERVAL_SECONDS = 3_600.0
 
 _NODE_PREFIX = "node/"
 _HEARTBEAT_TIMEOUT_SECONDS = 10.0
+_OFFLINE_RETENTION_SECONDS = 7 * 86_400
+_CERTIFICATE_WARNING_SECONDS = 60 * 86_400
+
+_logger = structlog.get_logger()
 
 
-@dataclass(frozen=True)
+@dataclass
 class NodeRegistry:
     """Publishes this node's status, and reads that of all nodes."""
 
     config: ExchangeConfig
     store: Store
     workers: WorkerPool
+    metrics: NodeMetrics
     clock: Clock = time.time
 
-    async def list_nodes(self) -> list[NodeStatus]:
-        """Return the nodes with a recent heartbeat."""
+    def __post_init__(self) -> None:
+        # The process keeps the certificates that it started with, even if their files change.
+        self._expires_at, self._expiring_file = min(
+            (get_expiry_time(Path(file)), file) for file in _list_certificate_files(self.config)
+        )
+        Gauge(
+            "lattice_certificate_expiry_timestamp_seconds",
+            "Unix time at which the first of this node's certificates expires.",
+            registry=self.metrics.registry,
+        ).set(self._expires_at)
+
+    async def list_nodes(self) -> tuple[list[NodeStatus], list[NodeStatus]]:
+        """Return the nodes with a recent heartbeat, and those that have gone silent."""
         documents = await self.store.scan_documents(_NODE_PREFIX, allow_stale=True)
         min_heartbeat_at = self.clock() - _HEARTBEAT_TIMEOUT_SECONDS
         nodes = [document.decode(NodeStatus) for document in documents]
-        return [node for node in nodes if node.heartbeat_at > min_heartbeat_at]
+        live_nodes = [node for node in nodes if node.heartbeat_at > min_heartbeat_at]
+        return live_nodes, [node for node in nodes if node.heartbeat_at <= min_heartbeat_at]
+
+    async def log_certificate_warning(self) -> None:
+        """Log a warning if a certificate expires within `_CERTIFICATE_WARNING_SECONDS`."""
+        if (warning := self._find_certificate_warning()) is not None:
+            _logger.warning("certificate_expiring", message=warning)
 
     async def publish_heartbeat(self) -> None:
         """Store this node's status."""
@@ -40,5 +71,26 @@ class NodeRegistry:
             worker_count=self.workers.worker_count,
             queued_job_count=self.workers.count_queued_jobs(),
             heartbeat_at=self.clock(),
+            certificate_warning=self._find_certificate_warning(),
         )
-        await self.store.put_object(_NODE_PREFIX + status.node_id, status)
+        await self.store.put_object(
+            _NODE_PREFIX + status.node_id,
+            status,
+            expires_at=status.heartbeat_at + _OFFLINE_RETENTION_SECONDS,
+        )
+
+    def _find_certificate_warning(self) -> str | None:
+        if self._expires_at - self.clock() > _CERTIFICATE_WARNING_SECONDS:
+            return None
+        return (
+            f"{self._expiring_file} expires at {format_time(self._expires_at)}; "
+            "renew it and restart the node"
+        )
+
+
+def _list_certificate_files(config: ExchangeConfig) -> list[str]:
+    """The store's client certificate is issued with the replicas' own, so it stands for them."""
+    files = [config.ca_file, config.certificate_file]
+    if isinstance(config.store, MongoConfig):
+        files += [config.store.tls.ca_file, config.store.tls.certificate_file]
+    return files

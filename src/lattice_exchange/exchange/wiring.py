@@ -19,7 +19,7 @@ from lattice_exchange.exchange.enrollment.enrollment import EnrollmentService
 from lattice_exchange.exchange.enrollment.requests import SellerRequestHandler
 from lattice_exchange.exchange.enrollment.status import SellerStatusReader
 from lattice_exchange.exchange.gateway import presence
-from lattice_exchange.exchange.gateway.gateway import MONITOR_INTERVAL_SECONDS, Gateway
+from lattice_exchange.exchange.gateway.gateway import Gateway
 from lattice_exchange.exchange.gateway.presence import PresenceView
 from lattice_exchange.exchange.gateway.router import SellerRouter
 from lattice_exchange.exchange.http.services import ApiServices
@@ -119,9 +119,9 @@ class ExchangeNode:
             metrics=self.metrics,
         )
         self.valuation_jobs = ValuationJobService(store, self.leases, self.quote_service)
-        self.nodes = node_registry.NodeRegistry(config, store, self.workers)
+        self.nodes = node_registry.NodeRegistry(config, store, self.workers, self.metrics)
         self.tls_files = TlsFiles(config.ca_file, config.certificate_file, config.key_file)
-        self.router = SellerRouter(self.presence, self.tls_files)
+        self.router = SellerRouter(store, self.presence, self.tls_files)
         self._build_training()
         self._build_audits()
         self._build_enrollment()
@@ -218,6 +218,7 @@ class ExchangeNode:
         )
         self.gateway = Gateway(
             config=self.config.market,
+            store=self.store,
             presence=self.presence,
             router=self.router,
             address=(self.config.listen_host, self.config.gateway_port),
@@ -334,6 +335,9 @@ async def open_node(config: ExchangeConfig) -> AsyncIterator[ExchangeNode]:
             run_periodically(
                 node.nodes.publish_heartbeat, node_registry.HEARTBEAT_INTERVAL_SECONDS
             ),
+            run_periodically(
+                node.nodes.log_certificate_warning, node_registry.CERTIFICATE_CHECK_INTERVAL_SECONDS
+            ),
             run_periodically(node.valuation_jobs.resume_jobs, _JOB_RESUME_INTERVAL_SECONDS),
             run_periodically(node.purge_expired_documents, _PURGE_INTERVAL_SECONDS),
         ):
@@ -353,11 +357,10 @@ async def run_market_services(node: ExchangeNode) -> AsyncIterator[None]:
     ).set_function(lambda: len(router.sessions))
 
     async with AsyncExitStack() as stack:
-        await stack.enter_async_context(gateway.create_server())
+        await stack.enter_async_context(gateway.serve_connections())
         for close in (router.close, auditor.close, joint.close, deliveries.close, payments.close):
             stack.push_async_callback(close)
         loops = run_in_background(
-            run_periodically(gateway.monitor_sessions, MONITOR_INTERVAL_SECONDS),
             run_periodically(node.presence.publish_roster, presence.POLL_INTERVAL_SECONDS),
             run_periodically(node.presence.poll_rosters, presence.POLL_INTERVAL_SECONDS),
             run_periodically(auditor.schedule_audits, possession.SCHEDULE_INTERVAL_SECONDS),

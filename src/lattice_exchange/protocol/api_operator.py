@@ -155,6 +155,7 @@ class SellerStatus(msgspec.Struct, frozen=True, kw_only=True):
         reason: The cause of the state `rejected` or `delisted`.
         quotable: Whether the answering node would include the seller in a quote now.
         pending_pilot_count: Planned pilots that have neither finished nor been abandoned.
+        connection_problem: Why its node is refused, or that it has a second one.
     """
 
     seller_id: str
@@ -169,6 +170,7 @@ class SellerStatus(msgspec.Struct, frozen=True, kw_only=True):
     completed_pilot_count: int = 0
     pending_pilot_count: int = 0
     remaining_budget: dict[str, float] = {}
+    connection_problem: str | None = None
 
 
 class NodeStatus(msgspec.Struct, frozen=True):
@@ -181,6 +183,7 @@ class NodeStatus(msgspec.Struct, frozen=True):
     queued_job_count: int
     heartbeat_at: float
     format_version: int = 1
+    certificate_warning: str | None = None
 
 
 class ReplicaStatus(msgspec.Struct, frozen=True):
@@ -191,9 +194,10 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
 
 
 class ClusterStatus(msgspec.Struct, frozen=True):
-    """The operator's view of the cluster."""
+    """The operator's view of the cluster. `offline_nodes` went silent within the last week."""
 
     nodes: list[NodeStatus]
     replicas: list[ReplicaStatus]
     sellers: list[SellerStatus]
     pending_joint_pilot_count: int
+    offline_nodes: list[NodeStatus] = []

@@ -22,7 +22,8 @@ from lattice_exchange.protocol.files import write_private_file
 from lattice_exchange.protocol.tls import Role, TlsFiles
 
 AUTHORITY_LIFETIME = timedelta(days=3650)
-SERVER_LIFETIME = timedelta(days=825)
+# With `_CLOCK_SKEW_ALLOWANCE`, this stays below the 825 days that Apple's platforms accept.
+SERVER_LIFETIME = timedelta(days=820)
 SELLER_LIFETIME = timedelta(days=90)
 LOOPBACK_HOSTS = ("localhost", "127.0.0.1")
 
@@ -151,6 +152,12 @@ def get_renewal_time(certificate_file: Path) -> float:
     certificate = x509.load_pem_x509_certificate(certificate_file.read_bytes())
     issue_time = certificate.not_valid_before_utc + _CLOCK_SKEW_ALLOWANCE
     return (issue_time.timestamp() + certificate.not_valid_after_utc.timestamp()) / 2
+
+
+def get_expiry_time(certificate_file: Path) -> float:
+    """Return the Unix time at which the certificate expires."""
+    certificate = x509.load_pem_x509_certificate(certificate_file.read_bytes())
+    return certificate.not_valid_after_utc.timestamp()
 
 
 def install_certificate(files: TlsFiles, certificate_pem: str) -> None:

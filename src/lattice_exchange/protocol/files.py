@@ -1,6 +1,7 @@
 """Durable file writes."""
 
 import os
+import sys
 import tempfile
 from pathlib import Path
 
@@ -18,7 +19,8 @@ def write_private_file(path: Path, content: bytes) -> None:
     except BaseException:
         Path(temporary_path).unlink(missing_ok=True)
         raise
-    sync_path(path.parent)
+    if sys.platform != "win32":  # Windows cannot open a directory.
+        sync_path(path.parent)
 
 
 def sync_path(path: Path) -> None:

@@ -56,6 +56,15 @@ class Socket(Protocol):
         """Return the next frame."""
 
 
+class Requester(Protocol):
+    """A path on which requests are answered."""
+
+    async def send_request(
+        self, message: Message, reply_type: type[ReplyT], *, timeout_seconds: float
+    ) -> ReplyT:
+        """Return the reply, or raise as `Channel.send_request` does."""
+
+
 def encode_frame(kind: FrameKind, request_id: int, message: Message) -> bytes:
     """Return the bytes of one frame."""
     body = msgspec.Raw(msgspec.msgpack.encode(message))
@@ -80,6 +89,18 @@ def decode_frame(data: str | bytes) -> Frame:
             f"expected protocol version {PROTOCOL_VERSION}, got {frame.version}",
         )
     return frame
+
+
+def require_reply(reply: Message, reply_type: type[ReplyT]) -> ReplyT:
+    """Return `reply`. Raise `RefusedError` for a refusal, and `LatticeError` for another type."""
+    if isinstance(reply, Refusal):
+        raise RefusedError(reply.code, reply.retry_after_seconds)
+    if not isinstance(reply, reply_type):
+        raise LatticeError(
+            ErrorCode.INVALID_REQUEST,
+            f"expected a {reply_type.__name__} reply, got {type(reply).__name__}",
+        )
+    return reply
 
 
 class Channel:
@@ -128,15 +149,7 @@ class Channel:
             del self._replies[request_id]
         if frame is None:
             raise ConnectionError("the connection closed before the reply")
-        reply = self._decode(frame.body)
-        if isinstance(reply, Refusal):
-            raise RefusedError(reply.code, reply.retry_after_seconds)
-        if not isinstance(reply, reply_type):
-            raise LatticeError(
-                ErrorCode.INVALID_REQUEST,
-                f"expected a {reply_type.__name__} reply, got {type(reply).__name__}",
-            )
-        return reply
+        return require_reply(self._decode(frame.body), reply_type)
 
     async def send_notification(self, message: Message) -> None:
         """Send a message that has no reply."""

@@ -97,7 +97,7 @@ class Refusal(Message, frozen=True):
 # Seller status
 
 
-class Policy(Part, frozen=True):
+class Policy(Part, frozen=True, forbid_unknown_fields=False):
     """What the clinic permits. `approved_buyer_ids=None` approves every buyer."""
 
     paused: bool = False
@@ -106,6 +106,20 @@ class Policy(Part, frozen=True):
         "pilot",
         "training",
     )
+
+    def intersect_with(self, other: "Policy") -> "Policy":
+        """Return the policy that permits only what both this one and `other` permit."""
+        buyer_ids, other_ids = self.approved_buyer_ids, other.approved_buyer_ids
+        if buyer_ids is not None and other_ids is not None:
+            buyer_ids = tuple(sorted({*buyer_ids} & {*other_ids}))
+        return Policy(
+            self.paused or other.paused,
+            other_ids if buyer_ids is None else buyer_ids,
+            tuple(item for item in self.approved_purposes if item in other.approved_purposes),
+        )
+
+
+DENY_ALL = Policy(paused=True, approved_buyer_ids=(), approved_purposes=())
 
 
 class Spending(Part, frozen=True):
@@ -169,13 +183,13 @@ class IssuedCertificate(Message, frozen=True):
     certificate: Pem
 
 
-class Hello(Message, frozen=True):
+class Hello(Message, frozen=True, forbid_unknown_fields=False):
     """Start a session. `schema_hash` names the schema that the seller has. Reply: `Welcome`."""
 
     schema_hash: Identifier | None = None
 
 
-class Welcome(Message, frozen=True):
+class Welcome(Message, frozen=True, forbid_unknown_fields=False):
     """What the exchange has stored about the seller, read with majority consistency.
 
     Attributes:
@@ -193,7 +207,7 @@ class Welcome(Message, frozen=True):
     heartbeat_interval_seconds: Annotated[float, Meta(ge=0.05, le=3600)] = 5.0
 
 
-class Heartbeat(Message, frozen=True):
+class Heartbeat(Message, frozen=True, forbid_unknown_fields=False):
     """The seller's status, sent periodically and after each change. It has no reply.
 
     `is_enrolling` is true while the seller is preparing or proving a commitment, and
@@ -297,6 +311,18 @@ class Statement(Message, frozen=True):
 # Requests from the gateway
 
 
+class GatewayNotice(Message, frozen=True, forbid_unknown_fields=False):
+    """Sent when one of its fields changes. It has no reply.
+
+    Attributes:
+        is_isolated: The gateway cannot write to its store, so the seller should try another.
+        has_second_node: Another process is connected with the seller's key.
+    """
+
+    is_isolated: bool = False
+    has_second_node: bool = False
+
+
 class EnrollmentChallenge(Message, frozen=True):
     """The one seed of the manifest with `hash_manifest` value `manifest_hash`.
 
@@ -352,6 +378,7 @@ AnyMessage = (
     | Retire
     | StatementRequest
     | Statement
+    | GatewayNotice
     | EnrollmentChallenge
     | EnrollmentAnswer
     | EnrollmentVerdict

@@ -24,7 +24,7 @@ PARAMETER_DTYPE = "<f4"
 Coefficient = Annotated[float, Meta(ge=0, le=MAX_MAGNITUDE)]
 
 
-class Budget(Part, frozen=True):
+class Budget(Part, frozen=True, forbid_unknown_fields=False):
     """The remaining rho, at Renyi order `order`, for new work on every committed record.
 
     A session that costs more than `pilot_rho` or `training_rho` runs on the ingestion batches that

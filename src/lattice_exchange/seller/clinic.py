@@ -14,6 +14,7 @@ from lattice_exchange.seller.config import SellerConfig
 from lattice_exchange.seller.state import commitments
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.checkpoint_file import CheckpointFile
+from lattice_exchange.seller.state.connection import read_connection_status
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import (
     PENDING_STATES,
@@ -36,6 +37,8 @@ class NodeStatus(msgspec.Struct, frozen=True):
 
     seller_id: str
     is_running: bool
+    connected_gateway_url: str | None
+    connection_problem: str | None
     commitment_id: str | None
     is_enrolling: bool
     enrollment_problem: str | None
@@ -78,12 +81,15 @@ class Clinic:
 
     def get_status(self) -> NodeStatus:
         """Return the node's listing and policy."""
+        connection = read_connection_status(self.state.directory)
         with self.state.open_transaction():
             settings, listed = self.state.get_settings(), self.state.find_commitment("listed")
             is_pending = self.state.find_commitment(*PENDING_STATES) is not None
             return NodeStatus(
                 seller_id=self.config.seller_id,
                 is_running=is_node_running(self.state.directory),
+                connected_gateway_url=connection.gateway_url,
+                connection_problem=connection.problem,
                 commitment_id=listed.commitment_id if listed else None,
                 is_enrolling=settings.is_enrollment_requested or is_pending,
                 enrollment_problem=settings.enrollment_problem,

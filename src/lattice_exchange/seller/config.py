@@ -7,10 +7,14 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta
 
+from lattice_exchange.protocol import proxies
 from lattice_exchange.protocol.config_files import read_config_file
 from lattice_exchange.protocol.files import write_private_file
+from lattice_exchange.protocol.proxy_urls import normalize_proxy_url
 from lattice_exchange.protocol.seller_messages import Identifier
 from lattice_exchange.protocol.tls import TlsFiles
+
+CONFIG_FORMAT_VERSION = 1
 
 GatewayUrl = Annotated[str, Meta(pattern="^wss://")]
 _PATH_FIELDS = (
@@ -41,7 +45,8 @@ class SellerConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit
         keep_sent_messages: Keep the bytes of each sent message, not only its fields and digest.
             Off by default, because a pilot sends up to 15 MB; turn it on for an outside audit
             (journal/seller-node.md).
-        proxy_url: An HTTP proxy through which to reach the gateways.
+        proxy_url: An HTTP proxy through which to reach the gateways. It overrides `HTTPS_PROXY`
+            and `NO_PROXY`; the empty string selects a direct connection.
         format_version: The version of this format.
     """
 
@@ -57,7 +62,12 @@ class SellerConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit
     checkpoint_file: str | None = None
     keep_sent_messages: bool = False
     proxy_url: str | None = None
-    format_version: int = 1
+    format_version: int = CONFIG_FORMAT_VERSION
+
+    def find_proxy_url(self, gateway_url: str) -> str | None:
+        """Return the proxy for `gateway_url`, or raise `LatticeError` if its URL is invalid."""
+        url = proxies.find_proxy_url(gateway_url) if self.proxy_url is None else self.proxy_url
+        return normalize_proxy_url(url) if url else None
 
 
 def write_config(path: Path, config: SellerConfig) -> None:
@@ -72,15 +82,15 @@ def load_config(path: Path) -> SellerConfig:
     Raises:
         LatticeError: The file is missing or invalid.
     """
-    config = read_config_file(path, SellerConfig)
+    return resolve_config_paths(read_config_file(path, SellerConfig), path.absolute().parent)
+
+
+def resolve_config_paths(config: SellerConfig, directory: Path) -> SellerConfig:
+    """Return `config` with its relative paths starting at `directory`."""
 
     def resolve_paths(struct: msgspec.Struct, names: Iterable[str]) -> dict[str, str]:
         values = {name: getattr(struct, name) for name in names}
-        return {
-            name: str(path.absolute().parent / value)
-            for name, value in values.items()
-            if value is not None
-        }
+        return {name: str(directory / value) for name, value in values.items() if value is not None}
 
     tls = TlsFiles(**resolve_paths(config.tls, TlsFiles.__struct_fields__))
     return msgspec.structs.replace(config, tls=tls, **resolve_paths(config, _PATH_FIELDS))

@@ -29,6 +29,7 @@ from lattice_exchange.protocol.api_operator import AdmissionRequest, SchemaReque
 from lattice_exchange.protocol.api_payments import PaymentRequest
 from lattice_exchange.protocol.api_quotes import Quote, QuoteLine
 from lattice_exchange.protocol.seller_channel import Channel
+from lattice_exchange.protocol.seller_handshake import build_handshake_headers
 from lattice_exchange.protocol.tls import create_client_context
 from lattice_exchange.simulation.cluster.ports import LOOPBACK_HOST, reserve_port
 from lattice_exchange.store.config import SqliteConfig, open_store
@@ -252,6 +253,7 @@ class ScriptedSeller:
             market.directory / seller_id, "seller", seller_id
         )
         self.commitment_id = None
+        self.headers = build_handshake_headers(secrets.token_hex(8))
         self.is_sending_heartbeats = True
         self.logistic_step = 0.001
         self.requests, self.overrides = [], {}
@@ -264,7 +266,13 @@ class ScriptedSeller:
         await self.close_connection()
         url = self._market.nodes[node_index].config.gateway_url
         self.connection = await self._stack.enter_async_context(
-            connect(url, ssl=create_client_context(self.tls), max_size=None, proxy=None)
+            connect(
+                url,
+                ssl=create_client_context(self.tls),
+                max_size=None,
+                proxy=None,
+                additional_headers=self.headers,
+            )
         )
         self.channel = Channel(self.connection)
         await self._stack.enter_async_context(

@@ -7,21 +7,20 @@ from types import SimpleNamespace
 
 import pytest
 from websockets.asyncio.client import connect
-from websockets.exceptions import ConnectionClosed
-from websockets.frames import CloseCode
+from websockets.exceptions import ConnectionClosed, InvalidStatus
 
 from lattice_exchange.exchange.background import run_in_background
-from lattice_exchange.exchange.gateway import gateway, token_bucket
+from lattice_exchange.exchange.gateway import token_bucket
 from lattice_exchange.exchange.gateway.relay_messages import AuditRequest, AuditVerdict
 from lattice_exchange.exchange.gateway.token_bucket import TokenBucket
 from lattice_exchange.protocol import certificates
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.api_operator import AdmissionRequest, PartyUpdate
-from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.seller_channel import Channel, RefusedError
+from lattice_exchange.protocol.seller_handshake import build_handshake_headers
 from lattice_exchange.protocol.tls import create_anonymous_context
 from lattice_exchange.seller.node.joining import join_market
-from lattice_exchange.store.base import StoreError
 from tests.exchange.market.harness import BUDGET, BUYER_ID, ScriptedSeller, run_with_market
 
 
@@ -29,7 +28,12 @@ from tests.exchange.market.harness import BUDGET, BUYER_ID, ScriptedSeller, run_
 async def connect_anonymously(market):
     config = market.nodes[0].config
     context = create_anonymous_context(config.ca_file)
-    async with connect(config.gateway_url, ssl=context, proxy=None) as connection:
+    async with connect(
+        config.gateway_url,
+        ssl=context,
+        proxy=None,
+        additional_headers=build_handshake_headers("anonymous"),
+    ) as connection:
         channel = Channel(connection)
         async with run_in_background(channel.serve_requests(None, None)):
             yield channel
@@ -62,7 +66,7 @@ async def test_certificate_of_a_party_that_is_no_seller_is_refused(market, party
     seller = ScriptedSeller(market, party_id, messages.Policy())
     market.sellers.append(seller)
 
-    with pytest.raises(ConnectionError):
+    with pytest.raises(InvalidStatus, match="403"):
         await seller.connect_to_gateway()
 
 
@@ -97,13 +101,13 @@ async def test_second_admission_revokes_the_key_at_once_and_its_token_certifies_
     key_file = Path(new_files.key_file)
 
     await seller.connection.wait_closed()
-    with pytest.raises(ConnectionError):
+    with pytest.raises(InvalidStatus, match="403"):
         await seller.connect_to_gateway()
 
     issued = await join_with_key(market, admission.join_token, key_file)
 
     assert issued.seller_id == seller.seller_id
-    with pytest.raises(ConnectionError):
+    with pytest.raises(InvalidStatus, match="403"):
         await seller.connect_to_gateway()
     with pytest.raises(RefusedError, match="unauthenticated"):
         await join_with_key(market, admission.join_token, market.directory / "other-key.pem")
@@ -179,7 +183,7 @@ async def test_suspension_at_one_node_disconnects_the_seller_from_another(market
     await market.nodes[1].directory.update_party(seller.seller_id, PartyUpdate("suspended"))
 
     await seller.connection.wait_closed()
-    with pytest.raises(ConnectionError):
+    with pytest.raises(InvalidStatus, match="403"):
         await seller.connect_to_gateway(node_index=1)
 
 
@@ -311,18 +315,3 @@ async def test_sellers_of_a_dead_node_go_offline_until_they_fail_over(market):
     await seller.connect_to_gateway(node_index=1)
     await market.wait_for_reason(seller, None, node_indices=[1])
     assert market.nodes[1].presence.sellers[seller.seller_id].node_id == "node-1"
-
-
-@run_with_market()
-async def test_node_without_the_store_disconnects_its_sellers(market, monkeypatch):
-    seller = await market.add_seller()
-    monkeypatch.setattr(gateway, "_MAX_ISOLATION_SECONDS", 1.0)
-
-    async def refuse_write(*_):
-        raise StoreError(ErrorCode.OUTCOME_UNKNOWN, "no majority")
-
-    market.nodes[0].store.put_object = refuse_write
-
-    await seller.connection.wait_closed()
-    assert seller.connection.close_code == CloseCode.ABNORMAL_CLOSURE
-    await market.wait_for_reason(seller, "offline")

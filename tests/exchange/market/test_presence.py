@@ -1,13 +1,17 @@
 """How a node measures silence, on a simulated clock, and what a repeated heartbeat may skip."""
 
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
-from lattice_exchange.exchange.gateway import interval_timer
+from lattice_exchange.exchange.gateway import interval_timer, presence
+from lattice_exchange.exchange.gateway.presence import NODE_TIMEOUT_FACTOR
 from lattice_exchange.exchange.gateway.session import SellerSession
 from lattice_exchange.exchange.gateway.token_bucket import TokenBucket
 from lattice_exchange.protocol import seller_messages as messages
+from lattice_exchange.protocol.errors import ErrorCode
+from lattice_exchange.store.base import StoreError
 from tests.exchange.market.harness import BUDGET, run_with_market, wait_until
 
 # No test lasts this long, so only the simulated clock can cause a timeout.
@@ -73,11 +77,26 @@ async def test_late_polls_do_not_extend_the_timeout_of_a_node(market, clock):
     await market.crash_node(0)
     await market.nodes[1].presence.poll_rosters()
 
-    for _ in range(5):
+    for _ in range(5 * NODE_TIMEOUT_FACTOR):
         assert get_reason(market.nodes[1], seller) is None
         await clock.delay_checks(0.21 * TIMEOUT_SECONDS, timer_count=2)
 
     await market.wait_for_reason(seller, "offline", node_indices=[1])
+
+
+@run_with_market(node_count=2, presence_timeout_seconds=TIMEOUT_SECONDS)
+async def test_store_that_takes_no_writes_is_not_the_silence_of_a_node(market, clock):
+    seller = await market.add_seller()
+    await market.wait_for_reason(seller, None)
+    for node in market.nodes:
+        node.store.put_object = AsyncMock(side_effect=StoreError(ErrorCode.OUTCOME_UNKNOWN, ""))
+    for _ in range(2 * presence._MAX_UNCHANGED_POLL_COUNT):
+        await market.nodes[1].presence.poll_rosters()
+
+    for _ in range(5 * NODE_TIMEOUT_FACTOR):
+        await clock.delay_checks(0.25 * TIMEOUT_SECONDS, timer_count=4)
+
+    assert get_reason(market.nodes[1], seller) is None
 
 
 @run_with_market(node_count=2, presence_timeout_seconds=TIMEOUT_SECONDS)

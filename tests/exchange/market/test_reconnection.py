@@ -23,6 +23,7 @@ async def test_greetings_beyond_the_limit_wait_and_are_then_answered(market, mon
         await is_released.wait()
 
     monkeypatch.setattr(requests, "get_checkpoint", get_delayed_checkpoint)
+    monkeypatch.setattr(listener, "_MAX_QUEUE_SECONDS", 1e6)
     reconnections = asyncio.gather(*(seller.connect_to_gateway() for seller in sellers))
     await wait_until(lambda: len(started_ids) >= limit)
     # A further greeting would get this far within a few reads of the store.
@@ -37,12 +38,12 @@ async def test_greetings_beyond_the_limit_wait_and_are_then_answered(market, mon
 
 
 @run_with_market()
-async def test_a_connection_is_accepted_only_after_the_event_loop_was_idle(market, monkeypatch):
+async def test_a_handshake_starts_only_after_the_event_loop_was_idle(market, monkeypatch):
     first, second = [await market.add_seller() for _ in range(2)]
     idle_periods = asyncio.Semaphore(0)
     monkeypatch.setattr(listener, "wait_for_idle_loop", idle_periods.acquire)
+    monkeypatch.setattr(listener, "_MAX_QUEUE_SECONDS", 1e6)
 
-    await first.connect_to_gateway()
     reconnection = asyncio.create_task(second.connect_to_gateway())
     # An accepted connection would be greeted within a few requests of another seller.
     for _ in range(50):
@@ -56,14 +57,19 @@ async def test_a_connection_is_accepted_only_after_the_event_loop_was_idle(marke
 @run_with_market()
 async def test_clients_that_never_start_a_handshake_do_not_block_a_seller(market, monkeypatch):
     monkeypatch.setattr(listener, "_HANDSHAKE_TIMEOUT_SECONDS", 1e6)
+    monkeypatch.setattr(listener, "_MAX_QUEUE_SECONDS", 1e6)
+    monkeypatch.setattr(listener, "_MAX_UNAUTHENTICATED_COUNT", 8)
+    readers = []
     config = market.nodes[0].config
 
     async with AsyncExitStack() as stack:
-        for _ in range(2 * listener._BACKLOG):
-            _, writer = await asyncio.open_connection(config.listen_host, config.gateway_port)
+        for _ in range(32):
+            reader, writer = await asyncio.open_connection(config.listen_host, config.gateway_port)
             stack.callback(writer.close)
+            readers.append(reader)
         seller = await market.add_seller()
         await market.wait_for_reason(seller, None)
+        await wait_until(lambda: sum(not reader.at_eof() for reader in readers) == 7)
 
     assert list(market.nodes[0].presence.sellers) == [seller.seller_id]
 

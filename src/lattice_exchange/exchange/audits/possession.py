@@ -134,12 +134,12 @@ class PossessionAuditor:
         await self._audits.close()
 
     async def _request_verdict(self, request: AuditRequest) -> AuditOutcome:
-        peer_url = self.router.get_peer_url(request.seller_id)
-        if peer_url is None:
+        remote = self.router.find_remote_presence(request.seller_id)
+        if remote is None:
             return (await self.audit_locally(request)).outcome
         try:
             timeout_seconds = 2.5 * _VERDICT_WAIT_SECONDS
-            reply = await self.router.request_peer(peer_url, request, AuditVerdict, timeout_seconds)
+            reply = await self.router.request_peer(remote, request, AuditVerdict, timeout_seconds)
         except SellerUnresponsiveError:
             return "unresponsive"
         return reply.outcome

@@ -11,6 +11,7 @@ from cryptography import x509
 from lattice_exchange.exchange.parties.directory import Directory, ExpiredTokenError
 from lattice_exchange.protocol.certificates import CertificateAuthority, hash_certificate_key
 from lattice_exchange.protocol.seller_channel import RefusedError
+from lattice_exchange.protocol.seller_handshake import ConnectionRefusal
 from lattice_exchange.protocol.seller_messages import (
     IssuedCertificate,
     Join,
@@ -27,15 +28,19 @@ class SellerCredentials:
     authority: CertificateAuthority
 
     async def refresh_keys(self) -> None:
-        """Make `is_authorized` reflect every change acknowledged before this call."""
+        """Make `find_refusal` reflect every change acknowledged before this call."""
         await self.directory.refresh_state()
 
-    def is_authorized(self, seller_id: str, key_hash: str) -> bool:
-        """Return whether, as of the directory's latest refresh, this key may act as `seller_id`."""
+    def find_refusal(self, seller_id: str, key_hash: str) -> ConnectionRefusal | None:
+        """Return why, as of the latest refresh, this key may not act as `seller_id`, or None."""
         party = self.directory.get_party(seller_id)
-        if party is None or party.role != "seller" or party.status != "active":
-            return False
-        return self.directory.get_seller_key_hash(seller_id) in (None, key_hash)
+        if party is None or party.role != "seller":
+            return ConnectionRefusal.NOT_ADMITTED
+        if party.status != "active":
+            return ConnectionRefusal(party.status)
+        if self.directory.get_seller_key_hash(seller_id) not in (None, key_hash):
+            return ConnectionRefusal.KEY_REPLACED
+        return None
 
     async def redeem_token(self, request: Join) -> IssuedCertificate:
         """Certify the key in `request` for the seller that its one-time token names."""

@@ -57,7 +57,13 @@ class SellerStatusReader:
         state, reason = _classify_state(listing, enrollment, presence)
         party = self.directory.get_party(seller_id)
         is_paused = party is not None and party.paused
-        status = SellerStatus(seller_id=seller_id, state=state, reason=reason, paused=is_paused)
+        status = SellerStatus(
+            seller_id=seller_id,
+            state=state,
+            reason=reason,
+            paused=is_paused,
+            connection_problem=self.presence.describe_connection_problem(seller_id),
+        )
         if listing is not None:
             status = msgspec.structs.replace(
                 status,

@@ -3,16 +3,19 @@
 from collections.abc import Callable
 from typing import Any
 
+from cryptography import x509
 from websockets.asyncio.server import ServerConnection
 from websockets.frames import CTRL_OPCODES, Frame, Opcode
 from websockets.protocol import Event
 
 from lattice_exchange.exchange.gateway.token_bucket import TokenBucket
+from lattice_exchange.protocol.certificates import hash_certificate_key
 from lattice_exchange.protocol.seller_messages import MAX_FRAME_BYTES
 from lattice_exchange.protocol.tls import PeerIdentity, get_peer_identity
 
 ANONYMOUS_FRAME_BYTES = 32 * 1024
 
+_MAX_HEADER_LENGTH = 64
 _FRAMES_PER_SECOND = 50.0
 _MAX_FRAME_BURST = 400.0
 _BYTES_PER_TOKEN = 256 * 1024
@@ -43,6 +46,16 @@ class GatewayConnection(ServerConnection):
         """Return the identity in the client's certificate, or None if it has none."""
         ssl_object = self.transport.get_extra_info("ssl_object")
         return None if ssl_object is None else get_peer_identity(ssl_object)
+
+    def hash_client_key(self) -> str:
+        """Return the digest of the key in the client's certificate, which it must have."""
+        encoded_certificate = self.transport.get_extra_info("ssl_object").getpeercert(True)
+        return hash_certificate_key(x509.load_der_x509_certificate(encoded_certificate))
+
+    def get_header(self, name: str) -> str:
+        """Return the start of the handshake request's header `name`; empty if it is absent."""
+        values = [] if self.request is None else self.request.headers.get_all(name)
+        return ",".join(values)[:_MAX_HEADER_LENGTH]
 
     async def throttle_frame(self, byte_count: int) -> None:
         """Wait until the client may send a frame of `byte_count` bytes that we did not ask for."""

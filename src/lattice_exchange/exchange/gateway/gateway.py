@@ -7,46 +7,59 @@ may relay requests to this node's sellers, and a client without a certificate ma
 import asyncio
 import logging
 import ssl
-from collections.abc import Awaitable, Callable
-from contextlib import suppress
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
 from functools import partial
-from typing import Protocol, cast
+from http import HTTPStatus
+from typing import Any, Protocol, cast
 
 import structlog
-from cryptography import x509
-from websockets.asyncio.server import Server, ServerConnection, serve
+from websockets.asyncio.server import ServerConnection, serve
 from websockets.exceptions import ConnectionClosed
-from websockets.server import ServerProtocol
+from websockets.http11 import Request, Response
 
+from lattice_exchange.exchange.background import run_in_background, run_periodically
 from lattice_exchange.exchange.gateway import relay_messages
 from lattice_exchange.exchange.gateway.connection import ANONYMOUS_FRAME_BYTES, GatewayConnection
 from lattice_exchange.exchange.gateway.interval_timer import IntervalTimer
-from lattice_exchange.exchange.gateway.listener import PacedListener
-from lattice_exchange.exchange.gateway.presence import PresenceView
+from lattice_exchange.exchange.gateway.listener import TlsAcceptor
+from lattice_exchange.exchange.gateway.presence import (
+    NODE_TIMEOUT_FACTOR,
+    POLL_INTERVAL_SECONDS,
+    PresenceView,
+)
 from lattice_exchange.exchange.gateway.router import (
     SellerRouter,
     log_handler_error,
 )
 from lattice_exchange.exchange.gateway.session import SellerSession, send_request
+from lattice_exchange.exchange.gateway.store_relay import StoreRelayServer
 from lattice_exchange.exchange.market_config import MarketConfig
-from lattice_exchange.protocol.certificates import hash_certificate_key
+from lattice_exchange.protocol import seller_handshake as handshake
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.protocol.seller_channel import Channel, RefusedError
+from lattice_exchange.protocol.seller_channel import Channel, Handler, RefusedError
+from lattice_exchange.protocol.seller_handshake import ConnectionRefusal
 from lattice_exchange.protocol.seller_messages import (
+    GatewayNotice,
     Heartbeat,
     Join,
     Message,
     RefusalCode,
 )
 from lattice_exchange.protocol.tls import TlsFiles, create_server_context
+from lattice_exchange.store.base import Store
 
-MONITOR_INTERVAL_SECONDS = 0.5
+_MONITOR_INTERVAL_SECONDS = 0.5
 
 _JOIN_TIMEOUT_SECONDS = 30.0
 _DISCONNECT_SILENCE_SECONDS = 60.0
-# Longer than an election of the store, and well below the default audit timeout.
-_MAX_ISOLATION_SECONDS = 10.0
+# Seconds without a write to the store, after which a gateway refuses new sellers, and then advises
+# its own to fail over. The gap keeps sellers from moving when every gateway has lost the store.
+_REFUSAL_ISOLATION_SECONDS = 3.5
+_FAILOVER_ISOLATION_SECONDS = 5.5
+# How long a seller that has failed over stays offered, while its new gateway publishes it.
+_FAILOVER_LINGER_SECONDS = 3.0
 _REFUSAL_CODES = {
     ErrorCode.INVALID_REQUEST: RefusalCode.INVALID_REQUEST,
     ErrorCode.UNAUTHENTICATED: RefusalCode.UNAUTHENTICATED,
@@ -64,7 +77,7 @@ class Credentials(Protocol):
 
     async def refresh_keys(self) -> None: ...
 
-    def is_authorized(self, seller_id: str, key_hash: str) -> bool: ...
+    def find_refusal(self, seller_id: str, key_hash: str) -> ConnectionRefusal | None: ...
 
     async def redeem_token(self, request: Join) -> Message: ...
 
@@ -74,6 +87,7 @@ class Gateway:
     """Accepts connections and keeps `router.sessions` and this node's presence current."""
 
     config: MarketConfig
+    store: Store
     presence: PresenceView
     router: SellerRouter
     address: tuple[str, int]
@@ -84,41 +98,59 @@ class Gateway:
 
     def __post_init__(self) -> None:
         self._connections: dict[SellerSession, GatewayConnection] = {}
+        self._displaced_sessions: dict[str, SellerSession] = {}
         self._roster_published_at = 0.0
         self._isolated_seconds = 0.0
         self._monitor_timer = IntervalTimer(self.config.presence_timeout_seconds / 2)
+        self._acceptor = TlsAcceptor(create_server_context(self.tls_files, ssl.CERT_OPTIONAL))
 
-    def create_server(self) -> Server:
-        """Return the listener, which runs while it is entered as an asynchronous context."""
-        server = serve(self._serve_connection, logger=_websockets_logger)
+    @asynccontextmanager
+    async def serve_connections(self) -> AsyncIterator[None]:
+        """Listen, monitor the sessions and answer stored requests while the context is open."""
 
-        def create_connection() -> GatewayConnection:
-            protocol = ServerProtocol(max_size=ANONYMOUS_FRAME_BYTES, logger=_websockets_logger)
-            # Sellers send heartbeats, and nodes ping the nodes they dial.
-            return GatewayConnection(
-                protocol, server, ping_interval=None, close_timeout=1.0, max_queue=2
-            )
+        def create_connection(*arguments: Any, **options: Any) -> asyncio.Protocol:
+            return self._acceptor.wrap_protocol(GatewayConnection(*arguments, **options))
 
-        async def start_listener() -> asyncio.Server:
-            context = create_server_context(self.tls_files, ssl.CERT_OPTIONAL)
-            return cast(asyncio.Server, PacedListener(self.address, context, create_connection))
+        server = serve(
+            self._serve_connection,
+            *self.address,
+            create_connection=cast(type[ServerConnection], create_connection),
+            process_request=self._check_handshake,
+            compression=None,
+            server_header=None,
+            max_size=ANONYMOUS_FRAME_BYTES,
+            max_queue=2,
+            ping_interval=None,  # Sellers send heartbeats, and nodes ping the nodes they dial.
+            close_timeout=1.0,
+            logger=_websockets_logger,
+        )
+        handler = partial(_refuse_on_error, self._handle_peer_request)
+        relay = StoreRelayServer(self.store, self.presence, handler)
+        loops = run_in_background(
+            run_periodically(self._monitor_sessions, _MONITOR_INTERVAL_SECONDS),
+            run_periodically(relay.poll_requests, POLL_INTERVAL_SECONDS),
+        )
+        async with server:
+            try:
+                async with loops:
+                    yield
+            finally:
+                server.close()
+                await asyncio.gather(self._acceptor.close(), relay.close())
 
-        server.create_server = start_listener
-        return server
-
-    async def monitor_sessions(self) -> None:
-        """Act on silence, revocation and isolation. Call it every `MONITOR_INTERVAL_SECONDS`."""
-        is_isolated = self._detect_isolation()
+    async def _monitor_sessions(self) -> None:
+        """Act on silence, revocation, isolation and second nodes."""
         config = self.config
         max_silence_seconds = max(_DISCONNECT_SILENCE_SECONDS, 2 * config.presence_timeout_seconds)
-        upload_seconds = config.heartbeat_interval_seconds + 2 * MONITOR_INTERVAL_SECONDS
+        upload_seconds = config.heartbeat_interval_seconds + 2 * _MONITOR_INTERVAL_SECONDS
         interval_seconds = self._monitor_timer.measure_interval()
+        self._measure_isolation(interval_seconds)
+        is_isolated = self._isolated_seconds > _FAILOVER_ISOLATION_SECONDS
         for session, connection in self._connections.items():
             session.silent_seconds += interval_seconds
             is_uploading = connection.has_received_data and session.silent_seconds > upload_seconds
             connection.has_received_data = False
-            is_authorized = self.credentials.is_authorized(session.seller_id, session.key_hash)
-            if is_isolated or not is_authorized:
+            if self.credentials.find_refusal(session.seller_id, session.key_hash):
                 connection.transport.abort()
             elif is_uploading:
                 # The seller's pings are queued too, so it gets an unsolicited pong (RFC 6455).
@@ -128,15 +160,74 @@ class Gateway:
                 connection.transport.abort()
             if session.silent_seconds > config.presence_timeout_seconds:
                 session.update_presence(is_responsive=False)
+            has_second_node = self._track_second_node(session, interval_seconds)
+            session.send_notice(GatewayNotice(is_isolated, has_second_node))
 
-    def _detect_isolation(self) -> bool:
-        """Return True after each `_MAX_ISOLATION_SECONDS` without the store."""
-        self._isolated_seconds += MONITOR_INTERVAL_SECONDS
-        is_isolated = self._isolated_seconds > _MAX_ISOLATION_SECONDS
-        if is_isolated or self.presence.published_at != self._roster_published_at:
-            self._roster_published_at = self.presence.published_at
-            self._isolated_seconds = 0.0
-        return is_isolated
+    def _measure_isolation(self, interval_seconds: float) -> None:
+        """Update the time since the store last acknowledged this node's roster."""
+        self._isolated_seconds += interval_seconds
+        if self.presence.published_at != self._roster_published_at:
+            self._roster_published_at, self._isolated_seconds = self.presence.published_at, 0.0
+
+    def _track_second_node(self, session: SellerSession, interval_seconds: float) -> bool:
+        """Apply the policy of another process with the same key; return whether it is confirmed."""
+        if (own := session.presence) is None:
+            return False
+        presences = self.presence.list_connections(session.seller_id)
+        displaced = self._displaced_sessions.get(session.seller_id)
+        if displaced and displaced.presence and displaced.presence.is_responsive:
+            presences = [*presences, displaced.presence]
+        other = next((item for item in presences if item.instance_id != own.instance_id), None)
+        if other is None:
+            session.overlap_seconds = 0.0
+            if own.has_second_node or own.second_node_policy not in (None, own.heartbeat.policy):
+                # Its next greeting shows it any decision that the other process has stored.
+                self._connections[session].transport.abort()
+            elif own.second_node_policy is not None:
+                session.update_presence(second_node_policy=None)
+            return own.has_second_node
+        session.overlap_seconds += interval_seconds
+        # The process before a restart is reported for as long as its gateway is thought to be live.
+        max_overlap_seconds = (NODE_TIMEOUT_FACTOR + 1) * self.config.presence_timeout_seconds
+        is_confirmed = session.overlap_seconds > max_overlap_seconds
+        session.update_presence(
+            second_node_policy=other.heartbeat.policy, has_second_node=is_confirmed
+        )
+        return is_confirmed
+
+    async def _check_handshake(
+        self, server_connection: ServerConnection, _: Request
+    ) -> Response | None:
+        """Return the HTTP response that refuses the connection, or None to accept it."""
+        connection = cast(GatewayConnection, server_connection)
+        identity = connection.get_identity()
+        version = connection.get_header(handshake.VERSION_HEADER) or "1"
+        refusal = handshake.check_protocol_version(version)
+        if identity is not None:
+            self._acceptor.mark_authenticated(connection)
+        if identity is not None and identity.role == "seller":
+            refusal = refusal or await self._check_seller(connection, identity.name)
+            if refusal is not None:
+                self.presence.record_refusal(identity.name, refusal)
+        if refusal is None:
+            return None
+        is_transient = refusal is ConnectionRefusal.STORE_UNAVAILABLE
+        status = HTTPStatus.SERVICE_UNAVAILABLE if is_transient else HTTPStatus.FORBIDDEN
+        response = connection.respond(status, handshake.REFUSAL_MESSAGES[refusal])
+        response.headers[handshake.REFUSAL_HEADER] = refusal
+        return response
+
+    async def _check_seller(
+        self, connection: GatewayConnection, seller_id: str
+    ) -> ConnectionRefusal | None:
+        key_hash = connection.hash_client_key()
+        if self._isolated_seconds > _REFUSAL_ISOLATION_SECONDS:
+            return ConnectionRefusal.STORE_UNAVAILABLE
+        try:
+            await self.credentials.refresh_keys()
+        except LatticeError:
+            return ConnectionRefusal.STORE_UNAVAILABLE
+        return self.credentials.find_refusal(seller_id, key_hash)
 
     async def _serve_connection(self, server_connection: ServerConnection) -> None:
         connection = cast(GatewayConnection, server_connection)
@@ -162,26 +253,48 @@ class Gateway:
                 await _serve_channel(channel, self._handle_join)
 
     async def _serve_seller(self, connection: GatewayConnection, seller_id: str) -> None:
-        encoded_certificate = connection.transport.get_extra_info("ssl_object").getpeercert(True)
-        key_hash = hash_certificate_key(x509.load_der_x509_certificate(encoded_certificate))
-        await self.credentials.refresh_keys()
-        if not self.credentials.is_authorized(seller_id, key_hash):
-            raise LatticeError(ErrorCode.FORBIDDEN, "the seller or its key is not active")
         channel = Channel(connection, throttle_frame=connection.throttle_frame)
-        session = SellerSession(self.presence, seller_id, key_hash, channel)
-        if (superseded := self.router.sessions.get(seller_id)) is not None:
-            superseded.withdraw_presence()
-            self._connections[superseded].transport.abort()
-        self.router.sessions[seller_id], self._connections[session] = session, connection
-        connection.accept_repeated_message = session.accept_repeated_heartbeat
+        instance_id = connection.get_header(handshake.INSTANCE_HEADER)
+        session = SellerSession(
+            self.presence, seller_id, connection.hash_client_key(), instance_id, channel
+        )
+        self._register_session(session, connection)
         try:
             await _serve_channel(session.channel, partial(self._handle_seller_message, session))
+            if connection.close_code == handshake.FAILOVER_CLOSE_CODE:
+                await asyncio.sleep(_FAILOVER_LINGER_SECONDS)
         finally:
-            session.withdraw_presence()
-            del self._connections[session]
-            if self.router.sessions.get(seller_id) is session:
-                del self.router.sessions[seller_id]
+            self._unregister_session(session)
             await session.tasks.close()
+
+    def _register_session(self, session: SellerSession, connection: GatewayConnection) -> None:
+        """Route the seller's requests to `session`.
+
+        The connection of another process stays open, so that its decisions still take effect.
+        """
+        seller_id = session.seller_id
+        if (previous := self.router.sessions.get(seller_id)) is not None:
+            previous.withdraw_presence()
+            if previous.instance_id == session.instance_id:
+                self._connections[previous].transport.abort()
+            else:
+                self._abort_displaced_session(seller_id)
+                self._displaced_sessions[seller_id] = previous
+        self.router.sessions[seller_id], self._connections[session] = session, connection
+        connection.accept_repeated_message = session.accept_repeated_heartbeat
+
+    def _unregister_session(self, session: SellerSession) -> None:
+        session.withdraw_presence()
+        if self.router.sessions.get(session.seller_id) is session:
+            del self.router.sessions[session.seller_id]
+            self._abort_displaced_session(session.seller_id)
+        elif self._displaced_sessions.get(session.seller_id) is session:
+            del self._displaced_sessions[session.seller_id]
+        del self._connections[session]
+
+    def _abort_displaced_session(self, seller_id: str) -> None:
+        if (displaced := self._displaced_sessions.pop(seller_id, None)) is not None:
+            self._connections[displaced].transport.abort()
 
     async def _serve_peer(self, connection: ServerConnection) -> None:
         channel = Channel(
@@ -201,6 +314,8 @@ class Gateway:
     ) -> Message | None:
         if isinstance(message, Heartbeat):
             session.record_heartbeat(message)
+            if (routed := self.router.sessions.get(session.seller_id)) is not None:
+                self._track_second_node(routed, 0.0)
             return None
         session.admit_request()
         return await self.handle_request(session, message)
@@ -222,15 +337,13 @@ async def _send_pong(connection: ServerConnection) -> None:
         await connection.pong()
 
 
-async def _serve_channel(
-    channel: Channel, handler: Callable[[Message], Awaitable[Message | None]]
-) -> None:
-    """Serve `channel`, answering each `LatticeError` of `handler` with a refusal."""
+async def _serve_channel(channel: Channel, handler: Handler) -> None:
+    await channel.serve_requests(partial(_refuse_on_error, handler), log_handler_error)
 
-    async def handle_message(message: Message) -> Message | None:
-        try:
-            return await handler(message)
-        except LatticeError as error:
-            raise RefusedError(_REFUSAL_CODES.get(error.code, RefusalCode.UNAVAILABLE)) from None
 
-    await channel.serve_requests(handle_message, log_handler_error)
+async def _refuse_on_error(handler: Handler, message: Message) -> Message | None:
+    """Return the reply of `handler`, or raise its `LatticeError` as a refusal."""
+    try:
+        return await handler(message)
+    except LatticeError as error:
+        raise RefusedError(_REFUSAL_CODES.get(error.code, RefusalCode.UNAVAILABLE)) from None

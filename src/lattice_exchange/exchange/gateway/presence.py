@@ -8,17 +8,26 @@ payment's correctness depends on it, so it is allowed to lag.
 import math
 import time
 from dataclasses import dataclass, field
+from functools import reduce
 
 import msgspec
+from cachetools import TTLCache
 
 from lattice_exchange.exchange.gateway.interval_timer import IntervalTimer
-from lattice_exchange.protocol.seller_messages import Heartbeat
-from lattice_exchange.store.base import Document, Put, Store
+from lattice_exchange.protocol.seller_handshake import REFUSAL_MESSAGES, SECOND_NODE_MESSAGE
+from lattice_exchange.protocol.seller_messages import DENY_ALL, Heartbeat, Policy
+from lattice_exchange.store.base import Put, Store
 
 POLL_INTERVAL_SECONDS = 0.25
 
 _PUBLISH_INTERVAL_SECONDS = 1.0
 _ROSTER_PREFIX = "presence/roster/"
+# A node's silence says nothing about its sellers, which need up to two timeouts to fail over.
+NODE_TIMEOUT_FACTOR = 3
+# After this many polls without a change of its own roster, a node distrusts the others' silence.
+_MAX_UNCHANGED_POLL_COUNT = 12
+# How long a roster names a refused seller, or a node to which a request was relayed.
+_ANNOUNCEMENT_SECONDS = 30.0
 
 
 class Presence(msgspec.Struct, frozen=True, kw_only=True):
@@ -30,6 +39,11 @@ class Presence(msgspec.Struct, frozen=True, kw_only=True):
         is_responsive: Whether heartbeats arrive within the presence timeout.
         is_audit_overdue: Whether the seller owes the answer to an earlier audit's seed.
         piloted_commitment_id: The commitment whose solo pilots have all ended.
+        instance_id: Identifies the seller's process.
+        second_node_policy: The latest policy of another process with the seller's key, if one was
+            connected during this connection. It restricts the seller until it reconnects.
+        has_second_node: Whether the two overlapped for longer than a restart can explain.
+        change_number: Increases with each stored version.
     """
 
     format_version: int = 1
@@ -41,6 +55,10 @@ class Presence(msgspec.Struct, frozen=True, kw_only=True):
     is_responsive: bool = True
     is_audit_overdue: bool = False
     piloted_commitment_id: str | None = None
+    instance_id: str = ""
+    second_node_policy: Policy | None = None
+    has_second_node: bool = False
+    change_number: int = 0
 
     @property
     def has_pilots_due(self) -> bool:
@@ -52,17 +70,24 @@ class Presence(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class _Roster(msgspec.Struct, frozen=True):
-    """One node's connections. A seller's number changes whenever its `Presence` does."""
+    """One node's connections. A seller's number changes whenever its `Presence` does.
+
+    Attributes:
+        refusals: The `ConnectionRefusal` of each seller that the node has recently refused.
+        relay_node_ids: The nodes for which it has recently stored a request.
+    """
 
     node_id: str
     published_at: float
     change_numbers: dict[str, int]
     format_version: int = 1
+    refusals: dict[str, str] = {}
+    relay_node_ids: frozenset[str] = frozenset()
 
 
 @dataclass
 class _RemoteNode:
-    revision: str
+    roster: _Roster
     silent_seconds: float = 0.0
     change_numbers: dict[str, int] = field(default_factory=dict)
     sellers: dict[str, Presence] = field(default_factory=dict)
@@ -82,7 +107,7 @@ class PresenceView:
         self._store = store
         self.node_id = node_id
         self.gateway_url = gateway_url
-        self._timeout_seconds = timeout_seconds
+        self._node_timeout_seconds = NODE_TIMEOUT_FACTOR * timeout_seconds
         # After a store outage, the other nodes need most of the timeout to write again.
         self._poll_timer = IntervalTimer(timeout_seconds / 4)
         self._local: dict[str, Presence] = {}
@@ -91,6 +116,11 @@ class PresenceView:
         self._remote_nodes: dict[str, _RemoteNode] = {}
         self.sellers: dict[str, Presence] = {}
         self._changed_ids: set[str] = set()
+        self._connections: dict[str, list[Presence]] = {}
+        self._refusals: TTLCache[str, str] = TTLCache(math.inf, _ANNOUNCEMENT_SECONDS)
+        self._relay_node_ids: TTLCache[str, None] = TTLCache(math.inf, _ANNOUNCEMENT_SECONDS)
+        self._own_revision = ""
+        self._unchanged_poll_count = 0
 
     def get_unavailable_reason(
         self, seller_id: str, commitment_id: str, buyer_id: str | None = None
@@ -101,6 +131,8 @@ class PresenceView:
             return "offline"
         if not presence.is_responsive:
             return "unresponsive"
+        if presence.has_second_node:
+            return "second_node"
         if presence.is_audit_overdue:
             return "audit_overdue"
         if presence.heartbeat.policy.paused:
@@ -124,6 +156,30 @@ class PresenceView:
         presence = self.sellers.get(seller_id)
         approved_ids = None if presence is None else presence.heartbeat.policy.approved_buyer_ids
         return approved_ids is not None and buyer_id not in approved_ids
+
+    def list_connections(self, seller_id: str) -> list[Presence]:
+        """Return each responsive connection of `seller_id`, with its own unrestricted policy."""
+        return self._connections.get(seller_id, [])
+
+    def record_refusal(self, seller_id: str, refusal: str) -> None:
+        """Let every node know why this one has refused a connection of `seller_id`."""
+        self._refusals[seller_id] = refusal
+
+    def describe_connection_problem(self, seller_id: str) -> str | None:
+        """Return why `seller_id` is refused, or that it has a second node; otherwise None."""
+        if (presence := self.sellers.get(seller_id)) is not None:
+            return SECOND_NODE_MESSAGE if presence.has_second_node else None
+        tables = [self._refusals, *(roster.refusals for roster in self._list_live_rosters())]
+        refusals = filter(None, (table.get(seller_id) for table in tables))
+        return REFUSAL_MESSAGES.get(next(refusals, ""))
+
+    def announce_relay(self, node_id: str) -> None:
+        """Have `node_id` look for requests in the store."""
+        self._relay_node_ids[node_id] = None
+
+    def has_relayed_requests(self) -> bool:
+        """Return whether another node has recently stored a request for this one."""
+        return any(self.node_id in roster.relay_node_ids for roster in self._list_live_rosters())
 
     def set_local(self, seller_id: str, presence: Presence | None) -> None:
         """Record the state of this node's connection to `seller_id`; None if it has closed."""
@@ -149,13 +205,22 @@ class PresenceView:
             return
         await self._store.put_many(
             [
-                Put(_build_seller_key(self.node_id, seller_id), msgspec.msgpack.encode(presence))
+                Put(
+                    _build_seller_key(self.node_id, seller_id),
+                    msgspec.msgpack.encode(msgspec.structs.replace(presence, change_number=number)),
+                )
                 for seller_id, (presence, number) in current.items()
                 if number == change_number
             ]
         )
         numbers = {seller_id: number for seller_id, (_, number) in current.items()}
-        roster = _Roster(self.node_id, time.time(), numbers)
+        roster = _Roster(
+            self.node_id,
+            time.time(),
+            numbers,
+            refusals=dict(self._refusals),
+            relay_node_ids=frozenset(self._relay_node_ids),
+        )
         await self._store.put_object(_ROSTER_PREFIX + self.node_id, roster)
         self._published, self.published_at = current, time.monotonic()
 
@@ -163,53 +228,79 @@ class PresenceView:
         """Read the other nodes' rosters. Call it every `POLL_INTERVAL_SECONDS`."""
         documents = await self._store.scan_documents(_ROSTER_PREFIX, allow_stale=True)
         interval_seconds = self._poll_timer.measure_interval()
-        for document in documents:
-            node_id = document.key.removeprefix(_ROSTER_PREFIX)
-            if node_id != self.node_id:
-                await self._read_roster(node_id, document, interval_seconds)
+        rosters = {document.key.removeprefix(_ROSTER_PREFIX): document for document in documents}
+        own_document = rosters.pop(self.node_id, None)
+        self._unchanged_poll_count += 1
+        if own_document is not None and own_document.revision != self._own_revision:
+            self._own_revision, self._unchanged_poll_count = own_document.revision, 0
+        if self._unchanged_poll_count > _MAX_UNCHANGED_POLL_COUNT:
+            interval_seconds = 0.0  # The store takes no writes, or the replica that answered lags.
+        for document in rosters.values():
+            await self._read_roster(document.decode(_Roster), interval_seconds)
 
-    async def _read_roster(self, node_id: str, document: Document, interval_seconds: float) -> None:
-        node = self._remote_nodes.get(node_id)
-        if node is not None and node.revision == document.revision:
-            node.silent_seconds += interval_seconds
-            if node.silent_seconds >= self._timeout_seconds:
-                await self._update_node(node_id, node, {})
-            return
-        roster = document.decode(_Roster)
+    def _list_live_rosters(self) -> list[_Roster]:
+        nodes = self._remote_nodes.values()
+        return [node.roster for node in nodes if node.silent_seconds < self._node_timeout_seconds]
+
+    async def _read_roster(self, roster: _Roster, interval_seconds: float) -> None:
+        node = self._remote_nodes.get(roster.node_id)
         if node is None:
-            node = self._remote_nodes[node_id] = _RemoteNode("")
-            if time.time() - roster.published_at > self._timeout_seconds:
-                # A dead node, or a skewed clock. In the second case the roster soon changes.
-                node.revision = document.revision
-                return
-        await self._update_node(node_id, node, roster.change_numbers)
-        node.revision, node.silent_seconds = document.revision, 0.0
+            # If a skewed clock makes a live node seem silent, its next roster corrects that.
+            age_seconds = max(time.time() - roster.published_at, 0.0)
+            node = self._remote_nodes[roster.node_id] = _RemoteNode(roster, age_seconds)
+        node.silent_seconds += interval_seconds
+        # An older roster comes from a lagging replica or, if that persists, from a corrected clock.
+        is_clock_corrected = node.silent_seconds > self._node_timeout_seconds / 2
+        if roster.published_at > node.roster.published_at or (
+            is_clock_corrected and roster.published_at != node.roster.published_at
+        ):
+            node.roster, node.silent_seconds = roster, 0.0
+        is_live = node.silent_seconds < self._node_timeout_seconds
+        await self._update_node(node, node.roster.change_numbers if is_live else {})
 
-    async def _update_node(self, node_id: str, node: _RemoteNode, numbers: dict[str, int]) -> None:
+    async def _update_node(self, node: _RemoteNode, numbers: dict[str, int]) -> None:
         if numbers == node.change_numbers:
             return
-        changed_ids = {seller_id for seller_id, _ in numbers.items() ^ node.change_numbers.items()}
-        keys = [_build_seller_key(node_id, seller_id) for seller_id in changed_ids & numbers.keys()]
-        documents = await self._store.get_many(keys) if keys else {}
-        node.change_numbers = numbers
-        for seller_id in changed_ids:
-            if document := documents.get(_build_seller_key(node_id, seller_id)):
-                node.sellers[seller_id] = document.decode(Presence)
-            else:
-                node.sellers.pop(seller_id, None)
+        keys = {
+            seller_id: _build_seller_key(node.roster.node_id, seller_id)
+            for seller_id, _ in numbers.items() - node.change_numbers.items()
+        }
+        documents = await self._store.get_many(keys.values(), allow_stale=True) if keys else {}
+        for seller_id in node.sellers.keys() - numbers.keys():
+            del node.sellers[seller_id], node.change_numbers[seller_id]
             self._merge_seller(seller_id)
+        for seller_id, key in keys.items():
+            presence = documents[key].decode(Presence) if key in documents else None
+            # What a lagging replica lacks is read again at the next poll.
+            if presence is not None and presence.change_number >= numbers[seller_id]:
+                node.sellers[seller_id] = presence
+                node.change_numbers[seller_id] = numbers[seller_id]
+                self._merge_seller(seller_id)
 
     def _merge_seller(self, seller_id: str) -> None:
-        """Choose among connections: after a failover, the old node briefly reports one too."""
+        """Choose the newest connection, and permit only what every process of the seller does.
+
+        After a failover, the old node briefly reports a connection of the same process too.
+        """
         self._changed_ids.add(seller_id)
         tables = [self._local, *(node.sellers for node in self._remote_nodes.values())]
         candidates = [table[seller_id] for table in tables if seller_id in table]
-        if candidates:
-            self.sellers[seller_id] = max(
-                candidates, key=lambda presence: (presence.is_responsive, presence.connected_at)
-            )
-        else:
+        self._connections[seller_id] = [item for item in candidates if item.is_responsive]
+        if not candidates:
             self.sellers.pop(seller_id, None)
+            return
+        newest = max(candidates, key=lambda item: (item.is_responsive, item.connected_at))
+        policies = [DENY_ALL if newest.has_second_node else newest.heartbeat.policy]
+        policies += filter(None, [newest.second_node_policy])
+        policies += [
+            item.heartbeat.policy
+            for item in self._connections[seller_id]
+            if item.instance_id != newest.instance_id
+        ]
+        heartbeat = msgspec.structs.replace(
+            newest.heartbeat, policy=reduce(Policy.intersect_with, policies)
+        )
+        self.sellers[seller_id] = msgspec.structs.replace(newest, heartbeat=heartbeat)
 
 
 def _build_seller_key(node_id: str, seller_id: str) -> str:

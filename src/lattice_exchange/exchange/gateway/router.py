@@ -6,7 +6,7 @@ import structlog
 from websockets.asyncio.client import connect
 from websockets.exceptions import WebSocketException
 
-from lattice_exchange.exchange.gateway.presence import PresenceView
+from lattice_exchange.exchange.gateway.presence import Presence, PresenceView
 from lattice_exchange.exchange.gateway.relay_messages import (
     RelayedRequest,
     TrainingRequest,
@@ -17,10 +17,13 @@ from lattice_exchange.exchange.gateway.session import (
     SellerUnresponsiveError,
     send_request,
 )
+from lattice_exchange.exchange.gateway.store_relay import StoreChannel
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.protocol.seller_channel import Channel, ReplyT
+from lattice_exchange.protocol.seller_handshake import build_handshake_headers
 from lattice_exchange.protocol.seller_messages import MAX_FRAME_BYTES, Message
 from lattice_exchange.protocol.tls import TlsFiles, create_client_context
+from lattice_exchange.store.base import Store
 
 _PEER_TIMEOUT_SECONDS = 3.0
 
@@ -30,19 +33,19 @@ _logger = structlog.get_logger()
 class SellerRouter:
     """Holds this node's seller sessions, and connections to other nodes, opened on demand."""
 
-    def __init__(self, presence: PresenceView, tls_files: TlsFiles) -> None:
+    def __init__(self, store: Store, presence: PresenceView, tls_files: TlsFiles) -> None:
+        self._store = store
         self._presence = presence
+        self._unreachable_urls: set[str] = set()
         self._tls_context = create_client_context(tls_files)
         self._peer_channels: dict[str, asyncio.Future[Channel | None]] = {}
         self._peer_tasks: KeyedTasks[None] = KeyedTasks("peer connection")
         self.sessions: dict[str, SellerSession] = {}
 
-    def get_peer_url(self, seller_id: str) -> str | None:
-        """Return the gateway of the other node that holds `seller_id`, if another node does."""
+    def find_remote_presence(self, seller_id: str) -> Presence | None:
+        """Return the presence of `seller_id` if another node holds its connection."""
         presence = self._presence.sellers.get(seller_id)
-        if presence is None or presence.node_id == self._presence.node_id:
-            return None
-        return presence.gateway_url
+        return None if presence is None or presence.node_id == self._presence.node_id else presence
 
     def get_session(self, seller_id: str) -> SellerSession:
         """Return the local session of `seller_id`, or raise `SellerUnresponsiveError`."""
@@ -58,26 +61,36 @@ class SellerRouter:
         timeout_seconds: float,
     ) -> ReplyT:
         """Return the seller's reply, or raise as `send_request` does."""
-        if (peer_url := self.get_peer_url(seller_id)) is None:
+        if (remote := self.find_remote_presence(seller_id)) is None:
             channel = self.get_session(seller_id).channel
             return await send_request(channel, request, reply_type, timeout_seconds)
         relayed = RelayedRequest(seller_id, request, timeout_seconds)
-        return await self.request_peer(peer_url, relayed, reply_type, timeout_seconds)
+        return await self.request_peer(remote, relayed, reply_type, timeout_seconds)
 
     async def request_peer(
-        self, peer_url: str, request: Message, reply_type: type[ReplyT], timeout_seconds: float
+        self, remote: Presence, request: Message, reply_type: type[ReplyT], timeout_seconds: float
     ) -> ReplyT:
-        """Return the reply of the node at `peer_url`, or raise as `send_request` does."""
-        if (pending := self._peer_channels.get(peer_url)) is None:
-            pending = self._peer_channels[peer_url] = asyncio.get_running_loop().create_future()
-            self._peer_tasks.start_task(peer_url, self._run_peer_connection, peer_url, pending)
-        if (channel := await asyncio.shield(pending)) is None:
-            raise SellerUnresponsiveError(f"its node at {peer_url} is unreachable")
+        """Return the reply of the node that holds `remote`, or raise as `send_request` does."""
+
+        def is_current() -> bool:
+            latest = self.find_remote_presence(remote.seller_id)
+            return latest is not None and latest.node_id == remote.node_id
+
+        channel = await self._find_peer_channel(remote.gateway_url) or StoreChannel(
+            self._store, self._presence, remote.node_id, is_current
+        )
         return await send_request(channel, request, reply_type, timeout_seconds)
 
     async def close(self) -> None:
         """Close the connections to other nodes."""
         await self._peer_tasks.close()
+
+    async def _find_peer_channel(self, url: str) -> Channel | None:
+        """Return the connection to `url`. After a failure, dial again without waiting for it."""
+        if (pending := self._peer_channels.get(url)) is None:
+            pending = self._peer_channels[url] = asyncio.get_running_loop().create_future()
+            self._peer_tasks.start_task(url, self._run_peer_connection, url, pending)
+        return None if url in self._unreachable_urls else await asyncio.shield(pending)
 
     async def _run_peer_connection(self, url: str, pending: asyncio.Future[Channel | None]) -> None:
         try:
@@ -85,6 +98,7 @@ class SellerRouter:
                 url,
                 ssl=self._tls_context,
                 proxy=None,
+                additional_headers=build_handshake_headers(self._presence.node_id),
                 compression=None,
                 max_size=MAX_FRAME_BYTES,
                 open_timeout=_PEER_TIMEOUT_SECONDS,
@@ -94,12 +108,14 @@ class SellerRouter:
             ) as connection:
                 channel = Channel(connection, decode=decode_relay_message)
                 pending.set_result(channel)
+                self._unreachable_urls.discard(url)
                 await channel.serve_requests(_refuse_request, log_handler_error)
         except (OSError, WebSocketException) as error:
             _logger.info("peer_unreachable", url=url, error=repr(error))
         finally:
             del self._peer_channels[url]
             if not pending.done():
+                self._unreachable_urls.add(url)
                 pending.set_result(None)
 
 

@@ -1,6 +1,7 @@
 """One seller's connection to this node."""
 
 import time
+from contextlib import suppress
 from typing import Any
 
 import msgspec
@@ -9,9 +10,16 @@ from lattice_exchange.exchange.gateway.presence import Presence, PresenceView
 from lattice_exchange.exchange.gateway.token_bucket import TokenBucket
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.protocol.seller_channel import Channel, RefusedError, ReplyT, encode_frame
+from lattice_exchange.protocol.seller_channel import (
+    Channel,
+    RefusedError,
+    ReplyT,
+    Requester,
+    encode_frame,
+)
 from lattice_exchange.protocol.seller_messages import (
     TRANSIENT_REFUSALS,
+    GatewayNotice,
     Heartbeat,
     Message,
     RefusalCode,
@@ -31,7 +39,7 @@ class SellerUnresponsiveError(LatticeError):
 
 
 async def send_request(
-    channel: Channel, message: Message, reply_type: type[ReplyT], timeout_seconds: float
+    channel: Requester, message: Message, reply_type: type[ReplyT], timeout_seconds: float
 ) -> ReplyT:
     """Return the reply to `message`, sorting every failure into silence or a final refusal.
 
@@ -58,16 +66,25 @@ class SellerSession:
         key_hash: Identifies the key of the seller's client certificate.
         presence: None until the first heartbeat.
         silent_seconds: Time since the last heartbeat during which this node was running.
+        overlap_seconds: Time for which another process of the seller has also been connected.
         tasks: Work that ends with the connection.
     """
 
     def __init__(
-        self, presence_view: PresenceView, seller_id: str, key_hash: str, channel: Channel
+        self,
+        presence_view: PresenceView,
+        seller_id: str,
+        key_hash: str,
+        instance_id: str,
+        channel: Channel,
     ) -> None:
         self._presence_view = presence_view
         self.seller_id = seller_id
         self.key_hash = key_hash
+        self.instance_id = instance_id
         self.channel = channel
+        self.overlap_seconds = 0.0
+        self._notice = GatewayNotice()
         self.presence: Presence | None = None
         self.silent_seconds = 0.0
         self.is_audit_overdue = False
@@ -92,6 +109,7 @@ class SellerSession:
             connected_at=time.time(),
             is_audit_overdue=self.is_audit_overdue,
             heartbeat=heartbeat,
+            instance_id=self.instance_id,
         )
         self.update_presence(is_responsive=True, heartbeat=heartbeat)
 
@@ -109,9 +127,21 @@ class SellerSession:
 
     def update_presence(self, **changes: Any) -> None:
         """Publish new values for the fields of `Presence` in `changes`."""
-        if self.presence is not None and not self.is_closed:
+        if self.presence is not None:
             self.presence = msgspec.structs.replace(self.presence, **changes)
+        if not self.is_closed and self.presence is not None:
             self._presence_view.set_local(self.seller_id, self.presence)
+
+    def send_notice(self, notice: GatewayNotice) -> None:
+        """Send `notice` in the background, unless it is the latest one that was sent."""
+
+        async def send_notification() -> None:
+            self._notice = notice
+            with suppress(ConnectionError):
+                await self.channel.send_notification(notice)
+
+        if notice != self._notice:
+            self.tasks.start_task("notice", send_notification)
 
     def withdraw_presence(self) -> None:
         """Stop reporting this connection, which has ended or was superseded."""

@@ -155,12 +155,14 @@ async def list_actions(
 
 @implement_route(api_routes.GET_CLUSTER_STATUS)
 async def get_cluster_status(call: ApiCall) -> ClusterStatus:
-    """Return the live nodes, the replicas, and each seller's enrollment and pilot progress."""
+    """Return the nodes, the replicas, and each seller's enrollment and pilot progress."""
     await call.services.directory.refresh_state()
     sellers = [party for party in call.services.directory.list_parties() if party.role == "seller"]
     store_status = await call.services.store.get_status()
+    nodes, offline_nodes = await call.services.nodes.list_nodes()
     return ClusterStatus(
-        nodes=await call.services.nodes.list_nodes(),
+        nodes=nodes,
+        offline_nodes=offline_nodes,
         replicas=[ReplicaStatus(item.address, item.role) for item in store_status.replicas],
         sellers=await call.services.seller_statuses.list_seller_statuses(
             [party.party_id for party in sellers]

@@ -11,8 +11,10 @@ import msgspec
 from websockets.exceptions import WebSocketException
 
 from lattice_exchange.protocol import certificates
+from lattice_exchange.protocol.config_files import read_config_file
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.files import write_private_file
+from lattice_exchange.protocol.formats import require_format_version
 from lattice_exchange.protocol.seller_channel import Channel, RefusedError
 from lattice_exchange.protocol.seller_messages import (
     TRANSIENT_REFUSALS,
@@ -22,7 +24,13 @@ from lattice_exchange.protocol.seller_messages import (
     RefusalCode,
 )
 from lattice_exchange.protocol.tls import create_anonymous_context, create_client_context
-from lattice_exchange.seller.config import SellerConfig, load_config, write_config
+from lattice_exchange.seller.config import (
+    CONFIG_FORMAT_VERSION,
+    SellerConfig,
+    resolve_config_paths,
+    write_config,
+)
+from lattice_exchange.seller.node.diagnosis import explain_dial_failure
 from lattice_exchange.seller.node.membership import start_session
 from lattice_exchange.seller.node.outbox import REQUEST_TIMEOUT_SECONDS, open_outbox
 from lattice_exchange.seller.state.database import SellerState
@@ -31,7 +39,12 @@ CONFIG_FILE_NAME = "seller.toml"
 
 
 async def join_market(
-    directory: Path, *, token: str, ca_file: Path, gateway_urls: Sequence[str]
+    directory: Path,
+    *,
+    token: str,
+    ca_file: Path,
+    gateway_urls: Sequence[str],
+    proxy_url: str | None = None,
 ) -> SellerConfig:
     """Obtain a certificate and the schema, and write the node's configuration in `directory`.
 
@@ -41,7 +54,10 @@ async def join_market(
     Raises:
         LatticeError: The token was refused, or no gateway could be reached.
     """
-    config = _prepare_directory(directory, ca_file, gateway_urls)
+    settings: dict[str, object] = {"gateway_urls": gateway_urls}
+    if proxy_url is not None:
+        settings["proxy_url"] = proxy_url
+    config = _prepare_directory(directory, ca_file, settings)
     problems = []
     with closing(SellerState(Path(config.data_directory))) as state:
         for url in gateway_urls:
@@ -50,8 +66,8 @@ async def join_market(
             except (OSError, WebSocketException, RefusedError) as error:
                 if isinstance(error, RefusedError) and error.code not in TRANSIENT_REFUSALS:
                     raise _build_token_error(error.code) from None
-                problems.append(f"{url}: {error}")
-    raise LatticeError(ErrorCode.UNAVAILABLE, "; ".join(problems))
+                problems.append(f"{url}: {explain_dial_failure(config, url, error)}")
+    raise LatticeError(ErrorCode.UNAVAILABLE, "\n".join(problems))
 
 
 def _build_token_error(code: RefusalCode) -> LatticeError:
@@ -62,7 +78,8 @@ def _build_token_error(code: RefusalCode) -> LatticeError:
     )
 
 
-def _prepare_directory(directory: Path, ca_file: Path, gateway_urls: Sequence[str]) -> SellerConfig:
+def _prepare_directory(directory: Path, ca_file: Path, settings: dict[str, object]) -> SellerConfig:
+    """Return `settings` over those of any existing file, which may be incomplete."""
     directory = directory.resolve()
     config_file = directory / CONFIG_FILE_NAME
     defaults = {
@@ -70,14 +87,16 @@ def _prepare_directory(directory: Path, ca_file: Path, gateway_urls: Sequence[st
         "data_directory": str(directory / "data"),
         "tls": msgspec.to_builtins(certificates.get_tls_files(directory / "tls")),
     }
-    fields = msgspec.to_builtins(load_config(config_file)) if config_file.exists() else {}
+    fields = read_config_file(config_file, dict[str, object]) if config_file.exists() else {}
     try:
         create_anonymous_context(ca_file)
-        config = msgspec.convert(defaults | fields | {"gateway_urls": gateway_urls}, SellerConfig)
+        config = msgspec.convert(defaults | fields | settings, SellerConfig)
     except OSError as error:
         raise LatticeError(ErrorCode.INVALID_FILE, f"ca_file {ca_file}: {error}") from None
     except msgspec.DecodeError as error:
         raise LatticeError(ErrorCode.INVALID_REQUEST, str(error)) from None
+    require_format_version("SellerConfig", config.format_version, CONFIG_FORMAT_VERSION)
+    config = resolve_config_paths(config, directory)
     write_private_file(Path(config.tls.ca_file), ca_file.read_bytes())
     return config
 
@@ -114,13 +133,14 @@ async def _join_through(
 async def _connect_to_gateway(
     config: SellerConfig, state: SellerState, url: str, context: ssl.SSLContext
 ) -> AsyncIterator[Channel]:
-    async with open_outbox(config, state, url, context) as channel:
-        task = asyncio.create_task(channel.serve_requests(_refuse_request, lambda error: None))
-        try:
-            yield channel
-        finally:
-            task.cancel()
-            await asyncio.gather(task, return_exceptions=True)
+    channel = await open_outbox(config, state, url, context)
+    task = asyncio.create_task(channel.serve_requests(_refuse_request, lambda error: None))
+    try:
+        yield channel
+    finally:
+        task.cancel()
+        await asyncio.gather(task, return_exceptions=True)
+        await channel.close()
 
 
 async def _refuse_request(request: Message) -> Message:

@@ -18,7 +18,7 @@ from lattice_exchange.protocol.seller_messages import (
     Welcome,
 )
 from lattice_exchange.protocol.tls import TlsFiles
-from lattice_exchange.seller.node.outbox import REQUEST_TIMEOUT_SECONDS
+from lattice_exchange.seller.node.outbox import REQUEST_TIMEOUT_SECONDS, Outbox
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import StoredStatement
 
@@ -48,17 +48,17 @@ async def start_session(state: SellerState, channel: Channel) -> Welcome:
     return welcome
 
 
-async def renew_certificate(files: TlsFiles, channel: Channel) -> float:
-    """Renew the certificate if it is due, and return the seconds until it next is."""
+async def renew_certificate(files: TlsFiles, channel: Outbox) -> float:
+    """Renew the certificate if it is due by the gateway's clock; return the seconds until then."""
     certificate_file = Path(files.certificate_file)
-    if time.time() >= certificates.get_renewal_time(certificate_file):
+    if channel.get_gateway_time() >= certificates.get_renewal_time(certificate_file):
         request = RenewCertificate(certificates.create_signing_request(Path(files.key_file)))
         issued = await channel.send_request(
             request, IssuedCertificate, timeout_seconds=REQUEST_TIMEOUT_SECONDS
         )
         certificates.install_certificate(files, issued.certificate)
         _logger.info("renewed certificate_file=%s", certificate_file)
-    return certificates.get_renewal_time(certificate_file) - time.time()
+    return certificates.get_renewal_time(certificate_file) - channel.get_gateway_time()
 
 
 async def refresh_statement(state: SellerState, channel: Channel) -> None:

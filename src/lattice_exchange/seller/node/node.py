@@ -1,30 +1,23 @@
 """A seller's node: keeps one connection to the exchange and answers its requests."""
 
 import asyncio
-import itertools
 import logging
-import math
 import os
-import random
 import signal
-import time
 from collections.abc import Awaitable, Callable
 from contextlib import closing, suppress
 from pathlib import Path
 
-from websockets.exceptions import WebSocketException
-
 from lattice_exchange.protocol import seller_messages as messages
-from lattice_exchange.protocol.errors import LatticeError
-from lattice_exchange.protocol.seller_channel import Channel, RefusedError
-from lattice_exchange.protocol.tls import create_client_context
+from lattice_exchange.protocol.seller_channel import RefusedError
 from lattice_exchange.seller.config import SellerConfig
-from lattice_exchange.seller.failures import WorkerError, describe_exception
 from lattice_exchange.seller.node import membership
+from lattice_exchange.seller.node.diagnosis import describe_failure
+from lattice_exchange.seller.node.dialer import Dialer
 from lattice_exchange.seller.node.enrollment import OFFER_INTERVAL_SECONDS, Enroller
 from lattice_exchange.seller.node.keepalive import compute_tick_delay
 from lattice_exchange.seller.node.listing import ListingService
-from lattice_exchange.seller.node.outbox import open_outbox
+from lattice_exchange.seller.node.outbox import Outbox
 from lattice_exchange.seller.node.replicator import SpendingReplicator
 from lattice_exchange.seller.node.signals import ChangeSignal
 from lattice_exchange.seller.node.training import TrainingService
@@ -36,16 +29,13 @@ from lattice_exchange.seller.state.locks import lock_data_directory
 
 _MAX_POLL_SECONDS = 2.0
 _MIN_RETRY_SECONDS = 0.1
-_MAX_RECONNECT_SECONDS = 3.0
 _MAX_RETRY_SECONDS = 30.0
 _MAX_MAINTENANCE_INTERVAL_SECONDS = 3600.0
-# These come from the network or from a peer, or are already free of records.
-_DESCRIPTIVE_ERRORS = (OSError, WebSocketException, LatticeError, RefusedError, WorkerError)
 
 _logger = logging.getLogger(__name__)
 
 # One step of a background job. It returns the seconds until it is due even without a change.
-Step = Callable[[Channel], Awaitable[float | None]]
+Step = Callable[[Outbox], Awaitable[float | None]]
 
 
 class SellerNode:
@@ -70,8 +60,8 @@ class SellerNode:
         self.listing = ListingService(state, self._request_worker)
         self.training = TrainingService(state, self.replicator, self._request_worker)
         self._changes = ChangeSignal()
-        self._channel: Channel | None = None
-        self._session_start_time = math.inf
+        self._channel: Outbox | None = None
+        self._dialer = Dialer(config, state, self._run_connection)
 
     async def run(self) -> None:
         """Serve until cancelled."""
@@ -80,14 +70,14 @@ class SellerNode:
         steps = (self._advance_enrollment, self._update_listing, self._run_maintenance)
         try:
             async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(self._keep_connected())
+                tasks.create_task(self._dialer.keep_connected())
                 for step in steps:
                     tasks.create_task(self._repeat_step(step))
         finally:
             await self._enrollment_worker.stop()
             await self._request_worker.stop()
 
-    async def handle_request(self, request: messages.Message, channel: Channel) -> messages.Message:
+    async def handle_request(self, request: messages.Message, channel: Outbox) -> messages.Message:
         """Return the reply to a gateway's request, or raise `RefusedError`."""
         match request:
             case messages.TrainingRound():
@@ -110,7 +100,7 @@ class SellerNode:
         is_enrolling = self.enroller.is_enrolling()
         return messages.Heartbeat(
             commitment_id=commitment.commitment_id if commitment else None,
-            policy=settings.policy,
+            policy=settings.policy if settings.pause_reason is None else messages.DENY_ALL,
             # Before a listing, the budget is that of the first batch.
             budget=self.accountant.summarize_budget(
                 commitment.unit_counts if commitment else {1: 1}
@@ -119,27 +109,13 @@ class SellerNode:
             has_enrollment_problem=settings.enrollment_problem is not None and not is_enrolling,
         )
 
-    async def _keep_connected(self) -> None:
-        """Dial the gateways in a random order, backing off after all of them have failed."""
-        urls = random.sample(self.config.gateway_urls, len(self.config.gateway_urls))
-        delay_seconds = _MIN_RETRY_SECONDS
-        for url in itertools.cycle(urls):
-            self._session_start_time = math.inf
-            try:
-                await self._run_connection(url)
-            except* Exception as errors:
-                _log_failure(f"connection to {url}", errors.exceptions[0])
-            # An attempt that timed out also took long, and must not reset the delay.
-            if time.monotonic() - self._session_start_time > _MAX_RECONNECT_SECONDS:
-                delay_seconds = _MIN_RETRY_SECONDS
-            await asyncio.sleep(random.uniform(0.5, 1) * delay_seconds / len(urls))
-            delay_seconds = min(_MAX_RECONNECT_SECONDS, delay_seconds * 2 ** (1 / len(urls)))
-
-    async def _run_connection(self, url: str) -> None:
-        context = create_client_context(self.config.tls)  # The certificate may have been renewed.
+    async def _run_connection(self, channel: Outbox) -> None:
         is_recovered = asyncio.Event()
 
-        async def serve_request(request: messages.Message) -> messages.Message:
+        async def serve_request(request: messages.Message) -> messages.Message | None:
+            if isinstance(request, messages.GatewayNotice):
+                self._dialer.apply_notice(channel, request)
+                return None
             await is_recovered.wait()
             try:
                 return await self.handle_request(request, channel)
@@ -147,29 +123,25 @@ class SellerNode:
                 if not isinstance(request, messages.TrainingRound):
                     self._changes.notify_waiters()
 
-        async with (
-            open_outbox(self.config, self.state, url, context) as channel,
-            asyncio.TaskGroup() as tasks,
-        ):
+        async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._run_session(channel, is_recovered))
-            _logger.info("connected to %s", url)
             await channel.serve_requests(
                 serve_request, lambda error: _log_failure("request", error)
             )
             raise ConnectionError("the connection closed")
 
-    async def _run_session(self, channel: Channel, is_recovered: asyncio.Event) -> None:
+    async def _run_session(self, channel: Outbox, is_recovered: asyncio.Event) -> None:
         welcome = await membership.start_session(self.state, channel)
         self.replicator.recover_checkpoint(welcome.checkpoint)
         await self.listing.reconcile_listing(welcome.commitment_id, channel)
         is_recovered.set()
-        self._channel, self._session_start_time = channel, time.monotonic()
+        self._channel = channel
         try:
             await self._send_heartbeats(channel, welcome.heartbeat_interval_seconds)
         finally:
             self._channel = None
 
-    async def _send_heartbeats(self, channel: Channel, interval_seconds: float) -> None:
+    async def _send_heartbeats(self, channel: Outbox, interval_seconds: float) -> None:
         """Send heartbeats, and notice each time whether the clinic has changed the database."""
         state_version, heartbeat = None, None
         while True:
@@ -204,15 +176,15 @@ class SellerNode:
                 self._changes.notify_waiters()
             await self._changes.wait_for_change(version, due_seconds)
 
-    async def _advance_enrollment(self, channel: Channel) -> float | None:
+    async def _advance_enrollment(self, channel: Outbox) -> float | None:
         await self.enroller.advance_enrollment(channel)
         return OFFER_INTERVAL_SECONDS if self.enroller.is_enrolling() else None
 
-    async def _update_listing(self, channel: Channel) -> None:
+    async def _update_listing(self, channel: Outbox) -> None:
         await self.replicator.confirm_checkpoint(channel)
         await self.listing.send_pending_requests(channel)
 
-    async def _run_maintenance(self, channel: Channel) -> float:
+    async def _run_maintenance(self, channel: Outbox) -> float:
         self.training.close_expired_sessions()
         due_seconds = await membership.renew_certificate(self.config.tls, channel)
         await membership.refresh_statement(self.state, channel)
@@ -233,7 +205,7 @@ def run_node(
     """
     os.umask(0o077)
     logging.basicConfig(format="%(asctime)s %(levelname)s %(message)s")
-    logging.getLogger(__package__).setLevel(logging.INFO)
+    logging.getLogger("lattice_exchange").setLevel(logging.INFO)
     with closing(SellerState(Path(config.data_directory))) as state:
         file_lock = lock_data_directory(state.directory)
         try:
@@ -251,7 +223,4 @@ async def _serve_until_signal(node: SellerNode) -> None:
 
 
 def _log_failure(activity: str, error: BaseException) -> None:
-    is_descriptive = isinstance(error, _DESCRIPTIVE_ERRORS)
-    _logger.warning(
-        "%s failed: %s", activity, repr(error) if is_descriptive else describe_exception(error)
-    )
+    _logger.warning("%s failed: %s", activity, describe_failure(error))

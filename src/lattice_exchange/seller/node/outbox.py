@@ -1,16 +1,19 @@
 """The only way out of a node: each message is recorded on disk, then sent over TLS."""
 
 import hashlib
+import secrets
 import ssl
 import time
-from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from contextlib import suppress
+from email.utils import parsedate_to_datetime
 
 import msgspec
-from websockets.asyncio.client import connect
+from websockets.asyncio.client import ClientConnection, connect
+from websockets.frames import CloseCode
 
 from lattice_exchange.protocol.files import write_private_file
-from lattice_exchange.protocol.seller_channel import Channel, FrameKind, Socket
+from lattice_exchange.protocol.seller_channel import Channel, FrameKind
+from lattice_exchange.protocol.seller_handshake import build_handshake_headers
 from lattice_exchange.protocol.seller_messages import MAX_FRAME_BYTES, Heartbeat, Message
 from lattice_exchange.seller.config import SellerConfig
 from lattice_exchange.seller.node.keepalive import MonitoredConnection
@@ -19,19 +22,36 @@ from lattice_exchange.seller.state.documents import SentMessage
 
 REQUEST_TIMEOUT_SECONDS = 30.0
 _OPEN_TIMEOUT_SECONDS = 5.0
+# It is not stored, so that a copy of the data directory runs under another one.
+_INSTANCE_ID = secrets.token_hex(16)
 
 
 class Outbox(Channel):
     """A channel that logs what it sends. A heartbeat equal to the previous one is not logged."""
 
     def __init__(
-        self, socket: Socket, config: SellerConfig, state: SellerState, gateway_url: str
+        self, socket: ClientConnection, config: SellerConfig, state: SellerState, gateway_url: str
     ) -> None:
         super().__init__(socket)
         self._keep_sent_messages = config.keep_sent_messages
         self._state = state
-        self._gateway_url = gateway_url
+        self.gateway_url = gateway_url
         self._logged_heartbeat: Heartbeat | None = None
+        self._connection = socket
+        self._clock_offset_seconds = _read_response_time(socket) - time.monotonic()
+
+    @property
+    def has_sent_heartbeat(self) -> bool:
+        """Whether the session got past its greeting."""
+        return self._logged_heartbeat is not None
+
+    def get_gateway_time(self) -> float:
+        """Return the gateway's Unix time, to a second, whatever this machine's clock reads."""
+        return time.monotonic() + self._clock_offset_seconds
+
+    async def close(self, close_code: int | None = None) -> None:
+        """Close the connection."""
+        await self._connection.close(close_code or CloseCode.NORMAL_CLOSURE)
 
     async def send_frame(self, kind: FrameKind, request_id: int, message: Message) -> None:
         """Log `message` durably, then send it."""
@@ -52,7 +72,7 @@ class Outbox(Channel):
         }
         self._state.append_sent_message(
             SentMessage(
-                time.time(), self._gateway_url, type(message).__name__, len(body), digest, fields
+                time.time(), self.gateway_url, type(message).__name__, len(body), digest, fields
             )
         )
 
@@ -64,15 +84,15 @@ class _DirectConnect(connect):
         return exc
 
 
-@asynccontextmanager
 async def open_outbox(
     config: SellerConfig, state: SellerState, gateway_url: str, context: ssl.SSLContext
-) -> AsyncIterator[Outbox]:
+) -> Outbox:
     """Dial `gateway_url`. This is the only function in which a node opens a network connection."""
-    async with _DirectConnect(
+    socket = await _DirectConnect(
         gateway_url,
         ssl=context,
-        proxy=config.proxy_url,
+        proxy=config.find_proxy_url(gateway_url),
+        additional_headers=build_handshake_headers(_INSTANCE_ID),
         compression=None,
         max_size=MAX_FRAME_BYTES,
         open_timeout=_OPEN_TIMEOUT_SECONDS,
@@ -80,8 +100,16 @@ async def open_outbox(
         create_connection=MonitoredConnection,
         close_timeout=1.0,
         user_agent_header=None,
-    ) as socket:
-        yield Outbox(socket, config, state, gateway_url)
+    )
+    return Outbox(socket, config, state, gateway_url)
+
+
+def _read_response_time(socket: ClientConnection) -> float:
+    """Return the time in the handshake's `Date` header, or this machine's if it has none."""
+    with suppress(LookupError, ValueError):
+        if socket.response is not None:
+            return parsedate_to_datetime(socket.response.headers["Date"]).timestamp()
+    return time.time()
 
 
 def _describe_bytes(value: bytes) -> str:

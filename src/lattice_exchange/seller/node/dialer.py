@@ -1,0 +1,150 @@
+"""Keeps a node connected to one gateway, and records the state of that connection."""
+
+import asyncio
+import itertools
+import logging
+import random
+import time
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+
+from websockets.exceptions import InvalidMessage
+
+from lattice_exchange.protocol.seller_handshake import FAILOVER_CLOSE_CODE, SECOND_NODE_MESSAGE
+from lattice_exchange.protocol.seller_messages import GatewayNotice
+from lattice_exchange.protocol.tls import create_client_context
+from lattice_exchange.seller.config import SellerConfig
+from lattice_exchange.seller.node import diagnosis
+from lattice_exchange.seller.node.outbox import Outbox, open_outbox
+from lattice_exchange.seller.state.connection import ConnectionStatus, write_connection_status
+from lattice_exchange.seller.state.database import SellerState
+
+_MIN_RECONNECT_SECONDS = 0.1
+_MAX_RECONNECT_SECONDS = 3.0
+
+_logger = logging.getLogger(__name__)
+
+
+class Dialer:
+    """Dials the gateways in a random order, backing off after all of them have failed.
+
+    A gateway that has lost its store is left only for one that has not. If the store itself is
+    down, the node therefore stays connected, and can be quoted as soon as the store returns.
+
+    Args:
+        run_session: Serves a connection, and raises when it ends.
+    """
+
+    def __init__(
+        self,
+        config: SellerConfig,
+        state: SellerState,
+        run_session: Callable[[Outbox], Awaitable[None]],
+    ) -> None:
+        self._config = config
+        self._state = state
+        self._run_session = run_session
+        self._urls = itertools.cycle(random.sample(config.gateway_urls, len(config.gateway_urls)))
+        self._delay_seconds = _MIN_RECONNECT_SECONDS
+        self._is_gateway_isolated = asyncio.Event()
+        self._status: ConnectionStatus | None = None
+        self._dial_problems: dict[str, str] = {}
+
+    async def keep_connected(self) -> None:
+        """Run one session after another, until cancelled."""
+        self._record_status(ConnectionStatus())
+        outbox = None
+        while True:
+            if outbox := outbox or await self._dial_gateway(next(self._urls)):
+                outbox = await self._serve_connection(outbox)
+            if outbox is None:
+                self._record_status(ConnectionStatus(problem=self._summarize_dial_problems()))
+                await self._back_off()
+
+    def apply_notice(self, outbox: Outbox, notice: GatewayNotice) -> None:
+        """Act on what the gateway of `outbox` reports."""
+        if notice.is_isolated and len(set(self._config.gateway_urls)) > 1:
+            self._is_gateway_isolated.set()
+        else:
+            self._is_gateway_isolated.clear()
+        problem = diagnosis.find_clock_problem(outbox.get_gateway_time())
+        if notice.has_second_node:
+            problem = SECOND_NODE_MESSAGE
+        if problem is not None:
+            _logger.warning(problem)
+        self._record_status(ConnectionStatus(outbox.gateway_url, problem))
+
+    async def _serve_connection(self, outbox: Outbox) -> Outbox | None:
+        """Run a session until it fails, or until another connection is open, which is returned."""
+        _logger.info("connected to %s", outbox.gateway_url)
+        self._dial_problems.clear()
+        self.apply_notice(outbox, GatewayNotice())
+        started_at, successor = time.monotonic(), None
+        session = asyncio.ensure_future(self._run_session(outbox))
+        failover = asyncio.create_task(self._find_successor(outbox.gateway_url))
+        try:
+            await asyncio.wait([session, failover], return_when=asyncio.FIRST_COMPLETED)
+            if failover.done():
+                successor = failover.result()
+            else:
+                session.result()
+        except* Exception as errors:
+            self._record_problem(
+                outbox.gateway_url, diagnosis.describe_failure(errors.exceptions[0])
+            )
+        finally:
+            session.cancel()
+            failover.cancel()
+            await asyncio.gather(session, failover, return_exceptions=True)
+            await outbox.close(None if successor is None else FAILOVER_CLOSE_CODE)
+        # A greeting that timed out also took long, and must not reset the delay.
+        if outbox.has_sent_heartbeat and time.monotonic() - started_at > _MAX_RECONNECT_SECONDS:
+            self._delay_seconds = _MIN_RECONNECT_SECONDS
+        return successor
+
+    async def _find_successor(self, current_url: str) -> Outbox:
+        """Return a connection to another gateway, opened while the current one is isolated."""
+        while True:
+            await self._is_gateway_isolated.wait()
+            url = next(url for url in self._urls if url != current_url)
+            if outbox := await self._dial_gateway(url):
+                return outbox
+            await self._back_off()
+
+    async def _dial_gateway(self, url: str) -> Outbox | None:
+        try:
+            context = create_client_context(self._config.tls)  # It may have been renewed.
+        except OSError as error:
+            self._record_problem(url, f"cannot load the files in [tls]: {error!r}")
+            return None
+        try:
+            return await open_outbox(self._config, self._state, url, context)
+        except Exception as error:
+            problem = diagnosis.explain_dial_failure(self._config, url, error)
+            if isinstance(error, InvalidMessage | ConnectionResetError):
+                problem = diagnosis.find_certificate_problem(self._config) or problem
+            self._record_problem(url, problem)
+            return None
+
+    async def _back_off(self) -> None:
+        url_count = len(self._config.gateway_urls)
+        await asyncio.sleep(random.uniform(0.5, 1) * self._delay_seconds / url_count)
+        self._delay_seconds = min(
+            _MAX_RECONNECT_SECONDS, self._delay_seconds * 2 ** (1 / url_count)
+        )
+
+    def _record_problem(self, url: str, problem: str) -> None:
+        if self._dial_problems.get(url) != problem:
+            _logger.warning("connection to %s failed: %s", url, problem)
+        self._dial_problems[url] = problem
+
+    def _summarize_dial_problems(self) -> str:
+        """Name each distinct problem once, with one of the gateways that has it."""
+        urls = {problem: url for url, problem in sorted(self._dial_problems.items())}
+        return "\n".join(f"{url}: {problem}" for problem, url in urls.items())
+
+    def _record_status(self, status: ConnectionStatus) -> None:
+        if status != self._status:
+            with suppress(OSError):  # A full disk must not end the connection.
+                write_connection_status(self._state.directory, status)
+                self._status = status

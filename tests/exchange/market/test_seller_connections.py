@@ -1,0 +1,321 @@
+"""A clinic's own dialer against real gateways: refusals, proxies, failover and second nodes."""
+
+import asyncio
+import base64
+import time
+from contextlib import asynccontextmanager, closing, suppress
+from datetime import timedelta
+from pathlib import Path
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
+
+import msgspec
+import pytest
+from websockets.exceptions import InvalidStatus
+
+from lattice_exchange.exchange.background import run_in_background
+from lattice_exchange.exchange.gateway import gateway, router
+from lattice_exchange.protocol import certificates
+from lattice_exchange.protocol import seller_messages as messages
+from lattice_exchange.protocol.api_operator import AdmissionRequest, PartyUpdate
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.seller_handshake import VERSION_HEADER
+from lattice_exchange.protocol.training_messages import CloseTraining
+from lattice_exchange.seller.config import load_config
+from lattice_exchange.seller.node import diagnosis, membership
+from lattice_exchange.seller.node.dialer import Dialer
+from lattice_exchange.seller.node.joining import join_market
+from lattice_exchange.seller.state.connection import read_connection_status
+from lattice_exchange.seller.state.database import SellerState
+from lattice_exchange.seller.state.locks import lock_data_directory
+from lattice_exchange.store.base import StoreError
+from tests.exchange.market.harness import (
+    BUDGET,
+    NO_PILOTS,
+    ScriptedSeller,
+    run_with_market,
+    wait_until,
+)
+
+SELLER_ID = "clinic"
+PASSWORD = "s3cr#t/p@ss?"
+
+
+async def join_clinic(market, **options):
+    admission = await market.nodes[0].directory.admit_party(AdmissionRequest(SELLER_ID, "seller"))
+    return await join_market(
+        market.directory / SELLER_ID,
+        token=admission.join_token,
+        ca_file=Path(market.nodes[0].config.ca_file),
+        gateway_urls=[node.config.gateway_url for node in market.nodes],
+        **options,
+    )
+
+
+@asynccontextmanager
+async def run_dialer(config):
+    """Run a dialer whose sessions only send a heartbeat, and yield its channels and notices."""
+    record = SimpleNamespace(channels=[], notices=[])
+
+    async def run_session(channel):
+        async def apply_notice(notice):
+            record.notices.append(notice)
+            dialer.apply_notice(channel, notice)
+
+        record.channels.append(channel)
+        await channel.send_notification(messages.Heartbeat(None, NO_PILOTS, BUDGET))
+        await channel.serve_requests(apply_notice, None)
+        raise ConnectionError
+
+    with closing(SellerState(Path(config.data_directory))) as state:
+        file_lock = lock_data_directory(state.directory)
+        dialer = Dialer(config, state, run_session)
+        async with run_in_background(dialer.keep_connected()):
+            yield record
+        file_lock.release()
+
+
+async def wait_for_problem(config, expected_text):
+    def find_problem():
+        problem = read_connection_status(Path(config.data_directory)).problem or ""
+        return expected_text in problem and problem
+
+    return await wait_until(find_problem)
+
+
+@asynccontextmanager
+async def serve_proxy(market):
+    """Yield the address of a proxy that requires `PASSWORD`, and tunnels to the first gateway."""
+
+    async def copy_stream(reader, writer):
+        with closing(writer), suppress(OSError):
+            while data := await reader.read(65_536):
+                writer.write(data)
+
+    async def open_tunnel(reader, writer):
+        if base64.b64encode(f"user:{PASSWORD}".encode()) not in await reader.readuntil(b"\r\n\r\n"):
+            writer.write(b"HTTP/1.1 407 Denied\r\nContent-Length: 0\r\n\r\n")
+            writer.close()
+            return
+        config = market.nodes[0].config
+        upstream = await asyncio.open_connection(config.listen_host, config.gateway_port)
+        writer.write(b"HTTP/1.1 200 OK\r\n\r\n")
+        await asyncio.gather(copy_stream(reader, upstream[1]), copy_stream(upstream[0], writer))
+
+    with closing(await asyncio.start_server(open_tunnel, "127.0.0.1", 0)) as server:
+        yield f"127.0.0.1:{server.sockets[0].getsockname()[1]}"
+
+
+def refuse_writes(node):
+    node.store.put_object = AsyncMock(side_effect=StoreError(ErrorCode.OUTCOME_UNKNOWN, "injected"))
+
+
+@pytest.fixture
+def short_isolation(monkeypatch):
+    monkeypatch.setattr(gateway, "_FAILOVER_ISOLATION_SECONDS", 1.5)
+
+
+@pytest.mark.parametrize(
+    ("update", "expected_text"),
+    [("suspended", "has suspended"), ("revoked", "permanently revoked"), (None, "new token")],
+)
+@run_with_market(node_count=2)
+async def test_clinic_and_operator_are_told_the_cause_of_a_refusal(market, update, expected_text):
+    config, directory = await join_clinic(market), market.nodes[0].directory
+
+    async with run_dialer(config) as record:
+        await wait_until(lambda: record.channels)
+        if update is None:
+            await directory.admit_party(AdmissionRequest(SELLER_ID, "seller"))
+        else:
+            await directory.update_party(SELLER_ID, PartyUpdate(update))
+
+        async def get_reported_problem():
+            return (await market.get_status(config)).connection_problem
+
+        await wait_for_problem(config, expected_text)
+        assert expected_text in await wait_until(get_reported_problem)
+
+
+@run_with_market()
+async def test_expired_certificate_is_named_with_its_remedy(market):
+    config = await join_clinic(market)
+    request = certificates.create_signing_request(Path(config.tls.key_file))
+    expired = market.keys.authority.sign_seller_request(request, SELLER_ID, timedelta(hours=-1))
+    certificates.install_certificate(config.tls, expired)
+
+    async with run_dialer(config):
+        assert "lattice seller join" in await wait_for_problem(config, "certificate expired at")
+
+
+@run_with_market()
+async def test_untrusted_gateway_certificate_is_named(market):
+    config = await join_clinic(market)
+    other = certificates.CertificateAuthority.load_or_create(market.directory / "other")
+    tls = msgspec.structs.replace(config.tls, ca_file=str(other.certificate_file))
+
+    async with run_dialer(msgspec.structs.replace(config, tls=tls)):
+        assert "TLS inspection" in await wait_for_problem(config, "gateway's certificate")
+
+
+@pytest.mark.parametrize(("offset", "advice"), [(-1, "upgrade lattice"), (1, "operator must")])
+@run_with_market()
+async def test_other_version_is_told_to_upgrade_and_keeps_its_listing(market, offset, advice):
+    seller = await market.add_listed_seller()
+    headers = seller.headers
+    seller.headers = headers | {VERSION_HEADER: str(messages.PROTOCOL_VERSION + offset)}
+
+    with pytest.raises(InvalidStatus) as raised:
+        await seller.connect_to_gateway()
+    seller.headers = headers
+    await seller.connect_to_gateway()
+
+    assert advice in repr(raised.value)  # This is what a version 1 node logs.
+    assert seller.welcome.commitment_id == seller.commitment_id
+    assert (await market.pay_quote([seller])).status == "settled"
+
+
+@run_with_market()
+async def test_heartbeat_with_unknown_fields_is_accepted(market):
+    seller = await market.add_seller()
+    seller.is_sending_heartbeats = False
+    fields = msgspec.to_builtins(messages.Heartbeat(None, messages.Policy(paused=True), BUDGET))
+    for part in (fields, fields["policy"], fields["budget"]):
+        part["added_later"] = 1
+
+    await seller.channel.send_notification(fields)
+
+    await market.wait_for_reason(seller, "paused")
+    assert (await market.get_status(seller)).online
+
+
+@run_with_market()
+async def test_fast_clock_is_reported_and_causes_no_renewal(market, monkeypatch):
+    config, now = await join_clinic(market), time.time
+    monkeypatch.setattr(diagnosis, "time", SimpleNamespace(time=lambda: now() + 50 * 86_400))
+
+    async with run_dialer(config) as record:
+        await wait_for_problem(config, "correct the clock")
+        (channel,) = await wait_until(lambda: record.channels)
+        channel.send_request = AsyncMock()
+        with monkeypatch.context() as patches:
+            patches.setattr(time, "time", diagnosis.time.time)
+            due_seconds = await membership.renew_certificate(config.tls, channel)
+
+    channel.send_request.assert_not_called()
+    assert due_seconds == pytest.approx(45 * 86_400, rel=0.01)
+
+
+@pytest.mark.parametrize("source", ["option", "file"])
+@run_with_market()
+async def test_clinic_joins_and_runs_through_a_proxy(market, source, caplog):
+    config_file = market.directory / SELLER_ID / "seller.toml"
+    async with serve_proxy(market) as address:
+        proxy_url = f"http://user:{PASSWORD}@{address}"
+        if source == "file":
+            config_file.parent.mkdir()
+            config_file.write_text(f'proxy_url = "{proxy_url}"')
+        await join_clinic(market, proxy_url=proxy_url if source == "option" else None)
+        config = load_config(config_file)
+        async with run_dialer(config):
+            await wait_until(lambda: SELLER_ID in market.nodes[0].presence.sellers)
+
+    async with run_dialer(config):
+        await wait_for_problem(config, f"the proxy {address} is running")
+    assert "s3cr" not in caplog.text
+
+
+@pytest.mark.parametrize(
+    ("template", "expected_text"),
+    [
+        ("http://user:s3cr#wrong@{}", "user name and password"),
+        ("ftp://user:s3cr#t@{}", "proxy URL"),
+        ("http://user:s3cr#t@{}x", "proxy URL"),
+        ("http://user:s3cr#t", "proxy URL"),
+    ],
+)
+@run_with_market()
+async def test_proxy_failure_never_shows_the_password(market, template, expected_text, caplog):
+    config = await join_clinic(market)
+    async with serve_proxy(market) as address:
+        proxy_url = template.format(address)
+        async with run_dialer(msgspec.structs.replace(config, proxy_url=proxy_url)):
+            problem = await wait_for_problem(config, expected_text)
+        with pytest.raises(LatticeError, match=expected_text) as raised:
+            await join_clinic(market, proxy_url=proxy_url)
+
+    assert expected_text in caplog.text
+    assert "s3cr" not in problem + caplog.text + str(raised.value)
+
+
+@run_with_market(node_count=2)
+async def test_seller_leaves_an_isolated_gateway_without_being_omitted(market, short_isolation):
+    async with run_dialer(await join_clinic(market)):
+        await market.wait_for_reason(SimpleNamespace(seller_id=SELLER_ID, commitment_id=None), None)
+        healthy, isolated = sorted(market.nodes, key=lambda node: len(node.router.sessions))
+        reasons = set()
+
+        def has_left():
+            reasons.update(x.presence.get_unavailable_reason(SELLER_ID, None) for x in market.nodes)
+            return not isolated.router.sessions
+
+        refuse_writes(isolated)
+        await wait_until(has_left)
+
+        assert list(healthy.router.sessions) == [SELLER_ID]
+        assert reasons == {None}
+
+
+@run_with_market(node_count=2)
+async def test_seller_stays_connected_while_no_gateway_reaches_the_store(market, caplog):
+    async with run_dialer(await join_clinic(market)) as record:
+        await market.wait_for_reason(SimpleNamespace(seller_id=SELLER_ID, commitment_id=None), None)
+
+        for node in market.nodes:
+            refuse_writes(node)
+        await wait_until(lambda: "cannot reach its store" in caplog.text)
+
+        assert record.notices[-1].is_isolated
+        for node in market.nodes:
+            assert node.presence.get_unavailable_reason(SELLER_ID, None) is None
+
+
+@run_with_market(node_count=2)
+async def test_nodes_that_cannot_reach_each_other_relay_through_the_store(market, monkeypatch):
+    def refuse_connection(*_, **__):
+        raise TimeoutError
+
+    monkeypatch.setattr(router, "connect", refuse_connection)
+    seller = await market.add_listed_seller(node_index=1)
+
+    payment = await market.pay_quote([seller], node_index=0)
+    reply = await market.nodes[0].router.request_seller(
+        seller.seller_id, CloseTraining("pilot"), messages.Acknowledgement, 60
+    )
+
+    assert (payment.status, reply) == ("settled", messages.Acknowledgement())
+
+
+@pytest.mark.parametrize("node_index", [0, 1], ids=["same gateway", "other gateway"])
+@run_with_market(node_count=2)
+async def test_restriction_holds_while_a_copy_of_the_node_is_connected(market, node_index):
+    original = await market.add_listed_seller()
+    copy = ScriptedSeller(market, original.seller_id, original.policy)
+    market.sellers.append(copy)
+    copy.commitment_id, copy.answer_honestly = original.commitment_id, original.answer_honestly
+    await copy.connect_to_gateway(node_index)
+
+    original.policy = messages.Policy(approved_buyer_ids=("another-buyer",), approved_purposes=())
+    await market.wait_for_reason(original, "buyer_not_approved")
+    assert (await market.pay_quote([original])).void_reason == "buyer_not_approved"
+
+    market.configure_nodes(presence_timeout_seconds=1.0)
+    await market.wait_for_reason(original, "second_node")
+    for seller in (original, copy):
+        await wait_until(lambda x=seller: messages.GatewayNotice(False, True) in x.requests)
+    assert "second node" in (await market.get_status(original)).connection_problem
+
+    await original.close_connection()
+    await copy.connection.wait_closed()
+    await copy.connect_to_gateway(node_index)
+    await market.wait_for_reason(copy, None)
