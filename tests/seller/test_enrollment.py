@@ -152,7 +152,7 @@ def test_node_follows_no_redirect(node, gateway):
 
     node.start(gateway_urls=gateway.urls[:1], initial_data_file=None)
 
-    wait_until(lambda: "InvalidStatus" in node.log_file.read_text(), "the node gives up")
+    wait_until(lambda: "HTTP 302" in node.log_file.read_text(), "the node gives up")
     assert gateway.frames == []
 
 
