@@ -7,7 +7,7 @@ from lattice_exchange.datasets.transform import fit_transform
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.valuation.statistics.context import build_context
-from lattice_exchange.valuation.tasks.baseline import list_baseline_fits, train_baseline
+from lattice_exchange.valuation.tasks.free_alternative import list_task_fits, run_task_fit
 from lattice_exchange.valuation.tasks.task import prepare_task
 from lattice_exchange.valuation.types import TaskData
 
@@ -26,9 +26,8 @@ CONTEXT = build_context(fit_transform(*REFERENCE), *REFERENCE, 3)
 
 def test_only_the_reference_fit_learns_a_class_that_the_buyer_lacks():
     data = TaskData(*draw_rows(60, 2, class_count=2), *VALIDATION, MLP)
-    predictions = [train_baseline(CONTEXT, data, fit) for fit in list_baseline_fits(MLP, 6)]
 
-    task = prepare_task(CONTEXT, data, predictions)
+    task = prepare_task(CONTEXT, data)
 
     assert task.baseline_score == pytest.approx(100 * np.mean(VALIDATION[1] < 2), abs=2)
     assert task.baseline_score + task.reference_gain > 97
@@ -37,6 +36,6 @@ def test_only_the_reference_fit_learns_a_class_that_the_buyer_lacks():
 
 def test_every_fit_refuses_an_invalid_task():
     data = TaskData(*draw_rows(60, 2, class_count=1), *VALIDATION, MLP)
-    for fit in list_baseline_fits(MLP, 6):
+    for fit in list_task_fits(MLP, 6):
         with pytest.raises(LatticeError, match="train must have at least 2 classes"):
-            train_baseline(CONTEXT, data, fit)
+            run_task_fit(CONTEXT, data, fit)

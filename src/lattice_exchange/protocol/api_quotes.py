@@ -31,7 +31,12 @@ SellerIds = Annotated[list[Identifier], msgspec.Meta(min_length=1, max_length=MA
 
 
 class TaskRequest(RequestBody, frozen=True):
-    """A buyer's model, data and metric. The same request always gives the same `task_id`."""
+    """A buyer's model, data and metric. The same request always gives the same `task_id`.
+
+    Attributes:
+        builds_on: An earlier task, whose purchases this one shares. Tasks with the same training
+            features and model kind share theirs without it.
+    """
 
     train: Dataset
     validation: Dataset
@@ -39,6 +44,7 @@ class TaskRequest(RequestBody, frozen=True):
     metric: Metric = "accuracy"
     weighting: Weighting = "pooled"
     name: Name = ""
+    builds_on: Identifier | None = None
 
 
 def derive_task_id(encoded_request: bytes) -> str:
@@ -47,7 +53,12 @@ def derive_task_id(encoded_request: bytes) -> str:
 
 
 class Task(msgspec.Struct, frozen=True):
-    """A stored task. It can be quoted until `expires_at`, which a purchase sets to null."""
+    """A stored task. It can be quoted until `expires_at`, which a purchase sets to null.
+
+    Attributes:
+        lineage_id: Tasks of one lineage share their purchases: a quote prices only the gain beyond
+            them, and a delivery includes them.
+    """
 
     task_id: str
     buyer_id: str
@@ -60,7 +71,12 @@ class Task(msgspec.Struct, frozen=True):
     group_names: list[str]
     created_at: float
     expires_at: float | None = None
+    lineage_id: str | None = None
     format_version: int = 1
+
+    def get_lineage_id(self) -> str:
+        """Return `lineage_id`. A task that release 0.1.0 stored is its own lineage."""
+        return self.lineage_id or self.task_id
 
 
 class QuoteRequest(RequestBody, frozen=True):

@@ -55,7 +55,7 @@ def test_creation_outlives_its_caller_and_a_retry_does_not_prepare_again(tmp_pat
             task = await node.tasks.create_task("buyer", REQUEST)
             return task.validation_row_count, job_names
 
-    assert asyncio.run(cancel_and_retry()) == (400, ["fit_baseline", "fit_baseline", "write_task"])
+    assert asyncio.run(cancel_and_retry()) == (400, ["fit_model"] * 4 + ["write_task"])
 
 
 def test_expired_task_is_not_quoted_until_it_is_retained_but_can_be_audited(tmp_path):

@@ -1,6 +1,6 @@
 """The worker jobs that prepare a task."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -12,8 +12,8 @@ from lattice_exchange.exchange.market.worker_state import (
 from lattice_exchange.exchange.tasks.task_validation import decode_task
 from lattice_exchange.exchange.workers.cache_files import FilePath, save_object
 from lattice_exchange.protocol.api_quotes import TaskRequest
-from lattice_exchange.protocol.arrays import FloatArray
-from lattice_exchange.valuation.tasks.baseline import BaselineFit, train_baseline
+from lattice_exchange.valuation.tasks.baseline import FreeModel
+from lattice_exchange.valuation.tasks.free_alternative import TaskFit, run_task_fit
 from lattice_exchange.valuation.tasks.task import prepare_task
 from lattice_exchange.valuation.types import TaskData
 
@@ -33,17 +33,17 @@ class TaskUpload:
         return decode_task(request, self.input_width, self.class_names)
 
 
-def fit_baseline(upload: TaskUpload, fit: BaselineFit) -> FloatArray:
-    """Validate the task, and return the predictions of one of its baseline's fits."""
+def fit_model(upload: TaskUpload, fit: TaskFit) -> FreeModel:
+    """Validate the task, and run one of its fits."""
     data, _ = upload.decode_request()
-    return train_baseline(load_shared_object(upload.context_file), data, fit)
+    return run_task_fit(load_shared_object(upload.context_file), data, fit)
 
 
 def write_task(
-    upload: TaskUpload, predictions: Sequence[FloatArray], output_file: FilePath
+    upload: TaskUpload, models: Mapping[TaskFit, FreeModel], output_file: FilePath
 ) -> list[str]:
-    """Prepare the task from the results of `fit_baseline`, and return its subgroup names."""
+    """Prepare the task from the results of `fit_model`, and return its subgroup names."""
     data, group_names = upload.decode_request()
     context = load_shared_object(upload.context_file)
-    save_object(prepare_task(context, data, predictions), output_file)
+    save_object(prepare_task(context, data, models), output_file)
     return group_names

@@ -13,8 +13,13 @@ from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.market.market_cache import MarketCache
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.parties.directory import Directory
+from lattice_exchange.exchange.tasks.lineage import derive_lineage_id
 from lattice_exchange.exchange.tasks.prepared_tasks import PreparedTaskStore
-from lattice_exchange.exchange.tasks.task_jobs import TaskUpload, fit_baseline, write_task
+from lattice_exchange.exchange.tasks.task_jobs import (
+    TaskUpload,
+    fit_model,
+    write_task,
+)
 from lattice_exchange.exchange.tasks.task_quota import TaskQuota
 from lattice_exchange.exchange.tasks.task_store import (
     TaskStore,
@@ -27,10 +32,10 @@ from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.ledger.reader import LedgerReader
 from lattice_exchange.protocol.api import Page
 from lattice_exchange.protocol.api_quotes import Task, TaskRequest, derive_task_id
-from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError, prefix_errors
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.store.base import Store
-from lattice_exchange.valuation.tasks.baseline import list_baseline_fits
+from lattice_exchange.valuation.tasks.free_alternative import list_task_fits
 
 _MAX_CACHED_TASK_COUNT = 4_096
 
@@ -117,6 +122,7 @@ class TaskService:
             return existing
         self._check_validation_size(len(request.validation.labels))
         await self._quota.check_quota(buyer_id, task_id)
+        lineage_id = await self._find_lineage_id(buyer_id, request)
         file, group_names = await self._prepare_task(buyer_id, encoded_request, request.model)
         await self._quota.charge_quota(buyer_id, task_id)
         created_at = time.time()
@@ -132,12 +138,19 @@ class TaskService:
             group_names=group_names,
             created_at=created_at,
             expires_at=created_at + self._lifetime_seconds,
+            lineage_id=lineage_id,
         )
         task, _ = await asyncio.gather(
             self._task_store.save_task(task, encoded_request),
             self._prepared_tasks.publish_file(build_task_key(buyer_id, task_id), file),
         )
         return self._cache_task(CachedTask(task, file)).task
+
+    async def _find_lineage_id(self, buyer_id: str, request: TaskRequest) -> str:
+        if request.builds_on is None:
+            return await asyncio.to_thread(derive_lineage_id, request)
+        with prefix_errors("builds_on"):
+            return (await self.get_task(buyer_id, request.builds_on)).get_lineage_id()
 
     async def _load_prepared_task(self, buyer_id: str, task_id: str) -> CachedTask:
         key = build_task_key(buyer_id, task_id)
@@ -163,20 +176,18 @@ class TaskService:
     async def _prepare_task(
         self, buyer_id: str, encoded_request: bytes, model: ModelSpec
     ) -> tuple[CacheFile, list[str]]:
-        """Train the baseline's fits in parallel. Return the prepared task and its group names."""
+        """Train the task's fits in parallel. Return the prepared task and its group names."""
         context_file = await self._market_cache.get_context_file()
         request_file, task_file = map(self._cache_directory.allocate_file, ("request", "task"))
         await asyncio.to_thread(Path(request_file).write_bytes, encoded_request)
         schema = self._schemas.get_schema()
         upload = TaskUpload(request_file, context_file, schema.input_width, schema.class_names)
-        predictions = await asyncio.gather(
-            *(
-                self._workers.run_for_buyer(buyer_id, None, fit_baseline, upload, fit)
-                for fit in list_baseline_fits(model, schema.input_width)
-            )
+        fits = list_task_fits(model, schema.input_width)
+        models = await asyncio.gather(
+            *(self._workers.run_for_buyer(buyer_id, None, fit_model, upload, fit) for fit in fits)
         )
         group_names = await self._workers.run_for_buyer(
-            buyer_id, None, write_task, upload, predictions, task_file
+            buyer_id, None, write_task, upload, dict(zip(fits, models, strict=True)), task_file
         )
         return task_file, group_names
 

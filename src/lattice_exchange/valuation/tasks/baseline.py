@@ -1,13 +1,21 @@
 """Real training of the buyer's model without any seller. Its fits are independent of each other."""
 
 from dataclasses import dataclass
-from typing import NamedTuple, Self
+from typing import Self
 
 import numpy as np
 
-from lattice_exchange.models.logistic import append_bias_column, train_logistic
+from lattice_exchange.models.export import Layer
+from lattice_exchange.models.logistic import train_logistic
+from lattice_exchange.models.metrics import Scorer
 from lattice_exchange.models.mlp import train_mlp
-from lattice_exchange.models.network import Architecture, compute_logits, compute_softmax
+from lattice_exchange.models.network import (
+    Architecture,
+    compute_logits,
+    compute_softmax,
+    split_layers,
+)
+from lattice_exchange.protocol.api_quotes import FreeModelSpec
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.specs import ModelSpec
@@ -15,18 +23,9 @@ from lattice_exchange.valuation.statistics.context import MarketContext
 from lattice_exchange.valuation.tasks.task_limits import find_oversized_feature, validate_task
 from lattice_exchange.valuation.types import TaskData
 
-_MLP_SEED_COUNT = 3
-# Beyond this width a fit takes many seconds, and the projection's error dwarfs a seed's.
-_MAX_RESEEDED_WIDTH = 1_024
 # Beside a standardized feature this large, float32 rounding hides all the others.
 _MAX_STANDARDIZED_MAGNITUDE = 1e6
-
-
-class BaselineFit(NamedTuple):
-    """One training on the buyer's rows, with or without the public reference set."""
-
-    has_reference: bool
-    seed: int
+_ABSENT_CLASS_LOGIT = -30.0
 
 
 @dataclass(frozen=True)
@@ -57,30 +56,117 @@ class Scaler:
         return standardized.astype(np.float32)
 
 
-def list_baseline_fits(model: ModelSpec, input_width: int) -> list[BaselineFit]:
-    """Return the fit with the reference set, and then those without it."""
-    is_reseeded = model.kind == "mlp" and input_width <= _MAX_RESEEDED_WIDTH
-    seeds = range(_MLP_SEED_COUNT if is_reseeded else 1)
-    return [BaselineFit(True, 0), *(BaselineFit(False, seed) for seed in seeds)]
+@dataclass(frozen=True)
+class FreeModel:
+    """A model that the buyer can train without any seller.
 
-
-def train_baseline(context: MarketContext, task: TaskData, fit: BaselineFit) -> FloatArray:
-    """Return the probabilities that `fit` gives the validation rows, sorted by label.
-
-    Raises:
-        LatticeError: See `validate_task`. Every fit of a task raises the same error.
+    Attributes:
+        layers: They take the encoder's original features, and have an output for every class.
+        logits: Shape (class_count, row_count), on the validation rows sorted by label.
+        class_counts: Its training rows. A class without any has a constant, very low logit.
     """
-    task = validate_task(context, task).task
-    features, validation, reference = map(
-        Scaler.from_features(task.train_features).standardize_features,
-        (task.train_features, task.validation_features, context.reference_features),
-    )
-    labels = task.train_labels
-    if fit.has_reference:
-        features = np.vstack([features, reference])
-        labels = np.concatenate([labels, context.reference_labels])
-    return train_and_predict(
-        task.model, features, labels, validation, class_count=context.class_count, seed=fit.seed
+
+    spec: FreeModelSpec
+    layers: tuple[Layer, ...]
+    logits: FloatArray
+    score: float
+    class_counts: IntArray
+
+
+@dataclass(frozen=True)
+class FreeRows:
+    """The standardized rows of a `FreeModel`. `targets` index the classes that occur in them."""
+
+    features: FloatArray
+    targets: IntArray
+    class_counts: IntArray
+    has_reference: bool
+    scaler: Scaler
+    validation_features: FloatArray
+    scorer: Scorer
+
+    @classmethod
+    def from_task(cls, context: MarketContext, task: TaskData, *, has_reference: bool) -> Self:
+        """Select the buyer's rows, followed by the public reference set if `has_reference`.
+
+        Raises:
+            LatticeError: See `validate_task`. The error does not depend on `has_reference`.
+        """
+        task = validate_task(context, task).task
+        scaler = Scaler.from_features(task.train_features)
+        features, validation, reference = map(
+            scaler.standardize_features,
+            (task.train_features, task.validation_features, context.reference_features),
+        )
+        labels = task.train_labels
+        if has_reference:
+            features = np.vstack([features, reference])
+            labels = np.concatenate([labels, context.reference_labels])
+        targets = np.unique(labels, return_inverse=True)[1]
+        class_counts = np.bincount(labels, minlength=context.class_count)
+        scorer = Scorer.from_sorted_labels(task.validation_labels, task.metric)
+        return cls(features, targets, class_counts, has_reference, scaler, validation, scorer)
+
+    def compute_row_weights(self, class_weight_exponent: float) -> FloatArray:
+        """Return weights with a mean of 1. See `FreeModelSpec`."""
+        weights = np.bincount(self.targets)[self.targets] ** -float(class_weight_exponent)
+        return np.asarray(weights / weights.mean(), dtype=np.float32)
+
+    def build_model(
+        self, spec: FreeModelSpec, architecture: Architecture, parameters: FloatArray
+    ) -> FreeModel:
+        """Score a network that was trained on these rows, and undo their standardization."""
+        is_present = self.class_counts > 0
+
+        def add_absent_classes(values: FloatArray, fill_value: float) -> FloatArray:
+            padded = np.full((*values.shape[:-1], len(is_present)), fill_value, values.dtype)
+            padded[..., is_present] = values
+            return padded
+
+        layers = split_layers(parameters, architecture)
+        weights = (layers[0][0] / self.scaler.deviations[:, None]).astype(np.float32)
+        layers[0] = weights, layers[0][1] - self.scaler.center @ weights
+        weights, biases = layers[-1]
+        layers[-1] = add_absent_classes(weights, 0), add_absent_classes(biases, _ABSENT_CLASS_LOGIT)
+        logits = compute_logits(parameters, architecture, self.validation_features)
+        logits = np.ascontiguousarray(add_absent_classes(logits.T, _ABSENT_CLASS_LOGIT).T)
+        score = self.scorer.compute_score(compute_softmax(logits))
+        return FreeModel(spec, tuple(layers), logits, score, self.class_counts)
+
+
+def train_baseline(rows: FreeRows, model: ModelSpec, seed: int) -> FreeModel:
+    """Train `model` as the buyer specified it."""
+    spec = FreeModelSpec(model.kind, model.l2_penalty, 0.0, rows.has_reference)
+    return rows.build_model(spec, *train_network(model, rows.features, rows.targets, seed=seed))
+
+
+def train_network(
+    model: ModelSpec,
+    features: FloatArray,
+    targets: IntArray,
+    *,
+    seed: int = 0,
+    row_weights: FloatArray | None = None,
+) -> tuple[Architecture, FloatArray]:
+    """Train by the procedure that quotes predict. Every class up to the largest target occurs."""
+    hidden_units = model.hidden_units if model.kind == "mlp" else 0
+    architecture = Architecture(features.shape[1], hidden_units, int(targets.max()) + 1)
+    if not hidden_units:
+        weights = train_logistic(
+            features,
+            targets,
+            architecture.class_count,
+            l2_penalty=model.l2_penalty,
+            row_weights=row_weights,
+        )
+        return architecture, weights.T.ravel()
+    return architecture, train_mlp(
+        architecture,
+        features,
+        targets,
+        l2_penalty=model.l2_penalty,
+        rng=np.random.default_rng(seed),
+        row_weights=row_weights,
     )
 
 
@@ -96,23 +182,10 @@ def train_and_predict(
 ) -> FloatArray:
     """Return probabilities of shape (class_count, row_count). They are 0 for unseen classes."""
     classes, targets = np.unique(labels, return_inverse=True)
-    logits: FloatArray
-    if model.kind == "logistic_regression":
-        weights = train_logistic(
-            features, targets, len(classes), l2_penalty=model.l2_penalty, row_weights=row_weights
-        )
-        logits = weights @ append_bias_column(validation_features).T
-    else:
-        architecture = Architecture(features.shape[1], model.hidden_units, len(classes))
-        parameters = train_mlp(
-            architecture,
-            features,
-            targets,
-            l2_penalty=model.l2_penalty,
-            rng=np.random.default_rng(seed),
-            row_weights=row_weights,
-        )
-        logits = compute_logits(parameters, architecture, validation_features)
+    architecture, parameters = train_network(
+        model, features, targets, seed=seed, row_weights=row_weights
+    )
+    logits = compute_logits(parameters, architecture, validation_features)
     probabilities = np.zeros((class_count, len(validation_features)), dtype=np.float32)
     probabilities[classes] = compute_softmax(logits)
     return probabilities

@@ -1,7 +1,7 @@
 """The part of a valuation that depends on the buyer's task but on no seller."""
 
 import functools
-from collections.abc import Sequence
+from collections.abc import Mapping
 from dataclasses import dataclass
 
 import numpy as np
@@ -9,6 +9,7 @@ import numpy as np
 from lattice_exchange.models.input_map import get_input_scale
 from lattice_exchange.models.logistic import append_bias_column, get_effective_penalty
 from lattice_exchange.models.metrics import Scorer
+from lattice_exchange.models.network import compute_softmax
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.protocol.specs import ModelSpec, Weighting
 from lattice_exchange.valuation.statistics.context import MarketContext
@@ -19,7 +20,16 @@ from lattice_exchange.valuation.statistics.moments import (
     rebuild_matrices,
 )
 from lattice_exchange.valuation.statistics.surrogate import ObservedRows
-from lattice_exchange.valuation.tasks.baseline import Scaler, list_baseline_fits, train_baseline
+from lattice_exchange.valuation.tasks.baseline import (
+    FreeModel,
+    Scaler,
+)
+from lattice_exchange.valuation.tasks.free_alternative import (
+    TaskFit,
+    list_task_fits,
+    run_task_fit,
+    select_free_models,
+)
 from lattice_exchange.valuation.tasks.projection import describe_projection
 from lattice_exchange.valuation.tasks.task_limits import validate_task
 from lattice_exchange.valuation.types import TaskData
@@ -38,6 +48,7 @@ class PreparedTask:
             buyer's rows and the public reference set.
         reference_gain: What adding the public reference set to the buyer's rows gains.
         projection_covariates: See `describe_projection`.
+        free_models: See `select_free_models`.
     """
 
     model: ModelSpec
@@ -54,6 +65,17 @@ class PreparedTask:
     reference_probabilities: FloatArray
     reference_gain: float
     projection_covariates: FloatArray
+    free_models: tuple[FreeModel, ...]
+
+    @property
+    def free_model(self) -> FreeModel:
+        """The best model that the buyer can train without any seller."""
+        return self.free_models[0]
+
+    @property
+    def free_gain(self) -> float:
+        """The gain of `free_model`. The baseline is a candidate, so it is never negative."""
+        return self.free_model.score - self.baseline_score
 
     @functools.cached_property
     def standardization(self) -> FloatArray:
@@ -71,22 +93,24 @@ class PreparedTask:
 
 
 def prepare_task(
-    context: MarketContext, task: TaskData, predictions: Sequence[FloatArray] | None = None
+    context: MarketContext, task: TaskData, models: Mapping[TaskFit, FreeModel] | None = None
 ) -> PreparedTask:
     """Summarize the task and its baseline. The result is deterministic.
 
     Args:
-        predictions: The result of `train_baseline` for each of `list_baseline_fits`. By default
+        models: The result of `run_task_fit` for each of `list_task_fits`. By default
             they are trained here, one after another.
 
     Raises:
-        LatticeError: See `validate_task` and `train_baseline`.
+        LatticeError: See `run_task_fit`.
     """
-    if predictions is None:
-        fits = list_baseline_fits(task.model, task.train_features.shape[1])
-        predictions = [train_baseline(context, task, fit) for fit in fits]
+    if models is None:
+        fits = list_task_fits(task.model, task.train_features.shape[1])
+        models = {fit: run_task_fit(context, task, fit) for fit in fits}
     task, train_inputs, validation_inputs = validate_task(context, task)
-    with_reference, baseline = predictions[0], np.stack(predictions[1:])
+    with_reference = compute_softmax(models[TaskFit(has_reference=True)].logits)
+    baseline_fits = [fit for fit in models if not (fit.has_reference or fit.tuned_kind)]
+    baseline = np.stack([compute_softmax(models[fit].logits) for fit in baseline_fits])
     scorer = Scorer.from_sorted_labels(task.validation_labels, task.metric)
     baseline_score = float(
         np.mean([scorer.compute_score(probabilities) for probabilities in baseline])
@@ -116,6 +140,7 @@ def prepare_task(
             np.vstack([train_inputs, validation_inputs]),
             np.concatenate([task.train_labels, task.validation_labels]),
         ),
+        free_models=select_free_models(models.values()),
     )
 
 

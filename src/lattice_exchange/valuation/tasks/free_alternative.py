@@ -1,0 +1,132 @@
+"""The free alternative: the best model that a buyer can train without any seller.
+
+The candidates train on the buyer's rows, with and without the public reference set, at the
+encoder's full width. The penalty and the class weights are tuned for the task's metric on its
+validation rows, as the buyer could tune them. journal/free-alternative.md compares the searches.
+"""
+
+import functools
+import math
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import numpy as np
+
+from lattice_exchange.models.mlp import BATCH_SIZE, train_on_batches
+from lattice_exchange.models.network import Architecture, initialize_parameters
+from lattice_exchange.protocol.api_quotes import FreeModelSpec
+from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.protocol.specs import ModelKind, ModelSpec
+from lattice_exchange.valuation.statistics.context import MarketContext
+from lattice_exchange.valuation.tasks.baseline import (
+    FreeModel,
+    FreeRows,
+    train_baseline,
+    train_network,
+)
+from lattice_exchange.valuation.types import TaskData
+
+_MLP_SEED_COUNT = 3
+# Beyond this width a fit takes many seconds, and the projection's error dwarfs a seed's.
+_MAX_RESEEDED_WIDTH = 1_024
+_L2_PENALTIES = (0.01, 0.1, 0.3, 1.0, 3.0, 10.0, 30.0, 100.0, 300.0, 1e3, 3e3, 1e4, 3e4, 1e5)
+_INITIAL_PENALTIES: dict[ModelKind, float] = {"logistic_regression": 100.0, "mlp": 30.0}
+_CLASS_WEIGHT_EXPONENTS = (0.0, 0.5, 1.0)
+# This schedule ends within about 0.3 points of the full one, at a quarter of its cost.
+_MLP_STEP_COUNT = 400
+_MLP_EPOCH_COUNT = 4
+_MAX_MLP_LEARNING_RATE = 0.01
+_MLP_LEARNING_RATE_AT_UNIT_WIDTH = 0.09
+
+
+class TaskFit(NamedTuple):
+    """An independent part of a task's training: a search if `tuned_kind` is set, or one seed."""
+
+    has_reference: bool
+    tuned_kind: ModelKind | None = None
+    seed: int = 0
+
+
+def list_task_fits(model: ModelSpec, input_width: int) -> list[TaskFit]:
+    """Return the searches, and then the fits of the untuned `model`.
+
+    An MLP task also gets logistic searches, because on wide embeddings those often win.
+    """
+    kinds = [kind for kind in _INITIAL_PENALTIES if kind in ("logistic_regression", model.kind)]
+    is_reseeded = model.kind == "mlp" and input_width <= _MAX_RESEEDED_WIDTH
+    return [
+        *(TaskFit(has_reference, kind) for has_reference in (True, False) for kind in kinds),
+        TaskFit(has_reference=True),
+        *(TaskFit(False, seed=seed) for seed in range(_MLP_SEED_COUNT if is_reseeded else 1)),
+    ]
+
+
+def run_task_fit(context: MarketContext, task: TaskData, fit: TaskFit) -> FreeModel:
+    """Train `fit`. The result is deterministic.
+
+    Raises:
+        LatticeError: See `validate_task`. Every fit of a task raises the same error.
+    """
+    rows = FreeRows.from_task(context, task, has_reference=fit.has_reference)
+    if fit.tuned_kind is None:
+        return train_baseline(rows, task.model, fit.seed)
+    return _tune_model(rows, fit.tuned_kind, task.model.hidden_units)
+
+
+def select_free_models(models: Iterable[FreeModel]) -> tuple[FreeModel, ...]:
+    """Return the best of `models` for each kind and training set, in descending order of score."""
+    best_models: dict[tuple[ModelKind, bool], FreeModel] = {}
+    for model in sorted(models, key=lambda model: -model.score):
+        best_models.setdefault((model.spec.kind, model.spec.has_reference), model)
+    return tuple(best_models.values())
+
+
+def train_free_model(rows: FreeRows, spec: FreeModelSpec, hidden_units: int) -> FreeModel:
+    """Train one candidate of a search."""
+    model = ModelSpec(spec.kind, hidden_units, spec.l2_penalty)
+    row_weights = rows.compute_row_weights(spec.class_weight_exponent)
+    if spec.kind == "mlp":
+        return rows.build_model(spec, *_train_mlp_briefly(rows, model, row_weights))
+    network = train_network(model, rows.features, rows.targets, row_weights=row_weights)
+    return rows.build_model(spec, *network)
+
+
+def _tune_model(rows: FreeRows, kind: ModelKind, hidden_units: int) -> FreeModel:
+    """Maximize the validation score by coordinate ascent: penalty, class weights, penalty."""
+
+    @functools.cache
+    def train_candidate(penalty_index: int, exponent: float) -> FreeModel:
+        spec = FreeModelSpec(kind, _L2_PENALTIES[penalty_index], exponent, rows.has_reference)
+        return train_free_model(rows, spec, hidden_units)
+
+    def tune_penalty(index: int, exponent: float) -> int:
+        indices = [i for i in (index, index + 1, index - 1) if 0 <= i < len(_L2_PENALTIES)]
+        best_index = max(indices, key=lambda i: train_candidate(i, exponent).score)
+        return index if best_index == index else tune_penalty(best_index, exponent)
+
+    exponent = float(rows.scorer.metric == "balanced_accuracy")
+    index = tune_penalty(_L2_PENALTIES.index(_INITIAL_PENALTIES[kind]), exponent)
+    exponent = max(
+        (exponent, *_CLASS_WEIGHT_EXPONENTS), key=lambda value: train_candidate(index, value).score
+    )
+    return train_candidate(tune_penalty(index, exponent), exponent)
+
+
+def _train_mlp_briefly(
+    rows: FreeRows, model: ModelSpec, row_weights: FloatArray
+) -> tuple[Architecture, FloatArray]:
+    """Apply `row_weights` by sampling, so that a rare class does not make the gradient noisy."""
+    (row_count, width), rng = rows.features.shape, np.random.default_rng(0)
+    architecture = Architecture(width, model.hidden_units, int(rows.targets.max()) + 1)
+    step_count = max(_MLP_STEP_COUNT, _MLP_EPOCH_COUNT * row_count // BATCH_SIZE)
+    probabilities = row_weights / row_weights.sum(dtype=np.float64)
+    learning_rate = min(_MAX_MLP_LEARNING_RATE, _MLP_LEARNING_RATE_AT_UNIT_WIDTH / math.sqrt(width))
+    return architecture, train_on_batches(
+        initialize_parameters(architecture, rng),
+        architecture,
+        rows.features,
+        np.eye(architecture.class_count, dtype=np.float32)[rows.targets].T,
+        batches=rng.choice(row_count, (step_count, BATCH_SIZE), p=probabilities),
+        learning_rate=learning_rate,
+        weight_decay=model.l2_penalty / row_count,
+    )
