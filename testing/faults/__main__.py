@@ -37,6 +37,8 @@ from testing.faults.workload import Workload, WorkloadOptions
 
 QUOTE_FILE_NAME = "quotes.jsonl.gz"
 CRASH_TIMEOUT_SECONDS = 5.0
+# Saturated periods repeat while warmer caches still raise the rate by this factor.
+MIN_WARM_UP_GAIN = 1.05
 # Every machine must have found the leader before any of them applies the fault.
 LEAD_SECONDS = 0.5
 EXAMPLES_PER_PROMISE = 5
@@ -97,14 +99,16 @@ def run_load(
     purchase_rate: float = 6.0,
     load_share: Annotated[float, typer.Option(help="Of the measured peak quote rate.")] = 0.8,
     caller_count: Annotated[int, typer.Option(help="Callers that saturate the nodes.")] = 200,
-    peak_seconds: Annotated[float, typer.Option(help="Each of three saturated periods.")] = 20.0,
+    peak_seconds: Annotated[float, typer.Option(help="The length of a saturated period.")] = 15.0,
 ) -> None:
     """Measure the peak quote rate, and send traffic until SIGTERM. Then read the final state."""
     cluster = deployment.open_host(market, state)
     quote_load = QuoteLoad(cluster, seed)
 
     async def send_quotes() -> None:
-        rates = [await quote_load.measure_throughput(caller_count, peak_seconds) for _ in range(3)]
+        rates: list[float] = []
+        while len(rates) < 3 or rates[-1] > MIN_WARM_UP_GAIN * max(rates[:-1]):
+            rates.append(await quote_load.measure_throughput(caller_count, peak_seconds))
         rate, stop_event = load_share * max(rates), asyncio.Event()
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop_event.set)
         print(json.dumps({"saturated_rates": rates, "offered_rate": rate}), flush=True)

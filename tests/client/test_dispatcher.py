@@ -27,7 +27,7 @@ class SimulatedNode:
     delay_seconds: float = 0.003
     work_seconds: float = 0.05
     failure: Failure | None = None
-    has_dead_connections: bool = False
+    dead_connection_count: int = 0
     probe_count: int = 0
     attempt_times: list[float] = field(default_factory=list)
 
@@ -46,7 +46,10 @@ class SimulatedMarket:
         node.probe_count += is_probe
         if not is_probe:
             node.attempt_times.append(get_loop_time())
-            is_lost = node.has_dead_connections and reuse_connection
+            # Dead and live connections alternate in the pool.
+            is_lost = node.dead_connection_count > 0 and len(node.attempt_times) % 2 == 1
+            is_lost &= reuse_connection
+            node.dead_connection_count -= is_lost
             latency_seconds += math.inf if is_lost else node.work_seconds
         await asyncio.sleep(min(latency_seconds, timeout_seconds))
         if latency_seconds > timeout_seconds:
@@ -55,7 +58,7 @@ class SimulatedMarket:
         return b"" if is_served else node.failure
 
     def discard_connections(self, api_url):
-        self.nodes[int(api_url)].has_dead_connections = False
+        self.nodes[int(api_url)].dead_connection_count = 0
 
     def update_nodes(self, **fields):
         for node in self.nodes:
@@ -131,6 +134,17 @@ def test_uniform_slowness_causes_few_extra_attempts_and_no_probe_per_call(market
     assert all(node.probe_count <= 65 / CHECK_INTERVAL_SECONDS for node in market.nodes)
 
 
+def test_successes_refill_the_retry_budget():
+    budget = retry_policy.RetryBudget()
+    while budget.acquire_token(now=0.0):
+        pass
+
+    for _ in range(50):
+        budget.record_success(latency_seconds=4.0, is_hedge=True)
+
+    assert [budget.acquire_token(now=0.0) for _ in range(3)] == [True, True, False]
+
+
 def test_prompt_nodes_get_no_probes_and_no_hedges(market):
     assert len(market.run_load(10)) == market.count_attempts()
     assert [node.probe_count for node in market.nodes] == [0, 0, 0]
@@ -148,12 +162,13 @@ def test_rate_limited_calls_fail_over_only_within_the_retry_budget(runner):
 
 
 @pytest.mark.parametrize("node_count", [1, 3])
-def test_call_on_a_dead_connection_is_hedged_although_probes_succeed(runner, node_count):
+def test_calls_on_dead_connections_are_hedged_although_probes_succeed(runner, node_count):
     market = SimulatedMarket(runner, node_count)
     market.run_load(5)
-    market.update_nodes(has_dead_connections=True)
+    market.update_nodes(dead_connection_count=64)
 
-    assert market.run(market.measure_call()) < 1.5
+    assert max(market.run_load(3)) < 2.0
+    assert max(market.run_load(3)) < 0.1
 
 
 def test_call_at_the_last_node_returns_to_one_that_has_recovered(market):

@@ -11,7 +11,7 @@ from pathlib import Path
 import aiohttp
 from yarl import URL
 
-from lattice_exchange.client.errors import InputError
+from lattice_exchange.client.errors import InputError, classify_errors
 from lattice_exchange.client.messages import Failure, Request, decode_failure
 from lattice_exchange.protocol.api import MESSAGEPACK_MEDIA_TYPE, TIMEOUT_HEADER
 from lattice_exchange.protocol.api_routes import GET_READINESS
@@ -68,7 +68,8 @@ class ConnectionPool:
         except OSError as error:
             raise InputError(ErrorCode.INVALID_FILE, f"ca_file {ca_file}: {error}") from None
         self._authorization = f"Bearer {api_key}"
-        self._proxy_urls = {api_url: find_proxy_url(api_url) for api_url in api_urls}
+        with classify_errors():
+            self._proxy_urls = {api_url: find_proxy_url(api_url) for api_url in api_urls}
         self._reusable_sessions: dict[str, _NodeSession] = {}
         self._closing_tasks: set[asyncio.Task[None]] = set()
 
@@ -154,8 +155,6 @@ def _describe_error(error: Exception, timeout_seconds: float) -> str:
     """Omit the proxy's URL, which can hold a password."""
     if isinstance(error, aiohttp.ClientHttpProxyError):
         return f"the proxy answered HTTP {error.status}"
-    if isinstance(error, aiohttp.InvalidURL):
-        return "HTTPS_PROXY is not a valid URL"
     return f"{type(error).__name__}: {str(error) or f'{timeout_seconds:.3g} s elapsed'}"
 
 

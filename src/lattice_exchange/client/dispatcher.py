@@ -213,14 +213,14 @@ class _Call:
         self._attempts[task] = _Attempt(node, now)
 
     def _record_success(self, attempt: _Attempt) -> None:
-        monitor, now = self._dispatcher.monitor, get_loop_time()
-        monitor.record_success(attempt.node, now - attempt.started_at)
-        self._latency.record_latency(max(0, now - attempt.started_at - self._request.wait_seconds))
-        for other in self._attempts.values():
-            # The overtaken node passes its checks, but has completed no call in the meantime.
-            if other.node.succeeded_at <= other.started_at < attempt.started_at:
-                health = max(other.node.health, NodeHealth.SLOW)
-                monitor.degrade_node(other.node, health, is_silent=True)
+        monitor, elapsed_seconds = self._dispatcher.monitor, get_loop_time() - attempt.started_at
+        monitor.record_success(attempt.node, elapsed_seconds)
+        latency_seconds = max(0, elapsed_seconds - self._request.wait_seconds)
+        self._latency.record_latency(latency_seconds)
+        overtaken = [x for x in self._attempts.values() if x.started_at < attempt.started_at]
+        self._dispatcher.budget.record_success(latency_seconds, is_hedge=bool(overtaken))
+        for other in overtaken:
+            monitor.record_overtaken_attempt(other.node, other.started_at)
 
     def _record_failure(self, node: Node, failure: Failure) -> None:
         self._last_failure = self._round_failures[node] = failure

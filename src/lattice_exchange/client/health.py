@@ -18,6 +18,7 @@ PROMPT_RESPONSE_SECONDS = 0.25
 CHECK_INTERVAL_SECONDS = 0.5
 # The delay before a degraded node's first check doubles while it passes checks but fails calls.
 MAX_RECOVERY_DELAY_SECONDS = 8.0
+MIN_DISCARD_INTERVAL_SECONDS = 10.0
 
 # Its result is the latency in seconds, or None if the node is not ready.
 _Probe = asyncio.Task[float | None]
@@ -62,6 +63,14 @@ class HealthMonitor:
         if elapsed_seconds < PROMPT_RESPONSE_SECONDS:
             node.health = NodeHealth.HEALTHY
             node.next_check_at = get_loop_time() + PROMPT_RESPONSE_SECONDS
+
+    def record_overtaken_attempt(self, node: Node, started_at: float) -> None:
+        """Record that a hedge finished first. The node is stuck, or its connections may be dead."""
+        if node.succeeded_at <= started_at:
+            self.degrade_node(node, max(node.health, NodeHealth.SLOW), is_silent=True)
+        elif get_loop_time() - node.connections_discarded_at >= MIN_DISCARD_INTERVAL_SECONDS:
+            node.connections_discarded_at = get_loop_time()
+            self._discard_connections(node.api_url)
 
     def degrade_node(self, node: Node, health: NodeHealth, *, is_silent: bool) -> None:
         """Avoid `node` until it passes a check. If it `is_silent`, its connections may be dead."""

@@ -18,9 +18,10 @@ class RetryBudget:
         self._token_count = MAX_TOKEN_COUNT
         self._refilled_at = 0.0
 
-    def record_success(self) -> None:
-        """Earn a fraction of a token."""
-        self._token_count += TOKENS_PER_SUCCESS
+    def record_success(self, latency_seconds: float, *, is_hedge: bool) -> None:
+        """Earn a fraction of a token. A hedge that won quickly met no overload, and earns one."""
+        is_refunded = is_hedge and latency_seconds < MIN_HEDGE_DELAY_SECONDS
+        self._token_count += 1 if is_refunded else TOKENS_PER_SUCCESS
 
     def acquire_token(self, now: float) -> bool:
         """Spend one token and return True, or return False if there is none."""

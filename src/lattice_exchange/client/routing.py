@@ -35,6 +35,7 @@ class Node:
     request_count: int = 0
     succeeded_at: float = -math.inf
     degraded_at: float = -math.inf
+    connections_discarded_at: float = -math.inf
     degradation_count: int = 0
     next_check_at: float = -math.inf
 

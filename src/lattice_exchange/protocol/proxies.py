@@ -5,6 +5,8 @@ import urllib.request
 from contextlib import suppress
 from urllib.parse import urlsplit
 
+from lattice_exchange.protocol.proxy_urls import normalize_proxy_url
+
 
 def find_proxy_url(url: str) -> str | None:
     """Return the proxy for `url` under `HTTPS_PROXY`, `ALL_PROXY` and `NO_PROXY`, or None.
@@ -21,7 +23,7 @@ def find_proxy_url(url: str) -> str | None:
         or urllib.request.proxy_bypass(parts.netloc)
     ):
         return None
-    return proxy_url if "://" in proxy_url else f"http://{proxy_url}"
+    return normalize_proxy_url(proxy_url)
 
 
 def _is_in_network(host: str, network: str) -> bool:
