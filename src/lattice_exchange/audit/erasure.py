@@ -15,6 +15,7 @@ from lattice_exchange.audit.segment import MAX_ERASURE_LEVEL, SegmentVersion, co
 from lattice_exchange.audit.sum_of_squares import SumOfSquaresProof
 from lattice_exchange.audit.transcript import Transcript
 from lattice_exchange.audit.types import ScalarArray
+from lattice_exchange.protocol.message_types import Identifier
 
 # A square root of -1: the group order is 1 modulo 4, and 5 is not a quadratic residue.
 IMAGINARY_UNIT = pow(5, (GROUP_ORDER - 1) // 4, GROUP_ORDER)
@@ -23,8 +24,8 @@ IMAGINARY_UNIT = pow(5, (GROUP_ORDER - 1) // 4, GROUP_ORDER)
 class UpdateMessage(VersionedMessage, frozen=True):
     """The wire form of an update. See `SegmentVersion` for the fields of the new version."""
 
-    segment_id: str
-    previous_version_id: str
+    segment_id: Identifier
+    previous_version_id: Identifier
     erasure_level: int
     commitments: bytes
     mask_commitments: bytes

@@ -1,13 +1,27 @@
 """Converts an audited sketch to the valuation's input."""
 
+from dataclasses import dataclass, replace
+
 import numpy as np
 
 from lattice_exchange.audit.sketch import Sketch
+from lattice_exchange.valuation.statistics.segments import add_sketches
 from lattice_exchange.valuation.types import ReleasedSketch
 
 
-def build_released_sketch(sketch: Sketch, class_count: int) -> ReleasedSketch:
+@dataclass(frozen=True)
+class ListingSketch:
+    """The sketches of a commitment's credited segments, and its credited size."""
+
+    segments: tuple[Sketch, ...]
+    credited_row_count: int
+
+
+def build_released_sketch(sketch: Sketch | ListingSketch, class_count: int) -> ReleasedSketch:
     """Expand `sketch` to the market's `class_count` classes; classes not enrolled are zero."""
+    if isinstance(sketch, ListingSketch):
+        total = add_sketches([build_released_sketch(item, class_count) for item in sketch.segments])
+        return replace(total, credited_row_count=sketch.credited_row_count)
     header = sketch.header
     class_ids = np.array(header.class_ids)
     counts = np.zeros(class_count)

@@ -17,6 +17,8 @@ class MarketConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
         presence_timeout_seconds: Silence after which a seller or a node is omitted from quotes.
         max_enrollments_per_day: Manifests that one seller may submit, passed ones included. Each
             is a new draw of the duplicate test and of the noise signs.
+        max_manifest_count: Manifests that one seller may ever submit, abandoned ones included.
+        max_update_bytes_per_day: Size of the erasure proofs that one seller may submit.
         max_failure_count: Failed audits after which a seller needs an operator's review to enroll.
         enrollment_timeout_seconds: Deadline of an enrollment proof, including its time in the
             seller's queue.
@@ -33,6 +35,8 @@ class MarketConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     heartbeat_interval_seconds: Annotated[float, msgspec.Meta(ge=0.05, le=3600)] = 1.0
     presence_timeout_seconds: _Seconds = 4.0
     max_enrollments_per_day: _Count = 8
+    max_manifest_count: _Count = 32
+    max_update_bytes_per_day: _Count = 2**30
     max_failure_count: _Count = 2
     enrollment_timeout_seconds: _Seconds = 3_600.0
     audit_timeout_seconds: _Seconds = 20.0

@@ -16,6 +16,7 @@ from lattice_exchange.exchange.background import run_in_background, run_periodic
 from lattice_exchange.exchange.config import ExchangeConfig
 from lattice_exchange.exchange.enrollment.credentials import SellerCredentials
 from lattice_exchange.exchange.enrollment.enrollment import EnrollmentService
+from lattice_exchange.exchange.enrollment.listings import ListingService
 from lattice_exchange.exchange.enrollment.requests import SellerRequestHandler
 from lattice_exchange.exchange.enrollment.status import SellerStatusReader
 from lattice_exchange.exchange.gateway import presence
@@ -167,7 +168,6 @@ class ExchangeNode:
         )
         self.possession_auditor = PossessionAuditor(
             config=self.config.market,
-            store=self.store,
             ledger=self.ledger,
             router=self.router,
             challenger=self.challenger,
@@ -197,7 +197,14 @@ class ExchangeNode:
             evidence=self.evidence,
             workers=self.workers,
             schemas=self.schemas,
-            auditor=self.possession_auditor,
+        )
+        self.listings = ListingService(
+            config=self.config.market,
+            store=self.store,
+            ledger=self.ledger,
+            evidence=self.evidence,
+            workers=self.workers,
+            market_cache=self.market_cache,
         )
         self.seller_requests = SellerRequestHandler(
             config=self.config.market,
@@ -206,9 +213,11 @@ class ExchangeNode:
             schemas=self.schemas,
             credentials=self.credentials,
             enrollments=self.enrollments,
+            listings=self.listings,
             challenger=self.challenger,
         )
         self.seller_statuses = SellerStatusReader(
+            config=self.config.market,
             store=self.store,
             ledger=self.ledger,
             directory=self.directory,

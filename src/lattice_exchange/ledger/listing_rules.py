@@ -13,7 +13,11 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 
 class PublishCommitment(msgspec.Struct, frozen=True):
-    """Make a commitment the seller's current one. A `version` of None means the next one."""
+    """Make a commitment the seller's current one.
+
+    Every change raises a listing's version, so one more than the version that was read makes this
+    a compare-and-swap. A `version` of None means the next one.
+    """
 
     seller_id: str
     commitment_id: str
@@ -86,6 +90,7 @@ class DelistCommitment(msgspec.Struct, frozen=True):
             return previous
         listing = replace(
             previous,
+            version=previous.version + 1,
             is_listed=False,
             delisting_reason=self.reason,
             change_sequence=state.head.journal_sequence + 1,

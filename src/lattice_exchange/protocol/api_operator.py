@@ -151,18 +151,22 @@ class SellerStatus(msgspec.Struct, frozen=True, kw_only=True):
     """A seller's enrollment, connection and pilot progress.
 
     Attributes:
-        state: `admitted` until the seller first submits a commitment.
-        reason: The cause of the state `rejected` or `delisted`.
+        state: `admitted` until the seller first submits a commitment. A `locked` seller is not
+            listed, and cannot enroll until the operator acts.
+        reason: The cause of the state, or why a `listed` seller cannot append.
+        copied_segment_count: Listed segments that repeat earlier ones, and are not credited.
         quotable: Whether the answering node would include the seller in a quote now.
         pending_pilot_count: Planned pilots that have neither finished nor been abandoned.
         connection_problem: Why its node is refused, or that it has a second one.
     """
 
     seller_id: str
-    state: Literal["admitted", "enrolling", "listed", "rejected", "delisted"]
+    state: Literal["admitted", "enrolling", "listed", "rejected", "delisted", "locked"]
     reason: str | None = None
     commitment_id: str | None = None
     row_count: int = 0
+    segment_count: int = 0
+    copied_segment_count: int = 0
     online: bool = False
     paused: bool = False
     quotable: bool = False

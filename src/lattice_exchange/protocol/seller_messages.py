@@ -9,6 +9,7 @@ Both sides treat what they receive as untrusted: the annotations below are enfor
 """
 
 import hashlib
+from collections.abc import Sequence
 from enum import StrEnum
 from typing import Annotated
 
@@ -391,6 +392,13 @@ AnyMessage = (
 def hash_manifest(manifest: bytes) -> str:
     """Return the name of an encoded manifest in challenges and verdicts."""
     return hashlib.sha256(manifest).hexdigest()
+
+
+def derive_table_id(segment_ids: Sequence[str]) -> str:
+    """Return the ID under which pilots name a list of segments, whatever their versions."""
+    if len(segment_ids) == 1:
+        return segment_ids[0]
+    return hashlib.sha256("/".join(("lattice/table/2", *segment_ids)).encode()).hexdigest()
 
 
 def derive_reissued_id(commitment_id: str) -> str:

@@ -35,8 +35,9 @@ async def test_manifest_keeps_its_seed_across_a_node_crash(market):
     status = await market.get_status(seller)
     assert (status.state, status.commitment_id) == ("listed", commitment_id)
     sketch = await market.nodes[1].evidence.get_sketch(commitment_id)
-    assert status.row_count == sketch.header.credited_row_count > 0
-    assert await market.nodes[1].evidence.get_manifest(commitment_id) == manifest
+    assert status.row_count == sketch.credited_row_count > 0
+    (version,) = await market.nodes[1].evidence.get_versions(commitment_id)
+    assert version.commitments in manifest
 
 
 @run_with_market()
@@ -60,8 +61,9 @@ async def test_two_failures_need_a_review_before_the_next_enrollment(market):
     assert await seller.enroll_table() is None
     assert await seller.enroll_table(seller.commit_table(seller_id="another-seller")) is None
     status = await market.get_status(seller)
-    assert status.state == "rejected"
-    assert "seller_id" in status.reason
+    assert status.state == "locked"
+    assert "failed audits (2)" in status.reason
+    assert "seller_id" in (await list_failures(market))[0].reason
     assert not (await market.ledger.get_catalogue()).listings
 
     seller.overrides.clear()
@@ -77,7 +79,7 @@ async def test_two_failures_need_a_review_before_the_next_enrollment(market):
 
 
 @run_with_market(max_enrollments_per_day=2)
-async def test_abandoned_seed_is_a_failure_and_counts_towards_the_rate_limit(market):
+async def test_abandoned_seed_is_no_failure_but_counts_towards_both_limits(market):
     seller = await market.add_seller()
     seller.block_requests(messages.EnrollmentChallenge)
     abandoned_manifest = seller.commit_table()
@@ -87,15 +89,19 @@ async def test_abandoned_seed_is_a_failure_and_counts_towards_the_rate_limit(mar
 
     assert await seller.enroll_table() is not None
 
-    assert [report.reason for report in await list_failures(market)] == [
-        "the seed was never answered"
-    ]
+    assert not await list_failures(market)
     with pytest.raises(RefusedError, match="rate_limited") as error:
         await seller.enroll_table()
     assert error.value.retry_after_seconds > 0
     market.configure_nodes(max_enrollments_per_day=3)
     with pytest.raises(RefusedError, match="conflict"):
         await seller.enroll_table(abandoned_manifest)
+    market.configure_nodes(max_manifest_count=2)
+    with pytest.raises(RefusedError, match="not_approved"):
+        await seller.enroll_table()
+    status = await market.get_status(seller)
+    assert status.state == "listed"
+    assert "max_manifest_count=2" in status.reason
 
 
 @run_with_market()
@@ -130,7 +136,7 @@ async def test_reissue_keeps_the_evidence_and_a_retired_commitment_stays_deliste
     await wait_until(lambda: presences[seller.seller_id].piloted_commitment_id == reissued_id)
     assert len(seller.opened_sessions) == 2
     results = await evidence.get_pilot_results(evidence.get_solo_pilot_ids(reissued_id))
-    assert [result.commitment_ids for result in results] == [(reissued_id,)] * 2
+    assert [result.commitment_ids for result in results] == [(original_id,)] * 2
     assert (await market.pay_quote([seller])).status == "settled"
 
     await seller.send_request(messages.Retire(reissued_id))

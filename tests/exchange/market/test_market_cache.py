@@ -95,7 +95,7 @@ async def test_a_profile_keeps_its_pilots_after_a_reissue_of_its_commitment(mark
     snapshot = await node.market_cache.get_purchase_snapshot(purchased_ids)
 
     profile = load_object(snapshot.profiles[seller.seller_id].file)
-    assert profile.commitment_id != node.evidence.get_latest_id(seller.commitment_id)
+    assert profile.commitment_id != (await market.get_status(seller)).commitment_id
     assert None not in (profile.logistic_pilot, profile.mlp_pilot)
 
 

@@ -14,7 +14,6 @@ from lattice_exchange.ledger.types import build_buyer_account_id, build_seller_a
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.api_operator import PartyUpdate
 from lattice_exchange.protocol.errors import LatticeError
-from lattice_exchange.protocol.seller_channel import RefusedError
 from tests.exchange.market.harness import (
     BUYER_ID,
     DEPOSIT_CENTS,
@@ -85,8 +84,7 @@ async def test_replayed_proof_fails(market):
 
 
 @run_with_market(node_count=2)
-async def test_silence_voids_the_payment_is_not_fraud_and_buys_no_second_seed(market, monkeypatch):
-    monkeypatch.setattr(possession, "_SUSPEND_TIMEOUT_SECONDS", 0.1)
+async def test_silence_voids_the_payment_is_not_fraud_and_buys_no_second_seed(market):
     seller = await market.add_listed_seller(node_index=0)
     market.configure_nodes(audit_timeout_seconds=0.3)
     answer_allowed = seller.block_requests(Challenge)
@@ -97,8 +95,6 @@ async def test_silence_voids_the_payment_is_not_fraud_and_buys_no_second_seed(ma
     await market.wait_for_reason(seller, "audit_overdue")
     market.configure_nodes(audit_timeout_seconds=300.0)
     await seller.connect_to_gateway(node_index=1)
-    with pytest.raises(RefusedError, match="unavailable"):
-        await seller.send_request(messages.Reissue(seller.commitment_id))
     await market.wait_for_reason(seller, "audit_overdue")
 
     listed_id, seller.commitment_id = seller.commitment_id, "not-listed"
@@ -116,18 +112,16 @@ async def test_silence_voids_the_payment_is_not_fraud_and_buys_no_second_seed(ma
 
 
 @run_with_market()
-async def test_reissue_takes_its_turn_between_consecutive_audits(market):
+async def test_reissue_during_an_audit_voids_the_held_payments(market):
     seller = await market.add_listed_seller()
     answer_allowed = seller.block_requests(Challenge)
     await market.hold_payment([seller])
     await wait_until(lambda: seller.list_requests(Challenge))
     queued_payment = await market.hold_payment([seller])
-    reissue = asyncio.create_task(seller.send_request(messages.Reissue(seller.commitment_id)))
-    assert not (await asyncio.wait([reissue], timeout=0.5))[0]
+    await seller.send_request(messages.Reissue(seller.commitment_id))
 
     answer_allowed.set()
 
-    await reissue
     assert (await market.wait_for_payment(queued_payment)).void_reason == "commitment_replaced"
 
 

@@ -1,20 +1,21 @@
 """One possession challenge, from its stored seed to its recorded verdict.
 
 The seed is stored before it is sent and deleted only with the verdict, so a seller that stalls is
-sent the same seed by whichever node it connects to next.
+sent the same seed by whichever node it connects to next, and for whichever commitment it lists.
 """
 
 import os
 import time
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import msgspec
 from prometheus_client import Counter
 
-from lattice_exchange.audit.errors import INVALID_PROOF_CODES
-from lattice_exchange.audit.manifest import decode_manifest
+from lattice_exchange.audit.errors import INVALID_PROOF_CODES, check_length
 from lattice_exchange.audit.parameters import SEED_SIZE
 from lattice_exchange.audit.possession import PossessionChallenge, verify_possession
+from lattice_exchange.audit.segment import SegmentVersion
 from lattice_exchange.exchange.audits.reports import build_report_puts, create_audit_id
 from lattice_exchange.exchange.background import Clock
 from lattice_exchange.exchange.gateway.session import SellerSession, send_request
@@ -27,13 +28,13 @@ from lattice_exchange.protocol import seller_messages
 from lattice_exchange.protocol.api_operator import AuditReport
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.seller_channel import RefusedError
-from lattice_exchange.store.base import Store
+from lattice_exchange.store.base import Put, Store
 
 AUDIT_FAILED_REASON = "audit_failed"
 
 
 class PendingAudit(msgspec.Struct, frozen=True):
-    """A challenge that has no verdict yet."""
+    """A challenge that has no verdict yet. It also applies to the successors of its commitment."""
 
     challenge: PossessionChallenge
     kind: str
@@ -44,15 +45,10 @@ class StoredAudit(msgspec.Struct, frozen=True):
     """A `PendingAudit` in the store. `is_fresh` is false if an earlier attempt drew its seed."""
 
     seller_id: str
+    commitment_id: str
     pending: PendingAudit
     revision: str
     is_fresh: bool
-
-
-async def has_pending_audit(store: Store, seller_id: str, commitment_id: str) -> bool:
-    """Return whether a seed has been drawn for `commitment_id` and not yet answered."""
-    pending = await store.get_object(_build_pending_key(seller_id), PendingAudit)
-    return pending is not None and pending.challenge.commitment_id == commitment_id
 
 
 @dataclass(kw_only=True)
@@ -80,32 +76,30 @@ class Challenger:
         listing = (await self.ledger.get_catalogue()).listings.get(session.seller_id)
         session.set_audit_overdue(
             listing is not None
-            and await has_pending_audit(self.store, session.seller_id, listing.commitment_id)
+            and await self.store.get_document(_build_pending_key(session.seller_id)) is not None
         )
 
     async def store_seed(self, seller_id: str, commitment_id: str, kind: str) -> StoredAudit:
-        """Return the commitment's unanswered audit, storing a new one if it has none."""
-        challenge = PossessionChallenge(commitment_id, create_audit_id(), os.urandom(SEED_SIZE))
-        fresh = PendingAudit(challenge, kind)
+        """Return the seller's unanswered audit, storing a new one if it has none."""
+        fresh = _draw_audit(commitment_id, kind)
         store, key = self.store, _build_pending_key(seller_id)
-        expected_revision = None
         while True:
-            encoded = msgspec.msgpack.encode(fresh)
-            if revision := await store.compare_and_swap(key, expected_revision, encoded):
-                return StoredAudit(seller_id, fresh, revision, is_fresh=True)
-            document = await store.get_document(key)
-            expected_revision = None if document is None else document.revision
-            if document is not None:
+            if revision := await store.compare_and_swap(key, None, msgspec.msgpack.encode(fresh)):
+                return StoredAudit(seller_id, commitment_id, fresh, revision, is_fresh=True)
+            if (document := await store.get_document(key)) is not None:
                 pending = document.decode(PendingAudit)
-                if pending.challenge.commitment_id == commitment_id:
-                    return StoredAudit(seller_id, pending, document.revision, pending == fresh)
+                is_fresh = pending == fresh
+                return StoredAudit(seller_id, commitment_id, pending, document.revision, is_fresh)
 
     async def request_proof(
         self, session: SellerSession, audit: StoredAudit
-    ) -> bytes | RefusedError:
+    ) -> Sequence[bytes] | RefusedError:
         """Return the seller's proof or its final refusal, or raise `SellerUnresponsiveError`."""
+        challenge = audit.pending.challenge
         request = seller_messages.PossessionChallenge(
-            **msgspec.structs.asdict(audit.pending.challenge)
+            (await self.evidence.get_commitment(audit.commitment_id)).segment_ids[0],
+            challenge.audit_id,
+            challenge.seed,
         )
         timeout_seconds = self.config.audit_timeout_seconds
         try:
@@ -114,45 +108,57 @@ class Challenger:
             )
         except RefusedError as error:
             return error
-        return answer.proof
+        return (answer.proof,)
 
-    async def find_failure(self, audit: StoredAudit, answer: bytes | RefusedError) -> str | None:
+    async def find_failure(
+        self, audit: StoredAudit, answer: Sequence[bytes] | RefusedError
+    ) -> str | None:
         """Return why `answer` fails the audit, or None if it passes."""
         if isinstance(answer, RefusedError):
             return f"the seller refused: {answer.code}"
-        challenge = audit.pending.challenge
-        manifest = await self.evidence.get_manifest(challenge.commitment_id)
-        return await self.workers.run_urgent(_find_proof_error, manifest, challenge, answer)
+        versions = await self.evidence.get_versions(audit.commitment_id)
+        return await self.workers.run_urgent(
+            _find_proof_error, versions, audit.pending.challenge, answer
+        )
 
     async def record_verdict(self, audit: StoredAudit, failure: str | None) -> None:
-        """Delist the commitment if it has failed, store the report and delete the seed."""
+        """Store the report. A failure delists the commitment, and draws a seed for a successor."""
         seller_id, challenge = audit.seller_id, audit.pending.challenge
         if failure is not None:
             # Delisting comes first: after a crash here, the stored seed is sent again.
-            await self.ledger.delist_commitment(
-                seller_id, challenge.commitment_id, AUDIT_FAILED_REASON
-            )
+            await self.ledger.delist_commitment(seller_id, audit.commitment_id, AUDIT_FAILED_REASON)
         report = AuditReport(
             audit_id=challenge.audit_id,
             seller_id=seller_id,
-            commitment_id=challenge.commitment_id,
+            commitment_id=audit.commitment_id,
             kind=audit.pending.kind,
             outcome="passed" if failure is None else "failed",
             reason=failure or "",
             created_at=self.clock(),
         )
         key = _build_pending_key(seller_id)
-        await self.store.write_documents(
-            build_report_puts(report), [key], expected_revisions={key: audit.revision}
-        )
+        puts, deletes = build_report_puts(report), [key]
+        if failure is not None:
+            successor_audit = _draw_audit(audit.commitment_id, "random")
+            puts, deletes = [*puts, Put(key, msgspec.msgpack.encode(successor_audit))], []
+        await self.store.write_documents(puts, deletes, expected_revisions={key: audit.revision})
         self._verdict_counter.labels(report.kind, report.outcome).inc()
 
 
-def _find_proof_error(manifest: bytes, challenge: PossessionChallenge, proof: bytes) -> str | None:
-    """Verify `proof` in a worker process. A failure of the worker is raised, not returned."""
-    decoded_manifest = decode_manifest(manifest)
+def _draw_audit(commitment_id: str, kind: str) -> PendingAudit:
+    challenge = PossessionChallenge(commitment_id, create_audit_id(), os.urandom(SEED_SIZE))
+    return PendingAudit(challenge, kind)
+
+
+def _find_proof_error(
+    versions: Sequence[SegmentVersion], challenge: PossessionChallenge, proofs: Sequence[bytes]
+) -> str | None:
+    """Verify `proofs` in a worker process. A failure of the worker is raised, not returned."""
     try:
-        verify_possession(decoded_manifest, challenge, proof)
+        check_length("proofs", len(proofs), len(versions))
+        for version, proof in zip(versions, proofs, strict=True):
+            segment_challenge = msgspec.structs.replace(challenge, commitment_id=version.segment_id)
+            verify_possession(version, segment_challenge, proof)
     except LatticeError as error:
         if error.code not in INVALID_PROOF_CODES:
             raise

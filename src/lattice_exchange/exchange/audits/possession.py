@@ -1,4 +1,4 @@
-"""Decides when a seller must prove that it still holds the table that it committed to.
+"""Decides when a seller must prove that it still holds every segment that it lists.
 
 An audit runs at the node that holds the seller's connection. One audit covers every payment that
 was held before its seed was drawn.
@@ -7,14 +7,11 @@ was held before its seed was drawn.
 import asyncio
 import random
 import time
-from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from lattice_exchange.exchange.audits.challenges import (
     AUDIT_FAILED_REASON,
     Challenger,
-    has_pending_audit,
 )
 from lattice_exchange.exchange.gateway.relay_messages import (
     AuditOutcome,
@@ -29,13 +26,12 @@ from lattice_exchange.exchange.gateway.session import (
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.market_config import MarketConfig
 from lattice_exchange.ledger.service import Ledger
-from lattice_exchange.store.base import Store
+from lattice_exchange.protocol.seller_messages import RefusalCode
 
 SCHEDULE_INTERVAL_SECONDS = 1.0
 
 _VERDICT_WAIT_SECONDS = 2.0
 _RETRY_DELAY_SECONDS = 0.25
-_SUSPEND_TIMEOUT_SECONDS = 10.0
 
 _random = random.SystemRandom()
 
@@ -48,7 +44,6 @@ class _Progress:
     requested_sequence: int = 0
     covered_sequence: int = 0
     is_waiting_for_seller: bool = False
-    lock: asyncio.Lock = field(default_factory=asyncio.Lock)
 
 
 @dataclass(kw_only=True)
@@ -56,7 +51,6 @@ class PossessionAuditor:
     """Audits sellers before each payout, and at random times."""
 
     config: MarketConfig
-    store: Store
     ledger: Ledger
     router: SellerRouter
     challenger: Challenger
@@ -109,26 +103,6 @@ class PossessionAuditor:
             if commitment_id is not None and (is_drawn or presence.is_audit_overdue):
                 self._start_audit(seller_id, self._get_progress(commitment_id), "random")
 
-    @asynccontextmanager
-    async def suspend_audits(self, seller_id: str, commitment_id: str) -> AsyncIterator[None]:
-        """Wait for the running audit of a local seller, and draw no seed while the context is open.
-
-        Raises:
-            SellerUnresponsiveError: A seed of `commitment_id` remains unanswered.
-        """
-        lock = self._get_progress(commitment_id).lock
-        try:
-            async with asyncio.timeout(_SUSPEND_TIMEOUT_SECONDS):
-                await lock.acquire()
-        except TimeoutError:
-            raise SellerUnresponsiveError("an audit is running") from None
-        try:
-            if await has_pending_audit(self.store, seller_id, commitment_id):
-                raise SellerUnresponsiveError("an audit is overdue")
-            yield
-        finally:
-            lock.release()
-
     async def close(self) -> None:
         """Cancel running audits. Their stored seeds remain to be answered."""
         await self._audits.close()
@@ -153,11 +127,9 @@ class PossessionAuditor:
     def _start_audit(
         self, seller_id: str, progress: _Progress, kind: str
     ) -> asyncio.Task[AuditOutcome]:
-        async def run_when_unlocked() -> AuditOutcome:
-            async with progress.lock:
-                return await self._run_audit(seller_id, progress, kind)
-
-        return self._audits.start_task(progress.commitment_id, run_when_unlocked)
+        return self._audits.start_task(
+            progress.commitment_id, self._run_audit, seller_id, progress, kind
+        )
 
     async def _run_audit(self, seller_id: str, progress: _Progress, kind: str) -> AuditOutcome:
         listing = await self.ledger.get_listing(seller_id)
@@ -181,9 +153,9 @@ class PossessionAuditor:
         progress.is_waiting_for_seller = True
         try:
             answer = await self.challenger.request_proof(session, audit)
-        except SellerUnresponsiveError:
+        except SellerUnresponsiveError as error:
             session.set_audit_overdue(True)
-            return "unresponsive"
+            return "replaced" if error.cause == RefusalCode.SUPERSEDED else "unresponsive"
         finally:
             progress.is_waiting_for_seller = False
         failure = await self.challenger.find_failure(audit, answer)

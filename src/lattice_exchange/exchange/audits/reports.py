@@ -3,6 +3,7 @@
 import hashlib
 import secrets
 import time
+from collections import Counter
 
 import msgspec
 
@@ -14,6 +15,7 @@ from lattice_exchange.store.base import Document, Put, Store
 
 _PASSED_RETENTION_SECONDS = 90 * 86_400
 _FAILURE_PREFIX = "audit/failure/"
+_COUNTED_PREFIX = "audit/counted-failure/"
 
 
 class _StoredReport(msgspec.Struct, frozen=True):
@@ -50,6 +52,12 @@ def build_report_puts(report: AuditReport, *, counts_against_seller: bool = True
 async def count_failures(store: Store, seller_id: str) -> int:
     """Return the number of audits that `seller_id` has failed after the latest reinstated one."""
     return len(await store.scan_documents(_build_counted_prefix(seller_id)))
+
+
+async def count_failures_by_seller(store: Store) -> Counter[str]:
+    """Return the result of `count_failures` for all sellers, in one scan."""
+    keys = [document.key async for document in store.iterate_documents(_COUNTED_PREFIX)]
+    return Counter(key.split("/")[-2] for key in keys)
 
 
 async def list_seller_reports(
@@ -119,4 +127,4 @@ def _build_seller_prefix(seller_id: str) -> str:
 
 
 def _build_counted_prefix(seller_id: str) -> str:
-    return f"audit/counted-failure/{seller_id}/"
+    return f"{_COUNTED_PREFIX}{seller_id}/"

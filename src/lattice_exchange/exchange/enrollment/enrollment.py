@@ -8,6 +8,7 @@ repeated: the seller offers the manifest again, to any node, until it has the ve
 import asyncio
 import os
 import time
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Literal
 
@@ -19,7 +20,6 @@ from lattice_exchange.audit.manifest import check_manifest_scope, decode_manifes
 from lattice_exchange.audit.parameters import SEED_SIZE
 from lattice_exchange.audit.sketch import Sketch
 from lattice_exchange.exchange.audits import reports
-from lattice_exchange.exchange.audits.possession import PossessionAuditor
 from lattice_exchange.exchange.background import Clock
 from lattice_exchange.exchange.gateway.session import (
     SellerSession,
@@ -43,12 +43,19 @@ _DAY_SECONDS = 86_400
 _VERDICT_TIMEOUT_SECONDS = 30.0
 _RETRY_DELAY_SECONDS = 1.0
 _MAX_SEQUENCE_NUMBER = 2**31
+_ABANDONED_REASON = "the seller abandoned the manifest"
 # A listing's version is its manifest's sequence number, followed by a count of reissues.
 _REISSUE_BITS = 30
 
 
 class Enrollment(msgspec.Struct, frozen=True, kw_only=True):
-    """A seller's latest manifest. `offer_times` are those of its manifests in the last day."""
+    """A seller's latest manifest.
+
+    Attributes:
+        offer_times: Those of the seller's manifests in the last day.
+        commitment_id: The segment ID, once the manifest has passed.
+        manifest_count: All manifests that the seller has offered. Each is a new draw of the seed.
+    """
 
     format_version: int = 1
     seller_id: str
@@ -59,9 +66,10 @@ class Enrollment(msgspec.Struct, frozen=True, kw_only=True):
     status: Literal["pending", "passed", "failed"] = "pending"
     commitment_id: str | None = None
     failure_reason: str | None = None
+    manifest_count: int = 1
 
 
-async def get_enrollments(store: Store, seller_ids: list[str]) -> dict[str, Enrollment]:
+async def get_enrollments(store: Store, seller_ids: Sequence[str]) -> dict[str, Enrollment]:
     """Return the latest enrollment of each of `seller_ids` that has offered a manifest."""
     documents = await store.get_many(map(_build_key, seller_ids))
     enrollments = (document.decode(Enrollment) for document in documents.values())
@@ -78,7 +86,6 @@ class EnrollmentService:
     evidence: EvidenceStore
     workers: WorkerPool
     schemas: SchemaRegistry
-    auditor: PossessionAuditor
     clock: Clock = time.time
 
     async def accept_offer(self, session: SellerSession, manifest: bytes, schema_hash: str) -> None:
@@ -91,13 +98,12 @@ class EnrollmentService:
     async def reissue_commitment(self, seller_id: str, commitment_id: str) -> None:
         """List the same table under a new ID, which invalidates quotes that name the old one."""
         reissued_id = messages.derive_reissued_id(commitment_id)
-        if await self._find_reissuable(seller_id, commitment_id) is None:
-            return
-        # A new ID must not be a new draw for a seller that dislikes the seed it was sent.
-        async with self.auditor.suspend_audits(seller_id, commitment_id):
-            if (listing := await self._find_reissuable(seller_id, commitment_id)) is not None:
-                await self.evidence.record_reissue(commitment_id, reissued_id)
-                await self.ledger.publish_commitment(seller_id, reissued_id, listing.version + 1)
+        if (listing := await self._find_reissuable(seller_id, commitment_id)) is not None:
+            entry = await self.evidence.get_commitment(commitment_id)
+            await self.evidence.record_commitment(
+                msgspec.structs.replace(entry, commitment_id=reissued_id)
+            )
+            await self.ledger.publish_commitment(seller_id, reissued_id, listing.version + 1)
 
     async def retire_commitment(self, seller_id: str, commitment_id: str) -> None:
         """Delist `commitment_id` if it is the seller's listed commitment."""
@@ -128,12 +134,10 @@ class EnrollmentService:
             manifest_hash=manifest_hash,
             seed=os.urandom(SEED_SIZE),
             offer_times=await self._admit_offer(seller_id, previous),
+            manifest_count=1 if previous is None else previous.manifest_count + 1,
         )
         enrollment = self._check_manifest(enrollment, manifest, schema_hash)
         puts = [Put(key, msgspec.msgpack.encode(enrollment))]
-        if previous is not None and previous.status == "pending":
-            # Abandoning a seed must cost as much as failing it, or a seller could choose its seed.
-            puts += _build_report_puts(_mark_failed(previous, "the seed was never answered"))
         if enrollment.status == "failed":
             puts += _build_report_puts(enrollment)
         revision = None if document is None else document.revision
@@ -146,7 +150,10 @@ class EnrollmentService:
         config, now = self.config, self.clock()
         if previous is None:
             return (now,)
-        if await reports.count_failures(self.store, seller_id) >= config.max_failure_count:
+        if (
+            previous.manifest_count >= config.max_manifest_count
+            or await reports.count_failures(self.store, seller_id) >= config.max_failure_count
+        ):
             raise RefusedError(RefusalCode.NOT_APPROVED)
         recent_times = [moment for moment in previous.offer_times if moment > now - _DAY_SECONDS]
         if len(recent_times) >= config.max_enrollments_per_day:
@@ -210,12 +217,14 @@ class EnrollmentService:
                 _verify_answer, manifest, enrollment.seed, reply.answer
             )
         except RefusedError as error:
+            if error.code is RefusalCode.UNKNOWN_COMMITMENT:
+                return _mark_failed(enrollment, _ABANDONED_REASON)
             return _mark_failed(enrollment, f"the seller refused: {error.code}")
         except LatticeError as error:
             if error.code not in INVALID_PROOF_CODES:
                 raise
             return _mark_failed(enrollment, error.message)
-        await self.evidence.record_table(manifest, sketch)
+        await self.evidence.record_segment(manifest, sketch)
         return msgspec.structs.replace(
             enrollment, status="passed", commitment_id=sketch.commitment_id
         )
@@ -246,6 +255,8 @@ def _mark_failed(enrollment: Enrollment, reason: str) -> Enrollment:
 
 
 def _build_report_puts(enrollment: Enrollment) -> list[Put]:
+    if enrollment.failure_reason == _ABANDONED_REASON:
+        return []  # A restart or an erasure causes this. `max_manifest_count` bounds the redraws.
     report = AuditReport(
         audit_id=reports.create_audit_id(),
         seller_id=enrollment.seller_id,

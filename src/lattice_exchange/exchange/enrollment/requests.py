@@ -10,6 +10,7 @@ from lattice_exchange.exchange.audits.reports import list_seller_reports
 from lattice_exchange.exchange.enrollment.checkpoints import advance_checkpoint, get_checkpoint
 from lattice_exchange.exchange.enrollment.credentials import SellerCredentials
 from lattice_exchange.exchange.enrollment.enrollment import EnrollmentService
+from lattice_exchange.exchange.enrollment.listings import ListingService
 from lattice_exchange.exchange.gateway.session import SellerSession
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.market_config import MarketConfig
@@ -34,6 +35,7 @@ class SellerRequestHandler:
     schemas: SchemaRegistry
     credentials: SellerCredentials
     enrollments: EnrollmentService
+    listings: ListingService
     challenger: Challenger
 
     def __post_init__(self) -> None:
@@ -58,6 +60,12 @@ class SellerRequestHandler:
             case messages.ManifestOffer():
                 schema_hash = await self._wait_for_schema_hash()
                 await self.enrollments.accept_offer(session, request.manifest, schema_hash)
+            case messages.SegmentUpdate():
+                await self.listings.accept_update(seller_id, request.update)
+            case messages.PublishListing():
+                state = await self.listings.publish_listing(seller_id, request)
+                await self.challenger.refresh_overdue_flag(session)
+                return state
             case messages.Reissue():
                 await self.enrollments.reissue_commitment(seller_id, request.commitment_id)
             case messages.Retire():

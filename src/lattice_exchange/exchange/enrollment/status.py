@@ -7,22 +7,26 @@ from typing import Literal
 
 import msgspec
 
+from lattice_exchange.exchange.audits.reports import count_failures_by_seller
 from lattice_exchange.exchange.enrollment.enrollment import Enrollment, get_enrollments
+from lattice_exchange.exchange.enrollment.listings import get_max_failure_count
 from lattice_exchange.exchange.gateway.presence import Presence, PresenceView
 from lattice_exchange.exchange.market.evidence import EvidenceStore
+from lattice_exchange.exchange.market_config import MarketConfig
 from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.types import Listing
 from lattice_exchange.protocol.api_operator import SellerStatus
 from lattice_exchange.store.base import Store
 
-_State = Literal["admitted", "enrolling", "listed", "rejected", "delisted"]
+_State = Literal["admitted", "enrolling", "listed", "rejected", "delisted", "locked"]
 
 
 @dataclass(kw_only=True)
 class SellerStatusReader:
     """Combines the ledger, the enrollments and the presence into one status a seller."""
 
+    config: MarketConfig
     store: Store
     ledger: Ledger
     directory: Directory
@@ -35,17 +39,32 @@ class SellerStatusReader:
         presences = dict(self.presence.sellers)
         listings = dict((await self.ledger.get_catalogue()).listings)
         await asyncio.gather(self.evidence.refresh_index(), self.directory.refresh_state())
-        unlisted_ids = [seller_id for seller_id in seller_ids if seller_id not in listings]
-        enrollments = await get_enrollments(self.store, unlisted_ids)
-        for seller_id, enrollment in enrollments.items():
-            if enrollment.status == "passed" and (
+        enrollments = await get_enrollments(self.store, seller_ids)
+        failure_counts = await count_failures_by_seller(self.store)
+        for seller_id in enrollments.keys() - listings.keys():
+            if enrollments[seller_id].status == "passed" and (
                 listing := await self.ledger.get_listing(seller_id)
             ):
                 listings[seller_id] = listing
         return [
-            self._build_status(key, listings.get(key), enrollments.get(key), presences.get(key))
+            self._build_status(
+                key,
+                listings.get(key),
+                enrollments.get(key),
+                presences.get(key),
+                failure_counts[key],
+            )
             for key in seller_ids
         ]
+
+    def _describe_lockout(
+        self, listing: Listing | None, enrollment: Enrollment | None, failure_count: int
+    ) -> str | None:
+        if failure_count >= get_max_failure_count(self.config, listing):
+            return f"locked out by failed audits ({failure_count}) until the operator reinstates it"
+        if enrollment is not None and enrollment.manifest_count >= self.config.max_manifest_count:
+            return f"locked out by the limit max_manifest_count={self.config.max_manifest_count}"
+        return None
 
     def _build_status(
         self,
@@ -53,8 +72,11 @@ class SellerStatusReader:
         listing: Listing | None,
         enrollment: Enrollment | None,
         presence: Presence | None,
+        failure_count: int,
     ) -> SellerStatus:
         state, reason = _classify_state(listing, enrollment, presence)
+        if lockout := self._describe_lockout(listing, enrollment, failure_count):
+            state, reason = ("listed" if state == "listed" else "locked"), lockout
         party = self.directory.get_party(seller_id)
         is_paused = party is not None and party.paused
         status = SellerStatus(
@@ -64,12 +86,14 @@ class SellerStatusReader:
             paused=is_paused,
             connection_problem=self.presence.describe_connection_problem(seller_id),
         )
-        if listing is not None:
+        if listing and (commitment := self.evidence.find_commitment(listing.commitment_id)):
             status = msgspec.structs.replace(
                 status,
                 commitment_id=listing.commitment_id,
                 quotable=self.is_quotable(listing),
-                row_count=self.evidence.get_row_count(listing.commitment_id),
+                row_count=commitment.row_count,
+                segment_count=len(commitment.segments),
+                copied_segment_count=len(commitment.copied_segment_ids),
                 completed_pilot_count=len(self.evidence.get_solo_pilot_ids(listing.commitment_id)),
             )
         if presence is None:

@@ -36,6 +36,7 @@ class SellerUnresponsiveError(LatticeError):
 
     def __init__(self, cause: str) -> None:
         super().__init__(ErrorCode.SELLER_UNAVAILABLE, f"the seller did not answer: {cause}")
+        self.cause = cause
 
 
 async def send_request(

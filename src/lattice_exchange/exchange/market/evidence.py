@@ -1,8 +1,8 @@
-"""Manifests, audited sketches and pilot results, which cost privacy and are never deleted.
+"""Segments, commitments and pilot results. Most of them cost privacy, and none is ever deleted.
 
 Each is stored once, never changes, and is then announced in a numbered log, so one scan past the
-last known record tells a node what is new. A reissued commitment has a new ID for the same table:
-all evidence is stored under the table's original ID, and the log records the alias.
+last known record tells a node what is new. Sketches are keyed by segment. A pilot names the table
+ID of the segments that it trained on, and is evidence for each commitment that has all of them.
 """
 
 import asyncio
@@ -12,9 +12,15 @@ from collections.abc import Iterable, Sequence
 from typing import Literal
 
 import msgspec
+from msgspec.structs import replace
 
+from lattice_exchange.audit.encoding import encode_message
+from lattice_exchange.audit.manifest import decode_manifest
+from lattice_exchange.audit.release import ListingSketch
+from lattice_exchange.audit.segment import SegmentVersion, build_enrolled_version, decode_version
 from lattice_exchange.audit.sketch import Sketch
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.seller_messages import SegmentReference, derive_table_id
 from lattice_exchange.store.base import Fence, Store
 from lattice_exchange.store.batching import Batcher, CoalescedCall
 from lattice_exchange.store.blobs import get_blob, put_blob
@@ -28,7 +34,7 @@ _BACKOFF_SECONDS = (0.02, 1.0)
 
 
 class SketchEntry(msgspec.Struct, frozen=True, tag="sketch"):
-    """A table that passed its enrollment audit, and its credited size."""
+    """A segment that passed its enrollment audit: its segment ID and its credited size."""
 
     commitment_id: str
     row_count: int
@@ -46,19 +52,46 @@ class PilotEntry(msgspec.Struct, frozen=True, tag="pilot"):
     format_version: int = 1
 
 
+class CommitmentEntry(msgspec.Struct, frozen=True, tag="commitment"):
+    """The segment versions that a commitment ID names, oldest first.
+
+    Attributes:
+        row_count: The credited size.
+        copied_segment_ids: The segments that repeat earlier ones. They have no size or weight.
+    """
+
+    commitment_id: str
+    segments: tuple[SegmentReference, ...]
+    row_count: int
+    copied_segment_ids: tuple[str, ...] = ()
+    format_version: int = 2
+
+    @property
+    def segment_ids(self) -> list[str]:
+        """The ID of each of `segments`."""
+        return [reference.segment_id for reference in self.segments]
+
+    @property
+    def credited_segment_ids(self) -> list[str]:
+        """`segment_ids` without `copied_segment_ids`."""
+        return [key for key in self.segment_ids if key not in self.copied_segment_ids]
+
+
 class ReissueEntry(msgspec.Struct, frozen=True, tag="reissue"):
-    """`commitment_id` is a new name of the table that was enrolled as `original_id`."""
+    """Format 1 of `CommitmentEntry`: the enrolled version of the one segment `original_id`."""
 
     original_id: str
     commitment_id: str
     format_version: int = 1
 
 
-_Entry = SketchEntry | PilotEntry | ReissueEntry
+_Entry = SketchEntry | PilotEntry | CommitmentEntry | ReissueEntry
 
 
 class EvidenceStore:
     """Reads and writes evidence. The synchronous methods answer as of the latest `refresh_index`.
+
+    A table ID may be given as a `commitment_id`. It names the enrolled versions of its segments.
 
     Attributes:
         version: The number of log records read. It rises whenever any result changes.
@@ -67,14 +100,12 @@ class EvidenceStore:
     def __init__(self, store: Store) -> None:
         self._store = store
         self.version = 0
-        self._row_counts: dict[str, int] = {}
+        self._commitments: dict[str, CommitmentEntry] = {}
         self._pilots: dict[str, PilotEntry] = {}
-        self._solo_pilot_ids: defaultdict[str, tuple[str, ...]] = defaultdict(tuple)
+        # By kind and first segment ID: (pilot ID, table ID).
+        self._table_pilots: defaultdict[tuple[str, str], list[tuple[str, str]]] = defaultdict(list)
         self._joint_pilot_ids: tuple[str, ...] = ()
         self._training_jobs: list[PilotEntry] = []
-        self._outcome_audited_ids: set[str] = set()
-        self._original_ids: dict[str, str] = {}
-        self._latest_ids: dict[str, str] = {}
         self._shared_read = CoalescedCall(self._read_log)
         self._appends: Batcher[_Entry, None] = Batcher(
             self._append_record, max_batch_size=_MAX_RECORD_ENTRY_COUNT
@@ -84,74 +115,115 @@ class EvidenceStore:
         """Read the entries committed before this call, and return `version`."""
         return await self._shared_read()
 
-    def get_original_id(self, commitment_id: str) -> str:
-        """Return the ID under which the table of `commitment_id` was enrolled."""
-        return self._original_ids.get(commitment_id, commitment_id)
+    def find_commitment(self, commitment_id: str) -> CommitmentEntry | None:
+        """Return the segments of a commitment, or None if it is not known yet."""
+        return self._commitments.get(commitment_id)
 
-    def get_latest_id(self, commitment_id: str) -> str:
-        """Return the most recently issued ID of the table of `commitment_id`."""
-        original_id = self.get_original_id(commitment_id)
-        return self._latest_ids.get(original_id, original_id)
+    def get_segment_ids(self, commitment_id: str) -> list[str]:
+        """Return the segments of a commitment, oldest first. An unknown ID is its own segment."""
+        commitment = self.find_commitment(commitment_id)
+        return commitment.segment_ids if commitment else [commitment_id]
+
+    def get_table_id(self, commitment_id: str) -> str:
+        """Return the ID that pilots name. Erasures and reissues do not change it."""
+        return derive_table_id(self.get_segment_ids(commitment_id))
+
+    def is_evidence_for(self, table_id: str, commitment_id: str) -> bool:
+        """Return whether the commitment has every segment of `table_id`."""
+        return set(self.get_segment_ids(table_id)).issubset(self.get_segment_ids(commitment_id))
 
     def get_row_count(self, commitment_id: str) -> int:
         """Return the credited size of a commitment, or 0 if it is not known yet."""
-        return self._row_counts.get(self.get_original_id(commitment_id), 0)
+        commitment = self.find_commitment(commitment_id)
+        return commitment.row_count if commitment else 0
 
     def get_pilot_entry(self, pilot_id: str) -> PilotEntry | None:
         """Return the log entry of `pilot_id`, or None if that pilot has not ended."""
         return self._pilots.get(pilot_id)
 
     def get_solo_pilot_ids(self, commitment_id: str) -> tuple[str, ...]:
-        """Return the usable pilots that trained on this commitment alone, oldest first."""
-        return self._solo_pilot_ids.get(self.get_original_id(commitment_id), ())
+        """Return the usable solo pilots of this commitment's segments, oldest first."""
+        return self._list_pilot_ids("solo", commitment_id)
 
     def get_joint_pilot_ids(self) -> tuple[str, ...]:
         """Return the usable joint pilots, outcome audits and training jobs, oldest first."""
         return self._joint_pilot_ids
 
+    def select_pilots(
+        self, entries: Iterable[PilotEntry], commitment_ids: Iterable[str]
+    ) -> list[PilotEntry]:
+        """Return the `entries` that trained only on segments of these commitments."""
+        segment_ids = self._collect_segment_ids(commitment_ids)
+        return [x for x in entries if self._collect_segment_ids(x.commitment_ids) <= segment_ids]
+
     def list_training_jobs(self, commitment_ids: Iterable[str]) -> list[PilotEntry]:
-        """Return the usable training jobs that ran on no other tables than these, oldest first."""
-        original_ids = set(map(self.get_original_id, commitment_ids))
-        return [job for job in self._training_jobs if original_ids.issuperset(job.commitment_ids)]
+        """Return the usable training jobs that ran only on these commitments, oldest first."""
+        return self.select_pilots(self._training_jobs, commitment_ids)
 
     def has_outcome_pilot(self, commitment_id: str) -> bool:
-        """Return whether the table of `commitment_id` has completed an outcome audit's pilot."""
-        return self.get_original_id(commitment_id) in self._outcome_audited_ids
+        """Return whether segments of `commitment_id` have completed an outcome audit's pilot."""
+        return bool(self._list_pilot_ids("outcome", commitment_id))
 
-    async def get_sketch(self, commitment_id: str) -> Sketch:
-        """Return the audited sketch of a commitment that is or was listed."""
-        return msgspec.msgpack.decode(await self._get_blob("sketch", commitment_id), type=Sketch)
+    async def get_commitment(self, commitment_id: str) -> CommitmentEntry:
+        """Return the segments of a commitment that is or was listed."""
+        if commitment_id not in self._commitments:
+            await self.refresh_index()
+        if (commitment := self.find_commitment(commitment_id)) is None:
+            raise LatticeError(ErrorCode.NOT_FOUND, f"no evidence is stored for {commitment_id=}")
+        return commitment
 
-    async def get_manifest(self, commitment_id: str) -> bytes:
-        """Return the encoded manifest of a commitment that is or was listed."""
-        return await self._get_blob("manifest", commitment_id)
+    async def get_sketch(self, commitment_id: str) -> ListingSketch:
+        """Return the audited sketches of a commitment that is or was listed."""
+        commitment = await self.get_commitment(commitment_id)
+        sketches = [await self.get_segment_sketch(key) for key in commitment.credited_segment_ids]
+        return ListingSketch(tuple(sketches), commitment.row_count)
+
+    async def get_segment_sketch(self, segment_id: str) -> Sketch:
+        """Return the audited sketch of an enrolled segment."""
+        if (encoded := await self._find_blob("sketch", segment_id)) is None:
+            raise LatticeError(ErrorCode.NOT_FOUND, f"no sketch is stored for {segment_id=}")
+        return msgspec.msgpack.decode(encoded, type=Sketch)
+
+    async def find_version(self, reference: SegmentReference) -> SegmentVersion | None:
+        """Return a segment version, or None if it has never been verified."""
+        if reference.version_id != reference.segment_id:
+            encoded = await self._find_blob("version", reference.segment_id, reference.version_id)
+            return None if encoded is None else decode_version(encoded)
+        if (manifest := await self._find_blob("manifest", reference.segment_id)) is None:
+            return None
+        return build_enrolled_version(decode_manifest(manifest), reference.segment_id)
+
+    async def get_versions(self, commitment_id: str) -> list[SegmentVersion]:
+        """Return the segment versions of a commitment that is or was listed."""
+        segments = (await self.get_commitment(commitment_id)).segments
+        versions = list(filter(None, await asyncio.gather(*map(self.find_version, segments))))
+        if len(versions) < len(segments):
+            raise LatticeError(ErrorCode.NOT_FOUND, f"a version of {commitment_id=} is not stored")
+        return versions
 
     async def get_pilot_results(self, pilot_ids: Sequence[str]) -> list[PilotResult]:
-        """Return the results of ended pilots, each naming the latest IDs of its commitments."""
+        """Return the results of ended pilots."""
         keys = list(map(_build_result_key, pilot_ids))
         documents = await self._store.get_many(keys, allow_stale=True) if keys else {}
         if missing_keys := set(keys) - documents.keys():
             documents |= await self._store.get_many(missing_keys)
-        results = [documents[key].decode(PilotResult) for key in keys]
-        return [
-            msgspec.structs.replace(
-                result, commitment_ids=tuple(map(self.get_latest_id, result.commitment_ids))
-            )
-            for result in results
-        ]
+        return [documents[key].decode(PilotResult) for key in keys]
 
-    async def record_table(self, manifest: bytes, sketch: Sketch) -> None:
-        """Store a table's manifest and audited sketch, before its commitment is listed."""
+    async def record_segment(self, manifest: bytes, sketch: Sketch) -> None:
+        """Store a segment's manifest and audited sketch."""
         for kind, data in (("manifest", manifest), ("sketch", msgspec.msgpack.encode(sketch))):
             await put_blob(self._store, _build_blob_key(kind, sketch.commitment_id), data)
         entry = SketchEntry(sketch.commitment_id, sketch.header.credited_row_count)
         await self._appends.submit_request(entry)
 
-    async def record_reissue(self, commitment_id: str, reissued_id: str) -> None:
-        """Make the evidence of `commitment_id` apply to `reissued_id`, before that is listed."""
-        await self.refresh_index()
-        entry = ReissueEntry(self.get_original_id(commitment_id), reissued_id)
-        await self._appends.submit_request(entry)
+    async def record_version(self, version: SegmentVersion) -> None:
+        """Store a version whose erasure proof has been verified."""
+        key = _build_blob_key("version", version.segment_id, version.version_id)
+        await put_blob(self._store, key, encode_message(version))
+
+    async def record_commitment(self, commitment: CommitmentEntry) -> None:
+        """Store the segments of a commitment, before it is listed."""
+        await self._appends.submit_request(commitment)
 
     async def record_pilot(self, kind: PilotKind, result: PilotResult, fence: Fence) -> None:
         """Store `result`, unless its pilot already has one."""
@@ -167,13 +239,19 @@ class EvidenceStore:
         )
         await self._appends.submit_request(entry)
 
-    async def _get_blob(self, kind: str, commitment_id: str) -> bytes:
-        if self.get_original_id(commitment_id) not in self._row_counts:
-            await self.refresh_index()
-        key = _build_blob_key(kind, self.get_original_id(commitment_id))
-        if (data := await get_blob(self._store, key, allow_stale=True)) is None:
-            raise LatticeError(ErrorCode.NOT_FOUND, f"no {kind} is stored for {commitment_id=}")
-        return data
+    def _collect_segment_ids(self, commitment_ids: Iterable[str]) -> set[str]:
+        return {key for item in commitment_ids for key in self.get_segment_ids(item)}
+
+    def _list_pilot_ids(self, kind: PilotKind, commitment_id: str) -> tuple[str, ...]:
+        return tuple(
+            pilot_id
+            for segment_id in self.get_segment_ids(commitment_id)
+            for pilot_id, table_id in self._table_pilots.get((kind, segment_id), ())
+            if self.is_evidence_for(table_id, commitment_id)
+        )
+
+    async def _find_blob(self, *key_parts: str) -> bytes | None:
+        return await get_blob(self._store, _build_blob_key(*key_parts), allow_stale=True)
 
     async def _append_record(self, entries: list[_Entry]) -> list[None]:
         """Claim the next record number for the new `entries`, backing off from other nodes."""
@@ -199,27 +277,43 @@ class EvidenceStore:
     def _is_indexed(self, entry: _Entry) -> bool:
         if isinstance(entry, PilotEntry):
             return entry.pilot_id in self._pilots
-        index = self._row_counts if isinstance(entry, SketchEntry) else self._original_ids
-        return entry.commitment_id in index
+        return entry.commitment_id in self._commitments
 
     def _index_entry(self, entry: _Entry) -> None:
-        if isinstance(entry, SketchEntry):
-            self._row_counts[entry.commitment_id] = entry.row_count
-            return
-        if isinstance(entry, ReissueEntry):
-            self._original_ids[entry.commitment_id] = entry.original_id
-            self._latest_ids[entry.original_id] = entry.commitment_id
-            return
+        match entry:
+            case SketchEntry(commitment_id=segment_id):
+                segments = (SegmentReference(segment_id, segment_id),)
+                self._commitments[segment_id] = CommitmentEntry(
+                    segment_id, segments, entry.row_count
+                )
+            case ReissueEntry():
+                enrolled = self._commitments[entry.original_id]
+                self._index_commitment(replace(enrolled, commitment_id=entry.commitment_id))
+            case CommitmentEntry():
+                self._index_commitment(entry)
+            case PilotEntry():
+                self._index_pilot(entry)
+
+    def _index_commitment(self, entry: CommitmentEntry) -> None:
+        self._commitments[entry.commitment_id] = entry
+        table_id = derive_table_id(entry.segment_ids)
+        self._commitments[table_id] = CommitmentEntry(
+            table_id,
+            tuple(SegmentReference(key, key) for key in entry.segment_ids),
+            sum(map(self.get_row_count, entry.credited_segment_ids)),
+            entry.copied_segment_ids,
+        )
+
+    def _index_pilot(self, entry: PilotEntry) -> None:
         self._pilots[entry.pilot_id] = entry
         if not entry.has_checkpoints:
             return
-        if entry.kind == "solo":
-            self._solo_pilot_ids[entry.commitment_ids[0]] += (entry.pilot_id,)
-        else:
+        for table_id in entry.commitment_ids:
+            first_segment_id = self.get_segment_ids(table_id)[0]
+            self._table_pilots[entry.kind, first_segment_id].append((entry.pilot_id, table_id))
+        if entry.kind != "solo":
             self._joint_pilot_ids += (entry.pilot_id,)
-        if entry.kind == "outcome":
-            self._outcome_audited_ids.update(entry.commitment_ids)
-        elif entry.kind == "training_job":
+        if entry.kind == "training_job":
             self._training_jobs.append(entry)
 
 
@@ -227,8 +321,8 @@ def _build_log_key(number: int) -> str:
     return f"{_LOG_PREFIX}{number:012d}"
 
 
-def _build_blob_key(kind: str, original_id: str) -> str:
-    return f"evidence/{kind}/{original_id}"
+def _build_blob_key(*parts: str) -> str:
+    return "/".join(("evidence", *parts))
 
 
 def _build_result_key(pilot_id: str) -> str:

@@ -70,7 +70,7 @@ class MarketCache:
         self._context_lock = asyncio.Lock()
         self._prior: Prior | None = None
         self._profiles: dict[str, CachedProfile] = {}
-        self._joint_pilots: dict[tuple[str, ...], PilotResult] = {}
+        self._joint_pilots: dict[str, PilotResult] = {}
         self._source_versions: tuple[int, int] | None = None
         self._retry_at = math.inf
         self._shared_rebuild = CoalescedCall(self._rebuild_snapshot)
@@ -121,7 +121,7 @@ class MarketCache:
         if self.snapshot is None or is_outdated:
             prior = await self._update_prior(catalogue)
             await self._update_profiles(catalogue, prior)
-            await self._update_joint_pilots()
+            await self._update_joint_pilots(catalogue)
             self.snapshot = await self._build_snapshot(self.snapshot, prior, dict(self._profiles))
             self._source_versions = versions
             self._retry_at = min((p.retry_at for p in self._profiles.values()), default=math.inf)
@@ -192,17 +192,17 @@ class MarketCache:
             return stored
         return await self._store.update_object(_PRIOR_SAMPLE_KEY, _PriorSample, choose_sample)
 
-    async def _update_joint_pilots(self) -> None:
-        """Load all joint pilots, and the newest outcome audits and training jobs."""
-        entries = list(
-            filter(None, map(self._evidence.get_pilot_entry, self._evidence.get_joint_pilot_ids()))
+    async def _update_joint_pilots(self, catalogue: Catalogue) -> None:
+        """Load the listed segments' joint pilots, and newest outcome audits and training jobs."""
+        evidence = self._evidence
+        entries = evidence.select_pilots(
+            filter(None, map(evidence.get_pilot_entry, evidence.get_joint_pilot_ids())),
+            (listing.commitment_id for listing in catalogue.listings.values()),
         )
-        purchases = [entry for entry in entries if entry.kind != "joint"]
-        selected = [entry for entry in entries if entry.kind == "joint"]
-        results = {}
-        for entry in selected + purchases[-_MAX_PURCHASE_PILOT_COUNT:]:
-            key = (entry.pilot_id, *map(self._evidence.get_latest_id, entry.commitment_ids))
-            if key not in self._joint_pilots:
-                (self._joint_pilots[key],) = await self._evidence.get_pilot_results([key[0]])
-            results[key] = self._joint_pilots[key]
-        self._joint_pilots = results
+        purchase_ids = [entry.pilot_id for entry in entries if entry.kind != "joint"]
+        pilot_ids = [entry.pilot_id for entry in entries if entry.kind == "joint"]
+        pilot_ids += purchase_ids[-_MAX_PURCHASE_PILOT_COUNT:]
+        for pilot_id in pilot_ids:
+            if pilot_id not in self._joint_pilots:
+                (self._joint_pilots[pilot_id],) = await evidence.get_pilot_results([pilot_id])
+        self._joint_pilots = {pilot_id: self._joint_pilots[pilot_id] for pilot_id in pilot_ids}

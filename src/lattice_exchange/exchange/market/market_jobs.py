@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence, Set
 
-from lattice_exchange.audit.release import build_released_sketch
+from lattice_exchange.audit.release import ListingSketch, build_released_sketch
 from lattice_exchange.audit.sketch import Sketch
 from lattice_exchange.datasets.schema import Schema
 from lattice_exchange.exchange.market.dataset_decoding import decode_dataset
@@ -22,6 +22,7 @@ from lattice_exchange.valuation.market.profile import SellerProfile, build_selle
 from lattice_exchange.valuation.market.profile_blocks import ProfileBlock
 from lattice_exchange.valuation.pilots.coordinator import PilotResult
 from lattice_exchange.valuation.statistics.context import build_context
+from lattice_exchange.valuation.statistics.segments import find_copied_segments
 
 
 def write_context(schema: Schema, reference: Dataset, output_file: FilePath) -> None:
@@ -30,18 +31,27 @@ def write_context(schema: Schema, reference: Dataset, output_file: FilePath) -> 
     save_object(build_context(schema.transform, *rows, schema.class_count), output_file)
 
 
-def write_prior(context_file: FilePath, sketches: Sequence[Sketch], output_file: FilePath) -> None:
+def write_prior(
+    context_file: FilePath, sketches: Sequence[ListingSketch], output_file: FilePath
+) -> None:
     """Fit the prior that noisy sketches are shrunk towards."""
     context = load_shared_object(context_file)
     released = [build_released_sketch(sketch, context.class_count) for sketch in sketches]
     save_object(fit_market_prior(context, released), output_file)
 
 
+def find_copies(context_file: FilePath, sketches: Sequence[Sketch]) -> list[int]:
+    """Return the indices of the segments that repeat the rows of earlier ones."""
+    context = load_shared_object(context_file)
+    released = [build_released_sketch(sketch, context.class_count) for sketch in sketches]
+    return find_copied_segments(released, context.reference_moments)
+
+
 def write_profile(
     context_file: FilePath,
     prior_file: FilePath,
     listing: Listing,
-    sketch: Sketch,
+    sketch: ListingSketch,
     solo_pilots: Sequence[PilotResult],
     output_file: FilePath,
 ) -> tuple[int, ...]:

@@ -8,7 +8,6 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
 
-import msgspec
 import structlog
 
 from lattice_exchange.exchange.errors import WorkerCrashError
@@ -100,11 +99,7 @@ class ProfileCache:
         is_urgent: bool,
     ) -> CachedProfile:
         sketch = await self._evidence.get_sketch(listing.commitment_id)
-        # The results name the table's latest ID, which `listing` may predate.
-        pilots = [
-            msgspec.structs.replace(result, commitment_ids=(listing.commitment_id,))
-            for result in await self._evidence.get_pilot_results(inputs.solo_pilot_ids)
-        ]
+        pilots = await self._evidence.get_pilot_results(inputs.solo_pilot_ids)
         run_job = self._workers.run_urgent if is_urgent else self._workers.run_job
         try:
             class_indices = await run_job(

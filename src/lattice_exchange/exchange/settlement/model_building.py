@@ -40,11 +40,7 @@ class ModelBuilder:
         )
         job_ids = [job.pilot_id for job in jobs[-_MAX_SCORED_JOB_COUNT:]]
         job_results = await self.evidence.get_pilot_results(job_ids) if job_ids else []
-        # A reissue renames a table and its pilots, and the market's profile has the new name.
-        latest_ids = {
-            key: self.evidence.get_latest_id(value) for key, value in commitment_ids.items()
-        }
-        snapshot = await self.market_cache.get_purchase_snapshot(latest_ids)
+        snapshot = await self.market_cache.get_purchase_snapshot(commitment_ids)
         task_file = await self.tasks.get_task_file(quote.buyer_id, quote.task_id)
         source, gain, model = await self.workers.run_job(
             select_model, snapshot.files, task_file, list(commitment_ids), job_results

@@ -78,11 +78,11 @@ class PilotRunner:
         self, seller_id: str, commitment_id: str, purpose: TrainingPurpose
     ) -> PilotCandidate:
         """Describe a commitment to the planner. It has no budget if offline or not approved."""
-        original_id = self.evidence.get_original_id(commitment_id)
+        table_id = self.evidence.get_table_id(commitment_id)
         row_count = self.evidence.get_row_count(commitment_id)
         presence = self.presence.sellers.get(seller_id)
         if presence is None or purpose not in presence.heartbeat.policy.approved_purposes:
-            return PilotCandidate(seller_id, original_id, row_count, remaining_rho=0.0)
+            return PilotCandidate(seller_id, table_id, row_count, remaining_rho=0.0)
         budget = presence.heartbeat.budget
         rho, fresh_rho = {
             "pilot": (budget.pilot_rho, budget.fresh_pilot_rho),
@@ -91,7 +91,7 @@ class PilotRunner:
         # Private training is worth rows**2 * rho, so new batches alone may beat the whole table.
         if budget.fresh_row_share**2 * fresh_rho > rho:
             row_count, rho = math.ceil(budget.fresh_row_share * row_count), fresh_rho
-        return PilotCandidate(seller_id, original_id, row_count, rho, budget.order)
+        return PilotCandidate(seller_id, table_id, row_count, rho, budget.order)
 
     def choose_attempt(
         self, plan: pilots.PilotPlan, rejected_ids: Container[str] = ()

@@ -120,7 +120,7 @@ def _wait_at_node(
 
 def _is_seller_ready(status: SellerStatus, options: ClusterOptions) -> bool:
     if status.state != "listed":
-        return status.state in ("rejected", "delisted")
+        return status.state in ("rejected", "delisted", "locked")
     has_pending_pilots = options.wait_for_pilots and status.pending_pilot_count > 0
     return status.paused or (status.quotable and not has_pending_pilots)
 

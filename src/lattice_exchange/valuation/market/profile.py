@@ -128,7 +128,7 @@ def build_seller_profile(
     operator_task = context.operator_task
     weights = train_surrogate(moments, operator_task.train, operator_task.baseline_weights)
     solo_results = sorted(
-        (r for r in pilots if r.checkpoints and r.commitment_ids == (commitment_id,)),
+        (r for r in pilots if r.checkpoints and r.seller_ids == (seller_id,)),
         key=lambda result: (result.checkpoints[-1].effective_size, result.pilot_id),
     )
     curves = {bool(r.architecture.hidden_units): PilotCurve.from_result(r) for r in solo_results}

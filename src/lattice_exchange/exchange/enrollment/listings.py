@@ -1,0 +1,174 @@
+"""Changes to a listing: new versions of its segments, and the list of segments itself."""
+
+import asyncio
+import hashlib
+import os
+import time
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import msgspec
+
+from lattice_exchange.audit.erasure import decode_update
+from lattice_exchange.audit.erasure_verifier import verify_erasure
+from lattice_exchange.audit.errors import INVALID_PROOF_CODES
+from lattice_exchange.audit.segment import SegmentVersion
+from lattice_exchange.audit.segment_list import check_segment_list
+from lattice_exchange.exchange.audits import reports
+from lattice_exchange.exchange.audits.outcome import OUTCOME_AUDIT_FAILED_REASON
+from lattice_exchange.exchange.background import Clock
+from lattice_exchange.exchange.market import market_jobs
+from lattice_exchange.exchange.market.evidence import CommitmentEntry, EvidenceStore
+from lattice_exchange.exchange.market.market_cache import MarketCache
+from lattice_exchange.exchange.market_config import MarketConfig
+from lattice_exchange.exchange.workers.worker_pool import WorkerPool
+from lattice_exchange.ledger.service import Ledger
+from lattice_exchange.ledger.types import Listing
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.seller_channel import RefusedError
+from lattice_exchange.protocol.seller_messages import (
+    ListingState,
+    PublishListing,
+    RefusalCode,
+    SegmentReference,
+    Segments,
+    derive_table_id,
+)
+from lattice_exchange.store.base import Store
+
+_DAY_SECONDS = 86_400
+
+
+class _UpdateUsage(msgspec.Struct, frozen=True):
+    """The size of a seller's updates in the day that ends at `reset_at`."""
+
+    reset_at: float
+    byte_count: int
+    format_version: int = 1
+
+
+@dataclass(kw_only=True)
+class ListingService:
+    """Verifies erasure proofs, and replaces a seller's commitment by compare-and-swap."""
+
+    config: MarketConfig
+    store: Store
+    ledger: Ledger
+    evidence: EvidenceStore
+    workers: WorkerPool
+    market_cache: MarketCache
+    clock: Clock = time.time
+
+    async def get_listing_state(self, seller_id: str) -> ListingState:
+        """Return what the ledger lists for `seller_id`."""
+        listing = (await self.ledger.get_catalogue()).listings.get(seller_id)
+        if listing is None:
+            return ListingState()
+        commitment = await self.evidence.get_commitment(listing.commitment_id)
+        return ListingState(listing.commitment_id, commitment.segments)
+
+    async def accept_update(self, seller_id: str, encoded_update: bytes) -> None:
+        """Verify and store a segment's new version. It is not listed until it is published."""
+        await self._charge_update(seller_id, len(encoded_update))
+        try:
+            update = decode_update(encoded_update)
+            reference = SegmentReference(update.segment_id, update.previous_version_id)
+            previous = await self._get_own_version(seller_id, reference)
+            version = await self.workers.run_job(_verify_update, previous, encoded_update)
+        except LatticeError as error:
+            if error.code not in INVALID_PROOF_CODES:
+                raise
+            raise RefusedError(RefusalCode.INVALID_REQUEST) from None
+        await self.evidence.record_version(version)
+
+    async def publish_listing(self, seller_id: str, request: PublishListing) -> ListingState:
+        """Apply `request` unless its `previous_id` is stale, and return the resulting state."""
+        previous = await self.ledger.get_listing(seller_id)
+        listed_id = previous.commitment_id if previous and previous.is_listed else None
+        if request.previous_id == listed_id:
+            if request.segments:
+                await self._replace_commitment(seller_id, previous, request.segments)
+            elif listed_id is not None:
+                await self.ledger.delist_commitment(seller_id, listed_id, "retired")
+        return await self.get_listing_state(seller_id)
+
+    async def _replace_commitment(
+        self, seller_id: str, previous: Listing | None, segments: Segments
+    ) -> None:
+        if previous is not None and not previous.is_listed:
+            await self._check_relisting(previous)
+        previous_id, version = (previous.commitment_id, previous.version) if previous else ("", 0)
+        commitment = await self._build_commitment(seller_id, previous_id, segments)
+        await self.evidence.record_commitment(commitment)
+        try:
+            await self.ledger.publish_commitment(seller_id, commitment.commitment_id, version + 1)
+        except LatticeError as error:
+            # A concurrent request has changed the listing, and the reply reports its result.
+            if error.code is not ErrorCode.COMMITMENT_REPLACED:
+                raise
+
+    async def _check_relisting(self, delisted: Listing) -> None:
+        failure_count = await reports.count_failures(self.store, delisted.seller_id)
+        if failure_count >= get_max_failure_count(self.config, delisted):
+            raise RefusedError(RefusalCode.NOT_APPROVED)
+
+    async def _build_commitment(
+        self, seller_id: str, previous_id: str, segments: Segments
+    ) -> CommitmentEntry:
+        headers, row_counts = [], {}
+        for reference in segments:
+            version = await self._get_own_version(seller_id, reference)
+            headers.append(version.header)
+            row_counts[version.segment_id] = version.credited_row_count
+        try:
+            check_segment_list(headers)
+        except LatticeError:
+            raise RefusedError(RefusalCode.INVALID_REQUEST) from None
+        copied_ids = await self._find_copied_ids(list(row_counts))
+        parts = ("lattice/commitment/2", previous_id, *(item.version_id for item in segments))
+        return CommitmentEntry(
+            commitment_id=hashlib.sha256("/".join(parts).encode()).hexdigest(),
+            segments=segments,
+            row_count=sum(count for key, count in row_counts.items() if key not in copied_ids),
+            copied_segment_ids=copied_ids,
+        )
+
+    async def _find_copied_ids(self, segment_ids: Sequence[str]) -> tuple[str, ...]:
+        if (table := self.evidence.find_commitment(derive_table_id(segment_ids))) is not None:
+            return table.copied_segment_ids
+        sketches = await asyncio.gather(*map(self.evidence.get_segment_sketch, segment_ids))
+        context_file = await self.market_cache.get_context_file()
+        indices = await self.workers.run_job(market_jobs.find_copies, context_file, sketches)
+        return tuple(segment_ids[index] for index in indices)
+
+    async def _get_own_version(self, seller_id: str, reference: SegmentReference) -> SegmentVersion:
+        version = await self.evidence.find_version(reference)
+        if version is None or version.header.seller_id != seller_id:
+            raise RefusedError(RefusalCode.UNKNOWN_COMMITMENT)
+        return version
+
+    async def _charge_update(self, seller_id: str, byte_count: int) -> None:
+        """Bound the verification time and the storage that one seller can use in a day."""
+        now = self.clock()
+
+        def add_bytes(usage: _UpdateUsage | None) -> _UpdateUsage:
+            if usage is None or usage.reset_at <= now:
+                return _UpdateUsage(now + _DAY_SECONDS, byte_count)
+            if usage.byte_count + byte_count > self.config.max_update_bytes_per_day:
+                raise RefusedError(RefusalCode.RATE_LIMITED, usage.reset_at - now)
+            return _UpdateUsage(usage.reset_at, usage.byte_count + byte_count)
+
+        await self.store.update_object(f"update-usage/{seller_id}", _UpdateUsage, add_bytes)
+
+
+def get_max_failure_count(config: MarketConfig, listing: Listing | None) -> int:
+    """Return the number of failed audits at which a delisted seller needs an operator's review.
+
+    A relisted segment keeps its pilots, so one outcome audit that contradicts them is enough.
+    """
+    is_contradicted = listing and listing.delisting_reason == OUTCOME_AUDIT_FAILED_REASON
+    return 1 if is_contradicted else config.max_failure_count
+
+
+def _verify_update(previous: SegmentVersion, encoded_update: bytes) -> SegmentVersion:
+    return verify_erasure(previous, encoded_update, random_bytes=os.urandom)
