@@ -74,6 +74,7 @@ RAW_DECODER_COUNTS = {
 # The records without a version that `decode_record` reads, and what has one in their place.
 ENCLOSED_TYPES = {
     "Account": "the ledger's head",
+    "Lineage": "the ledger's head",
     "Listing": "the ledger's head",
     "Payment": "the ledger's head",
     "SignedDocument": "its payload",

@@ -71,6 +71,8 @@ class Failure:
     is_silent: bool = False
     retry_after_seconds: float = 0.0
     is_certificate_error: bool = False
+    seller_id: str | None = None
+    payment_id: str | None = None
 
 
 def encode_request(
@@ -117,6 +119,8 @@ def decode_failure(api_url: str, status: int, content: bytes, retry_after: str) 
         error.message,
         is_ambiguous=is_server_error,
         retry_after_seconds=float(retry_after) if retry_after.isdecimal() else 0.0,
+        seller_id=error.seller_id,
+        payment_id=error.payment_id,
     )
 
 
@@ -126,7 +130,7 @@ def build_final_error(route: Route[Any], failure: Failure, is_ambiguous: bool) -
         return OutcomeUnknownError(
             ErrorCode.OUTCOME_UNKNOWN, f"{failure.message}; retry with the same idempotency_key"
         )
-    return build_error(failure.code, failure.message)
+    return build_error(failure.code, failure.message, failure.seller_id, failure.payment_id)
 
 
 def _require_finite_fields(body: RequestBody) -> None:

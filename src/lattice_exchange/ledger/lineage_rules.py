@@ -72,4 +72,4 @@ def update_lineage(state: LedgerState, payment: Payment) -> None:
             is_settled=payment.status is PaymentStatus.SETTLED,
         )
     key = keys.build_lineage_key(payment.buyer_id, payment.lineage_id)
-    state.put_row(key, Lineage(tuple(entries.values())))
+    state.put_row(key, Lineage(tuple(entries.values()), state.head.journal_sequence))

@@ -9,6 +9,7 @@ from lattice_exchange.ledger.types import (
     Account,
     JournalEntry,
     LedgerHead,
+    Lineage,
     Listing,
     Page,
     Payment,
@@ -58,6 +59,12 @@ class LedgerReader:
         """Return a payment in its current state, or None."""
         store = await self._get_checked_store()
         return await store.get_object(keys.PAYMENT_PREFIX + payment_id, Payment)
+
+    async def get_lineage(self, buyer_id: str, lineage_id: str) -> Lineage:
+        """Return the buyer's purchases for one lineage of tasks."""
+        store = await self._get_checked_store()
+        key = keys.build_lineage_key(buyer_id, lineage_id)
+        return await store.get_object(key, Lineage) or Lineage()
 
     async def list_held_payments(self) -> list[Payment]:
         """Return the payments that await settlement, oldest first."""

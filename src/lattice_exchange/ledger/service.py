@@ -26,6 +26,7 @@ from lattice_exchange.ledger.types import (
     Listing,
     Payment,
     PaymentLine,
+    PurchaseScope,
     Transfer,
 )
 from lattice_exchange.store.base import Store
@@ -82,6 +83,7 @@ class Ledger(LedgerReader):
         amount_cents: int,
         lines: Iterable[PaymentLine],
         hold_seconds: float = 600.0,
+        scope: PurchaseScope | None = None,
     ) -> Payment:
         """Move the price of a verified quote into escrow.
 
@@ -90,8 +92,8 @@ class Ledger(LedgerReader):
 
         Raises:
             LatticeError: `QUOTE_EXPIRED`, `COMMITMENT_REPLACED`, `INSUFFICIENT_FUNDS`,
-                `ACCOUNT_SUSPENDED` or `SETTLEMENT_PAUSED`, each final for `idempotency_key`; or
-                `IDEMPOTENCY_CONFLICT` if the key was used for another quote.
+                `ALREADY_PURCHASED`, `ACCOUNT_SUSPENDED` or `SETTLEMENT_PAUSED`, each final for
+                `idempotency_key`; or `IDEMPOTENCY_CONFLICT` if the key was used for another quote.
         """
         command = HoldPayment(
             buyer_id,
@@ -101,6 +103,7 @@ class Ledger(LedgerReader):
             amount_cents,
             tuple(lines),
             float(hold_seconds),
+            scope,
         )
         return await self._committer.submit_command(command)
 
@@ -118,9 +121,11 @@ class Ledger(LedgerReader):
         command = SettlePayment(payment_id, frozenset(audited_commitment_ids))
         return await self._committer.submit_command(command)
 
-    async def void_payment(self, payment_id: str, reason: str) -> Payment:
+    async def void_payment(
+        self, payment_id: str, reason: str, seller_id: str | None = None
+    ) -> Payment:
         """Return the escrow to the buyer. A payment that is already final is returned as it is."""
-        return await self._committer.submit_command(VoidPayment(payment_id, str(reason)))
+        return await self._committer.submit_command(VoidPayment(payment_id, str(reason), seller_id))
 
     async def void_expired_payments(self) -> list[Payment]:
         """Void the held payments past `expires_at`, and return them. Needs no lease."""

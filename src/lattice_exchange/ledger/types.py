@@ -106,9 +106,14 @@ class LineageEntry(msgspec.Struct, frozen=True):
 
 
 class Lineage(msgspec.Struct, frozen=True):
-    """One buyer's purchases for the tasks that train the same model, in order of their holds."""
+    """One buyer's purchases for the tasks that train the same model, in order of their holds.
+
+    Attributes:
+        change_sequence: Journal sequence of the latest change, so that no value of the row recurs.
+    """
 
     entries: tuple[LineageEntry, ...] = ()
+    change_sequence: int = 0
 
     @property
     def settled_payment_ids(self) -> tuple[str, ...]:

@@ -34,11 +34,13 @@ class RequestBody(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Base of request bodies: a misspelled field is an error, not a silent default."""
 
 
-class ErrorResponse(msgspec.Struct, frozen=True):
-    """The body of every 4xx and 5xx response."""
+class ErrorResponse(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The body of every 4xx and 5xx response. The fields are those of `LatticeError`."""
 
     code: ErrorCode
     message: str
+    seller_id: str | None = None
+    payment_id: str | None = None
 
 
 class Page(msgspec.Struct, Generic[ItemT], frozen=True):

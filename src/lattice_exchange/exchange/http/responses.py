@@ -48,7 +48,7 @@ def build_error_response(
     if error.code is ErrorCode.UNAVAILABLE and _may_have_written(request):
         error = LatticeError(ErrorCode.OUTCOME_UNKNOWN, error.message)
     return Response(
-        ErrorResponse(error.code, error.message),
+        ErrorResponse(error.code, error.message, error.seller_id, error.payment_id),
         status_code=get_http_status(error.code),
         headers=build_error_headers(error),
     )
