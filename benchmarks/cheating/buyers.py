@@ -15,9 +15,9 @@ from benchmarks.cheating.fabrication import Records, concatenate_records
 from benchmarks.cheating.markets import read_records
 from benchmarks.cheating.offers import MODELS
 from lattice_exchange import ModelSpec
+from lattice_exchange.client import load_estimator
 from lattice_exchange.client.quote import Quote
 from lattice_exchange.exchange.tasks.task_quota import FREE_DAY_COUNT
-from lattice_exchange.models.export import load_estimator
 from lattice_exchange.protocol.api_operator import MarketSettings, Quota
 from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
 from lattice_exchange.simulation.generation import MarketSpec, generate_market

@@ -14,7 +14,7 @@ import aiohttp
 import msgspec
 import numpy as np
 
-from lattice_exchange.models.export import load_estimator
+from lattice_exchange.client import load_estimator
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import ErrorResponse
 from lattice_exchange.protocol.api_operator import (

@@ -1,12 +1,15 @@
 """A model file predicts, through scikit-learn, exactly what the delivered network does."""
 
+import dataclasses
 import io
 import pickle
 
 import numpy as np
+import pandas as pd
 import pytest
 from scipy.special import softmax
 
+from lattice_exchange.client import load_estimator
 from lattice_exchange.models import export
 from lattice_exchange.models.network import Architecture, compute_activations, split_layers
 from lattice_exchange.protocol.errors import LatticeError
@@ -47,12 +50,30 @@ def test_estimator_reproduces_the_network(tmp_path, hidden_units, class_names, l
     model_file, features, probabilities = build_model(hidden_units, class_names)
     (tmp_path / "model.npz").write_bytes(model_file)
 
-    estimator = export.load_estimator(tmp_path / "model.npz")
+    estimator = load_estimator(tmp_path / "model.npz")
 
     assert estimator.classes_.tolist() == sorted(labels)
     expected_probabilities = probabilities[:, np.argsort(labels)]
     np.testing.assert_allclose(estimator.predict_proba(features), expected_probabilities, atol=1e-9)
     assert estimator.score(features, np.array(labels)[probabilities.argmax(axis=1)]) == 1.0
+
+
+@pytest.mark.parametrize("hidden_units", [0, 16])
+@pytest.mark.parametrize("schema_names", [tuple("abcdefghijkl"), ()], ids=["named", "numbered"])
+def test_estimator_matches_reordered_columns(hidden_units, schema_names):
+    model_file, features, probabilities = build_model(hidden_units, ("0", "1", "2"))
+    model = dataclasses.replace(export.decode_model(model_file), feature_names=schema_names)
+    columns = [name.upper() for name in schema_names] or [f"f{i}" for i in range(INPUT_WIDTH)]
+    frame = pd.DataFrame(features, columns=columns).iloc[:, ::-1]
+
+    estimator = pickle.loads(pickle.dumps(load_estimator(export.encode_model(model))))
+
+    assert tuple(getattr(estimator, "feature_names_in_", ())) == schema_names
+    for rows in (frame, features):
+        np.testing.assert_allclose(estimator.predict_proba(rows), probabilities, atol=1e-9)
+        assert estimator.score(rows, probabilities.argmax(axis=1)) == 1.0
+    with pytest.raises(LatticeError, match="schema"):
+        estimator.predict(frame.rename(columns={columns[0]: "age"}))
 
 
 @pytest.mark.parametrize(

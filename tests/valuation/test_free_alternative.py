@@ -8,8 +8,9 @@ from sklearn.linear_model import LogisticRegression
 from sklearn.metrics import get_scorer
 from sklearn.preprocessing import StandardScaler
 
+from lattice_exchange.client import load_estimator
 from lattice_exchange.datasets.transform import fit_transform
-from lattice_exchange.models.export import ExportedModel, encode_model, load_estimator
+from lattice_exchange.models.export import ExportedModel, encode_model
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.valuation.statistics.context import build_context
 from lattice_exchange.valuation.tasks.task import prepare_task

@@ -72,6 +72,9 @@ def create_task(
     name: str = "",
     label_column: Annotated[str | None, typer.Option(help="Default: inferred.")] = None,
     group_column: Annotated[str | None, typer.Option(help="Report gains by this column.")] = None,
+    builds_on: Annotated[
+        str | None, typer.Option(help="ID of an earlier task whose purchases this one shares.")
+    ] = None,
     id_only: IdOnlyOption = False,
     as_json: JsonOption = False,
 ) -> None:
@@ -86,6 +89,7 @@ def create_task(
             name=name,
             label_column=label_column,
             group_column=group_column,
+            builds_on=builds_on,
         )
     if id_only:
         print(task.task_id)
@@ -129,6 +133,9 @@ def request_quote(
     require_all: Annotated[
         bool, typer.Option("--require-all", help="Fail instead of returning a partial quote.")
     ] = False,
+    ignore_purchases: Annotated[
+        bool, typer.Option("--ignore-purchases", help="Quote a separate model at its full price.")
+    ] = False,
     submit: SubmitOption = False,
     id_only: IdOnlyOption = False,
     as_json: JsonOption = False,
@@ -143,6 +150,7 @@ def request_quote(
             budget_cents=budget_cents,
             require_all=require_all,
             excluded_seller_ids=excluded_seller_ids or (),
+            ignore_purchases=ignore_purchases,
         )
     if id_only:
         print(result.quote_id if isinstance(result, Quote) else result.job_id)
@@ -180,7 +188,7 @@ def settle_quote(
     client = connect_client(context, Client)
     with show_progress("Auditing sellers"):
         payment = client.settle_quote(quote_id, idempotency_key)
-    fields = ("payment_id", "status", "amount_cents", "void_reason")
+    fields = ("payment_id", "status", "amount_cents", "void_reason", "void_message")
     if id_only:
         print(payment.payment_id)
     else:

@@ -12,11 +12,10 @@ from lattice_exchange.client.errors import (
     RateLimitError,
     UnavailableError,
 )
-from lattice_exchange.client.estimators import build_model_spec
+from lattice_exchange.client.estimators import build_model_spec, load_estimator
 from lattice_exchange.client.operator import OperatorClient
 from lattice_exchange.client.quote import Quote, verify_quote, verify_receipt
 from lattice_exchange.client.seller import SellerClient
-from lattice_exchange.models.export import load_estimator
 from lattice_exchange.protocol.api import CatalogueEntry, Health, Identity, SchemaInfo
 from lattice_exchange.protocol.api_operator import (
     Admission,

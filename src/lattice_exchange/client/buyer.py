@@ -15,11 +15,10 @@ from lattice_exchange.client.errors import (
     build_error,
     classify_errors,
 )
-from lattice_exchange.client.estimators import build_model_spec
+from lattice_exchange.client.estimators import build_model_spec, load_estimator
 from lattice_exchange.client.quote import Quote, require_unmodified, verify_quote
 from lattice_exchange.client.transport import limit_call_time
 from lattice_exchange.datasets.uploads import DataSource, read_task_datasets
-from lattice_exchange.models.export import load_estimator
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import CatalogueEntry
 from lattice_exchange.protocol.api_payments import Delivery, Payment, PaymentRequest
@@ -66,6 +65,7 @@ class Client(AccountHolderClient):
         name: str = "",
         label_column: str | None = None,
         group_column: str | None = None,
+        builds_on: Task | str | None = None,
     ) -> Task:
         """Upload a task. The same arguments always give the same task.
 
@@ -78,6 +78,8 @@ class Client(AccountHolderClient):
             name: A label for the buyer's own use.
             label_column: The label column of a data frame or file, if it cannot be inferred.
             group_column: The subgroup column of the validation set.
+            builds_on: An earlier task whose purchases this one shares. Tasks with the same training
+                features and model kind share theirs without it.
         """
         with classify_errors():
             train_set, validation_set = read_task_datasets(
@@ -87,7 +89,15 @@ class Client(AccountHolderClient):
             model = ModelSpec()
         elif not isinstance(model, ModelSpec):
             model = build_model_spec(model, train_row_count=len(train_set.labels))
-        request = TaskRequest(train_set, validation_set, model, metric, weighting, name)
+        request = TaskRequest(
+            train_set,
+            validation_set,
+            model,
+            metric,
+            weighting,
+            name,
+            builds_on=None if builds_on is None else _get_id(builds_on, "task_id"),
+        )
         return self._transport.call_route(api_routes.CREATE_TASK, request)
 
     def get_task(self, task_id: str) -> Task:
@@ -107,6 +117,7 @@ class Client(AccountHolderClient):
         budget_cents: int | None = None,
         require_all: bool = False,
         excluded_seller_ids: Iterable[str] = (),
+        ignore_purchases: bool = False,
     ) -> Quote:
         """Value the mix `seller_ids`, or search for the best mix if a limit is set.
 
@@ -116,10 +127,18 @@ class Client(AccountHolderClient):
             max_seller_count: The most sellers that the search may choose.
             budget_cents: The highest price that the search may reach.
             require_all: Raise `seller_unavailable` instead of returning a partial quote.
-            excluded_seller_ids: Sellers to leave out, such as those already bought.
+            excluded_seller_ids: Sellers to leave out.
+            ignore_purchases: Quote a separate model at its full price, instead of one that builds
+                on the task's earlier purchases.
         """
         request = _build_quote_request(
-            task, seller_ids, max_seller_count, budget_cents, require_all, excluded_seller_ids
+            task,
+            seller_ids,
+            max_seller_count,
+            budget_cents,
+            require_all,
+            excluded_seller_ids,
+            ignore_purchases,
         )
         return self._verify_quote(self._transport.call_route(api_routes.CREATE_QUOTE, request))
 
@@ -132,10 +151,17 @@ class Client(AccountHolderClient):
         budget_cents: int | None = None,
         require_all: bool = False,
         excluded_seller_ids: Iterable[str] = (),
+        ignore_purchases: bool = False,
     ) -> Quote:
         """Like `request_quote`, for asyncio. Concurrent calls need no threads."""
         request = _build_quote_request(
-            task, seller_ids, max_seller_count, budget_cents, require_all, excluded_seller_ids
+            task,
+            seller_ids,
+            max_seller_count,
+            budget_cents,
+            require_all,
+            excluded_seller_ids,
+            ignore_purchases,
         )
         signed = await self._transport.call_route_async(api_routes.CREATE_QUOTE, request)
         public_key = self._public_key or await asyncio.to_thread(self.get_public_key)
@@ -165,11 +191,18 @@ class Client(AccountHolderClient):
         budget_cents: int | None = None,
         require_all: bool = False,
         excluded_seller_ids: Iterable[str] = (),
+        ignore_purchases: bool = False,
         idempotency_key: str | None = None,
     ) -> ValuationJob:
         """Start `request_quote` as a job that survives the loss of the client or of a node."""
         request = _build_quote_request(
-            task, seller_ids, max_seller_count, budget_cents, require_all, excluded_seller_ids
+            task,
+            seller_ids,
+            max_seller_count,
+            budget_cents,
+            require_all,
+            excluded_seller_ids,
+            ignore_purchases,
         )
         job_request = ValuationJobRequest(_ensure_key(idempotency_key), quote=request)
         return self._transport.call_route(api_routes.SUBMIT_VALUATION, job_request)
@@ -328,6 +361,7 @@ def _build_quote_request(
     budget_cents: int | None,
     require_all: bool,
     excluded_seller_ids: Iterable[str],
+    ignore_purchases: bool,
 ) -> QuoteRequest:
     return QuoteRequest(
         _get_id(task, "task_id"),
@@ -336,6 +370,7 @@ def _build_quote_request(
         budget_cents,
         require_all,
         frozenset(_list_seller_ids(excluded_seller_ids) or ()),
+        ignore_purchases,
     )
 
 

@@ -1,14 +1,28 @@
-"""The `ModelSpec` that corresponds to a scikit-learn estimator. Imports no scikit-learn."""
+"""Conversions from and to scikit-learn estimators. scikit-learn is imported on first use."""
 
 import math
 from collections.abc import Iterable
+from pathlib import Path
 from typing import Any
 
 from lattice_exchange.client.errors import InputError
+from lattice_exchange.models.export import decode_model
 from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.protocol.specs import ModelSpec
 
 _AUTO_BATCH_SIZE = 200  # MLPClassifier's value of batch_size="auto".
+
+
+def load_estimator(source: bytes | str | Path) -> Any:
+    """Return a fitted `LogisticRegression` or `MLPClassifier` for a model file.
+
+    It takes arrays in the schema's order, and data frames with their feature columns in any order.
+    Its `classes_` are sorted, as scikit-learn's metrics expect. They are integers if every class
+    name is an integer, and the names otherwise.
+    """
+    from lattice_exchange.client.fitted_estimators import build_estimator
+
+    return build_estimator(decode_model(source))
 
 
 def build_model_spec(estimator: Any, *, train_row_count: int) -> ModelSpec:

@@ -42,18 +42,27 @@ def index_feature_names(names: Sequence[str]) -> dict[str, int]:
 
 
 def align_features(table: Table, input_width: int, schema_names: Sequence[str]) -> Table:
-    """Return `table` with its features in the order of `schema_names`.
+    """Return `table` with its features in the order of `schema_names`."""
+    if not table.feature_names:
+        return table
+    order = find_feature_order(table.feature_names, input_width, schema_names)
+    return dataclasses.replace(table, features=table.features.take(order, axis=1), feature_names=())
+
+
+def find_feature_order(
+    names: Sequence[str], input_width: int, schema_names: Sequence[str]
+) -> list[int]:
+    """Return the index in `names` of each of the encoder's features.
 
     Raises:
-        LatticeError: `table` names its features, and the schema does not have the same names.
+        LatticeError: `names` are not numbered, and the schema does not have the same names.
     """
-    names = table.feature_names
-    if not names:
-        return table
     if len(names) != input_width:
         raise LatticeError(
             ErrorCode.WRONG_WIDTH, f"expected {input_width} features, got {len(names)}"
         )
+    if _parse_column_numbers(names):
+        return sort_feature_indices(names, range(len(names)))
     indices = index_feature_names(names)
     if not schema_names:
         raise build_file_error(
@@ -68,7 +77,7 @@ def align_features(table: Table, input_width: int, schema_names: Sequence[str]) 
                 "number the columns in the schema's order (f0, f1, ...)"
             )
         order.append(index)
-    return dataclasses.replace(table, features=table.features.take(order, axis=1), feature_names=())
+    return order
 
 
 def _parse_column_numbers(names: Sequence[str]) -> list[int]:

@@ -86,6 +86,8 @@ class QuoteRequest(RequestBody, frozen=True):
         seller_ids: The mix, or the candidates of a search. Null searches all listed sellers.
         require_all: Refuse with `seller_unavailable` instead of returning a partial quote.
         excluded_seller_ids: Sellers to leave out.
+        ignore_purchases: Quote a separate model that includes no earlier purchase, at its full
+            price even if its sellers were already purchased. Later quotes do not build on it.
     """
 
     task_id: Identifier
@@ -96,6 +98,7 @@ class QuoteRequest(RequestBody, frozen=True):
     excluded_seller_ids: Annotated[
         frozenset[Identifier], msgspec.Meta(max_length=MAX_CANDIDATE_COUNT)
     ] = frozenset()
+    ignore_purchases: bool = False
 
     @property
     def is_search(self) -> bool:

@@ -11,6 +11,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from lattice_exchange.client import load_estimator
 from lattice_exchange.exchange import wiring
 from lattice_exchange.exchange.audits import reports
 from lattice_exchange.exchange.errors import WorkerCrashError
@@ -18,7 +19,6 @@ from lattice_exchange.exchange.settlement import delivery as delivery_module
 from lattice_exchange.exchange.settlement import delivery_queue, model_building, purchases
 from lattice_exchange.exchange.settlement.refunds import compute_refunds
 from lattice_exchange.ledger.types import build_buyer_account_id, build_seller_account_id
-from lattice_exchange.models.export import load_estimator
 from lattice_exchange.models.network import Architecture
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.api import encode_dataset

@@ -1,0 +1,77 @@
+"""Delivered models as scikit-learn estimators that match a data frame's columns as uploads do.
+
+scikit-learn ignores column names if an estimator has none, and refuses another order if it has.
+"""
+
+import copy
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+from sklearn import linear_model, neural_network
+from sklearn.preprocessing import LabelBinarizer
+
+from lattice_exchange.client.errors import classify_errors
+from lattice_exchange.datasets.feature_order import find_feature_order
+from lattice_exchange.models.export import ExportedModel
+
+
+class LogisticRegression(linear_model.LogisticRegression):  # type: ignore[misc]
+    """A delivered linear model. Its other prediction methods call `decision_function`."""
+
+    def decision_function(self, X: Any) -> Any:  # noqa: N803
+        return linear_model.LogisticRegression.decision_function(*_align_columns(self, X))
+
+
+class MLPClassifier(neural_network.MLPClassifier):  # type: ignore[misc]
+    """A delivered network."""
+
+    def predict(self, X: Any) -> Any:  # noqa: N803
+        return neural_network.MLPClassifier.predict(*_align_columns(self, X))
+
+    def predict_proba(self, X: Any) -> Any:  # noqa: N803
+        return neural_network.MLPClassifier.predict_proba(*_align_columns(self, X))
+
+
+def build_estimator(model: ExportedModel) -> LogisticRegression | MLPClassifier:
+    """Return the fitted estimator that computes `model`."""
+    labels = _convert_labels(model.class_names)
+    order = np.argsort(labels)
+    weights, biases = (array[..., order] for array in model.layers[-1])
+    if len(labels) == 2:  # scikit-learn gives a binary classifier one logit.
+        weights, biases = np.diff(weights), np.diff(biases)
+    estimator: LogisticRegression | MLPClassifier
+    if len(model.layers) == 1:
+        estimator = LogisticRegression()
+        estimator.coef_, estimator.intercept_ = weights.T, biases
+    else:
+        hidden_weights, hidden_biases = model.layers[0]
+        estimator = MLPClassifier(hidden_layer_sizes=(len(hidden_biases),))
+        estimator.coefs_, estimator.intercepts_ = [hidden_weights, weights], [hidden_biases, biases]
+        estimator.n_layers_, estimator.n_outputs_ = 3, len(biases)
+        estimator.out_activation_ = "logistic" if len(labels) == 2 else "softmax"
+        # `MLPClassifier.predict` maps outputs to labels through this private attribute.
+        estimator._label_binarizer = LabelBinarizer().fit(labels)
+    estimator.classes_, estimator.n_features_in_ = labels[order], len(model.layers[0][0])
+    if model.feature_names:
+        estimator.feature_names_in_ = np.array(model.feature_names, dtype=object)
+    return estimator
+
+
+def _align_columns(estimator: Any, features: Any) -> tuple[Any, Any]:
+    """Return a copy of `estimator` without feature names, and `features` in the schema's order."""
+    unnamed = copy.copy(estimator)
+    schema_names = list(vars(unnamed).pop("feature_names_in_", ()))
+    if (columns := getattr(features, "column_names", getattr(features, "columns", None))) is None:
+        return unnamed, features
+    with classify_errors():
+        order = find_feature_order(list(map(str, columns)), unnamed.n_features_in_, schema_names)
+    return unnamed, np.asarray(features)[:, order]
+
+
+def _convert_labels(class_names: Sequence[str]) -> NDArray[Any]:
+    try:
+        return np.array([int(name) for name in class_names])
+    except ValueError:
+        return np.array(class_names)
