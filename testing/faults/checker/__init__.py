@@ -13,6 +13,7 @@ from testing.faults.checker import (
     payments,
     quotes,
     recovery,
+    repeats,
     sellers,
 )
 from testing.faults.checker.escrow_model import replay_statements
@@ -37,6 +38,7 @@ def check_history(history: History) -> list[Violation]:
             quotes.check_jobs(history),
             payments.check_payments(history, timeline, quotes_by_id),
             payments.check_idempotency_keys(history),
+            repeats.check_repeated_purchases(history, timeline, quotes_by_id),
             deliveries.check_deliveries(history, quotes_by_id),
             deliveries.check_deliverable_gains(history, quotes_by_id),
             commitments.check_commitments(history, linearization, quotes_by_id),

@@ -5,7 +5,7 @@ import itertools
 from collections.abc import Coroutine
 
 from lattice_exchange.protocol.api_payments import Payment
-from lattice_exchange.protocol.api_quotes import QuoteRequest, Task
+from lattice_exchange.protocol.api_quotes import QuoteRequest
 from lattice_exchange.protocol.signatures import SignedDocument
 from testing.faults.checker.quotes import decode_quote
 from testing.faults.history import Call
@@ -16,8 +16,8 @@ from testing.faults.workload.context import (
     SAME_KEY_RACE_SHARE,
     TrafficContext,
 )
+from testing.faults.workload.tasks import TaskSupply, is_payable
 
-MIXES_PER_TASK = 8
 QUOTES_PER_REISSUE = 6
 WAIT_SECONDS = 3
 POLL_INTERVAL_SECONDS = 1.0
@@ -26,27 +26,23 @@ READ_BACK_SHARE = 0.2
 NEW_KEY_RACE_SHARE = 0.15
 ABANDONED_SHARE = 0.1
 DELAYED_SHARE = 0.1
+NEW_QUOTE_SHARE = 0.5
 
 
 class BuyerTraffic:
-    """Each buyer draws from a fixed list of requests, so that quotes can be compared."""
+    """Each buyer draws from the requests of its current task."""
 
     def __init__(self, context: TrafficContext) -> None:
         self._context = context
         self._recorder, self._random, self._roles = context.recorder, context.random, context.roles
-        self._requests: dict[str, list[QuoteRequest]] = {}
-        self._task_ids: dict[str, list[str]] = {}
+        self._tasks = TaskSupply(context)
+        self._requests = self._tasks.requests
         self._quotes_of_revoked_parties: list[SignedDocument] = []
 
     async def prepare_requests(self) -> int:
         """Create the tasks, quote each request once, and return the median price in cents."""
-        for buyer_id in self._roles.buyer_ids:
-            tasks = await asyncio.to_thread(self._create_tasks, buyer_id)
-            self._context.history.tasks += tasks
-            self._task_ids[buyer_id] = [task.task_id for task in tasks]
-            self._requests[buyer_id] = [*itertools.chain(*map(self._draw_requests, tasks))]
-        groups = await asyncio.gather(*map(self._request_all_quotes, self._roles.buyer_ids))
-        calls = [call for call in itertools.chain(*groups) if _is_payable(call)]
+        await asyncio.gather(*map(self._tasks.replace_task, self._roles.buyer_ids))
+        calls = list(itertools.chain(*self._tasks.unpaid_calls.values()))
         revoked_ids = {*self._roles.revoked_buyer_ids, *self._roles.revoked_seller_ids}
         self._quotes_of_revoked_parties = [
             call.quote
@@ -68,32 +64,6 @@ class BuyerTraffic:
             self._pay_old_quotes(),
         ]
 
-    def _create_tasks(self, buyer_id: str) -> list[Task]:
-        cluster = self._context.cluster
-        get_path = cluster.market.get_buyer_path
-        files = {split: get_path(buyer_id, split) for split in ("train", "validation")}
-        with cluster.create_client(buyer_id) as client:
-            models = self._context.options.models
-            return [client.create_task(**files, model=model) for model in models]
-
-    def _draw_requests(self, task: Task) -> list[QuoteRequest]:
-        """Return named mixes, a search, and a request for a seller that will be revoked."""
-        seller_ids = self._roles.honest_seller_ids
-        requests = [
-            QuoteRequest(
-                task.task_id,
-                self._random.sample(seller_ids, self._random.choice((1, 1, 2, 3))),
-                require_all=index == 0,
-            )
-            for index in range(MIXES_PER_TASK)
-        ]
-        revoked_id = self._random.choice(self._roles.revoked_seller_ids)
-        search = QuoteRequest(task.task_id, seller_ids, max_seller_count=2)
-        return [*requests, search, QuoteRequest(task.task_id, [revoked_id])]
-
-    async def _request_all_quotes(self, buyer_id: str) -> list[Call]:
-        return [await self._request_quote(buyer_id, item) for item in self._requests[buyer_id]]
-
     async def _request_quote(self, buyer_id: str, request: QuoteRequest) -> Call:
         return await retry_call(self._recorder.request_quote, buyer_id, request)
 
@@ -102,8 +72,12 @@ class BuyerTraffic:
         rich_ids = roles.funded_buyer_ids + roles.revoked_buyer_ids
         is_poor = context.is_drawn(POOR_BUYER_SHARE)
         buyer_id = self._random.choice(roles.poor_buyer_ids if is_poor else rich_ids)
-        call = await self._request_quote(buyer_id, self._random.choice(self._requests[buyer_id]))
-        if not _is_payable(call):
+        call = self._tasks.pop_unpaid_call(buyer_id)
+        if call is None or context.is_drawn(NEW_QUOTE_SHARE):
+            request = call.quote_request if call else self._random.choice(self._requests[buyer_id])
+            new_call = await self._request_quote(buyer_id, request)
+            call = new_call if is_payable(new_call) else call
+        if call is None:
             return
         if context.is_drawn(DELAYED_SHARE):
             await asyncio.sleep(self._random.uniform(0, context.options.reissue_interval_seconds))
@@ -119,7 +93,7 @@ class BuyerTraffic:
         context, keys = self._context, [self._context.create_key()]
         if context.is_drawn(REUSED_KEY_SHARE):
             other_call = await self._recorder.request_quote(call.party_id, call.quote_request)
-            if _is_payable(other_call):
+            if is_payable(other_call):
                 context.start_task(self._recorder.pay_quote(other_call.quote, keys[0]))
         keys += keys * context.is_drawn(SAME_KEY_RACE_SHARE)
         keys += [context.create_key()] * context.is_drawn(NEW_KEY_RACE_SHARE)
@@ -179,9 +153,10 @@ class BuyerTraffic:
     async def _pay_around_reissue(self, seller_id: str) -> None:
         """Take quotes for a seller. Pay them one by one during its reissue, and the last after."""
         context, buyer_id = self._context, self._roles.funded_buyer_ids[0]
-        request = QuoteRequest(self._task_ids[buyer_id][0], [seller_id])
+        task_id = self._requests[buyer_id][0].task_id
+        request = QuoteRequest(task_id, [seller_id], ignore_purchases=True)
         calls = [await self._request_quote(buyer_id, request) for _ in range(QUOTES_PER_REISSUE)]
-        quotes = [call.quote for call in calls if _is_payable(call)]
+        quotes = [call.quote for call in calls if is_payable(call)]
         reissue = asyncio.ensure_future(self._recorder.reissue_commitment(seller_id))
         while len(quotes) > 1 and not (await asyncio.wait([reissue], timeout=0.3))[0]:
             context.start_task(self._recorder.pay_quote(quotes.pop(), context.create_key()))
@@ -199,15 +174,17 @@ class BuyerTraffic:
         mixes = [[seller_id], [seller_id, self._roles.steady_seller_ids[0]]]
         calls = await asyncio.gather(
             *[
-                self._request_quote(buyer_id, QuoteRequest(task_id, mix))
+                self._request_quote(
+                    buyer_id, QuoteRequest(self._requests[buyer_id][0].task_id, mix)
+                )
                 for buyer_id in self._roles.funded_buyer_ids
-                for task_id, mix in itertools.product(self._task_ids[buyer_id], mixes)
+                for mix in mixes
             ]
         )
         await asyncio.gather(
             *[
                 retry_call(self._recorder.pay_quote, call.quote, self._context.create_key())
-                for call in filter(_is_payable, calls)
+                for call in filter(is_payable, calls)
             ]
         )
 
@@ -218,7 +195,3 @@ class BuyerTraffic:
         for quote in itertools.cycle(self._quotes_of_revoked_parties):
             context.start_task(self._recorder.pay_quote(quote, context.create_key()))
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
-
-
-def _is_payable(call: Call) -> bool:
-    return call.quote is not None and bool(decode_quote(call).lines)

@@ -23,13 +23,14 @@ REUSED_KEY_SHARE = 0.03
 
 @dataclass(frozen=True)
 class WorkloadOptions:
-    """Rates are Poisson arrivals a second. Each purchase also requests a quote of its own.
+    """Rates are Poisson arrivals a second.
 
     Attributes:
         admission_rate: New buyers, whose keys are replaced and which are suspended or revoked.
         removal_interval_seconds: Between the revocations of parties that trade, and between the
             purchases that expose a cheating seller.
         recovery_timeout_seconds: How long the final state may take. It only ends a run that hangs.
+        models: New tasks use these in turn.
     """
 
     seed: int = 0
@@ -45,7 +46,7 @@ class WorkloadOptions:
     pause_interval_seconds: float = 90.0
     removal_interval_seconds: float = 130.0
     recovery_timeout_seconds: float = 300.0
-    models: tuple[ModelSpec, ...] = (LOGISTIC_MODEL, MLP_MODEL)
+    models: tuple[ModelSpec, ...] = (LOGISTIC_MODEL, LOGISTIC_MODEL, LOGISTIC_MODEL, MLP_MODEL)
 
 
 class TrafficContext:
