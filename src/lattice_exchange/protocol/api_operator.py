@@ -138,6 +138,7 @@ class AuditReport(msgspec.Struct, frozen=True, kw_only=True):
     review_decision: str | None = None
     review_note: str = ""
     review_count: int = 0
+    voided_payment_ids: list[str] = []
 
 
 class AuditReview(RequestBody, frozen=True):

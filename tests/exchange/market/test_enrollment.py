@@ -105,6 +105,17 @@ async def test_abandoned_seed_is_no_failure_but_counts_towards_both_limits(marke
 
 
 @run_with_market()
+async def test_report_of_a_failed_audit_names_the_voided_payment(market):
+    seller = await market.add_listed_seller()
+    seller.overrides[messages.PossessionChallenge] = FALSE_ANSWER
+
+    payment = await market.pay_quote([seller])
+
+    (report,) = await list_failures(market)
+    assert report.voided_payment_ids == [payment.payment_id]
+
+
+@run_with_market()
 async def test_failed_replacement_keeps_the_listing_and_a_passed_one_replaces_it(market):
     seller = await market.add_listed_seller()
     first_id, request = seller.commitment_id, market.build_payment_request([seller])

@@ -124,9 +124,12 @@ class Challenger:
     async def record_verdict(self, audit: StoredAudit, failure: str | None) -> None:
         """Store the report. A failure delists the commitment, and draws a seed for a successor."""
         seller_id, challenge = audit.seller_id, audit.pending.challenge
+        payment_ids: set[str] = set()
         if failure is not None:
+            payment_ids |= await self._find_held_payment_ids(audit.commitment_id)
             # Delisting comes first: after a crash here, the stored seed is sent again.
             await self.ledger.delist_commitment(seller_id, audit.commitment_id, AUDIT_FAILED_REASON)
+            payment_ids |= await self._find_held_payment_ids(audit.commitment_id)
         report = AuditReport(
             audit_id=challenge.audit_id,
             seller_id=seller_id,
@@ -135,6 +138,7 @@ class Challenger:
             outcome="passed" if failure is None else "failed",
             reason=failure or "",
             created_at=self.clock(),
+            voided_payment_ids=sorted(payment_ids),
         )
         key = _build_pending_key(seller_id)
         puts, deletes = build_report_puts(report), [key]
@@ -143,6 +147,13 @@ class Challenger:
             puts, deletes = [*puts, Put(key, msgspec.msgpack.encode(successor_audit))], []
         await self.store.write_documents(puts, deletes, expected_revisions={key: audit.revision})
         self._verdict_counter.labels(report.kind, report.outcome).inc()
+
+    async def _find_held_payment_ids(self, commitment_id: str) -> set[str]:
+        return {
+            payment.payment_id
+            for payment in await self.ledger.list_held_payments()
+            if any(line.commitment_id == commitment_id for line in payment.lines)
+        }
 
 
 def _draw_audit(commitment_id: str, kind: str) -> PendingAudit:
