@@ -7,10 +7,11 @@ import subprocess
 import sys
 from collections.abc import Iterator, Sequence
 from pathlib import Path
+from typing import Self
 
 import psutil
 from bson import Timestamp
-from pymongo import MongoClient
+from pymongo import MongoClient, WriteConcern
 
 from lattice_exchange.simulation.cluster.ports import LOOPBACK_HOST, reserve_port
 from lattice_exchange.store.base import Put, StoreError
@@ -47,12 +48,25 @@ class ReplicaSet:
         self.files = provision_replica_set(directory, self.endpoints, **settings)
         self.store_config = self.files.store_config
         self.acknowledged_keys: set[str] = set()
+        self.supervisor_arguments: Sequence[str] = SUPERVISOR_ARGUMENTS
         self._processes: dict[int, subprocess.Popen[bytes]] = {}
 
-    def start_replicas(
-        self, *indexes: int, arguments: Sequence[str] = SUPERVISOR_ARGUMENTS
-    ) -> None:
+    @contextlib.contextmanager
+    def run(self) -> Iterator[Self]:
+        """Yield the initialized set. Afterwards, end its processes and delete its disks."""
+        try:
+            self.start_replicas(*REPLICA_INDEXES)
+            asyncio.run(initialize_replica_set(self.directory))
+            self.wait_until_healthy()
+            yield self
+        finally:
+            self.kill_all()
+            for path in [*self.directory.glob("*/data/db*"), *self.directory.glob("saved-disk-*")]:
+                shutil.rmtree(path)
+
+    def start_replicas(self, *indexes: int, arguments: Sequence[str] = ()) -> None:
         """Start supervisors. The configuration file follows the interpreter's `arguments`."""
+        arguments = arguments or self.supervisor_arguments
         for index in indexes:
             command = [sys.executable, *arguments, self.files.replica_config_files[index]]
             with (self.directory / f"supervisor-{index}.log").open("ab") as log_file:
@@ -83,6 +97,46 @@ class ReplicaSet:
 
     def list_servers(self, index: int) -> list[psutil.Process]:
         return psutil.Process(self._processes[index].pid).children()
+
+    def index_process_ids(self) -> dict[int, int]:
+        """Return the replica index of each running supervisor and server, by process ID."""
+        indexes = {}
+        for index, supervisor in self._processes.copy().items():
+            with contextlib.suppress(OSError):
+                path = Path(f"/proc/{supervisor.pid}/task/{supervisor.pid}/children")
+                process_ids = [supervisor.pid, *map(int, path.read_text().split())]
+                indexes |= dict.fromkeys(process_ids, index)
+        return indexes
+
+    def set_fail_point(self, name: str, mode: str, *indexes: int) -> None:
+        """Configure a fail point of servers that run under `testing.fail_point_supervisor`."""
+        for index in indexes:
+            with self._connect_directly(index) as client:
+                client.admin.command("configureFailPoint", name, mode=mode)
+
+    def insert_uncommitted_rows(self, leader: int, values: dict[str, bytes]) -> None:
+        """Insert `values` by key, without waiting for a secondary."""
+        with self._connect_directly(leader) as client:
+            database = client.get_database(DATABASE_NAME, write_concern=WriteConcern(1))
+            database[COLLECTION_NAME].insert_many(
+                {"_id": key, "value": value} for key, value in values.items()
+            )
+
+    def wait_for_replication(self, *indexes: int) -> None:
+        """Wait until `indexes`, by default all, know that their present writes are committed."""
+
+        def list_times(name: str) -> list[Timestamp]:
+            times = []
+            for index in indexes or REPLICA_INDEXES:
+                with self._connect_directly(index) as client:
+                    times.append(client.admin.command("replSetGetStatus")["optimes"][name]["ts"])
+            return times
+
+        applied_time = max(list_times("appliedOpTime"))
+        wait_until(
+            lambda: min(list_times("readConcernMajorityOpTime")) >= applied_time,
+            "the replicas know the commit point",
+        )
 
     def save_disk(self, index: int) -> None:
         """Copy the disk of a stopped or paused replica, for `restore_disk`."""
@@ -213,19 +267,11 @@ class ReplicaSet:
         return self.directory / f"saved-disk-{index}"
 
 
-@contextlib.contextmanager
-def run_replica_set(directory: Path, **settings: object) -> Iterator[ReplicaSet]:
-    """Yield an initialized set. Afterwards, end its processes and delete its disks."""
-    replica_set = ReplicaSet(directory, **settings)
-    try:
-        replica_set.start_replicas(*REPLICA_INDEXES)
-        asyncio.run(initialize_replica_set(directory))
-        replica_set.wait_until_healthy()
-        yield replica_set
-    finally:
-        replica_set.kill_all()
-        for path in [*directory.glob("*/data/db*"), *directory.glob("saved-disk-*")]:
-            shutil.rmtree(path)
+def run_replica_set(
+    directory: Path, **settings: object
+) -> contextlib.AbstractContextManager[ReplicaSet]:
+    """Return a context that runs a new set."""
+    return ReplicaSet(directory, **settings).run()
 
 
 def _is_alive(process: psutil.Process) -> bool:

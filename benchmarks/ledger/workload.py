@@ -107,7 +107,7 @@ class PaymentClient:
         arrival_times = self._generator.exponential(size=SELLER_COUNT) / self._seller_weights
         seller_indexes = np.argpartition(arrival_times, self._line_count)[: self._line_count]
         lines = [PaymentLine(f"s{i}", f"{i:064x}", LINE_AMOUNT_CENTS) for i in seller_indexes]
-        payment = await _retry_until_known(
+        payment = await retry_until_known(
             lambda: self._ledger.hold_payment(
                 buyer_id=f"b{buyer_index}",
                 idempotency_key=quote_id,
@@ -118,7 +118,7 @@ class PaymentClient:
             )
         )
         commitment_ids = [line.commitment_id for line in lines]
-        payment = await _retry_until_known(
+        payment = await retry_until_known(
             lambda: self._ledger.settle_payment(payment.payment_id, commitment_ids)
         )
         if payment.status is not PaymentStatus.SETTLED:
@@ -128,7 +128,7 @@ class PaymentClient:
         self.log.end_times.append(time.monotonic())
 
 
-async def _retry_until_known(submit_command):
+async def retry_until_known(submit_command):
     while True:
         try:
             return await submit_command()

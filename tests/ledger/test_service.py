@@ -229,12 +229,16 @@ async def test_node_stops_when_store_loses_confirmed_entry(ledger, store):
 
 
 async def test_catalogue_is_refused_after_store_goes_back(ledger, store):
-    old_head = await store.get_document(keys.HEAD_KEY)
+    async def read_rows():
+        return {item.key: item.value for item in await store.scan_documents(keys.CATALOGUE_PREFIX)}
+
+    old_rows = await read_rows()
     await ledger.publish_commitment("x", "x2")
     await ledger.get_catalogue()
-    await store.run_transaction(RawChanges(RowChanges(updates={keys.HEAD_KEY: old_head.value})))
+    await store.run_transaction(RawChanges(RowChanges(deletes=list(await read_rows()))))
+    await store.run_transaction(RawChanges(RowChanges(inserts=old_rows)))
 
-    with pytest.raises(StoreError, match="lacks journal entry 4"):
+    with pytest.raises(StoreError, match=r"lacks 'ledger/catalogue/0*4'"):
         await ledger.get_catalogue()
 
 

@@ -15,6 +15,7 @@ from lattice_exchange.store.base import (
 )
 from lattice_exchange.store.blobs import CHUNK_BYTES, get_blob, put_blob
 from lattice_exchange.store.leases import LeaseManager
+from lattice_exchange.store.logs import LogFollower
 
 pytestmark = pytest.mark.anyio
 
@@ -260,6 +261,48 @@ async def test_takeover_requires_observed_silence_and_fences_old_holder(store, o
     await holder.release_lease(old_fence)
     await candidate.renew_lease(new_fence)
     assert (await store.get_document("result")).value == b"new"
+
+
+async def test_wait_for_the_store_is_not_silence_of_a_lease_holder(store, other_store, monkeypatch):
+    clock, get_many = ManualClock(now=1e9), other_store.get_many
+    candidate = LeaseManager(other_store, "b", clock)
+    await LeaseManager(store, "a").try_acquire("job", duration_seconds=5)
+    await candidate.try_acquire("job")
+
+    async def read_after_election(keys):
+        monkeypatch.undo()
+        clock.now += 6
+        return await get_many(keys)
+
+    monkeypatch.setattr(other_store, "get_many", read_after_election)
+
+    assert [await candidate.try_acquire("job") for _ in range(2)] == [None, None]
+
+
+async def test_follower_applies_each_acknowledged_log_entry_once(store, other_store):
+    documents = []
+    follower = LogFollower(other_store, "log/", documents.extend)
+    keys = [f"log/{number:02d}" for number in range(30)]
+
+    for entry_count, key in enumerate(keys, start=1):
+        await store.put_document(key, b"")
+        await asyncio.gather(follower.apply_all(), follower.apply_all())
+        assert [document.key for document in documents] == keys[:entry_count]
+    await follower.resolve_undecided()
+
+    assert len(documents) == len(keys)
+
+
+async def test_immutable_document_is_visible_and_keeps_an_existing_expiry(store, other_store):
+    await store.put_document("quote/sold", b"sold")
+
+    for name in ("sold", "unsold"):
+        await store.insert_immutable(Put(f"quote/{name}", name.encode(), expires_at=10))
+
+    assert (await other_store.get_immutable("quote/unsold")).value == b"unsold"
+    assert await other_store.get_immutable("quote/absent") is None
+    await other_store.flush_insertions("quote/")
+    assert [item.expires_at for item in await other_store.scan_documents("quote/")] == [None, 10]
 
 
 async def test_fence_stays_invalid_after_release_and_reacquisition(store):

@@ -8,7 +8,7 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 from pymongo import AsyncMongoClient
-from pymongo.errors import OperationFailure, ServerSelectionTimeoutError
+from pymongo.errors import NetworkTimeout, OperationFailure, ServerSelectionTimeoutError
 
 from lattice_exchange.protocol.certificates import CertificateAuthority
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
@@ -47,6 +47,15 @@ async def test_repeated_cancellation_during_server_selection_leaves_client_usabl
         async with asyncio.timeout(HANG_TIMEOUT_SECONDS):
             await ping_absent_server(0.1)
     await client.close()
+
+
+@pytest.mark.anyio
+async def test_deadline_applies_to_a_driver_call_that_ignores_it():
+    reply = asyncio.Future()
+
+    with pytest.raises(NetworkTimeout):
+        await run_driver_call(reply, 0.01)
+    reply.set_result(None)
 
 
 @pytest.mark.anyio

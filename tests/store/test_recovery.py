@@ -51,6 +51,17 @@ def test_old_disk_and_lagging_peer_wait_for_only_complete_replica(replica_set):
     assert_no_write_is_lost(replica_set)
 
 
+def test_running_replica_and_one_that_returns_report_the_missing_third(replica_set):
+    leader, returning_index, missing_index = assign_roles(replica_set)
+    replica_set.kill_replicas(returning_index, missing_index)
+
+    replica_set.start_replicas(returning_index)
+
+    wait_for_error(replica_set, f"waiting for replicas [{missing_index}]")
+    assert replica_set.list_voters() == [leader]
+    replica_set.start_replicas(missing_index)
+
+
 def test_two_survivors_recover_without_excluded_replica(replica_set):
     leader, follower, dead = assign_roles(replica_set)
     replica_set.kill_replicas(dead)

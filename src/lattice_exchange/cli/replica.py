@@ -65,21 +65,23 @@ def initialize_replicas(
 
 @app.command("status")
 def print_status(config_file: ConfigOption, as_json: JsonOption = False) -> None:
-    """Show what each supervisor is doing. Exits with 1 if there is no primary."""
+    """Show what each supervisor is doing. Exits with 1 if the nodes have no usable primary."""
     config = load_replica_config(config_file)
     statuses = asyncio.run(SupervisorClient(config).collect_statuses())
+    verdicts = [status.client_verdict for status in statuses.values()]
     rows = [
         {
             "index": index,
             "address": endpoint.database_address,
             "phase": status.phase if (status := statuses.get(index)) else "unreachable",
             "is_primary": status is not None and status.is_primary,
+            "is_suspected": any(item.is_suspected(endpoint.database_address) for item in verdicts),
             "last_error": status and status.last_error,
         }
         for index, endpoint in enumerate(config.endpoints)
     ]
     print_result(rows, as_json=as_json)
-    if not any(status.is_primary for status in statuses.values()):
+    if not any(row["is_primary"] and not row["is_suspected"] for row in rows):
         raise typer.Exit(1)
 
 

@@ -1,14 +1,14 @@
 """Linearizable reads of all current commitments that transfer only the changes."""
 
+import asyncio
+
 from lattice_exchange.ledger import keys
 from lattice_exchange.ledger.reader import LedgerReader
-from lattice_exchange.ledger.state import describe_lost_entry
 from lattice_exchange.ledger.types import Catalogue, Listing
-from lattice_exchange.protocol.errors import ErrorCode
-from lattice_exchange.store.base import Store, StoreError
-from lattice_exchange.store.batching import CoalescedCall
+from lattice_exchange.store.base import Document, Store, StoreError
+from lattice_exchange.store.logs import LogFollower
 
-_PAGE_SIZE = 2000
+_RESOLUTION_TIMEOUT_SECONDS = 0.4
 
 
 class CatalogueReader:
@@ -16,37 +16,41 @@ class CatalogueReader:
 
     A change atomically deletes the seller's catalogue row and inserts one with a higher key than
     all others. A scan that reaches the end has therefore seen every seller's latest row as of that
-    instant, even if rows moved while it ran. It takes no lock, and is skipped while the head row
-    shows no change.
+    instant, even if rows moved while it ran. It takes no lock.
     """
 
     def __init__(self, store: Store) -> None:
-        self._store = store
         self._reader = LedgerReader(store)
         self._catalogue = Catalogue(version=0, listings={})
-        self._shared_refresh = CoalescedCall(self._refresh_catalogue)
+        self._log = LogFollower(store, keys.CATALOGUE_PREFIX, self._apply_changes)
 
     async def get_catalogue(self) -> Catalogue:
         """Return the commitments that were listed at some instant during this call."""
-        return await self._shared_refresh()
+        await self._reader.require_usable_ledger()
+        await self._log.apply_all()
+        return self._catalogue
+
+    async def get_partial_catalogue(self) -> tuple[Catalogue, frozenset[str]]:
+        """Return `get_catalogue`, and the sellers for which it may be outdated.
+
+        Those have a change in flight that no primary has decided in time.
+        """
+        await self._reader.require_usable_ledger()
+        if undecided := await self._log.apply_committed():
+            try:
+                async with asyncio.timeout(_RESOLUTION_TIMEOUT_SECONDS):
+                    await self._log.resolve_undecided()
+            except (TimeoutError, StoreError):
+                seller_ids = frozenset(item.decode(Listing).seller_id for item in undecided)
+                return self._catalogue, seller_ids
+        return self._catalogue, frozenset()
 
     async def close(self) -> None:
         """Cancel the pending reads."""
-        await self._shared_refresh.close()
+        await self._log.close()
 
-    async def _refresh_catalogue(self) -> Catalogue:
-        version = (await self._reader.get_head()).catalogue_version
-        if version < self._catalogue.version:
-            raise StoreError(ErrorCode.UNAVAILABLE, describe_lost_entry(self._catalogue.version))
-        if version > self._catalogue.version and (changes := await self._read_changes()):
-            latest = {**self._catalogue.listings, **{item.seller_id: item for item in changes}}
-            listings = {seller_id: item for seller_id, item in latest.items() if item.is_listed}
-            self._catalogue = Catalogue(changes[-1].change_sequence, listings)
-        return self._catalogue
-
-    async def _read_changes(self) -> list[Listing]:
-        after = keys.build_sequence_key(keys.CATALOGUE_PREFIX, self._catalogue.version)
-        documents = self._store.iterate_documents(
-            keys.CATALOGUE_PREFIX, after=after, page_size=_PAGE_SIZE
-        )
-        return [document.decode(Listing) async for document in documents]
+    def _apply_changes(self, documents: list[Document]) -> None:
+        changes = [document.decode(Listing) for document in documents]
+        latest = {**self._catalogue.listings, **{item.seller_id: item for item in changes}}
+        listings = {seller_id: item for seller_id, item in latest.items() if item.is_listed}
+        self._catalogue = Catalogue(changes[-1].change_sequence, listings)

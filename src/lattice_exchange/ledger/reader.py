@@ -99,11 +99,14 @@ class LedgerReader:
         entries = [decode_record(row, JournalEntry) for row in rows]
         return _build_page([(entry.sequence, entry) for entry in entries], limit)
 
-    async def _get_checked_store(self) -> Store:
+    async def require_usable_ledger(self) -> None:
         """Refuse a ledger of another format version, or one whose restore is incomplete."""
         if not self._is_head_checked:
             await self.get_head()
             self._is_head_checked = True
+
+    async def _get_checked_store(self) -> Store:
+        await self.require_usable_ledger()
         return self._store
 
     async def _read_log(

@@ -172,6 +172,10 @@ class Ledger(LedgerReader):
         """Return the commitments listed at one instant of this call. Callers share one read."""
         return await self._catalogue_reader.get_catalogue()
 
+    async def get_partial_catalogue(self) -> tuple[Catalogue, frozenset[str]]:
+        """Return the catalogue without a primary, and the sellers for which it may be outdated."""
+        return await self._catalogue_reader.get_partial_catalogue()
+
     async def set_settlement_paused(self, is_paused: bool, *, version: int) -> None:
         """Stop or resume all holds and payouts, unless a higher `version` has applied."""
         await self._committer.submit_command(SetSettlementPaused(is_paused, version))

@@ -78,6 +78,20 @@ class RowChanges(msgspec.Struct, frozen=True):
     deletes: list[str] = []
 
 
+class LogTail(msgspec.Struct, frozen=True):
+    """The end of a log. Each write that was committed before the read is in one of the two lists.
+
+    Attributes:
+        committed: Documents in key order.
+        undecided: Later documents that some replica has. They may yet be rolled back.
+        is_truncated: Whether the log ends before the key that the reader has already seen.
+    """
+
+    committed: Sequence[Document] = ()
+    undecided: Sequence[Document] = ()
+    is_truncated: bool = False
+
+
 class TransactionProgram(Protocol):
     """The I/O-free body of an exclusive transaction. A retry runs it again from the start."""
 
@@ -122,9 +136,9 @@ class Store(ABC):
     """Durable documents, ordered by key.
 
     A write returns once `quorum_size` of the `replica_count` replicas have it on disk. Reads are
-    linearizable for each key. With `allow_stale` they skip the quorum round trip and may miss
-    recent writes, but never return a write that can be rolled back. Every method raises
-    `StoreError` at its deadline. An instance belongs to one event loop.
+    linearizable for each key. With `allow_stale` any one replica may answer, so they may miss
+    writes that an earlier read saw, but never return one that can be rolled back. Every method
+    raises `StoreError` at its deadline. An instance belongs to one event loop.
     """
 
     replica_count: int
@@ -198,6 +212,38 @@ class Store(ABC):
             if len(page) < page_size:
                 return
             after = page[-1].key
+
+    async def read_log_tail(self, prefix: str, after: str) -> LogTail:
+        """Return what follows the key `after`, or "", in a log. `LogFollower` is the usual caller.
+
+        A log is a prefix under which each write adds a key above all earlier ones.
+        """
+        last_documents = await self.scan_documents(prefix, limit=1, reverse=True)
+        if (last_key := last_documents[0].key if last_documents else "") <= after:
+            return LogTail(is_truncated=last_key < after)
+        return LogTail([document async for document in self.iterate_documents(prefix, after=after)])
+
+    async def get_monotonic(self, key: str) -> Document | None:
+        """Return a document that is never deleted and never regains an earlier value, or None.
+
+        The read is linearizable, and needs the primary only while the document is changing.
+        """
+        return await self.get_document(key)
+
+    async def insert_immutable(self, put: Put) -> None:
+        """Create a document whose key never has another value. An existing one keeps its expiry.
+
+        It is durable on return, and `get_immutable` finds it. Other reads find it only after
+        `flush_insertions`. In exchange, the write needs no primary.
+        """
+        await self.put_if_absent(put.key, put.value, expires_at=put.expires_at)
+
+    async def get_immutable(self, key: str) -> Document | None:
+        """Return the document that `insert_immutable` created at `key`, or None."""
+        return await self.get_document(key)
+
+    async def flush_insertions(self, prefix: str = "") -> None:  # noqa: B027
+        """Make every client's finished `insert_immutable` under `prefix` visible to all reads."""
 
     async def write_documents(
         self,

@@ -1,6 +1,7 @@
 """Group commit: concurrent requests share one round trip to the store."""
 
 import asyncio
+import time
 from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Generic, TypeVar
@@ -18,7 +19,8 @@ class Batcher(Generic[RequestT, ResultT]):
     """Passes queued requests to `process`, one batch at a time.
 
     A request only joins a batch that starts after its submission, so batching preserves
-    linearizability. `process` returns one result for each request, in order.
+    linearizability. `process` returns one result for each request, in order. Batches start at
+    least `min_interval_seconds` apart, which trades latency for fewer round trips.
     """
 
     def __init__(
@@ -27,10 +29,12 @@ class Batcher(Generic[RequestT, ResultT]):
         *,
         max_batch_size: int,
         max_queue_size: int = _MAX_QUEUE_SIZE,
+        min_interval_seconds: float = 0.0,
     ) -> None:
         self._process = process
         self._max_batch_size = max_batch_size
         self._max_queue_size = max_queue_size
+        self._min_interval_seconds = min_interval_seconds
         self._queue: deque[tuple[RequestT, asyncio.Future[ResultT]]] = deque()
         self._drain_task: asyncio.Task[None] | None = None
 
@@ -56,12 +60,13 @@ class Batcher(Generic[RequestT, ResultT]):
 
     async def _drain_queue(self) -> None:
         while self._queue:
+            next_start_time = time.monotonic() + self._min_interval_seconds
             batch_size = min(len(self._queue), self._max_batch_size)
             items = [self._queue.popleft() for _ in range(batch_size)]
             if batch := [(request, future) for request, future in items if not future.done()]:
                 await self._process_batch(batch)
             # Callers that submit again at once can then join the next batch.
-            await asyncio.sleep(0)
+            await asyncio.sleep(max(next_start_time - time.monotonic(), 0))
 
     async def _process_batch(self, batch: list[tuple[RequestT, asyncio.Future[ResultT]]]) -> None:
         try:

@@ -38,11 +38,16 @@ class MongoConfig(_StoreSettings, frozen=True, tag="mongodb"):
         addresses: `host:port` of every replica.
         tls: The replica set's authority, and the client certificate that it issued.
         timeout_seconds: Deadline of one operation, including retries across an election.
+        primary_only: Whether quotes read and write through the primary, as payments do. It keeps
+            all quote traffic off the secondaries, and is off because quotes then wait for each
+            election. Turn it on, on all nodes together, only if both secondaries are much further
+            away than the primary. journal/quotes-without-primary.md has the comparison.
     """
 
     addresses: tuple[str, ...]
     tls: TlsFiles
     timeout_seconds: float = 8.0
+    primary_only: bool = False
 
 
 StoreConfig = SqliteConfig | MongoConfig
@@ -66,5 +71,6 @@ async def open_store(config: StoreConfig) -> Store:
         return await SqliteStore.open(config.path, config.timeout_seconds)
     # Imported here because PyMongo belongs to an optional extra.
     from lattice_exchange.store.mongodb import MongoStore
+    from lattice_exchange.store.mongodb_quorum import QuorumMongoStore
 
-    return MongoStore(config)
+    return MongoStore(config) if config.primary_only else QuorumMongoStore(config)

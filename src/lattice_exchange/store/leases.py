@@ -3,7 +3,8 @@
 A lease is an ownership document and a heartbeat document. A write that passes `fence=` commits
 only while the ownership document is unchanged, which is the whole safety argument. Time affects
 only when a takeover happens: a candidate must itself observe an unchanged heartbeat for the
-lease's duration, on its own monotonic clock.
+lease's duration, on its own monotonic clock. The time that it waits for the store does not count,
+because the holder cannot renew during an election either.
 """
 
 import asyncio
@@ -46,7 +47,11 @@ class LeaseManager:
         """
         owner_key = f"lease/{name}"
         heartbeat_key = _build_heartbeat_key(owner_key)
-        documents = await self._store.get_many([owner_key, heartbeat_key])
+        read_start_time = self._clock()
+        try:
+            documents = await self._store.get_many([owner_key, heartbeat_key])
+        finally:
+            self._discount_silence(name, self._clock() - read_start_time)
         owner, heartbeat = documents.get(owner_key), documents.get(heartbeat_key)
         expected_revisions: dict[str, str | None] = {owner_key: None}
         if owner is not None and heartbeat is not None:
@@ -105,6 +110,11 @@ class LeaseManager:
             # The work may continue through an outage, because its writes are fenced.
             with contextlib.suppress(StoreError):
                 await self.renew_lease(fence)
+
+    def _discount_silence(self, name: str, read_seconds: float) -> None:
+        if name in self._observations:
+            revision, first_seen = self._observations[name]
+            self._observations[name] = (revision, first_seen + read_seconds)
 
     def _measure_silence(self, name: str, heartbeat_revision: str) -> float:
         now = self._clock()

@@ -27,8 +27,9 @@ from lattice_exchange.store.base import (
     StoreStatus,
     TransactionProgram,
     WriteBatch,
-    compute_key_range,
+    create_revision,
 )
+from lattice_exchange.store.batching import Batcher
 from lattice_exchange.store.config import MongoConfig
 from lattice_exchange.store.mongodb_client import (
     COLLECTION_NAME,
@@ -38,13 +39,18 @@ from lattice_exchange.store.mongodb_client import (
     QUORUM_SIZE,
     REPLICA_COUNT,
     REPLICA_SET_NAME,
+    SNAPSHOT_TOO_OLD,
     BsonDocument,
+    close_client,
+    convert_driver_error,
     create_client,
+    insert_absent_rows,
     run_driver_call,
 )
 from lattice_exchange.store.mongodb_rows import (
     TOUCH,
     build_batch_operations,
+    build_prefix_filter,
     build_put_operation,
     build_row_operations,
     decode_document,
@@ -52,6 +58,7 @@ from lattice_exchange.store.mongodb_rows import (
     has_expected_revisions,
     is_single_put,
 )
+from lattice_exchange.store.replica_group import ReplicaGroup
 
 T = TypeVar("T")
 
@@ -66,14 +73,9 @@ _FIRST_CONFLICT_DELAY_RANGE_SECONDS = (0.032, 0.048)
 _STATUS_TIMEOUT_SECONDS = 2.0
 _PURGE_BATCH_SIZE = 1000
 _ROLES = {"RSPrimary": "primary", "RSSecondary": "secondary"}
-_SNAPSHOT_TOO_OLD = 239
-# By MongoDB's error code. A replica that is copying the data also knows no certificate.
-_FAILURE_CAUSES = {
-    11: "the replicas do not know the client certificate in `tls`",
-    13: "the replicas do not authorize the client certificate in `tls`",
-    18: "the replicas rejected the client certificate in `tls`",
-    _SNAPSHOT_TOO_OLD: "the read outlasted the replicas' snapshot_window_seconds",
-}
+_MAX_BATCH_SIZE = 1000
+# A replicated write costs the replicas much the same whatever its size.
+_INSERTION_INTERVAL_SECONDS = 0.04
 
 
 class _RevisionMismatchError(Exception):
@@ -102,6 +104,13 @@ class MongoStore(Store):
         self._collection = self._database[COLLECTION_NAME]
         self._linearizable = self._collection.with_options(read_concern=ReadConcern("linearizable"))
         self._is_format_checked = False
+        self._replicas = ReplicaGroup(config, self._client)
+        self._point_reads = Batcher(self._read_keys, max_batch_size=_MAX_BATCH_SIZE)
+        self._insertions = Batcher(
+            self._insert_rows,
+            max_batch_size=_MAX_BATCH_SIZE,
+            min_interval_seconds=_INSERTION_INTERVAL_SECONDS,
+        )
 
     async def get_many(
         self, keys: Iterable[str], *, allow_stale: bool = False
@@ -111,8 +120,9 @@ class MongoStore(Store):
         if len(key_list) == 1 and not allow_stale:
             rows = await self._run_read(lambda: self._find_row(key_list[0]))
         else:
+            key_filter = {"_id": {"$in": key_list}}
             rows = await self._run_read(
-                lambda: self._find_rows({"$in": key_list}, len(key_list), allow_stale=allow_stale)
+                lambda: self._find_rows(key_filter, len(key_list), allow_stale=allow_stale)
             )
         return {row["_id"]: decode_document(row) for row in rows}
 
@@ -127,8 +137,7 @@ class MongoStore(Store):
     ) -> list[Document]:
         if limit <= 0:  # To MongoDB, 0 means no limit.
             return []
-        start, end = compute_key_range(prefix, after, reverse)
-        key_filter = {"$gte": start, "$lt": end}
+        key_filter = build_prefix_filter(prefix, after, reverse)
         rows = await self._run_read(
             lambda: self._find_rows(key_filter, limit, reverse=reverse, allow_stale=allow_stale)
         )
@@ -144,6 +153,12 @@ class MongoStore(Store):
             for row in rows:
                 yield decode_document(row)
             after = rows[-1]["_id"]
+
+    async def get_monotonic(self, key: str) -> Document | None:
+        return await self._point_reads.submit_request(key)
+
+    async def insert_immutable(self, put: Put) -> None:
+        await self._insertions.submit_request(encode_put(put, create_revision()))
 
     async def purge_expired(self, now: float) -> int:
         total_count = 0
@@ -182,8 +197,9 @@ class MongoStore(Store):
         return StoreStatus("mongodb", is_available, REPLICA_COUNT, QUORUM_SIZE, replicas)
 
     async def close(self) -> None:
-        # Closing ends the server sessions, which must not wait for an absent primary.
-        await run_driver_call(self._client.close(), _STATUS_TIMEOUT_SECONDS)
+        await self._point_reads.close()
+        await self._insertions.close()
+        await asyncio.gather(self._replicas.close(), close_client(self._client))
 
     async def _apply_batch(self, batch: WriteBatch) -> bool:
         async def write_until_decided() -> bool:
@@ -195,7 +211,9 @@ class MongoStore(Store):
                         await self._commit_transaction(lambda s: self._write_batch(s, batch))
                     return True
                 keys = list(batch.expected_revisions)
-                rows = await self._find_rows({"$in": keys}, len(keys), field_names=["revision"])
+                rows = await self._find_rows(
+                    {"_id": {"$in": keys}}, len(keys), field_names=["revision"]
+                )
                 if not has_expected_revisions(batch, rows):
                     return False
 
@@ -205,6 +223,15 @@ class MongoStore(Store):
         operations = [build_put_operation(put, revision) for put in puts]
         write = self._collection.bulk_write(operations, ordered=False)
         await self._run_operation(write, ErrorCode.OUTCOME_UNKNOWN)
+
+    async def _read_keys(self, keys: list[str]) -> list[Document | None]:
+        documents = await self.get_many(set(keys))
+        return [documents.get(key) for key in keys]
+
+    async def _insert_rows(self, rows: list[BsonDocument]) -> list[None]:
+        write = insert_absent_rows(self._collection, rows)
+        await self._run_operation(write, ErrorCode.OUTCOME_UNKNOWN)
+        return [None] * len(rows)
 
     async def _run_operation(self, operation: Coroutine[Any, Any, T], failure_code: ErrorCode) -> T:
         """Apply the deadline. Until then the driver retries, and deduplicates writes."""
@@ -218,7 +245,11 @@ class MongoStore(Store):
         try:
             return await run_driver_call(run_after_format_check(), self._timeout_seconds)
         except PyMongoError as error:
-            raise _convert_error(error, failure_code) from error
+            raise convert_driver_error(error, failure_code) from error
+
+    async def _require_format(self) -> None:
+        if not self._is_format_checked:
+            await self._run_read(self._check_format)
 
     async def _check_format(self) -> None:
         # The supervisor stores the version before it creates this client's user.
@@ -244,18 +275,17 @@ class MongoStore(Store):
                 session.advance_operation_time(await self._confirm_present_time())
             # With the default batch size, more than 101 rows would take another round trip.
             cursor = self._collection.find(
-                {"_id": key_filter}, field_names, limit=limit, batch_size=limit + 1, session=session
+                key_filter, field_names, limit=limit, batch_size=limit + 1, session=session
             )
             return await cursor.sort("_id", -1 if reverse else 1).to_list()
 
     async def _find_snapshot_page(
         self, prefix: str, after: str | None, snapshot_time: Timestamp
     ) -> list[BsonDocument]:
-        start, end = compute_key_range(prefix, after, reverse=False)
         reply = await self._database.command(
             "find",
             COLLECTION_NAME,
-            filter={"_id": {"$gte": start, "$lt": end}},
+            filter=build_prefix_filter(prefix, after),
             sort={"_id": 1},
             batchSize=_SNAPSHOT_PAGE_SIZE,
             singleBatch=True,  # The server also ends a batch at 16 MiB.
@@ -364,14 +394,4 @@ async def _commit_until_decided(session: AsyncClientSession, deadline: float) ->
 
 
 def _is_permanent(error: PyMongoError) -> bool:
-    return isinstance(error, OperationFailure) and error.code == _SNAPSHOT_TOO_OLD
-
-
-def _convert_error(error: PyMongoError, code: ErrorCode) -> StoreError:
-    # The driver's message lists internal addresses, so it stays in the exception's cause.
-    cause = f"no majority of store replicas answered ({type(error).__name__})"
-    if isinstance(error, OperationFailure):
-        cause = _FAILURE_CAUSES.get(error.code or 0, cause)
-    elif "CERTIFICATE" in str(error):  # The driver keeps only the text of a handshake's failure.
-        cause = "TLS failed: a certificate has expired, or is not of the authority in `tls`"
-    return StoreError(code, cause)
+    return isinstance(error, OperationFailure) and error.code == SNAPSHOT_TOO_OLD

@@ -4,13 +4,21 @@ from collections.abc import Sequence
 
 from pymongo import DeleteMany, InsertOne, ReplaceOne, UpdateOne
 
-from lattice_exchange.store.base import Document, Put, RowChanges, WriteBatch
+from lattice_exchange.store.base import Document, Put, RowChanges, WriteBatch, compute_key_range
 from lattice_exchange.store.mongodb_client import EXPIRY_FIELD, BsonDocument
 
 Operation = InsertOne[BsonDocument] | ReplaceOne[BsonDocument] | UpdateOne | DeleteMany
 
 # An update that always modifies its row, and leaves the value and the revision unchanged.
 TOUCH = {"$inc": {"lock_count": 1}}
+
+
+def build_prefix_filter(
+    prefix: str, after: str | None = None, reverse: bool = False
+) -> BsonDocument:
+    """Return the filter of the rows under `prefix` that follow the key `after`."""
+    start, end = compute_key_range(prefix, after, reverse)
+    return {"_id": {"$gte": start, "$lt": end}}
 
 
 def is_single_put(batch: WriteBatch) -> bool:

@@ -21,9 +21,10 @@ from lattice_exchange.audit.segment import SegmentVersion, build_enrolled_versio
 from lattice_exchange.audit.sketch import Sketch
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.seller_messages import SegmentReference, derive_table_id
-from lattice_exchange.store.base import Fence, Store
-from lattice_exchange.store.batching import Batcher, CoalescedCall
+from lattice_exchange.store.base import Document, Fence, Store
+from lattice_exchange.store.batching import Batcher
 from lattice_exchange.store.blobs import get_blob, put_blob
+from lattice_exchange.store.logs import LogFollower
 from lattice_exchange.valuation.pilots.coordinator import PilotResult
 
 PilotKind = Literal["solo", "joint", "outcome", "training_job"]
@@ -106,14 +107,15 @@ class EvidenceStore:
         self._table_pilots: defaultdict[tuple[str, str], list[tuple[str, str]]] = defaultdict(list)
         self._joint_pilot_ids: tuple[str, ...] = ()
         self._training_jobs: list[PilotEntry] = []
-        self._shared_read = CoalescedCall(self._read_log)
+        self._log = LogFollower(store, _LOG_PREFIX, self._index_records)
         self._appends: Batcher[_Entry, None] = Batcher(
             self._append_record, max_batch_size=_MAX_RECORD_ENTRY_COUNT
         )
 
     async def refresh_index(self) -> int:
         """Read the entries committed before this call, and return `version`."""
-        return await self._shared_read()
+        await self._log.apply_all()
+        return self.version
 
     def find_commitment(self, commitment_id: str) -> CommitmentEntry | None:
         """Return the segments of a commitment, or None if it is not known yet."""
@@ -265,14 +267,11 @@ class EvidenceStore:
             await self.refresh_index()
         return [None] * len(entries)
 
-    async def _read_log(self) -> int:
-        async for document in self._store.iterate_documents(
-            _LOG_PREFIX, after=_build_log_key(self.version)
-        ):
-            for entry in document.decode(list[_Entry]):
+    def _index_records(self, documents: list[Document]) -> None:
+        for entries in [document.decode(list[_Entry]) for document in documents]:
+            for entry in entries:
                 self._index_entry(entry)
             self.version += 1
-        return self.version
 
     def _is_indexed(self, entry: _Entry) -> bool:
         if isinstance(entry, PilotEntry):

@@ -1,8 +1,8 @@
 """Parties, their keys and the market's settings.
 
 A numbered log is the source of truth: an entry holds an operator's action and its effect, and each
-node replays the entries that it has not seen. One empty scan therefore proves that a node's copy is
-current, which is how a revocation takes effect at once on every node.
+node replays the entries that it has not seen. The log's last key therefore proves that a node's
+copy is current, which is how a revocation takes effect at once on every node.
 """
 
 import hmac
@@ -27,8 +27,9 @@ from lattice_exchange.protocol.api_operator import (
     SettingsUpdate,
 )
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.store.base import Put, Store
-from lattice_exchange.store.batching import Batcher, CoalescedCall
+from lattice_exchange.store.base import Document, Put, Store
+from lattice_exchange.store.batching import Batcher
+from lattice_exchange.store.logs import LogFollower
 
 OPERATOR_IDENTITY = Identity(role="operator", party_id="operator")
 
@@ -92,14 +93,14 @@ class Directory:
         self._records: dict[str, _PartyRecord] = {}
         self._party_ids_by_key_hash: dict[str, str] = {}
         self._change_versions: dict[str | None, int] = {}  # By party ID; None for the settings.
-        self._shared_read = CoalescedCall(self._read_log)
+        self._log = LogFollower(store, _LOG_PREFIX, self._apply_entries)
         self._batcher = Batcher(self._append_batch, max_batch_size=256)
         self.version = 0
         self.settings = MarketSettings()
 
     async def refresh_state(self) -> None:
         """Apply every action that was committed before this call."""
-        await self._shared_read()
+        await self._log.apply_all()
 
     def get_party(self, party_id: str) -> Party | None:
         """Return the party, or None if it was never admitted."""
@@ -130,10 +131,16 @@ class Directory:
         return self.get_party(self._party_ids_by_key_hash.get(hash_secret(api_key), ""))
 
     async def authenticate_key(self, api_key: str) -> Identity:
-        """Return the active owner of `api_key`, or raise `unauthenticated` or `forbidden`."""
-        if hmac.compare_digest(hash_secret(api_key), self._operator_key_hash):
+        """Return the active owner of `api_key`, or raise `unauthenticated` or `forbidden`.
+
+        For a party's key, it also makes the settings and every seller's record current.
+        """
+        key_hash = hash_secret(api_key)
+        if hmac.compare_digest(key_hash, self._operator_key_hash):
             return OPERATOR_IDENTITY
-        await self.refresh_state()
+        undecided = await self._log.apply_committed()
+        if any(self._affects_key(item.decode(_LogEntry), key_hash) for item in undecided):
+            await self._log.resolve_undecided()
         party = self.find_key_owner(api_key)
         if party is None or party.status == "revoked":
             raise LatticeError(ErrorCode.UNAUTHENTICATED, "the API key is unknown or revoked")
@@ -300,11 +307,17 @@ class Directory:
         await self.refresh_state()
         return revision is not None
 
-    async def _read_log(self) -> None:
-        async for document in self._store.iterate_documents(
-            _LOG_PREFIX, after=_build_log_key(self.version)
-        ):
-            entry = document.decode(_LogEntry)
+    def _affects_key(self, entry: _LogEntry, key_hash: str) -> bool:
+        """Return False only for a change to a buyer that neither has nor gets `key_hash`."""
+        return (
+            entry.record is None
+            or entry.record.party.role != "buyer"
+            or entry.record.api_key_hash == key_hash
+            or entry.party_id == self._party_ids_by_key_hash.get(key_hash)
+        )
+
+    def _apply_entries(self, documents: list[Document]) -> None:
+        for entry in [document.decode(_LogEntry) for document in documents]:
             self.settings = entry.settings or self.settings
             if entry.record is not None:
                 party_id = entry.record.party.party_id

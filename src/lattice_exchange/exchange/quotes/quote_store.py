@@ -10,7 +10,6 @@ from lattice_exchange.protocol.api_quotes import Quote
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.signatures import SignedDocument, decode_document
 from lattice_exchange.store.base import Put, Store
-from lattice_exchange.store.batching import Batcher
 
 
 class QuoteStore:
@@ -19,14 +18,13 @@ class QuoteStore:
     def __init__(self, store: Store, retention_seconds: float) -> None:
         self._store = store
         self._retention_seconds = retention_seconds
-        self._batcher: Batcher[Put, None] = Batcher(self._write_batch, max_batch_size=256)
 
     async def save_quote(self, quote: Quote, signed: SignedDocument) -> None:
-        """Return once a majority has stored the quote. Concurrent calls share one write."""
+        """Return once a majority has the quote on disk, which needs no primary."""
         key = _build_prefix(quote.buyer_id) + quote.quote_id
         purge_at = quote.expires_at + self._retention_seconds
         try:
-            await self._batcher.submit_request(Put(key, msgspec.msgpack.encode(signed), purge_at))
+            await self._store.insert_immutable(Put(key, msgspec.msgpack.encode(signed), purge_at))
         except LatticeError as error:
             # A quote that was stored but not returned has no effect, so a retry is always safe.
             raise LatticeError(ErrorCode.UNAVAILABLE, error.message) from error
@@ -38,20 +36,17 @@ class QuoteStore:
 
     async def get_quote(self, buyer_id: str, quote_id: str) -> SignedDocument:
         """Return the buyer's quote, or raise `not_found`."""
-        signed = await self._store.get_object(_build_prefix(buyer_id) + quote_id, SignedDocument)
-        if signed is None:
+        document = await self._store.get_immutable(_build_prefix(buyer_id) + quote_id)
+        if document is None:
             raise LatticeError(ErrorCode.NOT_FOUND, f"buyer {buyer_id} has no quote {quote_id!r}")
-        return signed
+        return document.decode(SignedDocument)
 
     async def list_quotes(
         self, buyer_id: str, cursor: str | None, limit: int
     ) -> Page[SignedDocument]:
         """Return a page of the buyer's quotes, newest first."""
+        await self._store.flush_insertions(_build_prefix(buyer_id))
         return await scan_page(self._store, _build_prefix(buyer_id), SignedDocument, cursor, limit)
-
-    async def _write_batch(self, puts: list[Put]) -> list[None]:
-        await self._store.put_many(puts)
-        return [None] * len(puts)
 
 
 def generate_quote_id(issued_at: float) -> str:

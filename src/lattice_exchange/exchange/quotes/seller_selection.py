@@ -63,21 +63,19 @@ class SellerSelector:
         """Split `seller_ids`, or all listed sellers if None, into available and omitted ones.
 
         The catalogue read is linearizable, so a node on a minority side raises `unavailable`.
-        No seller is contacted. The only wait is for this node to cache a new commitment.
+        It waits for no seller and no election, only for this node to cache a new commitment.
 
         Raises:
             LatticeError: `unknown_seller`, or `seller_unavailable` if none is available.
         """
         snapshot = self._market_cache.snapshot or await self._market_cache.refresh_snapshot()
-        catalogue = await self._ledger.get_catalogue()
-        selection = self._split_sellers(buyer_id, seller_ids, excluded_ids, catalogue, snapshot)
+        selection = await self._split_sellers(buyer_id, seller_ids, excluded_ids, snapshot)
         is_pending = any(seller.reason == _EVIDENCE_PENDING for seller in selection.omitted)
         if is_pending and (seller_ids is not None or not selection.available_ids):
             with suppress(TimeoutError):
                 async with asyncio.timeout(_EVIDENCE_TIMEOUT_SECONDS):
                     snapshot = await self._market_cache.refresh_snapshot()
-            catalogue = await self._ledger.get_catalogue()
-            selection = self._split_sellers(buyer_id, seller_ids, excluded_ids, catalogue, snapshot)
+            selection = await self._split_sellers(buyer_id, seller_ids, excluded_ids, snapshot)
         if not selection.available_ids:
             raise selection.build_refusal()
         return selection
@@ -108,24 +106,30 @@ class SellerSelector:
             return _EVIDENCE_PENDING
         return None if profile.file else "evidence_invalid"
 
-    def _split_sellers(
+    async def _split_sellers(
         self,
         buyer_id: str,
         seller_ids: Sequence[str] | None,
         excluded_ids: Set[str],
-        catalogue: Catalogue,
         snapshot: MarketSnapshot,
     ) -> SellerSelection:
+        catalogue, changing_ids = await self._ledger.get_partial_catalogue()
+
+        def find_reason(seller_id: str) -> str | None:
+            if seller_id in changing_ids:
+                return "commitment_changing"
+            return self._find_reason(seller_id, buyer_id, catalogue, snapshot)
+
         if seller_ids is None:
             self._update_index(catalogue, snapshot)
-            candidate_ids, checked_ids = self._listed_ids, sorted(self._conditional_ids)
+            candidate_ids = self._listed_ids
+            checked_ids = sorted(self._conditional_ids | changing_ids)
         else:
             candidate_ids = checked_ids = sorted(set(seller_ids))
         omitted = [
             OmittedSeller(seller_id, reason)
             for seller_id in checked_ids
-            if seller_id not in excluded_ids
-            and (reason := self._find_reason(seller_id, buyer_id, catalogue, snapshot))
+            if seller_id not in excluded_ids and (reason := find_reason(seller_id))
         ]
         skipped_ids = {*excluded_ids, *(seller.seller_id for seller in omitted)}
         available_ids = tuple(filterfalse(skipped_ids.__contains__, candidate_ids))

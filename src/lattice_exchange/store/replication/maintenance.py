@@ -1,4 +1,4 @@
-"""Periodic work while the server runs: regain the vote, and react to a peer that is down."""
+"""Periodic work while the server runs: regain the vote, and react to a peer that has failed."""
 
 import time
 from datetime import timedelta
@@ -14,7 +14,14 @@ from lattice_exchange.store.replication.membership import (
     get_voter_indexes,
     parse_position,
 )
-from lattice_exchange.store.replication.messages import GetStatus, Position, ReplicationError
+from lattice_exchange.store.replication.messages import (
+    ClientVerdict,
+    GetStatus,
+    Position,
+    ReplicationError,
+)
+from lattice_exchange.store.replication.planning import ALL_INDEXES
+from lattice_exchange.store.replication.primary_replacement import PrimaryReplacement
 from lattice_exchange.store.replication.server import MongodServer
 from lattice_exchange.store.replication.transport import PeerNotRunningError, SupervisorClient
 
@@ -53,6 +60,7 @@ class ReplicaMaintenance:
 
     Attributes:
         is_too_stale: Whether the primary has discarded log entries that this replica needs.
+        silent_indexes: The peers that have not answered for `exclusion_delay_seconds`.
     """
 
     def __init__(
@@ -69,6 +77,9 @@ class ReplicaMaintenance:
         self.has_primary = False
         self.is_too_stale = False
         self.excluded_index: int | None = None
+        self.silent_indexes: frozenset[int] = frozenset()
+        self.client_verdict = ClientVerdict()
+        self._replacement = PrimaryReplacement(config.index, server, membership)
         self._config = config
         self._server = server
         self._membership = membership
@@ -97,17 +108,35 @@ class ReplicaMaintenance:
         self.excluded_index = get_excluded_index(set_config)
         # After a rejoin, the local configuration may be an old one in which this replica votes.
         self.is_voter = self._config.index in voter_indexes and not self._needs_admission
+        self._track_silence(members)
+        self._replacement.observe_term(status["term"])
+        self.client_verdict = await self._server.read_client_verdict(status["date"])
         if self.is_primary:
             await self._append_keepalive_entry(status)
             await self._update_settings(set_config["settings"], voters)
             await self._run_primary_step(members, voter_indexes)
         elif state == "SECONDARY":
-            self._silence_start_times.clear()
             await self._restore_sync_source(status)
+            position = parse_position(status["optimes"]["durableOpTime"])
             if not self.is_voter:
-                await self._seek_admission(parse_position(status["optimes"]["durableOpTime"]))
+                await self._seek_admission(position)
             elif not self.has_primary and choose_early_candidate(voters) == self._config.index:
                 await self._server.run_command("replSetStepUp")
+            else:
+                await self._replacement.replace_if_suspected(voters, position, self.client_verdict)
+
+    def _track_silence(self, members: dict[int, BsonDocument]) -> None:
+        now = time.monotonic()
+        self._silence_start_times = {
+            index: self._silence_start_times.get(index, now)
+            for index, member in members.items()
+            if not member["health"]
+        }
+        self.silent_indexes = frozenset(
+            index
+            for index, start_time in self._silence_start_times.items()
+            if now - start_time >= self._config.exclusion_delay_seconds
+        )
 
     async def _append_keepalive_entry(self, status: BsonDocument) -> None:
         """Restart the secondaries' fetch timeouts, which run from the last entry they received.
@@ -130,24 +159,24 @@ class ReplicaMaintenance:
         if not self.has_schema:
             await self._membership.create_schema()
             self.has_schema = True
-        now = time.monotonic()
-        self._silence_start_times = {
-            index: self._silence_start_times.get(index, now)
-            for index, member in members.items()
-            if not member["health"]
-        }
-        for index, start_time in self._silence_start_times.items():
+        for index in self._silence_start_times:
             has_two_other_voters = len(voter_indexes | {index}) == REPLICA_COUNT
             is_excludable = self.excluded_index is None and has_two_other_voters
-            if is_excludable and await self._is_peer_down(index, now - start_time):
+            if is_excludable and await self._is_peer_down(index, members[index]):
                 await self._membership.exclude_replica(index)
                 _logger.info("replica_excluded", excluded_index=index)
 
-    async def _is_peer_down(self, index: int, silence_seconds: float) -> bool:
-        # A partitioned peer keeps its vote for a while, to be of use as soon as it is back. A
-        # stopped one must give up its vote before it restarts in any case.
-        if silence_seconds >= self._config.exclusion_delay_seconds:
-            return True
+    async def _is_peer_down(self, index: int, member: BsonDocument) -> bool:
+        # A silent peer keeps its vote for a while, to be of use as soon as it is back, and for as
+        # long as the third replica hears it: those two are the majority if this one fails.
+        if index in self.silent_indexes:
+            (witness_index,) = ALL_INDEXES - {index, self._config.index}
+            witness_status = await self._peers.send_request(witness_index, GetStatus())
+            if index in witness_status.silent_indexes:
+                return True
+        if not _is_stopped(member):
+            return False
+        # A stopped peer must give up its vote before it restarts in any case.
         try:
             await self._peers.send_request(index, GetStatus())
         except ReplicationError as error:

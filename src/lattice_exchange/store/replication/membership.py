@@ -7,10 +7,11 @@ proves that the tagged replica has had no vote up to that disk's last write.
 """
 
 import asyncio
+import contextlib
 from collections.abc import Collection
 from typing import Any
 
-from pymongo.errors import OperationFailure
+from pymongo.errors import OperationFailure, PyMongoError
 
 from lattice_exchange.store.base import STORE_FORMAT_VERSION
 from lattice_exchange.store.mongodb_client import (
@@ -18,10 +19,14 @@ from lattice_exchange.store.mongodb_client import (
     DATABASE_NAME,
     EXPIRY_FIELD,
     FORMAT_COLLECTION_NAME,
+    HEALTH_COLLECTION_NAME,
     QUORUM_SIZE,
     REPLICA_SET_NAME,
+    SPOOL_COLLECTION_NAME,
     BsonDocument,
+    close_client,
     create_client,
+    create_direct_client,
     run_driver_call,
 )
 from lattice_exchange.store.replication.config import ReplicaConfig
@@ -33,9 +38,24 @@ _STORE_CLIENT_SUBJECT = f"CN={STORE_CLIENT_NAME},OU=exchange,O=Lattice Exchange"
 _EXCLUSION_TAGS = {"excluded": "true"}
 _MAJORITY = {"w": "majority", "j": True}
 _COMMAND_TIMEOUT_SECONDS = 4.0
-_CLOSE_TIMEOUT_SECONDS = 0.5
 _COMMITMENT_POLL_SECONDS = 0.05
-_USER_ALREADY_EXISTS = 51003
+_PING_INTERVAL_SECONDS = 2.0
+_CATCH_UP_SECONDS = 2
+# A primary that has stepped down does not stand for election in this time.
+_FREEZE_SECONDS = 5
+_ALREADY_EXISTS_CODES = (51002, 51003)  # Of a role and of a user.
+_DIRECT_ACCESS_ROLE = "latticeDirectAccess"
+_DIRECT_ACCESS_PRIVILEGES = [
+    {
+        "resource": {"db": "local", "collection": SPOOL_COLLECTION_NAME},
+        "actions": ["find", "insert", "remove"],
+    },
+    {
+        "resource": {"db": "local", "collection": HEALTH_COLLECTION_NAME},
+        "actions": ["insert", "update"],
+    },
+    {"resource": {"cluster": True}, "actions": ["replSetGetStatus", "serverStatus"]},
+]
 
 
 def build_set_config(config: ReplicaConfig, voter_indexes: Collection[int]) -> BsonDocument:
@@ -87,10 +107,32 @@ class Membership:
     def __init__(self, config: ReplicaConfig) -> None:
         addresses = [endpoint.database_address for endpoint in config.endpoints]
         self._client = create_client(addresses, config.tls, replicaSet=REPLICA_SET_NAME)
+        self._peer_clients = {
+            address: create_direct_client(address, config.tls)
+            for address in addresses
+            if address != config.endpoint.database_address
+        }
 
     async def close(self) -> None:
         """Close the connections."""
-        await run_driver_call(self._client.close(), _CLOSE_TIMEOUT_SECONDS)
+        await asyncio.gather(*map(close_client, [self._client, *self._peer_clients.values()]))
+
+    async def maintain_peer_connections(self) -> None:
+        """Ping the peers until cancelled. A handshake would delay `request_step_down`."""
+        while True:
+            for client in self._peer_clients.values():
+                with contextlib.suppress(PyMongoError):
+                    await run_driver_call(client.admin.command("ping"), _COMMAND_TIMEOUT_SECONDS)
+            await asyncio.sleep(_PING_INTERVAL_SECONDS)
+
+    async def request_step_down(self, address: str) -> None:
+        """Have the primary at `address` wait for a secondary to catch up, and hand over to it."""
+        if address not in self._peer_clients:
+            raise ReplicationError(f"{address=} is not among this replica's endpoints")
+        call = self._peer_clients[address].admin.command(
+            "replSetStepDown", _FREEZE_SECONDS, secondaryCatchUpPeriodSecs=_CATCH_UP_SECONDS
+        )
+        await run_driver_call(call, _CATCH_UP_SECONDS)
 
     async def commit_barrier(self) -> Position:
         """Commit a write on two voters, which then hold every write acknowledged before it."""
@@ -119,7 +161,7 @@ class Membership:
             await self._commit_config(set_config)
 
     async def create_schema(self) -> None:
-        """Create the store's collections, index and user, unless they exist."""
+        """Create the store's collections, index, role and user, unless they exist."""
         fields = {"$setOnInsert": {"format_version": STORE_FORMAT_VERSION}}
         update = {"q": {"_id": 0}, "u": fields, "upsert": True}
         await self._run_command(DATABASE_NAME, "update", FORMAT_COLLECTION_NAME, updates=[update])
@@ -127,11 +169,28 @@ class Membership:
         await self._run_command(
             DATABASE_NAME, "createIndexes", COLLECTION_NAME, indexes=[expiry_index]
         )
-        roles = [{"role": "readWrite", "db": DATABASE_NAME}]
+        await self._create_if_absent(
+            "admin",
+            "createRole",
+            _DIRECT_ACCESS_ROLE,
+            privileges=_DIRECT_ACCESS_PRIVILEGES,
+            roles=[],
+        )
+        roles = [
+            {"role": "readWrite", "db": DATABASE_NAME},
+            {"role": _DIRECT_ACCESS_ROLE, "db": "admin"},
+        ]
+        await self._create_if_absent("$external", "createUser", _STORE_CLIENT_SUBJECT, roles=roles)
+        # The user of release 0.1.0 has only the first role.
+        await self._run_command("$external", "grantRolesToUser", _STORE_CLIENT_SUBJECT, roles=roles)
+
+    async def _create_if_absent(
+        self, database_name: str, command_name: str, name: str, **arguments: Any
+    ) -> None:
         try:
-            await self._run_command("$external", "createUser", _STORE_CLIENT_SUBJECT, roles=roles)
+            await self._run_command(database_name, command_name, name, **arguments)
         except OperationFailure as error:
-            if error.code != _USER_ALREADY_EXISTS:
+            if error.code not in _ALREADY_EXISTS_CODES:
                 raise
 
     async def _run_command(

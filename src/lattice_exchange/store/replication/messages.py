@@ -65,6 +65,21 @@ class Phase(StrEnum):
     VOTING = "voting"
 
 
+class ClientVerdict(msgspec.Struct, frozen=True):
+    """The recent health reports that the store's clients have left on one replica.
+
+    Attributes:
+        suspicion_counts: By `host:port`, the clients that find that replica silent or slow.
+    """
+
+    client_count: int = 0
+    suspicion_counts: dict[str, int] = {}
+
+    def is_suspected(self, address: str) -> bool:
+        """Return whether more than half of the clients suspect the replica at `address`."""
+        return 2 * self.suspicion_counts.get(address, 0) > self.client_count
+
+
 class SupervisorStatus(msgspec.Struct, frozen=True):
     """The answer to every request.
 
@@ -75,6 +90,7 @@ class SupervisorStatus(msgspec.Struct, frozen=True):
         is_round_active: Whether that round's coordinator has called recently.
         report: The disk as inspected for `round_id`.
         last_error: Why the supervisor's latest step did not complete.
+        silent_indexes: The peers that its server has not heard for `exclusion_delay_seconds`.
     """
 
     index: int
@@ -86,6 +102,8 @@ class SupervisorStatus(msgspec.Struct, frozen=True):
     is_round_active: bool = False
     report: DiskReport | None = None
     last_error: str | None = None
+    silent_indexes: frozenset[int] = frozenset()
+    client_verdict: ClientVerdict = ClientVerdict()
 
 
 class Message(msgspec.Struct, frozen=True, kw_only=True):

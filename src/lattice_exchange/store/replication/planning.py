@@ -5,7 +5,7 @@ starts two replicas, of which the first holds every acknowledged write. Neither 
 without the other's vote, and the first votes only for a log that is as complete as its own.
 """
 
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 
 from lattice_exchange.store.mongodb_client import QUORUM_SIZE, REPLICA_COUNT
 from lattice_exchange.store.replication.messages import (
@@ -39,12 +39,17 @@ def plan_recovery(
         if [reports[index].excluded_index for index in pair] == [excluded_index] * QUORUM_SIZE:
             return RecoveryPlan(pair, keeps_exclusion=True)
     if missing_indexes := ALL_INDEXES - reports.keys():
-        raise ReplicationError(
-            f"waiting for replicas {sorted(missing_indexes)}, which may hold the only intact "
-            "copy of an acknowledged write; if one is lost, run an empty replacement for it"
-        )
+        raise build_missing_replica_error(missing_indexes)
     _require_enough_disks(reports, reports[ranking[0]], accepts_data_loss)
     return _plan_from_ranking(reports, ranking)
+
+
+def build_missing_replica_error(missing_indexes: Collection[int]) -> ReplicationError:
+    """Return the status of a set that cannot recover without `missing_indexes`."""
+    return ReplicationError(
+        f"waiting for replicas {sorted(missing_indexes)}, which may hold the only intact "
+        "copy of an acknowledged write; if one is lost, run an empty replacement for it"
+    )
 
 
 def plan_initialization(reports: Mapping[int, DiskReport]) -> RecoveryPlan:

@@ -18,7 +18,11 @@ from lattice_exchange.store.replication.messages import (
     RoundId,
     SupervisorStatus,
 )
-from lattice_exchange.store.replication.planning import ALL_INDEXES, plan_recovery
+from lattice_exchange.store.replication.planning import (
+    ALL_INDEXES,
+    build_missing_replica_error,
+    plan_recovery,
+)
 from lattice_exchange.store.replication.transport import SupervisorClient
 
 OPERATOR_PRIORITY = -1
@@ -75,7 +79,11 @@ class RecoveryCoordinator:
         self._stall_start = None
 
     async def recover_if_needed(self) -> None:
-        """Check the peers once, and run a round if one is due."""
+        """Check the peers once, and run a round if one is due.
+
+        Raises:
+            ReplicationError: The round failed, or needs a replica that does not answer.
+        """
         statuses = await self._client.collect_statuses()
         if not self._is_round_due(statuses):
             return
@@ -91,10 +99,13 @@ class RecoveryCoordinator:
             status.is_primary or status.is_round_active or status.phase is Phase.STARTING
             for status in statuses.values()
         )
+        can_elect = sum(status.phase is Phase.VOTING for status in statuses.values()) >= QUORUM_SIZE
         if is_progressing or not _could_recover(statuses):
             self._stall_start = None
-            return False
-        if sum(status.phase is Phase.VOTING for status in statuses.values()) < QUORUM_SIZE:
+            if is_progressing or can_elect:
+                return False
+            raise build_missing_replica_error(ALL_INDEXES - statuses.keys())
+        if not can_elect:
             return True
         self._stall_start = self._stall_start or time.monotonic()
         return time.monotonic() - self._stall_start > _ELECTION_STALL_SECONDS

@@ -6,17 +6,23 @@ import os
 import signal
 import socket
 import sys
+from collections import Counter
+from datetime import datetime, timedelta
 from pathlib import Path
 from typing import Any
 
-from pymongo import ReadPreference
+from pymongo import ReadPreference, WriteConcern
 from pymongo.errors import OperationFailure, PyMongoError
 
 from lattice_exchange.store.mongodb_client import (
+    HEALTH_COLLECTION_NAME,
+    JOURNAL_FLUSH_INTERVAL_MILLISECONDS,
     REPLICA_SET_NAME,
     BsonDocument,
     MongoClient,
-    create_client,
+    close_client,
+    create_direct_client,
+    delete_local_rows,
     run_driver_call,
 )
 from lattice_exchange.store.replication.config import ReplicaConfig
@@ -26,13 +32,14 @@ from lattice_exchange.store.replication.membership import (
     get_voter_indexes,
     parse_position,
 )
-from lattice_exchange.store.replication.messages import DiskReport, ReplicationError
+from lattice_exchange.store.replication.messages import ClientVerdict, DiskReport, ReplicationError
 
 _EXEC_SCRIPT = Path(__file__).with_name("exec_child.py")
 _LOOPBACK_HOST = "127.0.0.1"
 _COMMAND_TIMEOUT_SECONDS = 3.0
 _SHUTDOWN_TIMEOUT_SECONDS = 5.0
 _POLL_SECONDS = 0.05
+_MAX_HEALTH_REPORT_AGE = timedelta(seconds=2)
 _INVALID_REPLICA_SET_CONFIG = 93
 _NOT_YET_INITIALIZED = 94
 # mongod's EXIT_ABRUPT and EXIT_UNCAUGHT, and the signals of a crash. The files are intact after a
@@ -100,12 +107,26 @@ class MongodServer:
                 self.crash_count += 1
         if (client := self._client) is not None:
             self._client = None
-            await run_driver_call(client.close(), _POLL_SECONDS)
+            await close_client(client)
 
     async def run_command(self, name: str, value: object = 1, **arguments: Any) -> BsonDocument:
         """Run an administrative command on this server."""
         call = self._get_client().admin.command(name, value, **arguments)
         return dict(await run_driver_call(call, _COMMAND_TIMEOUT_SECONDS))
+
+    async def read_client_verdict(self, now: datetime) -> ClientVerdict:
+        """Count the health reports that are recent at the server's time `now`; delete the rest."""
+        collection = self._get_client().local[HEALTH_COLLECTION_NAME]
+        reports = await run_driver_call(collection.find().to_list(), _COMMAND_TIMEOUT_SECONDS)
+        start, end = now - _MAX_HEALTH_REPORT_AGE, now + _MAX_HEALTH_REPORT_AGE
+        addresses = [x["suspected_address"] for x in reports if start <= x["reported_at"] <= end]
+        if len(addresses) < len(reports):
+            deletion = delete_local_rows(
+                collection.with_options(write_concern=WriteConcern(1)),
+                {"reported_at": {"$not": {"$gte": start, "$lte": end}}},
+            )
+            await run_driver_call(deletion, _COMMAND_TIMEOUT_SECONDS)
+        return ClientVerdict(len(addresses), dict(Counter(filter(None, addresses))))
 
     async def inspect_disk(self) -> DiskReport:
         """Run crash recovery where no peer can connect, and report the result.
@@ -174,7 +195,7 @@ class MongodServer:
                 pass_fds=[self._lock_descriptor],
             )
         await self._wait_for_listener(address)
-        self._client = create_client([address], self._config.tls, directConnection=True)
+        self._client = create_direct_client(address, self._config.tls)
         while True:
             self._require_running()
             with contextlib.suppress(PyMongoError):
@@ -214,6 +235,7 @@ class MongodServer:
             "port": port,
             "wiredTigerCacheSizeGB": config.cache_gigabytes,
             "oplogSize": config.oplog_megabytes,
+            "journalCommitInterval": JOURNAL_FLUSH_INTERVAL_MILLISECONDS,
             "slowms": 2000,
             "networkMessageCompressors": "disabled",
             "tlsMode": "requireTLS",

@@ -16,12 +16,15 @@ from pathlib import Path
 import structlog
 from pymongo.errors import PyMongoError
 
+from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.store.config import MongoConfig, open_store
 from lattice_exchange.store.replication.config import ReplicaConfig
 from lattice_exchange.store.replication.data_directory import DataDirectory
 from lattice_exchange.store.replication.installation import locate_mongod
 from lattice_exchange.store.replication.maintenance import ReplicaMaintenance
 from lattice_exchange.store.replication.membership import Membership
 from lattice_exchange.store.replication.messages import (
+    ClientVerdict,
     CommitPlan,
     DiskReport,
     JoinRound,
@@ -48,7 +51,7 @@ _FAILED_ROUND_MEMORY_SECONDS = 5.0
 _STABLE_UPTIME_SECONDS = 60.0
 # The files count as damaged after this many crashes without a stable run in between.
 _MAX_CRASH_COUNT = 2
-_RETRYABLE_ERRORS = (ReplicationError, PyMongoError, OSError)
+_RETRYABLE_ERRORS = (ReplicationError, LatticeError, PyMongoError, OSError)
 
 _logger = structlog.get_logger()
 
@@ -88,6 +91,7 @@ class Supervisor:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._drive_server())
                 tasks.create_task(self._coordinate_recovery())
+                tasks.create_task(self._membership.maintain_peer_connections())
                 tasks.create_task(self._wall_clock.sample_clock())
         finally:
             listener.close()
@@ -118,6 +122,8 @@ class Supervisor:
             is_round_active=self._measure_round_idle_time() < _ROUND_IDLE_SECONDS,
             report=self._round.report if self._round else None,
             last_error="; ".join(self._errors.values()) or None,
+            silent_indexes=maintenance.silent_indexes if maintenance else frozenset(),
+            client_verdict=maintenance.client_verdict if maintenance else ClientVerdict(),
         )
 
     def _measure_round_idle_time(self) -> float:
@@ -243,8 +249,18 @@ class Supervisor:
             self._directory.require_free_space()
             address = self._config.endpoint.database_address
             await self._membership.exclude_replica(self._config.index, address)
+            await self._flush_peer_spools()
             self._round = None
             await self._start_server(is_voter=False, may_resynchronize=True)
+
+    async def _flush_peer_spools(self) -> None:
+        """Replicate the spooled documents, of which this disk may have lost the second copy."""
+        addresses = tuple(endpoint.database_address for endpoint in self._config.endpoints)
+        store = await open_store(MongoConfig(addresses, self._config.tls))
+        try:
+            await store.flush_insertions()
+        finally:
+            await store.close()
 
     async def _start_server(self, *, is_voter: bool, may_resynchronize: bool) -> None:
         self._phase = Phase.STARTING if is_voter else Phase.CATCHING_UP

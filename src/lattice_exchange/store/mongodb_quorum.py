@@ -1,0 +1,159 @@
+"""The replicated store, with every operation of a quote independent of the primary."""
+
+from collections.abc import Awaitable, Callable, Iterable
+from functools import partial
+from typing import TypeVar
+
+from lattice_exchange.protocol.errors import ErrorCode
+from lattice_exchange.store import quorum_reads
+from lattice_exchange.store.base import Document, LogTail, Put, StoreError, create_revision
+from lattice_exchange.store.batching import Batcher
+from lattice_exchange.store.config import MongoConfig
+from lattice_exchange.store.hedging import Hedger
+from lattice_exchange.store.mongodb import MongoStore
+from lattice_exchange.store.mongodb_client import EXPIRY_FIELD
+from lattice_exchange.store.mongodb_rows import build_prefix_filter, decode_document, encode_put
+from lattice_exchange.store.replica_link import ReplicaLink
+from lattice_exchange.store.spool import Spool
+
+T = TypeVar("T")
+
+_MIN_HEDGE_DELAY_SECONDS = 0.2
+# A node sends each kind of quorum read at most this often, whatever its rate of quotes.
+_READ_INTERVAL_SECONDS = 0.02
+_MAX_READ_BATCH_SIZE = 1000
+
+
+class QuorumMongoStore(MongoStore):
+    """Reads logs from two replicas, hedges other reads on them, and spools late insertions."""
+
+    def __init__(self, config: MongoConfig) -> None:
+        super().__init__(config)
+        self._hedger = Hedger(_MIN_HEDGE_DELAY_SECONDS)
+        self._spool = Spool(self._replicas, self._insertions.submit_request)
+        self._log_checks = Batcher(
+            partial(quorum_reads.find_last_keys, self._replicas),
+            max_batch_size=_MAX_READ_BATCH_SIZE,
+            min_interval_seconds=_READ_INTERVAL_SECONDS,
+        )
+        self._confirmations = Batcher(
+            partial(quorum_reads.confirm_documents, self._replicas),
+            max_batch_size=_MAX_READ_BATCH_SIZE,
+            min_interval_seconds=_READ_INTERVAL_SECONDS,
+        )
+
+    async def get_many(
+        self, keys: Iterable[str], *, allow_stale: bool = False
+    ) -> dict[str, Document]:
+        key_list = list(keys)
+
+        async def confirm_on_quorum() -> dict[str, Document]:
+            [(is_confirmed, document)] = await quorum_reads.confirm_documents(
+                self._replicas, key_list
+            )
+            # Only a revision never recurs. Absence can, and so can the value of a ledger row.
+            if not (is_confirmed and document and document.revision):
+                raise _build_unconfirmed_error(key_list[0])
+            return {document.key: document}
+
+        if allow_stale and key_list:
+            return await self._get_committed(key_list)
+        if len(key_list) == 1:
+            return await self._hedge_read(partial(super().get_many, key_list), confirm_on_quorum)
+        return await super().get_many(key_list)
+
+    async def scan_documents(
+        self,
+        prefix: str,
+        *,
+        after: str | None = None,
+        limit: int = 1000,
+        reverse: bool = False,
+        allow_stale: bool = False,
+    ) -> list[Document]:
+        async def scan_replica(link: ReplicaLink) -> list[Document]:
+            cursor = link.committed.find(build_prefix_filter(prefix, after, reverse), limit=limit)
+            return [decode_document(row) async for row in cursor.sort("_id", -1 if reverse else 1)]
+
+        scan_primary = partial(
+            super().scan_documents,
+            prefix,
+            after=after,
+            limit=limit,
+            reverse=reverse,
+            allow_stale=allow_stale,
+        )
+        if not allow_stale or limit <= 0:
+            return await scan_primary()
+        # The primary is preferred, because a scan's caller cannot tell that a secondary lags.
+        return await self._hedge_read(scan_primary, lambda: self._replicas.call_any(scan_replica))
+
+    async def read_log_tail(self, prefix: str, after: str) -> LogTail:
+        async def read_from_quorum() -> LogTail:
+            if (last_key := await self._log_checks.submit_request(prefix)) <= after:
+                return LogTail(is_truncated=last_key < after)
+            return await quorum_reads.read_log_tail(self._replicas, prefix, after)
+
+        # The alternative serves a node that reaches no secondary.
+        return await self._hedge_read(
+            read_from_quorum, partial(super().read_log_tail, prefix, after)
+        )
+
+    async def get_monotonic(self, key: str) -> Document | None:
+        async def confirm_on_quorum() -> Document | None:
+            is_confirmed, document = await self._confirmations.submit_request(key)
+            if not is_confirmed:
+                raise _build_unconfirmed_error(key)
+            return document
+
+        return await self._hedge_read(confirm_on_quorum, partial(super().get_monotonic, key))
+
+    async def insert_immutable(self, put: Put) -> None:
+        await self._require_format()
+        await self._spool.insert_row(encode_put(put, create_revision()))
+
+    async def get_immutable(self, key: str) -> Document | None:
+        await self._require_format()
+        return await self._spool.find_document(key) or await self.get_document(key)
+
+    async def flush_insertions(self, prefix: str = "") -> None:
+        await self._spool.flush_rows(prefix)
+
+    async def purge_expired(self, now: float) -> int:
+        purged_count = await super().purge_expired(now)
+        # The spools keep the rows of a client that has died, and those that a deletion missed.
+        self._spool.delete_rows({EXPIRY_FIELD: {"$lte": now}})
+        await self.flush_insertions()
+        return purged_count
+
+    async def close(self) -> None:
+        await self._log_checks.close()
+        await self._confirmations.close()
+        await self._spool.close()
+        await super().close()
+
+    async def _hedge_read(self, *reads: Callable[[], Awaitable[T]]) -> T:
+        await self._require_format()
+        return await self._hedger.get_first_result(*reads)
+
+    async def _get_committed(self, keys: list[str]) -> dict[str, Document]:
+        """Read from the quickest replica. It may lag, so keys that it lacks are read again."""
+
+        async def read_from_quorum() -> dict[str, Document]:
+            first, second = await self._replicas.call_quorum(partial(_find_committed, missing_keys))
+            return first | second
+
+        await self._require_format()
+        documents = await self._replicas.call_any(partial(_find_committed, keys))
+        if missing_keys := [key for key in keys if key not in documents]:
+            read_from_primary = partial(super().get_many, missing_keys, allow_stale=True)
+            documents |= await self._hedge_read(read_from_primary, read_from_quorum)
+        return documents
+
+
+async def _find_committed(keys: list[str], link: ReplicaLink) -> dict[str, Document]:
+    return await quorum_reads.find_documents(link.committed, keys)
+
+
+def _build_unconfirmed_error(key: str) -> StoreError:
+    return StoreError(ErrorCode.UNAVAILABLE, f"no majority of store replicas confirmed {key=}")

@@ -1,0 +1,114 @@
+"""Direct calls on the quickest one or two replicas, and the probes that rank them."""
+
+import asyncio
+import secrets
+import time
+from collections.abc import Awaitable, Callable
+from functools import partial
+from typing import TypeVar
+
+from lattice_exchange.protocol.errors import ErrorCode
+from lattice_exchange.store.base import StoreError
+from lattice_exchange.store.config import MongoConfig
+from lattice_exchange.store.hedging import Hedger
+from lattice_exchange.store.mongodb_client import QUORUM_SIZE, MongoClient
+from lattice_exchange.store.replica_health import PROBE_INTERVAL_SECONDS, find_suspected_address
+from lattice_exchange.store.replica_link import ReplicaLink, ServerProcess
+
+T = TypeVar("T")
+ReplicaCall = Callable[[ReplicaLink], Awaitable[T]]
+
+_MIN_HEDGE_DELAY_SECONDS = 0.05
+_RETRY_DELAY_SECONDS = 0.05
+# The primary also runs the ledger, so it is chosen only if it is quicker by this much.
+_PRIMARY_PENALTY_SECONDS = 0.02
+
+
+class ReplicaGroup:
+    """Links to the replicas that `set_client`, a client of the whole set, has discovered."""
+
+    def __init__(self, config: MongoConfig, set_client: MongoClient) -> None:
+        self._config = config
+        self._set_client = set_client
+        self._links: dict[str, ReplicaLink] = {}
+        self._single_hedger = Hedger(_MIN_HEDGE_DELAY_SECONDS)
+        self._quorum_hedger = Hedger(_MIN_HEDGE_DELAY_SECONDS)
+        self._probe_task = asyncio.create_task(self._probe_replicas())
+
+    def rank_links(self) -> dict[str, ReplicaLink]:
+        """Return the links to the current members by address, in order of preference."""
+        now, latencies = time.monotonic(), {}
+        servers = self._set_client.topology_description.server_descriptions()
+        for (host, port), server in servers.items():
+            if (address := f"{host}:{port}") not in self._links:
+                self._links[address] = ReplicaLink(address, self._config)
+            penalty_seconds = _PRIMARY_PENALTY_SECONDS if server.is_writable else 0.0
+            latencies[address] = self._links[address].estimate_latency(now) + penalty_seconds
+        return {key: self._links[key] for key in sorted(latencies, key=latencies.__getitem__)}
+
+    async def call_any(self, call: ReplicaCall[T]) -> T:
+        """Return the result of `call` on one replica."""
+        return (await self._call_replicas(call, 1, self._single_hedger))[0]
+
+    async def call_quorum(self, call: ReplicaCall[T], *, is_hedged: bool = True) -> list[T]:
+        """Return the results of `call` on two servers that were both running before either call.
+
+        The supervisors guarantee that two such servers hold every acknowledged write. Two that ran
+        at different times need not: the second can have restarted with an old disk.
+
+        Without `is_hedged`, the third replica is called at once.
+        """
+
+        async def call_and_identify(link: ReplicaLink) -> tuple[ServerProcess, T]:
+            result = await call(link)
+            return await link.identify_process(), result
+
+        deadline = time.monotonic() + self._config.timeout_seconds
+        hedger = self._quorum_hedger if is_hedged else Hedger(min_delay_seconds=0)
+        while time.monotonic() < deadline:
+            known_processes = {link.process for link in self._links.values()}
+            replies = await self._call_replicas(call_and_identify, QUORUM_SIZE, hedger, deadline)
+            if len(known_processes.intersection(dict(replies))) == QUORUM_SIZE:
+                return [result for _, result in replies]
+        raise self._build_timeout_error()
+
+    async def close(self) -> None:
+        """Stop the probes and close the links."""
+        self._probe_task.cancel()
+        await asyncio.gather(*[link.close() for link in self._links.values()])
+
+    async def _call_replicas(
+        self, call: ReplicaCall[T], result_count: int, hedger: Hedger, deadline: float | None = None
+    ) -> list[T]:
+        async def call_link(link: ReplicaLink) -> T:
+            return await link.run_call(call(link))
+
+        timeout_seconds = deadline - time.monotonic() if deadline else self._config.timeout_seconds
+        last_error = None
+        try:
+            async with asyncio.timeout(timeout_seconds):
+                while True:
+                    calls = [partial(call_link, link) for link in self.rank_links().values()]
+                    try:
+                        if len(calls) >= result_count:
+                            return await hedger.collect_results(calls, result_count)
+                    except StoreError as error:
+                        last_error = error
+                    await asyncio.sleep(_RETRY_DELAY_SECONDS)
+        except TimeoutError:
+            raise last_error or self._build_timeout_error() from None
+
+    def _build_timeout_error(self) -> StoreError:
+        timeout_seconds = self._config.timeout_seconds
+        message = f"no majority of store replicas answered within {timeout_seconds=:g}"
+        return StoreError(ErrorCode.UNAVAILABLE, message)
+
+    async def _probe_replicas(self) -> None:
+        client_id = secrets.token_hex(8)
+        while True:
+            await asyncio.sleep(PROBE_INTERVAL_SECONDS)
+            links = self.rank_links()
+            histories = {address: link.probe_history for address, link in links.items()}
+            suspected_address = find_suspected_address(histories, time.monotonic())
+            for link in links.values():
+                link.start_probe(client_id, suspected_address)

@@ -1,0 +1,99 @@
+"""Replaces a primary that most clients suspect or whose disk is slow.
+
+MongoDB's own elections consider only the heartbeats between replicas. Both commands here lead to
+an ordinary election, so a wrong verdict costs time and never a write.
+"""
+
+import time
+
+import structlog
+
+from lattice_exchange.store.mongodb_client import QUORUM_SIZE, BsonDocument
+from lattice_exchange.store.replication.membership import Membership, parse_position
+from lattice_exchange.store.replication.messages import ClientVerdict, Position
+from lattice_exchange.store.replication.server import MongodServer
+
+# Bounds the rate of elections, whatever the clients report.
+_MIN_TERM_SECONDS = 5.0
+_CANDIDATE_STAGGER_SECONDS = 0.5
+_MIN_LAGGING_STEP_COUNT = 6
+
+_logger = structlog.get_logger()
+
+
+class JournalLagDetector:
+    """Compares the primary's journal with the secondaries' at each step of the supervisor.
+
+    The primary gets each write first, so only a slower disk keeps its journal behind both others.
+    """
+
+    def __init__(self) -> None:
+        self._secondary_position: Position | None = None
+        self._lagging_step_count = 0
+
+    def detect_lag(self, primary_position: Position, secondary_positions: list[Position]) -> bool:
+        """Record the durable positions. Return whether the primary stays over one step behind."""
+        previous_position = self._secondary_position
+        is_lagging = previous_position is not None and primary_position < previous_position
+        self._lagging_step_count = self._lagging_step_count + 1 if is_lagging else 0
+        has_both_secondaries = len(secondary_positions) == QUORUM_SIZE
+        self._secondary_position = min(secondary_positions) if has_both_secondaries else None
+        return self._lagging_step_count >= _MIN_LAGGING_STEP_COUNT
+
+
+class PrimaryReplacement:
+    """Runs on each voting secondary, because the clients' reports may not reach the primary."""
+
+    def __init__(self, index: int, server: MongodServer, membership: Membership) -> None:
+        self._index = index
+        self._membership = membership
+        self._server = server
+        self._journal_lag = JournalLagDetector()
+        self._term: int | None = None
+        self._next_attempt_time = 0.0
+        self._has_requested_step_down = False
+
+    def observe_term(self, term: int) -> None:
+        """Record the server's current election term."""
+        if term != self._term:
+            self._term, self._has_requested_step_down = term, False
+            self._next_attempt_time = time.monotonic() + _MIN_TERM_SECONDS
+
+    async def replace_if_suspected(
+        self, voters: list[BsonDocument], durable_position: Position, verdict: ClientVerdict
+    ) -> None:
+        """Ask a suspected primary to step down. If it is still there afterwards, call an election.
+
+        Args:
+            voters: The voting `members` of `replSetGetStatus`, in order of index.
+            durable_position: The end of this replica's journal, which `voters` lacks.
+            verdict: The reports on this replica.
+        """
+        primary = next((voter for voter in voters if voter["stateStr"] == "PRIMARY"), None)
+        if primary is None:
+            return
+        secondary_positions = [
+            durable_position if voter.get("self") else parse_position(voter["optimeDurable"])
+            for voter in voters
+            if voter["stateStr"] == "SECONDARY"
+        ]
+        address, primary_position = primary["name"], parse_position(primary["optimeDurable"])
+        has_slow_disk = self._journal_lag.detect_lag(primary_position, secondary_positions)
+        if not (has_slow_disk or verdict.is_suspected(address)):
+            self._has_requested_step_down = False
+            return
+        if time.monotonic() < self._next_attempt_time:
+            return
+        _logger.warning(
+            "primary_suspected", address=address, verdict=verdict, has_slow_disk=has_slow_disk
+        )
+        try:
+            if self._has_requested_step_down:
+                await self._server.run_command("replSetStepUp")
+            else:
+                self._has_requested_step_down = True
+                await self._membership.request_step_down(address)
+        finally:
+            # Different delays keep the two secondaries from splitting the vote.
+            stagger_seconds = (1 + self._index) * _CANDIDATE_STAGGER_SECONDS
+            self._next_attempt_time = time.monotonic() + stagger_seconds

@@ -1,0 +1,136 @@
+"""Hinted handoff: an immutable document is on two disks even while there is no primary.
+
+Each replica has an unreplicated spool, which accepts writes in any role. A document leaves the
+spools only after a majority has it in the replicated collection, so a reader that looks at two
+spools first, and at the collection afterwards, cannot miss it.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable, Coroutine
+from typing import Any
+
+from lattice_exchange.store.base import Document, StoreError
+from lattice_exchange.store.batching import Batcher
+from lattice_exchange.store.mongodb_client import (
+    BsonDocument,
+    delete_local_rows,
+    insert_absent_rows,
+)
+from lattice_exchange.store.mongodb_rows import build_prefix_filter, decode_document
+from lattice_exchange.store.replica_group import ReplicaGroup
+from lattice_exchange.store.replica_link import ReplicaLink
+
+_MAX_BATCH_SIZE = 1000
+_REPLICATION_WAIT_SECONDS = 0.2
+_DELETION_INTERVAL_SECONDS = 0.2
+
+
+class Spool:
+    """Writes rows with `replicate_row`, and also to two spools if that is late."""
+
+    def __init__(
+        self, replicas: ReplicaGroup, replicate_row: Callable[[BsonDocument], Awaitable[None]]
+    ) -> None:
+        self._replicas = replicas
+        self._replicate_row = replicate_row
+        self._insertions = Batcher(self._insert_rows, max_batch_size=_MAX_BATCH_SIZE)
+        self._deletions = Batcher(
+            self._delete_keys,
+            max_batch_size=_MAX_BATCH_SIZE,
+            min_interval_seconds=_DELETION_INTERVAL_SECONDS,
+        )
+        self._tasks: set[asyncio.Task[Any]] = set()
+
+    async def insert_row(self, row: BsonDocument) -> None:
+        """Return once `row` is journaled on two replicas. Its replication outlives this call."""
+        replication = self._start_task(_capture_error(self._replicate_row, row))
+        await asyncio.wait([replication], timeout=_REPLICATION_WAIT_SECONDS)
+        if replication.done() and replication.result() is None:
+            return
+        spooling = self._start_task(_capture_error(self._insertions.submit_request, row))
+        self._start_task(self._delete_after_replication(row["_id"], replication, spooling))
+        errors = []
+        for write in asyncio.as_completed([replication, spooling]):
+            if (error := await write) is None:
+                return
+            errors.append(error)
+        raise errors[0]
+
+    async def find_document(self, key: str) -> Document | None:
+        """Return the spooled document at `key`, or None if it is replicated or does not exist."""
+        rows = await self._replicas.call_quorum(lambda link: link.spool.find_one({"_id": key}))
+        return next((decode_document(row) for row in rows if row), None)
+
+    async def flush_rows(self, prefix: str) -> None:
+        """Replicate the rows under `prefix` that any client spooled before this call."""
+        after = None
+        while rows := await self._read_page(prefix, after):
+            await asyncio.gather(*map(self._replicate_row, rows))
+            await self._delete_keys([row["_id"] for row in rows])
+            if len(rows) < _MAX_BATCH_SIZE:
+                return
+            after = rows[-1]["_id"]
+
+    async def close(self) -> None:
+        """Stop replicating. `flush_rows` of another client finishes the work."""
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+        await self._insertions.close()
+        await self._deletions.close()
+
+    def delete_rows(self, row_filter: BsonDocument) -> None:
+        """Start to delete the rows from every spool. A replica that does not answer keeps them."""
+
+        async def delete_from_replica(address: str) -> None:
+            link = links[address]
+            await link.run_call(delete_local_rows(link.spool, row_filter))
+
+        for address in (links := self._replicas.rank_links()):
+            self._start_task(_capture_error(delete_from_replica, address))
+
+    async def _read_page(self, prefix: str, after: str | None) -> list[BsonDocument]:
+        key_filter = build_prefix_filter(prefix, after)
+        pages = await self._replicas.call_quorum(
+            lambda link: link.spool.find(key_filter, limit=_MAX_BATCH_SIZE).sort("_id").to_list()
+        )
+        rows = {row["_id"]: row for page in pages for row in page}
+        return [rows[key] for key in sorted(rows)[:_MAX_BATCH_SIZE]]
+
+    async def _insert_rows(self, rows: list[BsonDocument]) -> list[None]:
+        async def insert_durably(link: ReplicaLink) -> None:
+            await insert_absent_rows(link.spool, rows)
+            await link.wait_for_journal()
+
+        await self._replicas.call_quorum(insert_durably, is_hedged=False)
+        return [None] * len(rows)
+
+    async def _delete_keys(self, keys: list[str]) -> list[None]:
+        self.delete_rows({"_id": {"$in": keys}})
+        return [None] * len(keys)
+
+    async def _delete_after_replication(
+        self, key: str, *writes: asyncio.Task[StoreError | None]
+    ) -> None:
+        if not any(await asyncio.gather(*writes)):
+            with contextlib.suppress(StoreError):
+                await self._deletions.submit_request(key)
+
+    def _start_task(
+        self, coroutine: Coroutine[Any, Any, StoreError | None]
+    ) -> asyncio.Task[StoreError | None]:
+        task = asyncio.create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+        return task
+
+
+async def _capture_error(
+    function: Callable[[Any], Awaitable[None]], argument: object
+) -> StoreError | None:
+    try:
+        await function(argument)
+    except StoreError as error:
+        return error
+    return None
