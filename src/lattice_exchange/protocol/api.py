@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.validation_errors import convert_validation_error
 
 MESSAGEPACK_MEDIA_TYPE = "application/x-msgpack"
 # The seconds for which the caller still waits. A node abandons a valuation after them.
@@ -76,12 +77,19 @@ def encode_dataset(
         raise LatticeError(
             ErrorCode.INVALID_REQUEST, f"features must have 2 dimensions, got {matrix.shape=}"
         )
-    return Dataset(
-        width=matrix.shape[1],
-        features=matrix.tobytes(),
-        labels=np.asarray(labels).astype(str).tolist(),
-        groups=None if groups is None else np.asarray(groups).astype(str).tolist(),
-    )
+    if len(matrix) > MAX_ROW_COUNT:
+        message = f"the row count is {len(matrix):,}, above the limit of {MAX_ROW_COUNT:,}"
+        raise LatticeError(ErrorCode.LIMIT_EXCEEDED, message)
+    fields = {
+        "width": matrix.shape[1],
+        "features": matrix.tobytes(),
+        "labels": np.asarray(labels).astype(str).tolist(),
+        "groups": None if groups is None else np.asarray(groups).astype(str).tolist(),
+    }
+    try:
+        return msgspec.convert(fields, Dataset)  # The constructor would not check the limits.
+    except msgspec.ValidationError as error:
+        raise convert_validation_error(error) from None
 
 
 def decode_features(dataset: Dataset, parameter: str) -> NDArray[np.float32]:

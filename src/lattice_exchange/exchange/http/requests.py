@@ -12,6 +12,7 @@ from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.protocol.api import Role
 from lattice_exchange.protocol.api_routes import CREATE_QUOTE, RANK_SELLERS
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.validation_errors import convert_validation_error
 
 _VALUATION_ROUTES = {(route.method, route.path) for route in (CREATE_QUOTE, RANK_SELLERS)}
 
@@ -34,12 +35,11 @@ class TypedRequest(Request[Any, Any, Any]):
     async def _decode_body(self, decode: Callable[..., Any], format_name: str) -> Any:
         try:
             return decode(await self.body(), type=self.route_handler.opt["route"].request_type)
+        except msgspec.ValidationError as error:
+            raise convert_validation_error(error) from None
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-            is_over_limit = "length <=" in str(error) or str(error).endswith(".width`")
-            raise LatticeError(
-                ErrorCode.LIMIT_EXCEEDED if is_over_limit else ErrorCode.INVALID_REQUEST,
-                f"invalid {format_name} body: {error}"[:500],
-            ) from None
+            message = f"invalid {format_name} body: {error}"
+            raise LatticeError(ErrorCode.INVALID_REQUEST, message) from None
 
 
 def is_valuation_request(scope: Scope) -> bool:
