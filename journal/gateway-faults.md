@@ -1,0 +1,44 @@
+# Sellers that stay reachable through a node's faults
+
+## Problem
+
+Three faults of an exchange node were charged to its sellers.
+
+- After 10 s without the store, a gateway closed every connection. When the store returned, 170 of 172 waiting
+  quotes found no seller.
+- A silent node's sellers were offline after 4 s, but needed 6 to 8 s to notice and fail over.
+- A node that could not reach its peers voided 14 of 154 payments as `audit_timeout`.
+
+## Options
+
+The options were compared on paper. Only the chosen ones were built, each with a test in
+`tests/exchange/market/test_seller_connections.py`.
+
+| Question | Option | Verdict |
+| --- | --- | --- |
+| Is this gateway or the store at fault? | Ask the peers | An isolated node reaches no peer either |
+| | Never disconnect | An isolated node's sellers are lost until it heals |
+| | **The seller dials another gateway while it stays connected** | Only the seller can see both. A gateway refuses after 3.5 s without a write and advises a move after 5.5 s, so an outage of the store moves nobody |
+| What does a node's silence say about its sellers? | They are offline | Omits running sellers in every failover |
+| | **Nothing, for three timeouts** | A seller that froze with its node is quoted for 8 s longer. Its audit still gates the payment |
+| How is an unreachable peer asked? | Another node drives the payment | Fails when one payment has sellers on both sides |
+| | Through a third node | Fails when a node is cut from all peers |
+| | **Through the store** | Works whenever the payment itself can. The roster announces a request, so an intact network gains no polling |
+
+## Two nodes with one key
+
+The newest connection used to win, so a copy could override the original's `pause` or `approve`. Refusing the
+newcomer is no better: if the copy connects first, the original's decisions never arrive. Both therefore stay
+connected, and their policies are intersected. A random ID of the process tells a second node from a failover. A
+restart also changes that ID, so the report waits until the old connection must have timed out.
+
+The intersection alone would end when the original stops. The remaining node is therefore made to greet again,
+which shows it the stored count of decisions. It then pauses itself, and a node that has paused itself approves no
+buyer, because its list may be the one that was lost.
+
+## Pacing without patching the library
+
+The paced listener replaced `Server.create_server` of websockets, which is not public and differs in 17.0. The
+library now listens on plain TCP, and its `create_connection` hook starts TLS in turn with `loop.start_tls`. The
+excess waits in a bounded queue instead of in SYN retransmissions. That costs a descriptor each, and lets the
+oldest unauthenticated connection be evicted.
