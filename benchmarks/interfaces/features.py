@@ -209,16 +209,15 @@ def use_console(page: Page, cluster: LocalCluster, name: str) -> Iterator[str]:
     create_task(".npz", MODEL)
     task_url = page.url
     yield "Create a task"
-    page.get_by_label("Most sellers").clear()
     for seller_id in MIX:
         page.get_by_label(seller_id).check()
-    click_button("Request quote", "/quotes/")
+    click_button("Quote the selected sellers", "/quotes/")
     yield "First quote, 2 sellers"
     page.goto(f"{task_url}?rank=true")
     page.get_by_role("columnheader", name="Predicted gain").wait_for()
     yield "Rank sellers"
     page.get_by_label("Most sellers").fill("2")
-    click_button("Request quote", "/quotes/")
+    click_button("Search for the best mix", "/quotes/")
     yield "Search"
     click_button("Pay", "/payments/")
     page.get_by_role("heading", level=1).get_by_text("settled").wait_for()

@@ -29,7 +29,8 @@ CLASS_NAMES = np.array(
         "dermatofibroma",
     ]
 )
-SPEC = MarketSpec(seller_count=8, min_seller_rows=30_000, max_seller_rows=150_000, buyer_count=1)
+PHONE_VIEWPORT = {"width": 375, "height": 700}
+SPEC = MarketSpec(seller_count=8, min_seller_rows=20_000, max_seller_rows=50_000, buyer_count=1)
 
 
 def write_market(directory: Path) -> None:
@@ -48,6 +49,9 @@ def save_pages(
     for name, path in paths.items():
         page.goto(f"/console{path}")
         page.screenshot(path=directory / f"{name}.png", full_page=True)
+        page.set_viewport_size(PHONE_VIEWPORT)
+        page.screenshot(path=directory / f"{name}-phone.png", full_page=True)
+        page.set_viewport_size(viewport)
 
 
 def save_screenshots(cluster: LocalCluster, browser: Browser, directory: Path) -> None:
@@ -66,12 +70,15 @@ def save_screenshots(cluster: LocalCluster, browser: Browser, directory: Path) -
     buyer_paths = {
         "quote": f"/quotes/{quote.quote_id}",
         "buyer": "",
+        "comparison": f"/comparison?quote_ids={quote.quote_id}&quote_ids={payment.quote_id}",
         "new-task": "/tasks/new",
         "task": f"/tasks/{task.task_id}?rank=true",
         "payment": f"/payments/{payment.payment_id}",
         "statement": "/statement",
     }
     operator_paths = {name: f"/{name}" for name in ("sellers", "audits", "ledger", "actions")}
+    operator_paths["party"] = f"/parties/{seller_ids[0]}"
+    operator_paths["payment-split"] = f"/ledger/payments/{payment.payment_id}"
     save_pages(browser, cluster, state.buyer_api_keys["b0000"], buyer_paths, directory)
     save_pages(browser, cluster, state.seller_api_keys[seller_ids[0]], {"clinic": ""}, directory)
     save_pages(

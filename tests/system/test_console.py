@@ -14,15 +14,27 @@ from playwright.sync_api import expect, sync_playwright
 from lattice_exchange.client import load_estimator
 from lattice_exchange.exchange.console.context import SESSION_COOKIE_NAME
 from lattice_exchange.exchange.console.sessions import derive_csrf_token
-from lattice_exchange.protocol.api_operator import Quota
+from lattice_exchange.protocol.api_operator import Quota, SettingsUpdate
 from lattice_exchange.protocol.formatting import format_cents
 from lattice_exchange.protocol.tls import create_anonymous_context
 from lattice_exchange.simulation.tampering import change_committed_record
-from testing.clusters import create_buyer_task, create_test_cluster, write_buyer_files
+from testing.clusters import (
+    create_buyer_task,
+    create_test_cluster,
+    reissue_commitment,
+    write_buyer_files,
+)
 
 MARKUP = '<img src="x" id="injected">'
 BROWSER_TIMEOUT_MILLISECONDS = 300_000
-OPERATOR_PATHS = ["/sellers", "/audits", "/ledger", "/actions"]
+OPERATOR_PATHS = [
+    "/sellers",
+    "/audits",
+    "/ledger",
+    "/actions",
+    "/parties/s0000",
+    "/search?text=s00",
+]
 
 
 @pytest.fixture(scope="module")
@@ -101,18 +113,18 @@ def test_buyer_creates_a_task_pays_for_a_quote_and_downloads_the_model(cluster, 
     page.get_by_role("button", name="Create task").click()
     page.get_by_role("link", name="Rank all sellers").click()
     expect(page.get_by_role("columnheader", name="Predicted gain")).to_be_visible()
-    page.get_by_label("Most sellers").clear()
     for seller_id in ("s0000", "s0001", "s0002"):
         page.get_by_label(seller_id).check()
-    page.get_by_role("button", name="Request quote").click()
+    page.get_by_role("button", name="Quote the selected sellers").click()
 
-    expect(page.get_by_role("heading", level=1)).to_contain_text(f"{MARKUP} partial")
+    expect(page.get_by_role("heading", level=1)).to_contain_text(f"{MARKUP} open partial")
     assert page.locator("#injected").count() == 0
     with cluster.create_client("b0000") as client, cluster.create_operator_client() as operator:
         quote = client.get_quote(page.url.rpartition("/")[2])
         operator.update_party("s0002", paused=False)
     text = page.get_by_role("main").inner_text()
     assert f"{quote.gain_interval[0]:+.1f} to {quote.gain_interval[1]:+.1f}" in text
+    assert f"{quote.get_offered_gain()[0]:+.1f}" in page.locator(".tile.primary").inner_text()
     assert all(format_cents(line.amount_cents) in text for line in quote.lines)
     assert page.locator("dd").all_inner_texts() == ["s0002"]
     points = page.get_by_role("img", name="Learning curve").locator("circle")
@@ -126,18 +138,110 @@ def test_buyer_creates_a_task_pays_for_a_quote_and_downloads_the_model(cluster, 
     expect(page.get_by_role("heading", level=1)).to_contain_text("settled")
 
 
-def test_invalid_upload_shows_its_cause(cluster, page, tmp_path):
+def test_invalid_upload_shows_its_cause_and_keeps_the_form(cluster, page, tmp_path):
     write_buyer_files(cluster.market, tmp_path)
     (tmp_path / "narrow.csv").write_text("a,b,label\n1,2,0\n3,4,1\n")
     sign_in(page, cluster.state.buyer_api_keys["b0000"])
     page.goto("/console/tasks/new")
 
+    page.get_by_label("Name").fill(MARKUP)
+    page.get_by_label("L2 penalty").fill(".5")
+    page.get_by_label("Metric").select_option("auroc")
     page.get_by_label("Training set").set_input_files(tmp_path / "narrow.csv")
     page.get_by_label("Validation set").set_input_files(tmp_path / "validation.npz")
     page.get_by_role("button", name="Create task").click()
 
     expect(page.get_by_role("alert")).to_contain_text("Wrong width")
-    expect(page.get_by_role("alert")).to_contain_text("train")
+    expect(page.get_by_role("alert")).to_contain_text("Training set")
+    for label, value in [("Name", MARKUP), ("L2 penalty", ".5"), ("Metric", "auroc")]:
+        expect(page.get_by_label(label)).to_have_value(value)
+
+
+def test_quote_form_takes_a_budget_in_units_and_never_guesses_the_mode(cluster, page):
+    with cluster.create_client("b0001") as client:
+        task = create_buyer_task(cluster, client, "b0001", name="Compared")
+        price_cents = client.request_quote(task, ["s0000"]).price_cents
+    sign_in(page, cluster.state.buyer_api_keys["b0001"])
+    page.goto(f"/console/tasks/{task.task_id}")
+
+    page.get_by_label("s0000").check()
+    page.get_by_label("Budget").fill(format_cents(price_cents))
+    page.get_by_role("button", name="Quote the selected sellers").click()
+    expect(page.get_by_role("alert")).to_contain_text("apply only to a search")
+    page.get_by_role("button", name="Search for the best mix").click()
+    expect(page.get_by_role("row", name="s0000")).to_be_visible()
+
+    page.get_by_role("link", name="Overview").click()
+    for row in page.locator("#quote_cursor").get_by_role("row", name="Compared").all():
+        row.get_by_role("checkbox").check()
+    page.get_by_role("button", name="Compare the selected quotes").click()
+    expect(page.get_by_role("row", name="Sellers").get_by_role("cell")).to_have_text(["s0000"] * 2)
+
+
+def test_refused_payment_names_the_seller_and_offers_a_new_quote(cluster, page):
+    with cluster.create_client("b0001") as client:
+        quote = client.request_quote(create_buyer_task(cluster, client, "b0001"), ["s0000"])
+    sign_in(page, cluster.state.buyer_api_keys["b0001"])
+    page.goto(f"/console/quotes/{quote.quote_id}")
+    reissue_commitment(cluster, "s0000")
+
+    page.get_by_role("button", name="Pay").click()
+
+    expect(page.get_by_role("alert")).to_contain_text("no money moved")
+    expect(page.get_by_role("heading", level=1)).to_contain_text("replaced")
+    expect(page.get_by_text("s0000 has changed or withdrawn its table")).to_be_visible()
+    page.get_by_role("link", name="Request a new quote").click()
+    expect(page.get_by_label("s0000")).to_be_checked()
+
+
+def test_lists_name_the_task_and_fit_a_phone(cluster, page, purchase):
+    page.set_viewport_size({"width": 360, "height": 700})
+    sign_in(page, cluster.state.buyer_api_keys["b0000"])
+
+    expect(page.locator("#quote_cursor tr", has_text="Purchased")).to_contain_text("paid")
+    amount = format_cents(purchase[1].amount_cents)
+    expect(page.locator("#payment_cursor tr", has_text="Purchased")).to_contain_text(amount)
+    for path in ("", "/statement", f"/quotes/{purchase[1].quote_id}"):
+        page.goto(f"/console{path}")
+        boxes = [cell.bounding_box() for cell in page.locator("td.number:visible").all()]
+        assert max(box["x"] + box["width"] for box in boxes) <= 360
+
+
+def test_operator_looks_up_a_payment_and_a_seller(cluster, page, purchase):
+    payment = purchase[1]
+    with cluster.create_operator_client() as operator:
+        for is_paused in (True, False):
+            operator.update_settings(SettingsUpdate(settlement_paused=is_paused))
+        balance = format_cents(operator.get_account("s0000").available_cents)
+    sign_in(page, cluster.state.operator_api_key)
+
+    page.get_by_label("Search").fill(f" {payment.quote_id} ")
+    page.keyboard.press("Enter")
+    expect(page.get_by_role("row", name="s0000")).to_contain_text(
+        format_cents(payment.amount_cents)
+    )
+    page.get_by_label("Search").fill("S0000")
+    page.keyboard.press("Enter")
+    expect(page.locator(".tile.primary")).to_contain_text(balance)
+    page.get_by_role("link", name="Ledger").click()
+
+    entries = page.locator("#journal_cursor tr")
+    expect(entries.filter(has_text="resume").first).to_be_visible()
+    settlement = entries.filter(has_text=payment.payment_id).filter(has_text="settlement")
+    expect(settlement).to_contain_text(format_cents(payment.amount_cents))
+
+
+def test_paging_one_list_keeps_the_position_in_the_others(cluster, page):
+    with cluster.create_client("b0001") as client:
+        task = create_buyer_task(cluster, client, "b0001")
+        for _ in range(13):
+            client.request_quote(task, ["s0001"])
+    sign_in(page, cluster.state.buyer_api_keys["b0001"])
+    page.goto("/console?cursor=0")
+
+    page.locator("#quote_cursor").get_by_role("link", name="Next page").click()
+
+    expect(page).to_have_url(re.compile(r"\?cursor=0&quote_cursor=\w+#quote_cursor"))
 
 
 def test_upload_counts_as_a_pending_request_while_it_is_parsed(cluster):
@@ -196,6 +300,8 @@ def test_operator_sees_the_cluster_and_reviews_a_failed_audit(cluster, page):
     page.get_by_role("link", name="Ledger").click()
     expect(page.get_by_role("row", name=payment.payment_id).first).to_contain_text("audit failed")
     page.get_by_role("link", name="Audits").click()
+    expect(page.get_by_role("row", name="s0002")).to_contain_text("still holds the table")
+    expect(page.get_by_role("row", name="s0002")).to_contain_text(payment.payment_id)
     session = open_http_session(cluster, cluster.state.operator_api_key)
     delayed_form = read_hidden_fields(session, "/audits") | {"decision": "reinstate"}
     page.get_by_role("row", name="s0002").get_by_role("button", name="Uphold").click()
@@ -208,6 +314,17 @@ def test_operator_sees_the_cluster_and_reviews_a_failed_audit(cluster, page):
     page.get_by_role("link", name="Actions").click()
     expect(page.get_by_role("row", name="review audit").first).to_contain_text("uphold")
     expect(page.get_by_role("row", name="update party s0001")).to_have_count(2)
+    page.get_by_role("link", name="Audits").click()
+    page.get_by_role("button", name="Reinstate").click()
+    expect(page.get_by_role("row", name="s0002")).to_contain_text("reinstated")
+
+    page.get_by_role("button", name="Sign out").click()
+    sign_in(page, cluster.state.buyer_api_keys["b0001"])
+    page.goto(f"/console/payments/{payment.payment_id}")
+    expect(page.locator(".alert")).to_contain_text(
+        "s0002 failed its possession audit. The escrow was returned"
+    )
+    expect(page.get_by_role("link", name="Request a new quote")).to_be_visible()
 
 
 def test_wrong_key_is_refused(page):
@@ -277,6 +394,8 @@ def test_delayed_form_does_not_undo_a_later_one(cluster, page_path, form_path, f
     )
 
     assert (later.status_code, delayed.status_code) == (303, 409)
+    repeated = session.post(f"{form_path}?cursor=r", data=form | {field_name: False})
+    assert repeated.headers["location"] in ("/console", "/console/sellers?cursor=r#s0000")
     assert "Resume" not in session.get(page_path).text
 
 
@@ -294,3 +413,17 @@ def test_session_works_on_every_node_until_sign_out_or_revocation(cluster):
 
         operator.update_party("temporary", status="revoked")
         assert revoked.get(other_node_url).status_code == 303
+
+
+def test_suspended_party_signs_out_and_unknown_addresses_are_pages(cluster, page):
+    with cluster.create_operator_client() as operator:
+        sign_in(page, operator.admit_party("suspended", "buyer").api_key)
+        assert page.goto("/console/no/such/page").status == 404
+        expect(page.get_by_role("alert")).to_contain_text("no page at this address")
+        operator.update_party("suspended", status="suspended")
+
+    page.goto("/console")
+    page.get_by_role("button", name="Sign out").click()
+
+    expect(page.get_by_label("API key")).to_be_visible()
+    assert page.context.cookies() == []

@@ -11,7 +11,7 @@ import uvloop
 from filelock import FileLock, Timeout
 
 from lattice_exchange.exchange.config import ExchangeConfig
-from lattice_exchange.exchange.console.router import build_console_router
+from lattice_exchange.exchange.console.router import build_console_router, handle_error
 from lattice_exchange.exchange.http.app import create_app
 from lattice_exchange.exchange.http.server import ApiServer
 from lattice_exchange.exchange.wiring import open_node, run_market_services
@@ -35,7 +35,11 @@ def run_node(config: ExchangeConfig) -> None:
 async def _serve_node(config: ExchangeConfig) -> None:
     async with open_node(config) as node, run_market_services(node):
         server = ApiServer(
-            create_app(node.build_api_services(), [build_console_router(config.max_upload_bytes)]),
+            create_app(
+                node.build_api_services(),
+                [build_console_router(config.max_upload_bytes)],
+                handle_error,
+            ),
             (config.listen_host, config.api_port),
             TlsFiles(config.ca_file, config.certificate_file, config.key_file),
             config.max_connection_count,

@@ -2,12 +2,13 @@
 
 import asyncio
 import math
-import time
 import uuid
+from collections.abc import Sequence
+from contextlib import suppress
+from typing import Any
 
 from litestar import Response, Router, get, post
 from litestar.datastructures import UploadFile
-from litestar.response import Redirect
 
 from lattice_exchange.exchange.console.context import (
     PAGE_SIZE,
@@ -15,18 +16,20 @@ from lattice_exchange.exchange.console.context import (
     build_download,
     build_redirect,
 )
+from lattice_exchange.exchange.console.forms import parse_amount_cents
+from lattice_exchange.exchange.console.quote_states import read_quote_states
 from lattice_exchange.exchange.console.uploads import parse_uploads
 from lattice_exchange.exchange.http.buyer_routes import admit_buyer_request
 from lattice_exchange.exchange.http.middleware import UploadBudget
-from lattice_exchange.ledger.types import derive_payment_id
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import Page
-from lattice_exchange.protocol.api_payments import PaymentRequest, Receipt
+from lattice_exchange.protocol.api_payments import Payment, PaymentRequest, Receipt
 from lattice_exchange.protocol.api_quotes import (
     MAX_CANDIDATE_COUNT,
     Quote,
     QuoteRequest,
     RankingRequest,
+    Task,
     TaskRequest,
 )
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
@@ -50,11 +53,16 @@ async def render_overview(
         page.call_api(api_routes.LIST_PAYMENTS, cursor=payment_cursor, limit=limit),
     )
     quotes = [decode_document(signed, Quote) for signed in signed_quotes.items]
+    states, task_names = await asyncio.gather(
+        read_quote_states(page.call.services.ledger, quotes),
+        _get_task_names(page, [*quotes, *payments.items]),
+    )
     return page.render_page(
         "buyer_overview.html",
+        task_names=task_names,
         account=account,
         tasks=tasks,
-        quotes=Page(quotes, signed_quotes.next_cursor),
+        quotes=Page(states, signed_quotes.next_cursor),
         payments=payments,
     )
 
@@ -62,72 +70,71 @@ async def render_overview(
 @get("/tasks/new")
 async def show_task_form(page: PageContext) -> Response[str]:
     """Ask for the files and the model of a task."""
-    return page.render_page("new_task.html", schema=await page.call_api(api_routes.GET_SCHEMA))
+    return await _render_task_form(page)
 
 
 @post("/tasks")
-async def create_task(page: PageContext) -> Redirect:
+async def create_task(page: PageContext) -> Response[Any]:
     """Create a task from the uploaded files."""
     page.require_access(api_routes.CREATE_TASK)
-    model = page.convert_form(ModelSpec)
-    files = await _read_upload(page, "train"), await _read_upload(page, "validation")
-    schema = await page.call_api(api_routes.GET_SCHEMA)
-    async with admit_buyer_request(page.call) as buyer_id:
-        train, validation = await page.call.services.workers.run_for_buyer(
-            buyer_id, None, parse_uploads, *files, schema
-        )
-    request = page.convert_form(TaskRequest, model=model, train=train, validation=validation)
-    task = await page.call_api(api_routes.CREATE_TASK, data=request)
+    try:
+        task = await _submit_task(page)
+    except LatticeError as error:
+        return await _render_task_form(page, error)
     return build_redirect(f"/tasks/{task.task_id}")
 
 
 @get("/tasks/{task_id:str}")
-async def show_task(page: PageContext, task_id: str, rank: bool = False) -> Response[str]:
+async def show_task(
+    page: PageContext, task_id: str, rank: bool = False, seller_ids: list[str] | None = None
+) -> Response[str]:
     """Show the quote form and the sellers, in order of predicted gain if `rank` is set."""
-    task = await page.call_api(api_routes.GET_TASK, task_id=task_id)
-    sellers = (await page.call_api(api_routes.LIST_SELLERS, limit=MAX_CANDIDATE_COUNT)).items
-    estimates = {}
-    if rank:
-        ranking = await page.call_api(api_routes.RANK_SELLERS, data=RankingRequest(task_id))
-        estimates = {estimate.seller_id: estimate for estimate in ranking.sellers}
-        ranks = {seller_id: index for index, seller_id in enumerate(estimates)}
-        sellers.sort(key=lambda seller: ranks.get(seller.seller_id, math.inf))
-    return page.render_page("task.html", task=task, sellers=sellers, estimates=estimates)
+    return await _render_task(page, task_id, seller_ids or [], should_rank=rank)
 
 
 @post("/tasks/{task_id:str}/quotes")
-async def create_quote(page: PageContext, task_id: str) -> Redirect:
-    """Request a quote for the selected sellers and limits."""
-    seller_ids = page.form.getall("seller_ids", None)
-    request = page.convert_form(QuoteRequest, task_id=task_id, seller_ids=seller_ids)
-    signed = await page.call_api(api_routes.CREATE_QUOTE, data=request)
+async def create_quote(page: PageContext, task_id: str) -> Response[Any]:
+    """Request a quote for the selected sellers, or a search within the limits."""
+    page.require_access(api_routes.CREATE_QUOTE)
+    try:
+        request = _read_quote_request(page, task_id)
+        signed = await page.call_api(api_routes.CREATE_QUOTE, data=request)
+    except LatticeError as error:
+        return await _render_task(page, task_id, page.form.getall("seller_ids", []), error=error)
     return build_redirect(f"/quotes/{decode_document(signed, Quote).quote_id}")
 
 
 @get("/quotes/{quote_id:str}")
 async def show_quote(page: PageContext, quote_id: str) -> Response[str]:
     """Show the gains, the learning curve, the price split and the omitted sellers."""
-    signed = await page.call_api(api_routes.GET_QUOTE, quote_id=quote_id)
-    quote = decode_document(signed, Quote)
-    return page.render_page(
-        "quote.html",
-        quote=quote,
-        key_id=signed.key_id,
-        is_expired=quote.expires_at < time.time(),
-        task=await page.call_api(api_routes.GET_TASK, task_id=quote.task_id),
-        payment=await page.call.services.ledger.get_payment(derive_payment_id(quote.quote_id)),
+    return await _render_quote(page, quote_id)
+
+
+@get("/comparison")
+async def compare_quotes(page: PageContext, quote_ids: list[str] | None = None) -> Response[str]:
+    """Show several quotes side by side."""
+    page.require_access(api_routes.GET_QUOTE)
+    if quote_ids is None or not 2 <= len(quote_ids) <= PAGE_SIZE:
+        raise LatticeError(ErrorCode.INVALID_REQUEST, f"select 2 to {PAGE_SIZE} quotes to compare")
+    quotes = await asyncio.gather(*(_get_quote(page, quote_id) for quote_id in quote_ids))
+    states, task_names = await asyncio.gather(
+        read_quote_states(page.call.services.ledger, quotes), _get_task_names(page, quotes)
     )
+    return page.render_page("quote_comparison.html", states=states, task_names=task_names)
 
 
 @post("/quotes/{quote_id:str}/payment")
-async def pay_quote(page: PageContext, quote_id: str) -> Redirect:
+async def pay_quote(page: PageContext, quote_id: str) -> Response[Any]:
     """Pay for a quote. Submitting twice pays once, because a quote has only one payment."""
     signed = await page.call_api(api_routes.GET_QUOTE, quote_id=quote_id)
-    payment = await page.call_api(
-        api_routes.CREATE_PAYMENT,
-        data=PaymentRequest(signed, f"console-{uuid.uuid4().hex}"),
-        wait_seconds=_PAYMENT_WAIT_SECONDS,
-    )
+    try:
+        payment = await page.call_api(
+            api_routes.CREATE_PAYMENT,
+            data=PaymentRequest(signed, f"console-{uuid.uuid4().hex}"),
+            wait_seconds=_PAYMENT_WAIT_SECONDS,
+        )
+    except LatticeError as error:
+        return await _render_quote(page, quote_id, error)
     return build_redirect(f"/payments/{payment.payment_id}")
 
 
@@ -140,7 +147,13 @@ async def show_payment(page: PageContext, payment_id: str) -> Response[str]:
     if payment.status == "settled":
         delivery = await page.call_api(api_routes.GET_DELIVERY, payment_id=payment_id)
     receipt = payment.receipt and decode_document(payment.receipt, Receipt)
-    return page.render_page("payment.html", payment=payment, delivery=delivery, receipt=receipt)
+    return page.render_page(
+        "payment.html",
+        payment=payment,
+        delivery=delivery,
+        receipt=receipt,
+        task_names=await _get_task_names(page, [payment]),
+    )
 
 
 @get("/payments/{payment_id:str}/model")
@@ -160,6 +173,98 @@ def build_upload_router(max_upload_bytes: int) -> Router:
     )
 
 
+async def _render_task_form(page: PageContext, error: LatticeError | None = None) -> Response[str]:
+    return page.render_form(
+        "new_task.html", error, schema=await page.call_api(api_routes.GET_SCHEMA)
+    )
+
+
+async def _render_task(
+    page: PageContext,
+    task_id: str,
+    selected_ids: Sequence[str],
+    *,
+    should_rank: bool = False,
+    error: LatticeError | None = None,
+) -> Response[str]:
+    task = await page.call_api(api_routes.GET_TASK, task_id=task_id)
+    sellers = (await page.call_api(api_routes.LIST_SELLERS, limit=MAX_CANDIDATE_COUNT)).items
+    estimates = {}
+    if should_rank:
+        ranking = await page.call_api(api_routes.RANK_SELLERS, data=RankingRequest(task_id))
+        estimates = {estimate.seller_id: estimate for estimate in ranking.sellers}
+        ranks = {seller_id: index for index, seller_id in enumerate(estimates)}
+        sellers.sort(key=lambda seller: ranks.get(seller.seller_id, math.inf))
+    return page.render_form(
+        "task.html",
+        error,
+        selected_ids=set(selected_ids),
+        task=task,
+        sellers=sellers,
+        estimates=estimates,
+    )
+
+
+async def _render_quote(
+    page: PageContext, quote_id: str, error: LatticeError | None = None
+) -> Response[str]:
+    quote = await _get_quote(page, quote_id)
+    (state,), task = await asyncio.gather(
+        read_quote_states(page.call.services.ledger, [quote]),
+        page.call_api(api_routes.GET_TASK, task_id=quote.task_id),
+    )
+    key_id = page.call.services.signer.key_id
+    return page.render_form("quote.html", error, quote=quote, state=state, task=task, key_id=key_id)
+
+
+async def _get_quote(page: PageContext, quote_id: str) -> Quote:
+    return decode_document(await page.call_api(api_routes.GET_QUOTE, quote_id=quote_id), Quote)
+
+
+async def _get_task_names(page: PageContext, items: Sequence[Quote | Payment]) -> dict[str, str]:
+    """Return the name of each item's task by its ID, which stands in for a missing name."""
+
+    async def get_task_name(task_id: str) -> tuple[str, str]:
+        with suppress(LatticeError):  # The task of a voided payment expires.
+            task = await page.call_api(api_routes.GET_TASK, task_id=task_id)
+            return task_id, task.name or task_id
+        return task_id, task_id
+
+    task_ids = {item.task_id for item in items if item.task_id is not None}
+    return dict(await asyncio.gather(*map(get_task_name, task_ids)))
+
+
+def _read_quote_request(page: PageContext, task_id: str) -> QuoteRequest:
+    """The button decides whether the request is a search, and the fields must agree with it."""
+    request = page.convert_form(
+        QuoteRequest,
+        task_id=task_id,
+        seller_ids=page.form.getall("seller_ids", None),
+        budget_cents=parse_amount_cents("Budget", str(page.form.get("budget", ""))),
+    )
+    if page.form.get("mode") == "search":
+        problem = None if request.is_search else "a search needs Most sellers, a Budget or both"
+    elif request.is_search:
+        problem = "the limits apply only to a search; clear them to quote the selected sellers"
+    else:
+        problem = None if request.seller_ids else "select at least one seller"
+    if problem is not None:
+        raise LatticeError(ErrorCode.INVALID_REQUEST, problem)
+    return request
+
+
+async def _submit_task(page: PageContext) -> Task:
+    model = page.convert_form(ModelSpec)
+    files = await _read_upload(page, "train"), await _read_upload(page, "validation")
+    schema = await page.call_api(api_routes.GET_SCHEMA)
+    async with admit_buyer_request(page.call) as buyer_id:
+        train, validation = await page.call.services.workers.run_for_buyer(
+            buyer_id, None, parse_uploads, *files, schema
+        )
+    request = page.convert_form(TaskRequest, model=model, train=train, validation=validation)
+    return await page.call_api(api_routes.CREATE_TASK, data=request)
+
+
 async def _read_upload(page: PageContext, parameter: str) -> bytes:
     upload = page.form.get(parameter)
     if not isinstance(upload, UploadFile):
@@ -172,6 +277,7 @@ HANDLERS = [
     show_task,
     create_quote,
     show_quote,
+    compare_quotes,
     pay_quote,
     show_payment,
     download_model,

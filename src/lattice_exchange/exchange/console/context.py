@@ -1,24 +1,24 @@
 """What a page handler gets: the signed-in party, its forms, and the API on its behalf."""
 
 import hmac
-from collections.abc import Mapping
 from http import HTTPStatus
 from typing import Any, TypeVar, cast
+from urllib.parse import urlencode
 
-import msgspec
 from litestar import Request, Response
 from litestar.datastructures import FormMultiDict
 from litestar.response import Redirect
 
 from lattice_exchange.exchange.console import sessions
+from lattice_exchange.exchange.console.forms import StructT, convert_fields
 from lattice_exchange.exchange.console.rendering import RESPONSE_HEADERS, render_template
 from lattice_exchange.exchange.http.app import ENDPOINTS
 from lattice_exchange.exchange.http.endpoints import ApiCall
+from lattice_exchange.exchange.http.responses import get_http_status
 from lattice_exchange.protocol.api_routes import Route
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 ResponseT = TypeVar("ResponseT")
-StructT = TypeVar("StructT", bound=msgspec.Struct)
 AnyRequest = Request[Any, Any, Any]
 
 CONSOLE_PATH = "/console"
@@ -44,14 +44,7 @@ class PageContext:
 
     async def read_form(self) -> None:
         """Set `form`, or raise `forbidden` unless a page of this session submitted it."""
-        require_same_origin(self._request)
-        form = await self._request.form()
-        expected_token = sessions.derive_csrf_token(self.session_token)
-        if not hmac.compare_digest(
-            str(form.get("csrf_token", "")).encode(), expected_token.encode()
-        ):
-            raise LatticeError(ErrorCode.FORBIDDEN, "csrf_token is invalid; reload the page")
-        self.form = form
+        self.form = await read_verified_form(self._request, self.session_token)
 
     def require_access(self, route: Route[Any]) -> None:
         """Raise `forbidden` unless the signed-in role may call `route`."""
@@ -73,12 +66,7 @@ class PageContext:
 
     def convert_form(self, struct_type: type[StructT], **overrides: object) -> StructT:
         """Build `struct_type` from the non-empty form fields of the same names, and `overrides`."""
-        names = (name for name in struct_type.__struct_fields__ if self.form.get(name))
-        fields: Mapping[str, object] = {name: self.form[name] for name in names} | overrides
-        try:
-            return msgspec.convert(fields, struct_type, strict=False)
-        except msgspec.ValidationError as error:
-            raise LatticeError(ErrorCode.INVALID_REQUEST, str(error)) from None
+        return convert_fields(self.form, struct_type, **overrides)
 
     def render_page(
         self, template_name: str, status_code: int = HTTPStatus.OK, **values: object
@@ -90,8 +78,40 @@ class PageContext:
             identity=self.call.identity,
             csrf_token=sessions.derive_csrf_token(self.session_token),
             current_path=self._request.url.path,
+            query=self._request.query_params,
+            build_query=self.build_query,
+            describe_party=self._describe_party,
+            form=self.form,
             **values,
         )
+
+    def render_form(
+        self, template_name: str, error: LatticeError | None, **values: object
+    ) -> Response[str]:
+        """Return a page with a form. After an `error`, it shows the submitted values again."""
+        status_code = HTTPStatus.OK if error is None else get_http_status(error.code)
+        return self.render_page(template_name, status_code, error=error, **values)
+
+    def build_query(self, **changes: str | None) -> str:
+        """Return this request's query string with `changes`. None removes a parameter."""
+        parameters = {**self._request.query_params, **changes}
+        return "?" + urlencode({name: value for name, value in parameters.items() if value})
+
+    def _describe_party(self, party_id: str) -> str:
+        party = self.call.services.directory.get_party(party_id)
+        if party is None or party.display_name == party_id:
+            return party_id
+        return f"{party.display_name} ({party_id})"
+
+
+async def read_verified_form(request: AnyRequest, session_token: str) -> FormMultiDict:
+    """Return the fields, or raise `forbidden` unless a page of the session submitted them."""
+    require_same_origin(request)
+    form = await request.form()
+    expected_token = sessions.derive_csrf_token(session_token)
+    if not hmac.compare_digest(str(form.get("csrf_token", "")).encode(), expected_token.encode()):
+        raise LatticeError(ErrorCode.FORBIDDEN, "csrf_token is invalid; reload the page")
+    return form
 
 
 def require_same_origin(request: AnyRequest) -> None:

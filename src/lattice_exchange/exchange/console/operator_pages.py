@@ -1,6 +1,8 @@
-"""The operator's pages: nodes, replicas, sellers, failed audits, the ledger and the action log."""
+"""The operator's pages: nodes, replicas, sellers, failed audits and the action log."""
 
 import asyncio
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager
 
 import msgspec
 from litestar import Response, get, post
@@ -11,6 +13,7 @@ from lattice_exchange.exchange.http.endpoints import Cursor
 from lattice_exchange.exchange.paging import slice_page
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api_operator import AuditReview, PartyUpdate, SettingsUpdate
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 _SELLER_PAGE_SIZE = 100
 
@@ -47,11 +50,18 @@ async def render_overview(page: PageContext) -> Response[str]:
 @post("/settings")
 async def update_settings(page: PageContext) -> Redirect:
     """Pause or resume settlement."""
-    await page.call_api(
-        api_routes.UPDATE_SETTINGS,
-        data=page.convert_form(SettingsUpdate),
-        directory_version=page.convert_form(_DirectoryForm).directory_version,
-    )
+    update = page.convert_form(SettingsUpdate)
+
+    async def is_applied() -> bool:
+        settings = page.call.services.directory.settings
+        return settings.settlement_paused == update.settlement_paused
+
+    async with _ignore_repetition(is_applied):
+        await page.call_api(
+            api_routes.UPDATE_SETTINGS,
+            data=update,
+            directory_version=page.convert_form(_DirectoryForm).directory_version,
+        )
     return build_redirect()
 
 
@@ -70,47 +80,48 @@ async def show_sellers(page: PageContext, cursor: Cursor = None) -> Response[str
 @post("/sellers/{seller_id:str}")
 async def update_seller(page: PageContext, seller_id: str) -> Redirect:
     """Pause or resume one seller."""
-    await page.call_api(
-        api_routes.UPDATE_PARTY,
-        party_id=seller_id,
-        data=page.convert_form(PartyUpdate),
-        directory_version=page.convert_form(_DirectoryForm).directory_version,
-    )
-    return build_redirect("/sellers")
+    update = page.convert_form(PartyUpdate)
+
+    async def is_applied() -> bool:
+        return page.call.services.directory.require_party(seller_id).paused == update.paused
+
+    async with _ignore_repetition(is_applied):
+        await page.call_api(
+            api_routes.UPDATE_PARTY,
+            party_id=seller_id,
+            data=update,
+            directory_version=page.convert_form(_DirectoryForm).directory_version,
+        )
+    return build_redirect(f"/sellers{page.build_query()}#{seller_id}")
 
 
 @get("/audits")
 async def show_failed_audits(page: PageContext, cursor: Cursor = None) -> Response[str]:
     """Show the failed audits, newest first."""
     audits = await page.call_api(api_routes.LIST_FAILED_AUDITS, cursor=cursor, limit=PAGE_SIZE)
-    return page.render_page("operator_audits.html", audits=audits)
+    max_failure_count = page.call.services.config.market.max_failure_count
+    return page.render_page(
+        "operator_audits.html", audits=audits, max_failure_count=max_failure_count
+    )
 
 
 @post("/audits/{audit_id:str}")
 async def review_audit(page: PageContext, audit_id: str) -> Redirect:
     """Record a decision on a failed audit."""
-    await page.call_api(
-        api_routes.REVIEW_AUDIT,
-        audit_id=audit_id,
-        data=page.convert_form(AuditReview),
-        review_count=page.convert_form(_ReviewForm).review_count,
-    )
-    return build_redirect("/audits")
+    review = page.convert_form(AuditReview)
 
+    async def is_applied() -> bool:
+        audit = await page.call_api(api_routes.GET_FAILED_AUDIT, audit_id=audit_id)
+        return audit.review_decision == review.decision
 
-@get("/ledger")
-async def show_ledger(
-    page: PageContext, payment_cursor: Cursor = None, journal_cursor: Cursor = None
-) -> Response[str]:
-    """Show the totals, every buyer's payments and the journal."""
-    page.require_access(api_routes.GET_PARTY_ACCOUNT)
-    ledger = page.call.services.ledger
-    head, payments, journal = await asyncio.gather(
-        ledger.get_head(),
-        ledger.list_payments(cursor=payment_cursor, limit=PAGE_SIZE),
-        ledger.list_journal(cursor=journal_cursor, limit=PAGE_SIZE),
-    )
-    return page.render_page("operator_ledger.html", head=head, payments=payments, journal=journal)
+    async with _ignore_repetition(is_applied):
+        await page.call_api(
+            api_routes.REVIEW_AUDIT,
+            audit_id=audit_id,
+            data=review,
+            review_count=page.convert_form(_ReviewForm).review_count,
+        )
+    return build_redirect(f"/audits{page.build_query()}#{audit_id}")
 
 
 @get("/actions")
@@ -120,12 +131,24 @@ async def show_actions(page: PageContext, cursor: Cursor = None) -> Response[str
     return page.render_page("operator_actions.html", actions=actions)
 
 
+@asynccontextmanager
+async def _ignore_repetition(is_applied: Callable[[], Awaitable[bool]]) -> AsyncIterator[None]:
+    """Suppress a version conflict if the requested state holds, as after a double click."""
+    try:
+        yield
+    except LatticeError as error:
+        if error.code is not ErrorCode.VERSION_CONFLICT:
+            raise
+        if not await is_applied():
+            message = "this was changed after the page was loaded, so nothing was done; reload it"
+            raise LatticeError(error.code, message) from None
+
+
 HANDLERS = [
     update_settings,
     show_sellers,
     update_seller,
     show_failed_audits,
     review_audit,
-    show_ledger,
     show_actions,
 ]

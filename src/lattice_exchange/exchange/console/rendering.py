@@ -1,11 +1,17 @@
 """The template environment, and HTML responses."""
 
+import re
+from collections.abc import Sequence
 from http import HTTPStatus
 
 from jinja2 import Environment, PackageLoader, StrictUndefined
 from litestar import MediaType, Response
+from markupsafe import Markup, escape
 
 from lattice_exchange.exchange.console import charts
+from lattice_exchange.exchange.console.forms import label_error_message
+from lattice_exchange.ledger.types import EntryKind, JournalEntry
+from lattice_exchange.protocol import explanations
 from lattice_exchange.protocol.formatting import format_cents, format_time
 from lattice_exchange.protocol.specs import ModelSpec
 
@@ -26,6 +32,33 @@ def _format_model(model: ModelSpec) -> str:
     return f"{architecture}, L2 penalty {model.l2_penalty:g}"
 
 
+def _format_sentence(text: str) -> str:
+    text = text.replace("_", " ") if text.isidentifier() else text
+    return f"{text[:1].upper()}{text[1:].removesuffix('.')}."
+
+
+def _describe_journal_event(entry: JournalEntry) -> str:
+    """A pause and a suspension share their kind with the entry that ends them."""
+    if entry.details.get("state") != "active":
+        return entry.kind
+    return "resume" if entry.kind is EntryKind.PAUSE else "reactivation"
+
+
+def _compute_journal_amount(entry: JournalEntry) -> int:
+    """Return the cents that `entry` moves, which is the sum of its credits."""
+    return sum(
+        max(change_cents, 0)
+        for posting in entry.postings
+        for change_cents in (posting.available_cents, posting.held_cents, posting.pending_cents)
+    )
+
+
+def _label_cells(cells: Markup, headers: Sequence[str]) -> Markup:
+    """Give each cell its column's header. Text is already escaped, so `<td` is always a tag."""
+    labels = (escape(header.lstrip(">")) for header in headers)
+    return Markup(re.sub("<td", lambda _: f'<td data-label="{next(labels)}"', cells))
+
+
 _ENVIRONMENT = Environment(
     loader=PackageLoader("lattice_exchange.exchange.console"),
     autoescape=True,
@@ -38,8 +71,14 @@ _ENVIRONMENT = Environment(
 _ENVIRONMENT.filters |= {
     "count": "{:,}".format,
     "gain": "{:+.1f}".format,
+    "interval": lambda bounds: "{:+.1f} to {:+.1f}".format(*bounds),
+    "journal_amount": _compute_journal_amount,
+    "journal_event": _describe_journal_event,
+    "label_cells": _label_cells,
+    "labelled": label_error_message,
     "model": _format_model,
     "money": format_cents,
+    "sentence": _format_sentence,
     "short_count": charts.format_count,
     "time": format_time,
     "words": lambda identifier: identifier.replace("_", " "),
@@ -47,6 +86,11 @@ _ENVIRONMENT.filters |= {
 _ENVIRONMENT.globals.update(
     build_gain_axis=charts.build_gain_axis,
     build_row_count_axis=charts.build_row_count_axis,
+    describe_free_alternative=explanations.describe_free_alternative,
+    describe_no_sale=explanations.describe_no_sale,
+    describe_void=explanations.describe_void,
+    csrf_token=None,
+    error=None,
     identity=None,
 )
 

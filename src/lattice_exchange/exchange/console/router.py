@@ -6,15 +6,23 @@ from typing import Any
 
 from litestar import Response, Router, get, post
 from litestar.di import Provide
+from litestar.exceptions import HTTPException
 from litestar.response import Redirect
 
-from lattice_exchange.exchange.console import account_pages, buyer_pages, operator_pages, sessions
+from lattice_exchange.exchange.console import (
+    account_pages,
+    buyer_pages,
+    ledger_pages,
+    operator_pages,
+    sessions,
+)
 from lattice_exchange.exchange.console.context import (
     CONSOLE_PATH,
     SESSION_COOKIE_NAME,
     AnyRequest,
     PageContext,
     build_redirect,
+    read_verified_form,
     require_same_origin,
 )
 from lattice_exchange.exchange.console.rendering import render_template
@@ -39,9 +47,9 @@ def build_console_router(max_upload_bytes: int) -> Router:
             *buyer_pages.HANDLERS,
             *account_pages.HANDLERS,
             *operator_pages.HANDLERS,
+            *ledger_pages.HANDLERS,
         ],
         dependencies={"page": Provide(open_page)},
-        exception_handlers={Exception: show_error},
         include_in_schema=False,
     )
 
@@ -57,14 +65,23 @@ async def open_page(request: AnyRequest, call: ApiCall) -> PageContext:
     return page
 
 
-def show_error(request: AnyRequest, exception: Exception) -> Response[Any]:
-    """Show the API's error as a page, or ask a visitor with no session to sign in."""
+def handle_error(request: AnyRequest, exception: Exception) -> Response[Any]:
+    """Return the API's error: as a page for a console address, and otherwise as JSON."""
     response = build_error_response(request, exception)
-    if response.content.code is ErrorCode.UNAUTHENTICATED:
+    if not f"{request.scope['path']}/".startswith(f"{CONSOLE_PATH}/"):
+        return response
+    error = LatticeError(response.content.code, response.content.message)
+    if error.code is ErrorCode.UNAUTHENTICATED:
         return build_redirect("/sign-in")
+    if error.code is ErrorCode.NOT_FOUND and isinstance(exception, HTTPException):
+        error = LatticeError(error.code, "the console has no page at this address")
+    status_code = response.status_code or HTTPStatus.INTERNAL_SERVER_ERROR
     page: PageContext | None = request.state.get("page")
-    render = page.render_page if page else render_template
-    return render("error.html", response.status_code or 500, error=response.content)
+    if page is not None:
+        return page.render_page("error.html", status_code, error=error)
+    token = request.cookies.get(SESSION_COOKIE_NAME)
+    csrf_token = token and sessions.derive_csrf_token(token)
+    return render_template("error.html", status_code, error=error, csrf_token=csrf_token)
 
 
 @get("/console.css", media_type="text/css", response_headers={"Cache-Control": "max-age=300"})
@@ -93,9 +110,14 @@ async def sign_in(request: AnyRequest, call: ApiCall) -> Response[Any]:
 
 
 @post("/sign-out")
-async def sign_out(page: PageContext) -> Redirect:
-    """End the session."""
-    await sessions.delete_session(page.call.services.store, page.session_token)
+async def sign_out(request: AnyRequest, call: ApiCall) -> Redirect:
+    """End the session. Its party is not authenticated, because it may be suspended."""
+    token = request.cookies.get(SESSION_COOKIE_NAME, "")
+    if token:
+        await read_verified_form(request, token)
+        await sessions.delete_session(call.services.store, token)
+    else:
+        require_same_origin(request)
     return _redirect_with_cookie("/sign-in", "", 0)
 
 

@@ -1,11 +1,11 @@
 """Builds the Litestar application and its OpenAPI description from the endpoints."""
 
 import re
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from http import HTTPStatus
 from typing import Any, cast
 
-from litestar import Litestar, Request
+from litestar import Litestar, Request, Response
 from litestar.connection import ASGIConnection
 from litestar.di import Provide
 from litestar.handlers import BaseRouteHandler, HTTPRouteHandler
@@ -55,6 +55,9 @@ _ERROR_RESPONSES = {
 def create_app(
     services: ApiServices,
     extra_handlers: Sequence[ControllerRouterHandler] = (),
+    handle_error: Callable[
+        [Request[Any, Any, Any], Exception], Response[Any]
+    ] = build_error_response,
 ) -> ASGIApp:
     """Return the ASGI application of one node. `extra_handlers` are served beside the API."""
 
@@ -68,7 +71,7 @@ def create_app(
             *extra_handlers,
         ],
         dependencies={"call": Provide(provide_call, sync_to_thread=False)},
-        exception_handlers={Exception: build_error_response},
+        exception_handlers={Exception: handle_error},
         request_max_body_size=MAX_JSON_BODY_BYTES,
         logging_config=None,
         openapi_config=OpenAPIConfig(
