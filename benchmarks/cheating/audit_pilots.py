@@ -8,10 +8,17 @@ import numpy as np
 from benchmarks.cheating.fabrication import Records
 from benchmarks.cheating.simulated_evidence import quantize_records
 from benchmarks.cheating.simulated_nodes import NODES_BY_ENGINE
-from lattice_exchange.simulation.evidence import PILOT_RHO, Table, simulate_pilot, simulate_sketch
+from lattice_exchange.simulation.evidence import (
+    PILOT_RHO,
+    Table,
+    select_enrolled_rows,
+    simulate_pilot,
+    simulate_sketch,
+)
 from lattice_exchange.valuation.pilots.coordinator import PilotPlan, PilotResult
 from lattice_exchange.valuation.pilots.planning import (
     PilotCandidate,
+    build_architecture,
     plan_outcome_pilot,
     plan_solo_pilots,
 )
@@ -60,12 +67,12 @@ def _simulate_seller(
 ) -> list[PilotPair]:
     """Return a pair for each behavior and each model for which the exchange would audit."""
     sketch = simulate_sketch(table, context.class_count, generator)
-    tables = {"seller": tuple(column[sketch.counts[table[1]] > 0] for column in table)}
-    shape = {"dimension": context.dimension, "class_count": context.class_count}
+    tables = {"seller": select_enrolled_rows(table, sketch)}
+    architecture = build_architecture(context.transform, context.class_count)
     build_candidate = functools.partial(
         PilotCandidate, "seller", "table", sketch.credited_row_count
     )
-    solo_plans = plan_solo_pilots(build_candidate(PILOT_RHO), **shape)
+    solo_plans = plan_solo_pilots(build_candidate(PILOT_RHO), architecture)
     candidate = build_candidate(PILOT_RHO - sum(plan.participants[0].rho for plan in solo_plans))
 
     @functools.cache
@@ -76,8 +83,7 @@ def _simulate_seller(
 
     pairs = []
     for solo_plan in solo_plans:
-        hidden_units = solo_plan.architecture.hidden_units
-        audit_plan = plan_outcome_pilot([candidate], **shape, hidden_units=hidden_units)
+        audit_plan = plan_outcome_pilot(candidate, run_pilot(solo_plan, None))
         if audit_plan is not None and is_informative(audit_plan):
             for behavior in behaviors:
                 solo_engine, audit_engine = ENGINES_BY_BEHAVIOR[behavior]

@@ -24,7 +24,7 @@ from lattice_exchange.audit.enrollment_verifier import verify_enrollment
 from lattice_exchange.audit.manifest import decode_manifest
 from lattice_exchange.audit.parameters import NORM_BOUND
 from lattice_exchange.audit.release import build_released_sketch
-from lattice_exchange.datasets.transform import PublicTransform, fit_transform, quantize_rows
+from lattice_exchange.datasets.schema import Schema, build_schema
 from lattice_exchange.seller.state import commitments
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.database import SellerState
@@ -32,6 +32,7 @@ from lattice_exchange.seller.state.documents import Batch, TrainingSession
 from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
 from lattice_exchange.simulation.generation import MarketSpec, generate_market
 from lattice_exchange.simulation.market_directory import MarketDirectory
+from lattice_exchange.simulation.tables import build_table
 
 CONTROL_ID = "no-noise"
 MIN_CANARY_CLASS_SIZE = 150
@@ -48,28 +49,38 @@ class Result:
     stated_epsilon: float
 
 
-def plant_canaries(records: Records, transform: PublicTransform, canary_count: int, generator):
+def widen_records(records: Records, width: int) -> Records:
+    """Pass `records` through a fixed random ReLU layer, so that the projection drops columns."""
+    weights = np.random.default_rng(0).normal(size=(records.features.shape[1], width))
+    return Records(np.maximum(records.features @ weights, 0).astype(np.float32), records.labels)
+
+
+def plant_canaries(
+    records: Records, schema: Schema, canary_count: int, generator: np.random.Generator
+) -> tuple[Records, Attacker, np.ndarray]:
     """Return a table, the attacker and the secret memberships. Canaries have the largest norm."""
-    known = Records(quantize_rows(transform.project_rows(records.features)), records.labels)
-    distinct_indices = np.unique(np.column_stack(known), axis=0, return_index=True)[1]
-    directions = generator.normal(size=(canary_count, transform.dimension))
-    rows = NORM_BOUND * directions / np.linalg.norm(directions, axis=1, keepdims=True)
-    features = (transform.mean + rows @ np.linalg.pinv(transform.projection)).astype(np.float32)
+    transform = schema.transform
+    known_columns = build_table(transform, *records)[:2]
+    distinct_indices = np.unique(np.column_stack(known_columns), axis=0, return_index=True)[1]
+    offsets = generator.normal(size=(canary_count, schema.input_width))
+    offsets *= records.features.std(axis=0, dtype=float)
+    offsets *= NORM_BOUND / np.linalg.norm(offsets @ transform.projection, axis=1, keepdims=True)
+    features = (transform.mean + offsets).astype(np.float32)
     large_classes = np.flatnonzero(np.bincount(records.labels) >= MIN_CANARY_CLASS_SIZE)
     canaries = Records(features, generator.choice(large_classes, canary_count))
     is_member = generator.random(canary_count) < 0.5
     kept_indices = distinct_indices[np.isin(records.labels[distinct_indices], large_classes)]
-    table = concatenate_records(records.select_rows(kept_indices), canaries.select_rows(is_member))
-    canary_rows = Records(quantize_rows(transform.project_rows(features)), canaries.labels)
-    return table, known.select_rows(kept_indices), canary_rows, is_member
+    known = records.select_rows(kept_indices)
+    attacker = Attacker(build_table(transform, *known), build_table(transform, *canaries), schema)
+    return concatenate_records(known, canaries.select_rows(is_member)), attacker, is_member
 
 
-def attack_seller(data_directory: Path, attacker: Attacker, is_member, generator) -> Result:
+def attack_seller(data_directory: Path, attacker: Attacker, is_member: np.ndarray) -> Result:
     """Score the canaries from the bytes that the seller in `data_directory` sent."""
     with closing(SellerState(data_directory)) as state:
         commitment = state.find_commitment("listed")
         directory = state.get_commitment_directory(commitment.sequence_number)
-        training_rho = sum(session.rho for session in state.get_all(TrainingSession))
+        sessions = state.get_all(TrainingSession)
         (batch,) = state.get_all(Batch)
         stated_epsilon = Accountant(state).get_budget().compute_spent_epsilon(batch.batch_id)
     manifest = decode_manifest((directory / commitments.MANIFEST_FILE).read_bytes())
@@ -77,10 +88,15 @@ def attack_seller(data_directory: Path, attacker: Attacker, is_member, generator
     sketch = verify_enrollment(manifest, commitment.seed, answer, random_bytes=os.urandom)
     rounds = recording_seller.read_rounds(data_directory)
     scores = {
-        "sketch": attacker.score_sketch(build_released_sketch(sketch, attacker.class_count)),
-        "training": sum(attacker.score_round(recorded, generator) for recorded in rounds),
+        "sketch": attacker.score_sketch(build_released_sketch(sketch, attacker.schema.class_count)),
+        "training": sum(attacker.score_update(x) for x in rounds if x.request.learning_rates),
+        "label counts": sum(
+            attacker.score_label_counts(x) for x in rounds if not x.request.learning_rates
+        ),
     }
-    rhos = {"sketch": manifest.header.rho, "training": training_rho}
+    label_rho = sum(x.rho * x.request.label_step_count / x.request.step_count for x in sessions)
+    training_rho = sum(session.rho for session in sessions) - label_rho
+    rhos = {"sketch": manifest.header.rho, "training": training_rho, "label counts": label_rho}
     scores["all"], rhos["all"] = sum(scores.values()), sum(rhos.values())
     return Result(is_member, scores, rhos, stated_epsilon)
 
@@ -105,18 +121,20 @@ def run_experiment(directory: Path, arguments: argparse.Namespace) -> dict[str, 
         family=arguments.family, seed=arguments.seed, seller_row_counts=(5_000,), seller_count=1
     )
     market = MarketDirectory(directory / "market")
-    class_count = generate_market(market.root, spec).class_count
-    transform = fit_transform(*read_records(market.reference_path))
+    generate_market(market.root, spec)
+    for path in list(market.root.rglob("*.npz")):
+        np.savez(path, **widen_records(read_records(path), arguments.width)._asdict())
+    schema = build_schema(*read_records(market.reference_path))
     generator = np.random.default_rng(arguments.seed)
     seller_ids = [*(f"private-{index}" for index in range(arguments.seller_count)), CONTROL_ID]
     attacks = {}
     for seller_id in seller_ids:
         records = draw_useful_records(spec, arguments.row_count, generator)
-        table, known, canaries, is_member = plant_canaries(
-            records, transform, arguments.canary_count, generator
+        table, attacker, is_member = plant_canaries(
+            widen_records(records, arguments.width), schema, arguments.canary_count, generator
         )
         write_seller(market, seller_id, table, dtype="float32")
-        attacks[seller_id] = Attacker(known, canaries, class_count), is_member
+        attacks[seller_id] = attacker, is_member
     commands = {seller_id: ["-m", recording_seller.MODULE_NAME] for seller_id in seller_ids}
     commands[CONTROL_ID].append("--no-noise")
     environment = {"PYTHONPATH": str(REPOSITORY_ROOT)}
@@ -126,9 +144,7 @@ def run_experiment(directory: Path, arguments: argparse.Namespace) -> dict[str, 
     with LocalCluster(market.root, directory / "state", options) as cluster:
         purchase_from_sellers(cluster, seller_ids)
     return {
-        seller_id: attack_seller(
-            Path(cluster.state.get_process(seller_id).data_directory), *attack, generator
-        )
+        seller_id: attack_seller(Path(cluster.state.get_process(seller_id).data_directory), *attack)
         for seller_id, attack in attacks.items()
     }
 
@@ -155,6 +171,7 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=102)
     parser.add_argument("--seller-count", type=int, default=8)
     parser.add_argument("--row-count", type=int, default=5_000)
+    parser.add_argument("--width", type=int, default=384)
     parser.add_argument("--canary-count", type=int, default=500)
     with tempfile.TemporaryDirectory(prefix="lattice-membership-") as directory_name:
         results = run_experiment(Path(directory_name), parser.parse_args())

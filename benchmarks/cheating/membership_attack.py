@@ -9,12 +9,14 @@ from dataclasses import dataclass
 import numpy as np
 from scipy import special, stats
 
-from benchmarks.cheating.fabrication import Records, concatenate_records
 from benchmarks.cheating.recording_seller import RecordedRound
-from lattice_exchange.models.input_map import InputMap
-from lattice_exchange.models.network import Architecture, compute_gradient_sum
-from lattice_exchange.models.private_training import run_private_steps
-from lattice_exchange.protocol.seller_messages import PARAMETER_DTYPE
+from lattice_exchange.datasets.schema import Schema
+from lattice_exchange.models.clipping import TrainingRows, run_forward_pass, sum_clipped_gradients
+from lattice_exchange.models.label_counts import count_label_outcomes
+from lattice_exchange.models.private_training import PrivateTrainer
+from lattice_exchange.protocol.training_messages import PARAMETER_DTYPE
+from lattice_exchange.seller.records.trainer import decode_network
+from lattice_exchange.simulation.tables import Table
 from lattice_exchange.valuation.types import ReleasedSketch
 
 GUESS_SHARE = 0.1
@@ -25,65 +27,89 @@ CONFIDENCE = 0.95
 class Attacker:
     """What the attacker knows, in table units. It does not know which `canaries` are members."""
 
-    known: Records
-    canaries: Records
-    class_count: int
+    known: Table
+    canaries: Table
+    schema: Schema
 
     def score_sketch(self, sketch: ReleasedSketch) -> np.ndarray:
-        scores = np.zeros(len(self.canaries.labels))
-        for label in np.unique(self.canaries.labels):
-            known = self.known.features[self.known.labels == label].astype(float)
-            is_candidate = self.canaries.labels == label
-            rows = self.canaries.features[is_candidate].astype(float)
+        scores = np.zeros(len(self.canaries[1]))
+        sum_variances, moment_variances = (
+            np.broadcast_to(variance, self.schema.class_count)
+            for variance in (sketch.sum_noise_variance, sketch.moment_noise_variance)
+        )
+        for label in np.unique(self.canaries[1]):
+            known = self.known[0][self.known[1] == label].astype(float)
+            is_candidate = self.canaries[1] == label
+            rows = self.canaries[0][is_candidate].astype(float)
             sums = sketch.sums[label] - known.sum(axis=0) - rows.sum(axis=0) / 2
             moments = sketch.second_moments[label] - known.T @ known - rows.T @ rows / 2
-            scores[is_candidate] = rows @ sums / sketch.sum_noise_variance + (
-                ((rows @ moments) * rows).sum(axis=1) / (2 * sketch.moment_noise_variance)
+            scores[is_candidate] = rows @ sums / sum_variances[label] + (
+                ((rows @ moments) * rows).sum(axis=1) / (2 * moment_variances[label])
             )
         return scores
 
-    def score_round(self, recorded: RecordedRound, generator) -> np.ndarray:
+    def score_update(self, recorded: RecordedRound) -> np.ndarray:
         """Correlate each canary's clipped gradient with the unexplained part of an update."""
         settings, request = recorded.settings, recorded.request
-        dimension = self.known.features.shape[1]
-        architecture = Architecture(dimension, settings.hidden_units, self.class_count)
-        initial = np.frombuffer(request.parameters, PARAMETER_DTYPE)
+        architecture, _ = decode_network(settings, self.schema)
         update = np.frombuffer(recorded.update, PARAMETER_DTYPE)
-        residual = self._predict_update(recorded, architecture, generator) - update
-        midpoint = (initial + update) / 2
-        inputs = InputMap.decode(settings.input_map, dimension).map_rows(self.canaries.features)
+        unexplained = self._predict_release(recorded) - update
+        midpoint = (np.frombuffer(request.parameters, PARAMETER_DTYPE) + update) / 2
         correlations = [
-            residual
-            @ compute_gradient_sum(
-                midpoint, architecture, row[None], label[None], clip_norm=settings.clip_norm
-            )
-            for row, label in zip(inputs, self.canaries.labels, strict=True)
+            unexplained @ sum_clipped_gradients(midpoint, architecture, row, settings.clip_norm)
+            for row in self._list_canary_rows(recorded)
         ]
         rates = np.array(request.learning_rates)
         noise_variance = (rates**2).sum() * (settings.noise_multiplier * settings.clip_norm) ** 2
         signal_scale = rates.sum() * settings.sampling_rate**2 * recorded.unit_count
         return np.array(correlations) * signal_scale / noise_variance
 
-    def _predict_update(self, recorded: RecordedRound, architecture: Architecture, generator):
-        """Run the round without noise, on all known records and a random half of the canaries."""
-        canary_count = len(self.canaries.labels)
+    def score_label_counts(self, recorded: RecordedRound) -> np.ndarray:
+        """Score each canary by the unexplained count of its cell."""
+        settings = recorded.settings
+        architecture, _ = decode_network(settings, self.schema)
+        parameters = np.frombuffer(recorded.request.parameters, PARAMETER_DTYPE)
+        expected = settings.sampling_rate * self._predict_release(recorded)
+        variances = expected + settings.label_step_count * settings.noise_multiplier**2
+        cell_scores = (np.frombuffer(recorded.update, PARAMETER_DTYPE) - expected) / variances
+        scores = []
+        for row in self._list_canary_rows(recorded):
+            _, logits = run_forward_pass(parameters, architecture, row.inputs, np.matmul)
+            scores.append(count_label_outcomes(logits, row.labels).ravel() @ cell_scores)
+        return np.array(scores) * settings.sampling_rate * settings.label_step_count
 
-        def sample_batch() -> Records:
-            half = self.canaries.select_rows(generator.random(canary_count) < 0.5)
-            return concatenate_records(self.known, half)
-
-        return run_private_steps(
-            np.frombuffer(recorded.request.parameters, PARAMETER_DTYPE),
-            architecture,
-            input_map=InputMap.decode(recorded.settings.input_map, architecture.dimension),
-            learning_rates=recorded.request.learning_rates,
-            weight_decay=recorded.request.weight_decay,
-            clip_norm=recorded.settings.clip_norm,
+    def _predict_release(self, recorded: RecordedRound) -> np.ndarray:
+        """Run the round without noise, on all known records and on the canaries at half weight."""
+        settings, request = recorded.settings, recorded.request
+        batch = [
+            self._map_table(recorded, self.known, 1.0),
+            self._map_table(recorded, self.canaries, 0.5),
+        ]
+        trainer = PrivateTrainer(
+            architecture=decode_network(settings, self.schema)[0],
+            clip_norm=settings.clip_norm,
             noise_multiplier=0.0,
             expected_batch_size=recorded.unit_count,
-            sample_batch=sample_batch,
-            sample_noise=lambda count: np.zeros(count, np.float32),
+            label_step_count=settings.label_step_count,
+            sample_batch=lambda: batch,
+            sample_noise=np.zeros,
+            multiply=np.matmul,
         )
+        parameters = np.frombuffer(request.parameters, PARAMETER_DTYPE)
+        return trainer.run_round(parameters, request.learning_rates, request.weight_decay)
+
+    def _list_canary_rows(self, recorded: RecordedRound) -> list[TrainingRows]:
+        inputs, labels, weights = self._map_table(recorded, self.canaries, 1.0)
+        return [
+            TrainingRows(inputs.select_rows(index), labels[index], weights[index])
+            for index in np.arange(len(labels))[:, None]
+        ]
+
+    def _map_table(self, recorded: RecordedRound, table: Table, weight: float) -> TrainingRows:
+        rows, labels, residuals = table
+        _, input_map = decode_network(recorded.settings, self.schema)
+        weights = np.full(len(labels), weight, np.float32)
+        return TrainingRows(input_map.map_rows(rows, residuals), labels, weights)
 
 
 def compute_separation(scores: np.ndarray, is_member: np.ndarray) -> float:

@@ -52,12 +52,12 @@ class Audit(NamedTuple):
 def audit_pairs(context: MarketContext, pairs: list[PilotPair], validation: Records) -> list[Audit]:
     """Apply the exchange's test to each of `pairs`, under each metric."""
     features, labels = validation.select_rows(np.argsort(validation.labels, kind="stable"))
-    inputs, audits = context.project_features(features), []
+    inputs, audits = context.build_input_rows(features), []
     for metric, (behavior, audit, solo) in itertools.product(get_args(Metric), pairs):
         scorer = Scorer.from_sorted_labels(labels, metric)
         loss = float(compute_row_losses(scorer, inputs, audit, solo) @ scorer.row_weights)
         is_failed = has_shortfall(scorer, inputs, audit, solo)
-        is_delisted = is_failed and has_operator_shortfall(context.operator_task, audit, solo)
+        is_delisted = is_failed and has_operator_shortfall(context, audit, solo)
         model_name = "MLP" if audit.architecture.hidden_units else "logistic"
         audits.append(
             Audit(behavior, model_name, metric, len(labels), loss, is_failed, is_delisted)

@@ -114,6 +114,8 @@ class PoisonedUpdatesNode(SimulatedNode):
     def answer_round(self, plan, participant, request, table, generator) -> bytes:
         initial = decode_parameters(request.parameters)
         trained = super().answer_round(plan, participant, request, table, generator)
+        if not request.learning_rates:
+            return trained
         return encode_parameters(initial + POISON_FACTOR * (decode_parameters(trained) - initial))
 
 

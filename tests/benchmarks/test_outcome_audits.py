@@ -8,7 +8,8 @@ from lattice_exchange.simulation.generation import MarketSpec
 
 
 def test_honest_sellers_pass_and_a_seller_that_stops_training_loses_more(tmp_path):
-    spec = MarketSpec(seed=1, seller_count=2, seller_row_counts=(30_000, 30_000), buyer_count=2)
+    # Smaller sellers get only a logistic audit, whose start from the sketch is as good as its end.
+    spec = MarketSpec(seed=1, seller_count=2, seller_row_counts=(70_000, 70_000), buyer_count=2)
 
     audits = audit_market(spec, tmp_path)
 

@@ -2,28 +2,30 @@ import numpy as np
 import pytest
 
 from lattice_exchange.datasets.transform import quantize_rows
+from lattice_exchange.models.clipping import run_forward_pass
 from lattice_exchange.models.input_map import InputMap, get_input_scale
-from lattice_exchange.models.network import Architecture, compute_logits, initialize_parameters
+from lattice_exchange.models.network import Architecture, InputRows
 from lattice_exchange.protocol.errors import LatticeError
 
 
 @pytest.mark.parametrize("hidden_units", [0, 16])
 def test_folded_parameters_give_the_same_logits_on_unmapped_inputs(hidden_units):
     rng = np.random.default_rng(0)
-    architecture = Architecture(8, hidden_units, 3)
-    parameters = initialize_parameters(architecture, rng)
+    architecture = Architecture(8, hidden_units, 3, residual_width=20)
+    parameters = rng.normal(0, 0.3, architecture.parameter_count).astype(np.float32)
+    residuals = rng.normal(size=(50, 20)).astype(np.float16)
     rows = quantize_rows(rng.normal(0, 30, (50, 8)))
     center, matrix = rng.normal(size=8), rng.normal(size=(8, 8))
-    input_map = InputMap.decode(InputMap.from_center(center, matrix).encode(), 8)
+    input_map = InputMap.decode(InputMap.from_center(center, matrix).encode(), 8, 0.7)
     inputs = rows * np.float32(get_input_scale(8))
 
-    logits = compute_logits(
-        input_map.fold_parameters(parameters, architecture), architecture, inputs
-    )
+    folded = input_map.fold_parameters(parameters, architecture)
 
-    mapped = input_map.map_rows(rows)
-    np.testing.assert_allclose(mapped, (inputs - center) @ matrix, atol=0.03)
-    np.testing.assert_allclose(logits, compute_logits(parameters, architecture, mapped), atol=1e-4)
+    mapped = input_map.map_rows(rows, residuals)
+    np.testing.assert_allclose(mapped.projected, (inputs - center) @ matrix, atol=0.03)
+    _, logits = run_forward_pass(folded, architecture, InputRows(inputs, residuals), np.matmul)
+    _, expected = run_forward_pass(parameters, architecture, mapped, np.matmul)
+    np.testing.assert_allclose(logits, expected, atol=1e-4)
 
 
 def test_the_product_is_exact_for_the_largest_coefficients():

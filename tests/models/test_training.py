@@ -1,4 +1,4 @@
-"""The trainers and metrics against scikit-learn, and the sensitivity of a private step."""
+"""The trainers and metrics against scikit-learn."""
 
 from unittest.mock import Mock
 
@@ -6,7 +6,6 @@ import numpy as np
 import pytest
 from sklearn.linear_model import LogisticRegression
 
-from lattice_exchange.models.input_map import InputMap
 from lattice_exchange.models.logistic import append_bias_column, train_logistic
 from lattice_exchange.models.metrics import Scorer
 from lattice_exchange.models.mlp import train_mlp
@@ -17,9 +16,7 @@ from lattice_exchange.models.network import (
     compute_logits,
     compute_softmax,
     initialize_parameters,
-    split_layers,
 )
-from lattice_exchange.models.private_training import run_private_steps
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.simulation.ground_truth import fit_mlp, score_probabilities
 
@@ -132,55 +129,3 @@ def test_gradient_matches_finite_differences(hidden_units):
 
     expected = (compute_loss(parameters + direction) - compute_loss(parameters - direction)) / 2
     assert gradient @ direction == pytest.approx(expected, rel=1e-5)
-
-
-@pytest.mark.parametrize("hidden_units", [0, 16])
-@pytest.mark.parametrize("scale", [1e-25, 1.0, 1e6, 1e18, 1e36, np.nan])
-def test_one_row_moves_the_clipped_sum_by_at_most_the_clip_norm(hidden_units, scale):
-    features, labels = draw_rows(12, 3, 1)
-    architecture = Architecture(10, hidden_units, 3)
-    parameters = initialize_parameters(architecture, np.random.default_rng(0)) * np.float32(scale)
-
-    with np.errstate(all="ignore"):
-        total = compute_gradient_sum(parameters, architecture, features, labels, clip_norm=0.5)
-        for index in range(12):
-            others = np.delete(features, index, axis=0), np.delete(labels, index)
-            rest = compute_gradient_sum(parameters, architecture, *others, clip_norm=0.5)
-            assert np.linalg.norm(total - rest) <= 0.5 * (1 + 1e-4)
-
-
-@pytest.mark.parametrize("hidden_units", [0, 128])
-@pytest.mark.parametrize("row_count", [2, 17, 100, 512])
-def test_sensitivity_holds_when_rounding_decides_the_softmax(hidden_units, row_count):
-    rng, architecture = np.random.default_rng(0), Architecture(256, hidden_units, 8)
-    parameters = rng.uniform(-9e5, 9e5, architecture.parameter_count).astype(np.float32)
-    weights, biases = split_layers(parameters, architecture)[-1]
-    # The classes' weights differ by one unit in the last place, so their logits nearly tie.
-    weights[:], biases[:] = weights[:, :1] * (1 + 2.0**-23 * rng.integers(-1, 2, weights.shape)), 0
-    features = rng.standard_normal((row_count, 256), np.float32)
-    labels = rng.integers(0, 8, row_count)
-
-    total = compute_gradient_sum(parameters, architecture, features, labels, clip_norm=1.0)
-    rest = compute_gradient_sum(parameters, architecture, features[1:], labels[1:], clip_norm=1.0)
-
-    assert np.linalg.norm(total - rest) <= 1 + 1e-3
-
-
-def test_an_empty_batch_gives_noise_of_the_stated_scale():
-    architecture = Architecture(64, 128, 8)
-    rng = np.random.default_rng(0)
-
-    parameters = run_private_steps(
-        np.zeros(architecture.parameter_count, dtype=np.float32),
-        architecture,
-        input_map=InputMap.decode(b"", 64),
-        learning_rates=[1.0],
-        weight_decay=0.0,
-        clip_norm=3.0,
-        noise_multiplier=2.0,
-        expected_batch_size=10.0,
-        sample_batch=lambda: (np.zeros((0, 64), np.int8), np.zeros(0, int)),
-        sample_noise=lambda count: rng.standard_normal(count, dtype=np.float32),
-    )
-
-    assert parameters.std() == pytest.approx(0.6, rel=0.03)

@@ -5,12 +5,12 @@ import os
 import numpy as np
 import pytest
 
-from lattice_exchange.models import network
+from lattice_exchange.models import clipping
 from lattice_exchange.models.network import Architecture
+from lattice_exchange.models.private_training import PrivateTrainer
 from lattice_exchange.protocol.seller_messages import MAX_MAGNITUDE
-from lattice_exchange.seller.records import trainer as trainer_module
 from lattice_exchange.seller.records.ingestion import SourceFile, ingest_file
-from lattice_exchange.seller.records.record_store import NO_LABEL, RecordStore
+from lattice_exchange.seller.records.record_store import RecordStore
 from lattice_exchange.seller.records.subnormals import IS_FLUSH_SUPPORTED
 from lattice_exchange.seller.records.trainer import Trainer
 from lattice_exchange.seller.state.documents import TrainingSession
@@ -75,17 +75,21 @@ def build_trainer(state, batch_ids, class_ids=(0, 1), random_bytes=os.urandom, *
     return Trainer(session, SCHEMA, RecordStore(state, SCHEMA), random_bytes)
 
 
+def sample_weights(trainer):
+    return np.concatenate([rows.weights for rows in trainer.sample_batch()])
+
+
 def test_rows_in_a_step_depend_on_the_noisy_count_only(state, tmp_path):
     for row_count, seed in ((200, 1), (201, 2)):
         ingest_file(state, SourceFile(write_records(tmp_path / "table.npz", row_count, seed)))
     selections = [((1,), (0, 1)), ((2,), (0, 1)), ((2,), (0,))]
 
-    batches = [build_trainer(state, *ids, sampling_rate=1.0).sample_batch() for ids in selections]
+    batches = [sample_weights(build_trainer(state, *ids, sampling_rate=1.0)) for ids in selections]
 
-    assert [len(rows) for rows, _ in batches] == [725] * 3
-    assert [(labels != NO_LABEL).sum() for _, labels in batches[:2]] == [200, 201]
+    assert [len(weights) for weights in batches] == [725] * 3
+    assert [weights.sum() for weights in batches[:2]] == [200, 201]
     trainer = build_trainer(state, (1,), random_bytes=np.random.default_rng(0).bytes)
-    sizes = [len(trainer.sample_batch()[0]) for _ in range(2_000)]
+    sizes = [len(sample_weights(trainer)) for _ in range(2_000)]
     assert np.mean(sizes) == pytest.approx(0.05 * 725, rel=0.02)
 
 
@@ -100,14 +104,15 @@ def test_padding_has_no_gradient(state, tmp_path):
 
 def test_no_request_makes_a_gradient_overflow(state, tmp_path, monkeypatch):
     ingest_file(state, SourceFile(write_records(tmp_path / "table.npz", 200, seed=1)))
-    generator, clip_rows, finite_flags = np.random.default_rng(0), network._clip_rows, []
+    generator, finite_flags = np.random.default_rng(0), []
+    compute_norms = clipping._compute_gradient_norms
 
-    def record_finiteness(activations, deltas, clip_norm):
-        finite_activations = clip_rows(activations, deltas, clip_norm)
-        finite_flags.append(finite_activations is activations)
-        return finite_activations
+    def record_finiteness(*arguments):
+        norms = compute_norms(*arguments)
+        finite_flags.append(np.isfinite(norms).all())
+        return norms
 
-    monkeypatch.setattr(network, "_clip_rows", record_finiteness)
+    monkeypatch.setattr(clipping, "_compute_gradient_norms", record_finiteness)
     input_map = generator.choice([-32_767, 32_767], (WIDTH + 1, WIDTH)).astype("<i2").tobytes()
     trainer = build_trainer(state, (1,), hidden_units=512, sampling_rate=0.5, input_map=input_map)
     signs = generator.choice([-1, 1], Architecture(WIDTH, 512, CLASS_COUNT).parameter_count)
@@ -127,7 +132,7 @@ def test_no_request_makes_a_gradient_overflow(state, tmp_path, monkeypatch):
 def test_steps_run_without_subnormal_numbers(state, tmp_path, monkeypatch):
     ingest_file(state, SourceFile(write_records(tmp_path / "table.npz", 200, seed=1)))
     factors = np.full((64, 64), 1e-21, np.float32)
-    monkeypatch.setattr(trainer_module, "run_private_steps", lambda *_, **__: factors @ factors)
+    monkeypatch.setattr(PrivateTrainer, "run_round", lambda *_, **__: factors @ factors)
 
     update = build_trainer(state, (1,)).run_round(build_round_request(0))
 

@@ -94,6 +94,27 @@ def test_input_map_can_be_added_once_before_the_first_round(gateway, commitment_
     assert isinstance(in_time, messages.TrainingOpened)
 
 
+def test_label_counts_are_released_once_and_only_if_the_session_paid(gateway, commitment_id):
+    gateway.send_request(build_open_request(commitment_id, "unpaid"))
+    opened = gateway.send_request(build_open_request(commitment_id, label_step_count=5))
+    invalid_requests = [
+        build_round_request(4, "unpaid", learning_rates=()),
+        build_round_request(3, learning_rates=()),
+        build_round_request(5, learning_rates=()),
+        build_round_request(4),
+    ]
+    other_parameters = np.ones(PARAMETER_COUNT, "<f4").tobytes()
+
+    refusals = {gateway.send_request(request) for request in invalid_requests}
+    counts = gateway.send_request(build_round_request(4, learning_rates=()))
+
+    assert refusals == {RefusalCode.INVALID_REQUEST}
+    assert opened.rho == pytest.approx(compute_training_rho(0.05, 2.0, 45))
+    assert np.frombuffer(counts.parameters, "<f4").sum() == pytest.approx(5 * 150, abs=250)
+    repeat = build_round_request(4, learning_rates=(), parameters=other_parameters)
+    assert gateway.send_request(repeat) == counts
+
+
 def test_expired_reservation_is_freed(node, gateway, commitment_id):
     initial_rho = get_pilot_rho(node)
     gateway.send_request(build_open_request(commitment_id))
@@ -167,9 +188,13 @@ def test_spent_share_is_refused_until_a_new_batch_brings_its_own(
         budgets = clinic.list_budgets()
 
     assert offered.pilot_rho < 0.6 < offered.fresh_pilot_rho
-    assert offered.fresh_row_share == pytest.approx(1 / 3, abs=0.1)
-    assert opened.row_count == pytest.approx(1_500, abs=500)
-    assert budgets[0].pilot_rho == pytest.approx(budgets[1].pilot_rho)
+    cost_share = offered.pilot_rho / offered.fresh_pilot_rho
+    assert offered.pilot_row_weight == pytest.approx((1 + 2 * cost_share**0.5) / 3, abs=0.05)
+    assert opened.row_count == offered.unit_count == pytest.approx(4_500, abs=700)
+    remaining_rho = offered.fresh_pilot_rho - opened.rho
+    assert [budget.pilot_rho for budget in budgets] == pytest.approx(
+        [cost_share * remaining_rho, remaining_rho]
+    )
     assert max(budget.spent_epsilon for budget in budgets) <= 10
     # A purchase that was settled before the replacement is still delivered.
     assert isinstance(gateway.send_request(build_round_request(0, "job")), messages.TrainingUpdate)

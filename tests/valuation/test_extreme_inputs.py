@@ -2,7 +2,6 @@
 
 import dataclasses
 
-import msgspec
 import numpy as np
 import pytest
 
@@ -14,7 +13,8 @@ from lattice_exchange.simulation.ground_truth import measure_true_gain
 from lattice_exchange.valuation.market.market import build_market
 from lattice_exchange.valuation.market.prior import fit_market_prior
 from lattice_exchange.valuation.market.profile import build_seller_profile
-from lattice_exchange.valuation.pilots.shortfall import has_shortfall
+from lattice_exchange.valuation.pilots.coordinator import PilotPlan
+from lattice_exchange.valuation.pilots.shortfall import has_operator_shortfall
 from lattice_exchange.valuation.statistics.context import build_context
 from lattice_exchange.valuation.tasks.task import prepare_task
 from lattice_exchange.valuation.types import Tariff, TaskData, ValuationRequest
@@ -96,21 +96,17 @@ def test_a_pilot_of_zeros_gains_nothing_and_fails_an_outcome_audit(evidence, mon
     # The table is smaller than any that is audited.
     monkeypatch.setattr("lattice_exchange.valuation.pilots.shortfall._MIN_EFFECTIVE_SIZE", 0)
     sketch, pilots = simulate_seller(lambda _, __, request, *___: bytes(len(request.parameters)))
-    task = CONTEXT.operator_task
 
     gains = build_profile(sketch, pilots).operator_gains
 
     assert gains["mlp"] == gains["logistic_regression"]
-    assert has_shortfall(task.scorer, task.validation_inputs[:, :-1], pilots[-1], evidence[1][-1])
+    assert has_operator_shortfall(CONTEXT, pilots[-1], evidence[1][-1])
 
 
-@pytest.mark.parametrize("checkpoint_count", [0, 1, 2])
-def test_a_pilot_that_ended_early_changes_the_prediction_little(evidence, checkpoint_count):
-    sketch, pilots = evidence
-    truncated = [
-        msgspec.structs.replace(pilot, checkpoints=pilot.checkpoints[:checkpoint_count])
-        for pilot in pilots
-    ]
+@pytest.mark.parametrize("round_count", [1, 4, 9])
+def test_a_pilot_that_ended_early_changes_the_prediction_little(evidence, round_count, monkeypatch):
+    monkeypatch.setattr(PilotPlan, "total_round_count", round_count)
+    sketch, truncated = simulate_seller(None)
 
     valuation = value_task((sketch, truncated), TRAIN, LOGISTIC)
 

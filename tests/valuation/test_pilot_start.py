@@ -5,8 +5,7 @@ import numpy as np
 import pytest
 
 from lattice_exchange.datasets.transform import fit_transform, quantize_rows
-from lattice_exchange.models.input_map import InputMap
-from lattice_exchange.models.network import compute_logits
+from lattice_exchange.models.network import Architecture, compute_logits
 from lattice_exchange.simulation.evidence import simulate_sketch
 from lattice_exchange.valuation.pilots.coordinator import decode_parameters
 from lattice_exchange.valuation.pilots.planning import PilotCandidate, plan_solo_pilots
@@ -24,11 +23,12 @@ def draw_rows(row_count, seed):
 
 REFERENCE = draw_rows(1000, 0)
 CONTEXT = build_context(fit_transform(*REFERENCE), *REFERENCE, 2)
-PLANS = plan_solo_pilots(PilotCandidate("s", "c", 20_000, 0.8), dimension=8, class_count=2)
+PLANS = plan_solo_pilots(PilotCandidate("s", "c", 20_000, 0.8), Architecture(8, 0, 2))
 
 
 def measure_accuracy(plan, features, labels):
-    inputs = InputMap.decode(plan.input_map, 8).map_rows(CONTEXT.transform.project_rows(features))
+    rows = CONTEXT.transform.project_rows(features)
+    inputs = plan.decode_input_map().map_rows(rows, rows[:, :0]).projected
     logits = compute_logits(decode_parameters(plan.initial_parameters), plan.architecture, inputs)
     return np.mean(logits.argmax(axis=0) == labels)
 

@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from lattice_exchange.models.network import Architecture
 from lattice_exchange.privacy.accounting import compute_training_rho
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.valuation.estimation.scaling_law import (
@@ -25,28 +26,31 @@ from lattice_exchange.valuation.pilots.planning import (
 )
 
 SHAPE = {"dimension": 16, "class_count": 3}
+LINEAR = Architecture(16, 0, 3)
 CANDIDATES = [PilotCandidate(f"s{i}", f"c{i}", 100_000, 0.5) for i in range(3)]
 PLAN = plan_joint_pilot(CANDIDATES, hidden_units=16, finished=[], **SHAPE)
 
 
 @pytest.mark.parametrize("row_count", [100, 20_000, 2_000_000])
 def test_solo_pilots_leave_budget_and_state_their_true_cost(row_count):
-    plans = plan_solo_pilots(PilotCandidate("s", "c", row_count, 0.8), **SHAPE)
+    plans = plan_solo_pilots(PilotCandidate("s", "c", row_count, 0.8), LINEAR)
 
     costs = [
         compute_training_rho(
-            p.sampling_rate, p.noise_multiplier, plan.round_count * plan.steps_per_round
+            p.sampling_rate,
+            p.noise_multiplier,
+            plan.round_count * plan.steps_per_round + plan.label_step_count,
         )
         for plan in plans
         for p in plan.participants
     ]
     assert costs == [plan.participants[0].rho for plan in plans]
     assert len(costs) == 2
-    assert sum(costs) <= 0.82 * 0.8
+    assert sum(costs) <= 0.6 * 0.8
 
 
 def test_no_pilot_is_planned_without_budget():
-    assert plan_solo_pilots(PilotCandidate("s", "c", 50_000, 0.0), **SHAPE) == []
+    assert plan_solo_pilots(PilotCandidate("s", "c", 50_000, 0.0), LINEAR) == []
 
 
 def test_a_pilot_is_labelled_by_the_mix_that_ran_and_then_covers_its_width():
@@ -57,8 +61,7 @@ def test_a_pilot_is_labelled_by_the_mix_that_ran_and_then_covers_its_width():
     result = finish_pilot(PLAN, state)
 
     assert (result.seller_ids, result.missing_seller_ids) == (("s0", "s1"), ("s2",))
-    sizes = [checkpoint.effective_size for checkpoint in result.checkpoints]
-    assert sizes == pytest.approx([sizes[0], 2 * sizes[0], 4 * sizes[0]])
+    assert result.is_complete
     assert plan_joint_pilot(CANDIDATES, hidden_units=16, finished=[result], **SHAPE) is None
 
 

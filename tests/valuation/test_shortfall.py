@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from lattice_exchange.models.metrics import Scorer
-from lattice_exchange.models.network import Architecture
+from lattice_exchange.models.network import Architecture, InputRows
 from lattice_exchange.valuation.pilots.coordinator import Checkpoint, PilotResult, encode_parameters
 from lattice_exchange.valuation.pilots.planning import (
     PilotCandidate,
@@ -18,6 +18,10 @@ def build_threshold_pilot(threshold, effective_size):
     """Return a pilot that chooses class 1 if the only input exceeds `threshold`."""
     checkpoint = Checkpoint(effective_size, encode_parameters(np.array([0, 1, 0, -threshold])))
     return PilotResult("pilot", Architecture(1, 0, 2), ("s",), ("c",), (1.0,), (), (checkpoint,))
+
+
+def build_solo_result(hidden_units):
+    return PilotResult("solo", Architecture(64, hidden_units, 8), ("s",), ("c",), (1.0,), (), ())
 
 
 @pytest.mark.parametrize(
@@ -41,7 +45,7 @@ def test_the_allowed_loss_grows_with_a_smaller_pilot_and_fewer_rows(
         build_threshold_pilot(0, 2e5),
     )
 
-    assert has_shortfall(scorer, inputs, audit, solo) == expected
+    assert has_shortfall(scorer, InputRows(inputs, inputs[:, :0]), audit, solo) == expected
 
 
 @pytest.mark.parametrize(
@@ -49,18 +53,18 @@ def test_the_allowed_loss_grows_with_a_smaller_pilot_and_fewer_rows(
     [(10_000, 128, False), (200_000, 128, True), (5_000, 0, False), (50_000, 0, True)],
 )
 def test_a_pilot_that_is_mostly_privacy_noise_is_not_informative(row_count, hidden_units, expected):
-    candidate = PilotCandidate("s", "c", row_count, remaining_rho=0.15)
+    candidate = PilotCandidate("s", "c", row_count, remaining_rho=0.37)
 
-    plan = plan_outcome_pilot([candidate], dimension=64, class_count=8, hidden_units=hidden_units)
+    plan = plan_outcome_pilot(candidate, build_solo_result(hidden_units))
 
     assert is_informative(plan) == expected
 
 
 def test_outcome_pilot_of_a_large_seller_has_under_half_the_steps_of_its_solo_pilot():
-    candidate = PilotCandidate("s", "c", 2_000_000, remaining_rho=0.15)
+    candidate = PilotCandidate("s", "c", 2_000_000, remaining_rho=0.37)
 
-    _, solo = plan_solo_pilots(candidate, dimension=64, class_count=8)
-    audit = plan_outcome_pilot([candidate], dimension=64, class_count=8, hidden_units=128)
+    _, solo = plan_solo_pilots(candidate, Architecture(64, 0, 8))
+    audit = plan_outcome_pilot(candidate, build_solo_result(128))
 
     assert audit.round_count * audit.steps_per_round < solo.round_count * solo.steps_per_round / 2
     assert is_informative(audit)

@@ -35,6 +35,8 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True):
         mean_bytes: `transform.mean` as little-endian float32.
         projection_bytes: `transform.projection` as row-major little-endian float32.
         feature_names: The name of each encoder feature, or empty if the reference set has none.
+        column_scale_bytes: `transform.column_scales` as little-endian float32. Empty if no column
+            is dropped, and in a schema of release 0.1.0.
     """
 
     format_version: int = SCHEMA_FORMAT_VERSION
@@ -47,6 +49,7 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True):
     mean_bytes: bytes
     projection_bytes: bytes
     feature_names: tuple[str, ...] = ()
+    column_scale_bytes: bytes = b""
 
     def __post_init__(self) -> None:
         require_format_version("Schema", self.format_version, SCHEMA_FORMAT_VERSION)
@@ -60,6 +63,7 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True):
             1 <= self.dimension <= MAX_DIMENSION
             and len(self.mean_bytes) == self.input_width * _WIRE_DTYPE.itemsize
             and len(self.projection_bytes) == self.dimension * len(self.mean_bytes)
+            and len(self.column_scale_bytes) in (0, len(self.mean_bytes))
         ):
             raise LatticeError(
                 ErrorCode.INVALID_REQUEST,
@@ -76,9 +80,11 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True):
     def transform(self) -> PublicTransform:
         """The public transform, as read-only views of the stored bytes."""
         projection = np.frombuffer(self.projection_bytes, _WIRE_DTYPE)
+        column_scales = np.frombuffer(self.column_scale_bytes, _WIRE_DTYPE)
         return PublicTransform(
             mean=np.frombuffer(self.mean_bytes, _WIRE_DTYPE),
             projection=projection.reshape(self.input_width, self.dimension),
+            column_scales=column_scales if len(column_scales) else None,
         )
 
     @property
@@ -90,6 +96,7 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True):
         digest = hashlib.sha256(b"lattice-exchange/schema\0" + json.dumps(header).encode())
         digest.update(self.mean_bytes)
         digest.update(self.projection_bytes)
+        digest.update(self.column_scale_bytes)
         return digest.hexdigest()
 
 
@@ -119,6 +126,7 @@ def build_schema(
     names = infer_class_names(labels) if class_names is None else tuple(class_names)
     _validate_shape(names, features.shape[1])
     transform = fit_transform(features, encode_labels(labels, names), max_dimension=max_dimension)
+    column_scales = transform.column_scales if transform.has_dropped_columns else ()
     return Schema(
         version=version,
         encoder=encoder,
@@ -129,6 +137,7 @@ def build_schema(
         mean_bytes=transform.mean.astype(_WIRE_DTYPE).tobytes(),
         projection_bytes=transform.projection.astype(_WIRE_DTYPE).tobytes(),
         feature_names=tuple(feature_names),
+        column_scale_bytes=np.asarray(column_scales, _WIRE_DTYPE).tobytes(),
     )
 
 

@@ -18,6 +18,10 @@ WITHIN_CLASS_RMS_NORM = 96.0
 MAX_TOTAL_RMS_NORM = 112.0
 
 _MAX_FLOAT16 = float(np.finfo(np.float16).max)
+_RESIDUAL_BLOCK_ROW_COUNT = 256
+# A row of 2**14 such operands has a norm of 2**32 or less, which bounds every partial sum of its
+# product with a unit vector. With 18 fractional bits, that fits the 53 bits of float64.
+_ROW_UNIT, _MAX_ROW_OPERAND, _BASIS_UNIT = 2.0**13, 2.0**25, 2.0**18
 _MIN_SHRINKAGE = 0.005
 _RANK_TOLERANCE = 1e-3
 _MIN_RELATIVE_DEVIATION = 1e-3
@@ -31,10 +35,13 @@ class PublicTransform:
         mean: Shape (input_width,), float32.
         projection: Shape (input_width, dimension), float32. The leading columns span the
             differences between class means, in order of decreasing separation.
+        column_scales: Shape (input_width,). The factors that standardize the features, or None for
+            a schema of release 0.1.0.
     """
 
     mean: FloatArray
     projection: FloatArray
+    column_scales: FloatArray | None = None
 
     @property
     def input_width(self) -> int:
@@ -51,19 +58,53 @@ class PublicTransform:
         """Whether a table row holds less than its record, so that sellers store both."""
         return self.dimension < self.input_width
 
-    @cached_property
-    def storage_scales(self) -> FloatArray:
-        """Shape (input_width,). Factors that bring centered features of any unit near 1."""
-        norms = np.linalg.norm(self.projection.astype(np.float64), axis=1)
-        return np.asarray(np.minimum(norms, np.finfo(np.float32).max), dtype=np.float32)
+    @property
+    def residual_width(self) -> int:
+        """The number of columns of `compute_residuals`."""
+        return self.input_width if self.has_dropped_columns else 0
+
+    def compute_residuals(self, features: FloatArray) -> FloatArray:
+        """Return the float32 part of finite `features` that `project_rows` drops.
+
+        Both products have fixed-point operands and are exact in float64, so each row of the result
+        depends on its own record alone, whatever the transform.
+        """
+        if not self.has_dropped_columns:
+            return np.empty((len(features), 0), np.float32)
+        scales, basis = self._residual_coordinates
+        residuals = np.empty(features.shape, np.float32)
+        for start in range(0, len(features), _RESIDUAL_BLOCK_ROW_COUNT):
+            block = slice(start, start + _RESIDUAL_BLOCK_ROW_COUNT)
+            rows = np.subtract(features[block], self.mean, dtype=np.float64)
+            rows *= scales * _ROW_UNIT
+            np.rint(rows.clip(-_MAX_ROW_OPERAND, _MAX_ROW_OPERAND, out=rows), out=rows)
+            rows -= np.rint(rows @ basis) @ basis.T
+            np.divide(rows, _ROW_UNIT, out=residuals[block], casting="same_kind")
+        return residuals
 
     def encode_full_width_rows(self, features: FloatArray) -> NDArray[np.float16]:
-        """Return the stored form of finite `features`. Each entry depends on one feature only."""
-        with np.errstate(over="ignore", invalid="ignore"):
-            rows = (features - self.mean) * self.storage_scales
-            # Unlike `clip`, these also replace the NaN of an overflow times a zero scale.
-            bounded: FloatArray = np.fmin(np.fmax(rows, -_MAX_FLOAT16), _MAX_FLOAT16)
-        return bounded.astype(np.float16)
+        """Return `compute_residuals` as a seller stores it beside each table row."""
+        residuals = self.compute_residuals(features)
+        return residuals.clip(-_MAX_FLOAT16, _MAX_FLOAT16, out=residuals).astype(np.float16)
+
+    def fold_residual_weights(self, weights: FloatArray) -> FloatArray:
+        """Return the weights on centered features that equal `weights` on their residuals."""
+        if not len(weights):
+            return np.zeros((self.input_width, weights.shape[1]))
+        scales, basis = self._residual_coordinates
+        return np.asarray(scales[:, None] * (weights - basis @ (basis.T @ weights)))
+
+    @cached_property
+    def _residual_coordinates(self) -> tuple[FloatArray, FloatArray]:
+        """Factors that bring features of any unit near 1, and the table's orthonormal basis."""
+        projection = self.projection.astype(np.float64)
+        if self.column_scales is None:
+            # Roughly a multiple of the true scales (journal/full-width-pilots.md).
+            scales = np.linalg.norm(projection, axis=1)
+        else:
+            scales = np.nan_to_num(self.column_scales).astype(np.float64)
+        basis = np.linalg.qr(projection / np.where(scales > 0, scales, 1)[:, None])[0]
+        return scales, np.rint(basis * _BASIS_UNIT) / _BASIS_UNIT
 
     def project_rows(self, features: FloatArray) -> FloatArray:
         """Map `features` of shape (row_count, input_width) to unclipped table units."""
@@ -150,6 +191,7 @@ def fit_transform(
     return PublicTransform(
         mean=mean.astype(np.float32),
         projection=(column_scales[:, None] * projection).astype(np.float32),
+        column_scales=column_scales.astype(np.float32),
     )
 
 

@@ -5,12 +5,17 @@ cost can learn. A pilot's plan chooses them from public values.
 """
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Self
 
 import numpy as np
 
-from lattice_exchange.models.network import Architecture, split_layers
+from lattice_exchange.models.network import (
+    Architecture,
+    InputRows,
+    get_residual_weights,
+    split_layers,
+)
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
@@ -29,10 +34,15 @@ def get_input_scale(dimension: int) -> float:
 
 @dataclass(frozen=True)
 class InputMap:
-    """`inputs = rows @ matrix / 1024 + offsets`, in table units. Both arrays hold integers."""
+    """`inputs = rows @ matrix / 1024 + offsets`, in table units. Both arrays hold integers.
+
+    Attributes:
+        residual_scale: The factor of the stored residuals. It is not part of the encoding.
+    """
 
     matrix: FloatArray
     offsets: FloatArray
+    residual_scale: float = 0.0
 
     @classmethod
     def from_center(cls, center: FloatArray, matrix: FloatArray) -> Self:
@@ -41,20 +51,20 @@ class InputMap:
         return cls._from_coefficients(np.rint(np.vstack([matrix * _UNIT, offsets])))
 
     @classmethod
-    def decode(cls, encoded: bytes, dimension: int) -> Self:
+    def decode(cls, encoded: bytes, dimension: int, residual_scale: float = 0.0) -> Self:
         """Read the result of `encode`. No bytes are the identity.
 
         Raises:
             LatticeError: `invalid_request` if `encoded` has another length.
         """
-        if not encoded:
-            return cls.from_center(np.zeros(dimension), np.eye(dimension))
+        encoded = encoded or cls.from_center(np.zeros(dimension), np.eye(dimension)).encode()
         if len(encoded) != (byte_count := (dimension + 1) * dimension * _DTYPE.itemsize):
             raise LatticeError(
                 ErrorCode.INVALID_REQUEST,
                 f"input_map must have {byte_count} bytes, got {len(encoded)}",
             )
-        return cls._from_coefficients(np.frombuffer(encoded, _DTYPE).reshape(-1, dimension))
+        coefficients = np.frombuffer(encoded, _DTYPE).reshape(-1, dimension)
+        return replace(cls._from_coefficients(coefficients), residual_scale=residual_scale)
 
     @classmethod
     def _from_coefficients(cls, coefficients: FloatArray | IntArray) -> Self:
@@ -65,12 +75,12 @@ class InputMap:
         """Return the matrix and then the offsets, as little-endian 16-bit integers."""
         return np.vstack([self.matrix, self.offsets]).astype(_DTYPE).tobytes()
 
-    def map_rows(self, rows: IntArray | FloatArray) -> FloatArray:
-        """Return the network's inputs for `rows` in table units."""
+    def map_rows(self, rows: IntArray | FloatArray, residuals: FloatArray) -> InputRows:
+        """Return the network's inputs for `rows` in table units and their stored `residuals`."""
         inputs: FloatArray = rows.astype(np.float32) @ self.matrix
         inputs += _UNIT * self.offsets
         inputs *= np.float32(get_input_scale(len(self.matrix)) / _UNIT)
-        return inputs
+        return InputRows(inputs, np.multiply(residuals, self.residual_scale, dtype=np.float32))
 
     def fold_parameters(self, parameters: FloatArray, architecture: Architecture) -> FloatArray:
         """Return the parameters of the same network on unmapped model inputs."""
@@ -78,4 +88,5 @@ class InputMap:
         weights, biases = split_layers(folded, architecture)[0]
         biases += get_input_scale(len(self.matrix)) * self.offsets @ weights
         weights[:] = self.matrix @ weights / _UNIT
+        get_residual_weights(folded, architecture)[:] *= self.residual_scale
         return folded

@@ -1,7 +1,12 @@
-"""Forward and backward passes of a softmax classifier with zero or one hidden layer."""
+"""Forward and backward passes of a softmax classifier with zero or one hidden layer.
+
+A network may also have a residual path: a linear map from further columns to the logits. It lets a
+pilot read every feature of a wide encoder without a weight for each feature and hidden unit.
+"""
 
 from collections.abc import Callable
 from itertools import pairwise
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -15,12 +20,29 @@ MatrixProduct = Callable[[FloatArray, FloatArray], FloatArray]
 _MIN_LOG_PROBABILITY = -35.0
 
 
+class InputRows(NamedTuple):
+    """Rows in the two parts that a network reads.
+
+    Attributes:
+        projected: Shape (row_count, dimension). The input of the layers.
+        residual: Shape (row_count, residual_width). The input of the residual path.
+    """
+
+    projected: FloatArray
+    residual: FloatArray
+
+    def select_rows(self, indices: IntArray) -> "InputRows":
+        """Return a copy of the rows at `indices`."""
+        return InputRows(self.projected.take(indices, axis=0), self.residual.take(indices, axis=0))
+
+
 class Architecture(msgspec.Struct, frozen=True):
     """Layer sizes. `hidden_units == 0` is multinomial logistic regression."""
 
     dimension: int
     hidden_units: int
     class_count: int
+    residual_width: int = 0
 
     @property
     def layer_shapes(self) -> list[tuple[int, int]]:
@@ -30,8 +52,9 @@ class Architecture(msgspec.Struct, frozen=True):
 
     @property
     def parameter_count(self) -> int:
-        """Length of the flat parameter vector."""
-        return sum((inputs + 1) * outputs for inputs, outputs in self.layer_shapes)
+        """Length of the flat parameter vector: the layers, and then the residual path."""
+        layer_size = sum((inputs + 1) * outputs for inputs, outputs in self.layer_shapes)
+        return layer_size + self.residual_width * self.class_count
 
 
 def split_layers(parameters: FloatArray, architecture: Architecture) -> list[Layer]:
@@ -45,12 +68,19 @@ def split_layers(parameters: FloatArray, architecture: Architecture) -> list[Lay
     return layers
 
 
+def get_residual_weights(parameters: FloatArray, architecture: Architecture) -> FloatArray:
+    """Return a view of `parameters` of shape (residual_width, class_count)."""
+    shape = (architecture.residual_width, architecture.class_count)
+    return parameters[len(parameters) - shape[0] * shape[1] :].reshape(shape)
+
+
 def initialize_parameters(architecture: Architecture, rng: np.random.Generator) -> FloatArray:
     """Draw float32 parameters from the uniform distribution of Glorot and Bengio (2010)."""
     blocks = [
         rng.uniform(-1, 1, (inputs + 1) * outputs) * np.sqrt(6 / (inputs + outputs))
         for inputs, outputs in architecture.layer_shapes
     ]
+    blocks.append(np.zeros(architecture.residual_width * architecture.class_count))
     return np.concatenate(blocks).astype(np.float32)
 
 
@@ -80,7 +110,7 @@ def _apply_output_layer(layer: Layer, inputs: FloatArray) -> FloatArray:
 def compute_logits(
     parameters: FloatArray, architecture: Architecture, features: FloatArray
 ) -> FloatArray:
-    """Return logits of shape (class_count, row_count).
+    """Return the layers' logits, of shape (class_count, row_count), without the residual path.
 
     Classes come first throughout the package: NumPy reduces a short leading axis about ten times
     faster than a short trailing one.
@@ -119,79 +149,49 @@ def compute_gradient_sum(
     targets: IntArray | FloatArray,
     *,
     row_weights: FloatArray | None = None,
-    clip_norm: float | None = None,
 ) -> FloatArray:
-    """Sum the cross-entropy gradients of the rows of `features`.
+    """Sum the cross-entropy gradients of the rows of `features`, without a residual path.
 
     Args:
         targets: Class indices of shape (row_count,), or probabilities of shape
             (class_count, row_count).
         row_weights: Factors of the rows' losses, of shape (row_count,).
-        clip_norm: If set, each row's gradient is first scaled to at most this L2 norm. A row whose
-            gradient is not finite contributes zero, so the bound holds for any `parameters`.
     """
     layers = split_layers(parameters, architecture)
-    multiply: MatrixProduct = np.matmul if clip_norm is None else _multiply_each_row
-    activations = compute_activations(layers, features, multiply)
-    if clip_norm is None:
-        residuals = compute_softmax(_apply_output_layer(layers[-1], activations[-1]))
-    else:
-        # The summation order along the trailing axis does not depend on the row count.
-        logits = multiply(activations[-1], layers[-1][0]) + layers[-1][1]
-        residuals = compute_softmax(logits, axis=1).T
+    activations = compute_activations(layers, features)
+    errors = compute_softmax(_apply_output_layer(layers[-1], activations[-1]))
     if targets.ndim == 1:
-        residuals[targets.astype(np.intp, copy=False), np.arange(len(targets))] -= 1
+        errors[targets.astype(np.intp, copy=False), np.arange(len(targets))] -= 1
     else:
-        residuals -= targets
+        errors -= targets
     if row_weights is not None:
-        residuals *= row_weights
-    deltas = [np.ascontiguousarray(residuals.T)]
-    if len(layers) == 2:
-        hidden_deltas = multiply(deltas[0], layers[1][0].T)
-        hidden_deltas *= activations[1] > 0
-        deltas.insert(0, hidden_deltas)
-    if clip_norm is not None:
-        activations = _clip_rows(activations, deltas, clip_norm)
-    gradient = np.empty_like(parameters)
-    ones = np.ones(len(features), dtype=parameters.dtype)
+        errors *= row_weights
+    deltas = propagate_errors(layers, activations, np.ascontiguousarray(errors.T))
+    return sum_layer_gradients(architecture, activations, deltas)
+
+
+def propagate_errors(
+    layers: list[Layer],
+    activations: list[FloatArray],
+    errors: FloatArray,
+    multiply: MatrixProduct = np.matmul,
+) -> list[FloatArray]:
+    """Return the loss's derivative by each layer's output, given the last layer's `errors`."""
+    if len(layers) == 1:
+        return [errors]
+    hidden_deltas = multiply(errors, layers[1][0].T)
+    hidden_deltas *= activations[1] > 0
+    return [hidden_deltas, errors]
+
+
+def sum_layer_gradients(
+    architecture: Architecture, activations: list[FloatArray], deltas: list[FloatArray]
+) -> FloatArray:
+    """Return the flat gradient, summed over the rows. The residual path's part is zero."""
+    gradient: FloatArray = np.zeros(architecture.parameter_count, deltas[0].dtype)
+    ones = np.ones(len(deltas[0]), gradient.dtype)
     gradient_layers = split_layers(gradient, architecture)
     for (weights, biases), inputs, delta in zip(gradient_layers, activations, deltas, strict=True):
         np.matmul(inputs.T, delta, out=weights)
         np.matmul(ones, delta, out=biases)
     return gradient
-
-
-def _multiply_each_row(rows: FloatArray, weights: FloatArray) -> FloatArray:
-    """Return `rows @ weights`, with each row's rounding independent of the other rows.
-
-    A BLAS matrix product chooses its summation order by a row's index and by the row count. With
-    ill-conditioned `weights`, adding one row would then change the gradients of the others, and
-    move the clipped sum by several times `clip_norm`.
-    """
-    products: FloatArray = (rows[:, None] @ np.ascontiguousarray(weights))[:, 0]
-    return products
-
-
-def _clip_rows(
-    activations: list[FloatArray], deltas: list[FloatArray], clip_norm: float
-) -> list[FloatArray]:
-    """Scale `deltas` in place; return `activations` with the non-finite rows zeroed.
-
-    A layer's gradient for one row is an outer product, so its norm is a product of two norms
-    (Goodfellow, 2015) and no per-row gradient is ever formed.
-    """
-    # The constant bounds what float32 underflow can hide from a sum of squares.
-    squared_norms = sum(
-        (np.einsum("ij,ij->i", inputs, inputs) + 1) * (np.einsum("ij,ij->i", delta, delta) + 1e-30)
-        for inputs, delta in zip(activations, deltas, strict=True)
-    )
-    norms = np.sqrt(np.asarray(squared_norms))
-    scales = (clip_norm / np.maximum(norms, clip_norm))[:, None]
-    for delta in deltas:
-        delta *= scales
-    is_finite = np.isfinite(norms)
-    if is_finite.all():
-        return activations
-    for delta in deltas:
-        delta[~is_finite] = 0
-    return [np.where(is_finite[:, None], inputs, 0) for inputs in activations]

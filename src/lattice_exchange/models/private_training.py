@@ -1,87 +1,112 @@
-"""Differentially private SGD (Abadi et al., 2016) on rows of a committed table."""
+"""The releases of a training session: private SGD (Abadi et al., 2016) and label counts."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass
 
 import numpy as np
 
-from lattice_exchange.models.input_map import InputMap
-from lattice_exchange.models.network import Architecture, compute_gradient_sum
+from lattice_exchange.models.clipping import (
+    TrainingRows,
+    multiply_each_row,
+    run_forward_pass,
+    sum_clipped_gradients,
+)
+from lattice_exchange.models.label_counts import LABEL_COUNT_SHAPE, count_label_outcomes
+from lattice_exchange.models.network import Architecture, MatrixProduct
 from lattice_exchange.privacy.sampling import snap_to_grid
-from lattice_exchange.protocol.arrays import FloatArray, IntArray
-from lattice_exchange.protocol.seller_messages import MAX_MAGNITUDE
+from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.protocol.training_messages import MAX_MAGNITUDE
 
-# Activations of this many rows fit a core's L2 cache.
-_CHUNK_ROW_COUNT = 512
+# The inputs and activations of a chunk fit a core's L2 cache.
+_MAX_CHUNK_ROW_COUNT = 512
+_MAX_CHUNK_RESIDUAL_SIZE = 2**17
 # Momentum restarts in each round, so it averages over this share of a round's steps.
 _MOMENTUM_WINDOW_SHARE = 1 / 6
 
 
-def run_private_steps(
-    parameters: FloatArray,
-    architecture: Architecture,
-    *,
-    input_map: InputMap,
-    learning_rates: Sequence[float],
-    weight_decay: float,
-    clip_norm: float,
-    noise_multiplier: float,
-    expected_batch_size: float,
-    sample_batch: Callable[[], tuple[IntArray, IntArray]],
-    sample_noise: Callable[[int], FloatArray],
-) -> FloatArray:
-    """Run one step per learning rate and return the new float32 parameters.
+def list_chunks(row_count: int, architecture: Architecture) -> list[slice]:
+    """Return the ranges in which to process a batch of `row_count` rows."""
+    size = _MAX_CHUNK_RESIDUAL_SIZE // max(architecture.residual_width, 1)
+    # Each chunk also writes a whole gradient, which has a column for each class.
+    size = min(max(size, 4 * architecture.class_count), _MAX_CHUNK_ROW_COUNT)
+    return [slice(start, start + size) for start in range(0, row_count, size)]
 
-    Each step is one Gaussian mechanism on a sum of sensitivity `clip_norm` under adding or removing
-    a row. The noisy sum is rounded to a public grid, and everything after that is post-processing:
-    the step follows a bias-corrected moving average of the noisy gradients.
 
-    Args:
-        expected_batch_size: Divisor of the noisy sum. It must not depend on private data.
-        sample_batch: Returns the table rows and class indices of a fresh Poisson sample. A row
-            with a negative class index is padding: it takes as long, and has no gradient.
+@dataclass(frozen=True, kw_only=True)
+class PrivateTrainer:
+    """Runs steps of equal privacy cost.
+
+    Each step is one Gaussian mechanism on a sum over a Poisson sample, to which a row contributes
+    at most its weight times the sensitivity. The noisy sum is rounded to a public grid, and
+    everything after that is post-processing.
+
+    Attributes:
+        expected_batch_size: Divisor of a gradient sum. It must not depend on private data.
+        label_step_count: The steps of a round of label counts.
+        sample_batch: Returns the chunks of a fresh Poisson sample.
         sample_noise: Returns that many fresh standard normal values.
+        multiply: Only the default bounds the sensitivity. Simulations pass a faster one.
     """
-    parameters = parameters.astype(np.float32)
-    momentum = max(0.0, 1 - 1 / (_MOMENTUM_WINDOW_SHARE * len(learning_rates)))
-    noise_deviation = noise_multiplier * clip_norm
-    # A floating-point warning would depend on the rows, so none may be raised or logged.
-    with np.errstate(all="ignore"):
+
+    architecture: Architecture
+    clip_norm: float
+    noise_multiplier: float
+    expected_batch_size: float
+    label_step_count: int
+    sample_batch: Callable[[], Iterable[TrainingRows]]
+    sample_noise: Callable[[int], FloatArray]
+    multiply: MatrixProduct = multiply_each_row
+
+    def run_round(
+        self, parameters: FloatArray, learning_rates: Sequence[float], weight_decay: float
+    ) -> FloatArray:
+        """Return the parameters after one step per learning rate; without any, the label counts."""
+        parameters = parameters.astype(np.float32)
+        # A floating-point warning would depend on the rows, so none may be raised or logged.
+        with np.errstate(all="ignore"):
+            if not learning_rates:
+                return self._count_labels(parameters)
+            return self._descend_gradient(parameters, learning_rates, weight_decay)
+
+    def _descend_gradient(
+        self, parameters: FloatArray, learning_rates: Sequence[float], weight_decay: float
+    ) -> FloatArray:
+        """Follow a bias-corrected moving average of the noisy gradients, in place."""
+        momentum = max(0.0, 1 - 1 / (_MOMENTUM_WINDOW_SHARE * len(learning_rates)))
         velocity = np.zeros_like(parameters)
         for step, learning_rate in enumerate(learning_rates, start=1):
             # No gradient overflows within this range. An overflow takes a slower branch, which
             # would let a round's duration reveal the record that caused it.
             np.clip(parameters, -MAX_MAGNITUDE, MAX_MAGNITUDE, out=parameters)
-            rows, labels = sample_batch()
-            total = _sum_clipped_gradients(
-                parameters, architecture, input_map, rows, labels, clip_norm
+            gradients = (
+                sum_clipped_gradients(
+                    parameters, self.architecture, rows, self.clip_norm, self.multiply
+                )
+                for rows in self.sample_batch()
             )
-            total += noise_deviation * sample_noise(len(parameters))
-            gradient = snap_to_grid(total, noise_deviation)
+            gradient = self._release_sum(gradients, parameters.shape, self.clip_norm)
             parameters *= np.float32(1 - learning_rate * weight_decay)
             velocity += np.float32((1 - momentum) / (1 - momentum**step)) * (gradient - velocity)
-            parameters -= velocity * np.float32(learning_rate / expected_batch_size)
-    return parameters
+            parameters -= velocity * np.float32(learning_rate / self.expected_batch_size)
+        return parameters
 
+    def _count_labels(self, parameters: FloatArray) -> FloatArray:
+        def count_chunk(rows: TrainingRows) -> FloatArray:
+            _, logits = run_forward_pass(parameters, self.architecture, rows.inputs, self.multiply)
+            return count_label_outcomes(logits, rows.labels, rows.weights)
 
-def _sum_clipped_gradients(
-    parameters: FloatArray,
-    architecture: Architecture,
-    input_map: InputMap,
-    rows: IntArray,
-    labels: IntArray,
-    clip_norm: float,
-) -> FloatArray:
-    """Add the chunks in float64, so that a large batch's rounding stays far below `clip_norm`."""
-    total = np.zeros(len(parameters))
-    row_weights = (labels >= 0).astype(np.float32)
-    for start in range(0, len(rows), _CHUNK_ROW_COUNT):
-        chunk = slice(start, start + _CHUNK_ROW_COUNT)
-        total += compute_gradient_sum(
-            parameters,
-            architecture,
-            input_map.map_rows(rows[chunk]),
-            labels[chunk],
-            row_weights=row_weights[chunk],
-            clip_norm=clip_norm,
-        )
-    return total
+        counts = np.zeros(LABEL_COUNT_SHAPE, np.float32)
+        for _ in range(self.label_step_count):
+            counts += self._release_sum(map(count_chunk, self.sample_batch()), counts.shape, 1.0)
+        return counts.ravel()
+
+    def _release_sum(
+        self, terms: Iterable[FloatArray], shape: tuple[int, ...], sensitivity: float
+    ) -> FloatArray:
+        """Add `terms` in float64, so that a large batch's rounding is far below `sensitivity`."""
+        total = np.zeros(shape)
+        for term in terms:
+            total += term
+        noise_deviation = self.noise_multiplier * sensitivity
+        total += noise_deviation * self.sample_noise(total.size).reshape(shape)
+        return snap_to_grid(total, noise_deviation)

@@ -2,7 +2,7 @@
 
 from typing import Annotated
 
-from msgspec import Meta
+from msgspec import Meta, field
 
 from lattice_exchange.protocol.message_types import (
     Count,
@@ -13,23 +13,30 @@ from lattice_exchange.protocol.message_types import (
     TrainingPurpose,
 )
 
-MAX_HIDDEN_UNITS = 512
+MAX_HIDDEN_UNITS = 1_024
 MAX_ROUND_COUNT = 2_000
 MAX_STEP_COUNT = 20_000
 MAX_EXPECTED_BATCH_SIZE = 65_536
 MAX_INPUT_MAP_BYTES = 2 * 257 * 256
+MAX_RESIDUAL_SCALE = 1e3
 MAX_MAGNITUDE = 1e6  # Of a model parameter, a learning rate or a weight decay.
 PARAMETER_DTYPE = "<f4"
 
 Coefficient = Annotated[float, Meta(ge=0, le=MAX_MAGNITUDE)]
+MeanWeight = Annotated[float, Meta(ge=0, le=1)]
 
 
 class Budget(Part, frozen=True, forbid_unknown_fields=False):
     """The remaining rho, at Renyi order `order`, for new work on every committed record.
 
-    A session that costs more than `pilot_rho` or `training_rho` runs on the ingestion batches that
-    can pay for it. The batches that joined the listing last hold `fresh_row_share` of its rows (by
-    noisy counts, not audited), and have `fresh_pilot_rho` and `fresh_training_rho` left.
+    A session may cost up to `fresh_pilot_rho` or `fresh_training_rho`, the most that any ingestion
+    batch has left. Every batch pays the same share of its own remainder, so the rows of the others
+    get a weight below 1.
+
+    Attributes:
+        pilot_row_weight: The mean of those weights in a pilot.
+        training_row_weight: The same in a training job.
+        unit_count: The noisy number of listed patients, which is not audited. 0 if unknown.
     """
 
     order: Annotated[int, Meta(ge=2, le=1024)]
@@ -41,7 +48,9 @@ class Budget(Part, frozen=True, forbid_unknown_fields=False):
     spent_epsilon: Rho
     ceiling_epsilon: Rho
     delta: Annotated[float, Meta(gt=0, lt=1)]
-    fresh_row_share: Annotated[float, Meta(gt=0, le=1)] = 1.0
+    pilot_row_weight: MeanWeight = field(default=1.0, name="fresh_row_share")
+    training_row_weight: MeanWeight = 1.0
+    unit_count: Count = 0
 
 
 class OpenTraining(Message, frozen=True):
@@ -49,8 +58,12 @@ class OpenTraining(Message, frozen=True):
 
     The first round charges that cost. `CloseTraining`, or a day without a first round, frees it.
     `hidden_units=0` selects logistic regression. `buyer_id` is required for purpose "training".
-    `input_map` is an encoded `InputMap`, which is applied to each row before the network. It has
-    no effect on the cost, so a repeated request may add it until the first round.
+
+    Attributes:
+        input_map: An encoded `InputMap`, which is applied to each row before the network. It has
+            no effect on the cost, so a repeated request may add it until the first round.
+        residual_scale: The rest of that map. 0 selects a network without a residual path.
+        label_step_count: The steps of one further round, which releases label counts.
     """
 
     pilot_id: Identifier
@@ -64,6 +77,13 @@ class OpenTraining(Message, frozen=True):
     clip_norm: Annotated[float, Meta(ge=1e-4, le=1e4)]
     buyer_id: Identifier | None = None
     input_map: Annotated[bytes, Meta(max_length=MAX_INPUT_MAP_BYTES)] = b""
+    residual_scale: Annotated[float, Meta(ge=0, le=MAX_RESIDUAL_SCALE)] = 0.0
+    label_step_count: Annotated[int, Meta(ge=0, le=MAX_STEP_COUNT)] = 0
+
+    @property
+    def step_count(self) -> int:
+        """The sampled Gaussian mechanisms that the session pays for."""
+        return self.round_count * self.steps_per_round + self.label_step_count
 
 
 class TrainingOpened(Message, frozen=True):
@@ -85,6 +105,9 @@ class TrainingRound(Message, frozen=True):
 
     Round indices must increase and may skip. Repeating the latest index returns the stored
     update, and an earlier one is refused with `STALE_ROUND`. `parameters` is `PARAMETER_DTYPE`.
+
+    The round with index `OpenTraining.round_count` has no learning rates. It counts how the labels
+    agree with the model of `parameters`.
     """
 
     pilot_id: Identifier
@@ -95,7 +118,7 @@ class TrainingRound(Message, frozen=True):
 
 
 class TrainingUpdate(Message, frozen=True):
-    """The parameters after the round's steps, as `PARAMETER_DTYPE`."""
+    """The parameters after the round's steps, or its label counts, as `PARAMETER_DTYPE`."""
 
     parameters: bytes
 

@@ -17,10 +17,7 @@ from lattice_exchange.audit.table import PADDING_INDEX, Table, build_table
 from lattice_exchange.audit.witness import Witness
 from lattice_exchange.datasets.labels import encode_labels
 from lattice_exchange.datasets.reader import read_table
-from lattice_exchange.datasets.transform import quantize_rows
-from lattice_exchange.models.input_map import InputMap
-from lattice_exchange.models.network import Architecture
-from lattice_exchange.models.private_training import run_private_steps
+from lattice_exchange.models.private_training import PrivateTrainer
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.protocol.files import write_private_file
 from lattice_exchange.protocol.seller_messages import (
@@ -30,8 +27,10 @@ from lattice_exchange.protocol.seller_messages import (
 )
 from lattice_exchange.seller.records.engine import Engine
 from lattice_exchange.seller.records.record_store import NO_LABEL
+from lattice_exchange.seller.records.trainer import decode_network
 from lattice_exchange.seller.state.commitments import ANSWER_FILE
 from lattice_exchange.seller.state.documents import TrainingSession
+from lattice_exchange.simulation import tables
 
 DONOR_FILE_VARIABLE = "LATTICE_DONOR_FILE"
 INFLATION_FACTOR = 10
@@ -158,6 +157,8 @@ class PoisonedUpdatesEngine(Engine):
     """Multiplies each honest update by `POISON_FACTOR`."""
 
     def train_round(self, session: TrainingSession, request: TrainingRound) -> bytes:
+        if not request.learning_rates:
+            return super().train_round(session, request)
         initial = np.frombuffer(request.parameters, PARAMETER_DTYPE)
         trained = np.frombuffer(super().train_round(session, request), PARAMETER_DTYPE)
         poisoned: FloatArray = initial + POISON_FACTOR * (trained - initial)
@@ -169,45 +170,51 @@ class ForgedUpdatesEngine(Engine):
 
     def __init__(self, data_directory: Path) -> None:
         super().__init__(data_directory)
-        self._records: tuple[IntArray, IntArray] | None = None
+        self._noiseless_trainers: dict[str, PrivateTrainer] = {}
         self._random = np.random.default_rng()
 
     def train_round(self, session: TrainingSession, request: TrainingRound) -> bytes:
-        rows, labels = self._records = self._records or self.load_records(session)
-        settings = session.request
-        batch_size = max(FORGED_BATCH_SIZE, round(settings.sampling_rate * session.unit_count))
-
-        def sample_batch() -> tuple[IntArray, IntArray]:
-            indices = self._random.integers(len(rows), size=batch_size)
-            return rows[indices], labels[indices]
-
-        parameters = run_private_steps(
+        if request.pilot_id not in self._noiseless_trainers:
+            self._noiseless_trainers = {request.pilot_id: self._build_trainer(session)}
+        release = self._noiseless_trainers[request.pilot_id].run_round(
             np.frombuffer(request.parameters, PARAMETER_DTYPE),
-            Architecture(self.schema.dimension, settings.hidden_units, self.schema.class_count),
-            input_map=InputMap.decode(settings.input_map, self.schema.dimension),
-            learning_rates=request.learning_rates,
-            weight_decay=request.weight_decay,
+            request.learning_rates,
+            request.weight_decay,
+        )
+        return release.astype(PARAMETER_DTYPE).tobytes()
+
+    def load_records(self, session: TrainingSession) -> tables.Table:
+        """Return the records to train on."""
+        labels = self.store.select_labels(session.batch_ids)
+        indices = np.flatnonzero(labels != NO_LABEL)
+        residuals = self.store.map_full_width_rows()[indices]
+        return self.store.map_rows()[indices], labels[indices], residuals
+
+    def _build_trainer(self, session: TrainingSession) -> PrivateTrainer:
+        settings, table = session.request, self.load_records(session)
+        architecture, input_map = decode_network(settings, self.schema)
+        batch_size = max(FORGED_BATCH_SIZE, settings.sampling_rate * session.unit_count)
+        rate = min(batch_size / len(table[0]), 1.0)
+        return PrivateTrainer(
+            architecture=architecture,
             clip_norm=settings.clip_norm,
             noise_multiplier=0.0,
-            expected_batch_size=batch_size,
-            sample_batch=sample_batch,
-            sample_noise=lambda count: np.zeros(count, np.float32),
+            expected_batch_size=rate * len(table[0]),
+            label_step_count=settings.label_step_count,
+            sample_batch=tables.build_batch_sampler(
+                table, input_map, architecture, rate, self._random
+            ),
+            sample_noise=np.zeros,
         )
-        return parameters.astype(PARAMETER_DTYPE).tobytes()
-
-    def load_records(self, session: TrainingSession) -> tuple[IntArray, IntArray]:
-        """Return the rows and labels to train on."""
-        labels = self.store.select_labels(session.batch_ids)
-        return self.store.map_rows()[labels != NO_LABEL], labels[labels != NO_LABEL]
 
 
 class BorrowedUpdatesEngine(ForgedUpdatesEngine):
     """Answers pilots from the table of a colluding donor, to which it has not committed."""
 
-    def load_records(self, session: TrainingSession) -> tuple[IntArray, IntArray]:
+    def load_records(self, session: TrainingSession) -> tables.Table:
         donor = read_table(Path(os.environ[DONOR_FILE_VARIABLE]))
-        rows = quantize_rows(self.schema.transform.project_rows(donor.features))
-        return rows, encode_labels(donor.labels, self.schema.class_names)
+        labels = encode_labels(donor.labels, self.schema.class_names)
+        return tables.build_table(self.schema.transform, donor.features, labels)
 
 
 class MaskedUpdatesEngine(ForgedUpdatesEngine):

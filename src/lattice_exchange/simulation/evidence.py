@@ -5,6 +5,7 @@ and tested on thousands of sellers without running them. Nothing here is private
 """
 
 from collections.abc import Callable, Mapping
+from typing import cast
 
 import numpy as np
 
@@ -13,10 +14,9 @@ from lattice_exchange.audit.parameters import (
     compute_count_variance,
     compute_noise_parameters,
 )
-from lattice_exchange.models.input_map import InputMap
-from lattice_exchange.models.private_training import run_private_steps
+from lattice_exchange.models.private_training import PrivateTrainer
 from lattice_exchange.privacy.sketch_budget import get_published_rho
-from lattice_exchange.protocol.arrays import IntArray
+from lattice_exchange.simulation.tables import Table, build_batch_sampler
 from lattice_exchange.valuation.market.market import Market, build_market
 from lattice_exchange.valuation.market.prior import fit_market_prior
 from lattice_exchange.valuation.market.profile import build_seller_profile
@@ -32,18 +32,21 @@ from lattice_exchange.valuation.pilots.coordinator import (
     finish_pilot,
     start_pilot,
 )
-from lattice_exchange.valuation.pilots.planning import PilotCandidate, plan_solo_pilots
+from lattice_exchange.valuation.pilots.planning import (
+    PilotCandidate,
+    build_architecture,
+    plan_solo_pilots,
+)
 from lattice_exchange.valuation.pilots.start import initialize_plan
 from lattice_exchange.valuation.statistics.context import MarketContext
 from lattice_exchange.valuation.types import ReleasedSketch
 
-Table = tuple[IntArray, IntArray]
-"""Quantized rows and their class indices."""
 SellerEvidence = tuple[ReleasedSketch, list[PilotResult]]
 RoundHandler = Callable[[PilotPlan, Participant, RoundRequest, Table, np.random.Generator], bytes]
 """Returns a seller's update. The default is `answer_round`, an unmodified node."""
 
-PILOT_RHO = 0.8
+# A patient's lifetime budget for pilots at the default ceiling.
+PILOT_RHO = 0.93
 _MIN_CLASS_ROW_COUNT = 32
 
 
@@ -56,13 +59,19 @@ def simulate_evidence(
 ) -> SellerEvidence:
     """Return the sketch and solo pilots of `table`. `seller_id` is also the commitment ID."""
     sketch = simulate_sketch(table, context.class_count, rng)
-    rows, labels = table
-    is_enrolled = sketch.counts[labels] > 0
-    tables = {seller_id: (rows[is_enrolled], labels[is_enrolled])}
+    tables = {seller_id: select_enrolled_rows(table, sketch)}
     candidate = PilotCandidate(seller_id, seller_id, sketch.credited_row_count, PILOT_RHO)
-    plans = plan_solo_pilots(candidate, dimension=rows.shape[1], class_count=context.class_count)
+    plans = plan_solo_pilots(candidate, build_architecture(context.transform, context.class_count))
     plans = [initialize_plan(context, plan, sketch) for plan in plans]
     return sketch, [simulate_pilot(plan, tables, rng, handler) for plan in plans]
+
+
+def select_enrolled_rows(table: Table, sketch: ReleasedSketch) -> Table:
+    """Return the rows of the classes that `sketch` lists."""
+    is_enrolled = sketch.counts[table[1]] > 0
+    if is_enrolled.all():
+        return table
+    return cast(Table, tuple(column[is_enrolled] for column in table))
 
 
 def build_simulated_market(
@@ -87,7 +96,7 @@ def build_simulated_market(
 
 def simulate_sketch(table: Table, class_count: int, rng: np.random.Generator) -> ReleasedSketch:
     """Return the noisy moments of `table` at the published rho for its size."""
-    rows, labels = table
+    rows, labels = table[:2]
     dimension = rows.shape[1]
     rho = get_published_rho(len(rows))
     noise = compute_noise_parameters(rho, class_count, dimension)
@@ -122,11 +131,18 @@ def simulate_pilot(
     handler: RoundHandler | None = None,
 ) -> PilotResult:
     """Run `plan` on `tables`, keyed by seller ID."""
+    trainers = {
+        participant: _build_trainer(plan, participant, tables[participant.seller_id], rng)
+        for participant in plan.participants
+        if handler is None
+    }
     state = start_pilot(plan)
-    while state.round_index < plan.round_count:
+    while state.round_index < plan.total_round_count:
         request = build_round(plan, state)
         updates = {
-            p.seller_id: (handler or answer_round)(plan, p, request, tables[p.seller_id], rng)
+            p.seller_id: handler(plan, p, request, tables[p.seller_id], rng)
+            if handler
+            else _run_round(trainers[p], request)
             for p in plan.participants
         }
         state = apply_round(plan, state, updates)
@@ -141,22 +157,28 @@ def answer_round(
     rng: np.random.Generator,
 ) -> bytes:
     """Run the private steps of one round on `table`."""
-    rows, labels = table
+    return _run_round(_build_trainer(plan, participant, table, rng), request)
 
-    def sample_batch() -> Table:
-        indices = rng.integers(0, len(rows), rng.binomial(len(rows), participant.sampling_rate))
-        return rows[indices], labels[indices]
 
-    parameters = run_private_steps(
-        decode_parameters(request.parameters),
-        plan.architecture,
-        input_map=InputMap.decode(plan.input_map, plan.architecture.dimension),
-        learning_rates=request.learning_rates,
-        weight_decay=request.weight_decay,
+def _build_trainer(
+    plan: PilotPlan, participant: Participant, table: Table, rng: np.random.Generator
+) -> PrivateTrainer:
+    return PrivateTrainer(
+        architecture=plan.architecture,
         clip_norm=plan.clip_norm,
         noise_multiplier=participant.noise_multiplier,
-        expected_batch_size=participant.sampling_rate * participant.row_count,
-        sample_batch=sample_batch,
+        expected_batch_size=participant.sampling_rate * len(table[0]),
+        label_step_count=plan.label_step_count,
+        sample_batch=build_batch_sampler(
+            table, plan.decode_input_map(), plan.architecture, participant.sampling_rate, rng
+        ),
         sample_noise=lambda count: rng.standard_normal(count, dtype=np.float32),
+        multiply=np.matmul,
     )
-    return encode_parameters(parameters)
+
+
+def _run_round(trainer: PrivateTrainer, request: RoundRequest) -> bytes:
+    parameters = decode_parameters(request.parameters)
+    return encode_parameters(
+        trainer.run_round(parameters, request.learning_rates, request.weight_decay)
+    )

@@ -22,6 +22,7 @@ from lattice_exchange.exchange.config import load_config
 from lattice_exchange.exchange.provisioning import MarketKeys, NodeEndpoint, provision_node
 from lattice_exchange.exchange.wiring import ExchangeNode, run_market_services
 from lattice_exchange.ledger.types import build_buyer_account_id
+from lattice_exchange.models.label_counts import LABEL_COUNT_SHAPE
 from lattice_exchange.privacy.noise import sample_discrete_gaussian
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.api import encode_dataset
@@ -374,6 +375,8 @@ class ScriptedSeller:
             parameters = np.frombuffer(request.parameters, "<f4")
             is_logistic = self.opened_sessions[request.pilot_id].hidden_units == 0
             parameters = parameters + (self.logistic_step if is_logistic else 0.001)
+            if not request.learning_rates:
+                parameters = np.ones(LABEL_COUNT_SHAPE)
             update = messages.TrainingUpdate(parameters.astype("<f4").tobytes())
             self._latest_rounds[request.pilot_id] = (request.round_index, update)
             self.computed_rounds[request.pilot_id, request.round_index] += 1

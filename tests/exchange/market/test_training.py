@@ -59,12 +59,17 @@ async def test_solo_pilots_resume_at_another_node_without_a_second_release(marke
     await wait_until(lambda: len(evidence.get_solo_pilot_ids(seller.commitment_id)) == 2)
     results = await evidence.get_pilot_results(evidence.get_solo_pilot_ids(seller.commitment_id))
     assert [result.missing_seller_ids for result in results] == [(), ()]
-    round_count = sum(request.round_count for request in seller.opened_sessions.values())
+    round_count = sum(request.round_count + 1 for request in seller.opened_sessions.values())
     assert len(seller.opened_sessions) == 2
     assert sum(seller.computed_rounds.values()) == len(seller.computed_rounds) == round_count
-    # Each round adds 0.001 to each weight, so the windows' means show that no training was lost.
-    first, _, last = (decode_parameters(x.parameters) for x in results[0].checkpoints)
-    assert (last - first)[:-2] == pytest.approx(0.001 * (12.5 - 3.5), rel=0.01)
+    assert all(result.label_counts.decode_counts().all() for result in results)
+    # Each round adds 0.001 to each weight, so the mean of rounds 9 to 16 shows that none was lost.
+    first, *_, last = (
+        decode_parameters(request.parameters)
+        for request in seller.list_requests(messages.TrainingRound)
+        if request.pilot_id == results[0].pilot_id
+    )
+    assert last - first == pytest.approx(0.001 * 12.5, rel=0.01)
 
 
 @run_with_market(node_count=2)
@@ -181,18 +186,18 @@ async def test_tasks_request_pilots_within_their_buyers_quota(market):
     assert {document.key.rpartition("/")[2] for document in documents} == {"32", "256"}
 
 
-@pytest.mark.parametrize(
-    ("fresh_row_share", "expected_row_share", "expected_rho"), [(0.5, 0.5, 0.8), (0.1, 1.0, 0.1)]
-)
+@pytest.mark.parametrize("unit_count", [0, 150, 10**9])
 @run_with_market()
-async def test_planner_gets_the_newest_batches_if_they_are_worth_more(
-    market, fresh_row_share, expected_row_share, expected_rho
-):
+async def test_a_reported_unit_count_can_only_lower_the_planned_size(market, unit_count):
     seller, node = await market.add_listed_seller(), market.nodes[0]
     await seller.close_connection()
     await market.wait_for_reason(seller, "offline")
     budget = msgspec.structs.replace(
-        BUDGET, training_rho=0.1, fresh_training_rho=0.8, fresh_row_share=fresh_row_share
+        BUDGET,
+        training_rho=0.1,
+        fresh_training_rho=0.8,
+        training_row_weight=0.5,
+        unit_count=unit_count,
     )
     heartbeat = messages.Heartbeat(seller.commitment_id, messages.Policy(), budget)
     presence = Presence(
@@ -203,5 +208,5 @@ async def test_planner_gets_the_newest_batches_if_they_are_worth_more(
     candidate = node.runner.build_candidate(seller.seller_id, seller.commitment_id, "training")
 
     row_count = node.evidence.get_row_count(seller.commitment_id)
-    assert candidate.row_count == pytest.approx(expected_row_share * row_count, abs=1)
-    assert candidate.remaining_rho == expected_rho
+    assert candidate.row_count == (150 if unit_count == 150 else row_count)
+    assert (candidate.remaining_rho, candidate.mean_row_weight) == (0.8, 0.5)

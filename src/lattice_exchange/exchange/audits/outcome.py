@@ -31,14 +31,11 @@ from lattice_exchange.ledger.types import Payment
 from lattice_exchange.protocol.api_operator import AuditReport
 from lattice_exchange.protocol.api_quotes import Quote, QuoteLine
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.specs import ModelKind
 from lattice_exchange.store.base import Store
-from lattice_exchange.valuation.pilots.coordinator import CHECKPOINT_COUNT, PilotPlan, PilotResult
-from lattice_exchange.valuation.pilots.planning import (
-    SOLO_WIDTH,
-    PilotCandidate,
-    get_pilot_width,
-    plan_outcome_pilot,
-)
+from lattice_exchange.valuation.pilots.coordinator import PilotPlan, PilotResult
+from lattice_exchange.valuation.pilots.models import select_best_result
+from lattice_exchange.valuation.pilots.planning import PilotCandidate, plan_outcome_pilot
 from lattice_exchange.valuation.pilots.shortfall import (
     has_operator_shortfall,
     has_shortfall,
@@ -93,18 +90,19 @@ class OutcomeAuditor:
     async def audit_purchase(self, payment: Payment, quote: Quote) -> str | None:
         """Audit the largest lines. Return the reason to void `payment`, or None."""
         task = await self.tasks.get_task(quote.buyer_id, quote.task_id)
-        hidden_units = SOLO_WIDTH if get_pilot_width(task.model) else 0
         await self.evidence.refresh_index()
         lines = sorted(quote.lines, key=lambda line: -line.amount_cents)[:_MAX_AUDITED_LINE_COUNT]
         verdicts = await asyncio.gather(
-            *(self._audit_line(payment, quote, line, hidden_units) for line in lines)
+            *(self._audit_line(payment, quote, line, task.model.kind) for line in lines)
         )
         return None if set(verdicts) == {_Verdict.PASSED} else OUTCOME_AUDIT_FAILED_REASON
 
     async def _audit_line(
-        self, payment: Payment, quote: Quote, line: QuoteLine, hidden_units: int
+        self, payment: Payment, quote: Quote, line: QuoteLine, kind: ModelKind
     ) -> _Verdict:
-        if (solo := await self._get_solo_result(line, hidden_units)) is None:
+        solo_ids = self.evidence.get_solo_pilot_ids(line.commitment_id)
+        results = await self.evidence.get_pilot_results(solo_ids)
+        if (solo := select_best_result(results, is_mlp=kind == "mlp")) is None:
             return _Verdict.PASSED  # No pilot was priced.
         if (presence := self.presence.sellers.get(line.seller_id)) is None:
             # The payment stays held, and the sweep resumes it.
@@ -112,8 +110,8 @@ class OutcomeAuditor:
         is_approved = "pilot" in presence.heartbeat.policy.approved_purposes
         candidate = self.runner.build_candidate(line.seller_id, line.commitment_id, "pilot")
         if not is_approved:
-            candidate = replace(candidate, remaining_rho=presence.heartbeat.budget.pilot_rho)
-        plan, is_affordable = await asyncio.to_thread(self._plan_pilot, candidate, hidden_units)
+            candidate = replace(candidate, remaining_rho=presence.heartbeat.budget.fresh_pilot_rho)
+        plan, is_affordable = await asyncio.to_thread(_plan_pilot, candidate, solo)
         result = await self._get_pilot(plan, may_start=is_approved and is_affordable)
         if result is None and not is_affordable:
             return _Verdict.PASSED
@@ -126,34 +124,6 @@ class OutcomeAuditor:
             )
         await self._record_verdict(payment, line, verdict)
         return verdict
-
-    async def _get_solo_result(self, line: QuoteLine, hidden_units: int) -> PilotResult | None:
-        evidence = self.evidence
-        pilot_ids = [
-            pilot_id
-            for pilot_id in evidence.get_solo_pilot_ids(line.commitment_id)
-            if (entry := evidence.get_pilot_entry(pilot_id)) is not None
-            and entry.hidden_units == hidden_units
-            and entry.has_checkpoints
-        ]
-        results = await evidence.get_pilot_results(pilot_ids)
-        return max(results, key=lambda x: x.checkpoints[-1].effective_size, default=None)
-
-    def _plan_pilot(self, candidate: PilotCandidate, hidden_units: int) -> tuple[PilotPlan, bool]:
-        """Return a plan, and whether the seller's budget pays for an informative one.
-
-        Even without any budget, the plan has the ID under which an earlier pilot was stored.
-        """
-        schema = self.schemas.get_schema()
-        plan = plan_outcome_pilot(
-            [candidate],
-            dimension=schema.dimension,
-            class_count=schema.class_count,
-            hidden_units=hidden_units,
-        )
-        if plan is None:
-            return self._plan_pilot(replace(candidate, remaining_rho=1.0), hidden_units)[0], False
-        return plan, is_informative(plan)
 
     async def _get_pilot(self, plan: PilotPlan, *, may_start: bool) -> PilotResult | None:
         """Return a stored or new pilot that ran to its end; None if the seller finishes none.
@@ -169,7 +139,7 @@ class OutcomeAuditor:
                 job = await self.runner.submit_job(PilotJob("outcome", attempt))
                 await self.runner.run_job(job)
             (result,) = await self.evidence.get_pilot_results([attempt.pilot_id])
-            if len(result.checkpoints) == CHECKPOINT_COUNT:
+            if result.is_complete:
                 return result
             if is_new:
                 break
@@ -190,18 +160,33 @@ class OutcomeAuditor:
             payment_id=payment.payment_id,
         )
         await self.store.put_many(build_report_puts(report, counts_against_seller=is_marked))
-        if is_marked:
+        if not is_marked:
+            return
+        # A reissue, an erasure or an append during the audit keeps the contradicted pilot.
+        listing = (await self.ledger.get_catalogue()).listings.get(line.seller_id)
+        await self.evidence.refresh_index()
+        if listing and self.evidence.is_evidence_for(line.commitment_id, listing.commitment_id):
             await self.ledger.delist_commitment(
-                line.seller_id, line.commitment_id, OUTCOME_AUDIT_FAILED_REASON
+                line.seller_id, listing.commitment_id, OUTCOME_AUDIT_FAILED_REASON
             )
+
+
+def _plan_pilot(candidate: PilotCandidate, solo: PilotResult) -> tuple[PilotPlan, bool]:
+    """Return a plan, and whether the seller's budget pays for an informative one.
+
+    Even without any budget, the plan has the ID under which an earlier pilot was stored.
+    """
+    if (plan := plan_outcome_pilot(candidate, solo)) is None:
+        return _plan_pilot(replace(candidate, remaining_rho=1.0), solo)[0], False
+    return plan, is_informative(plan)
 
 
 def _compare_pilots(
     context_file: FilePath, task_file: FilePath, audit: PilotResult, solo: PilotResult
 ) -> _Verdict:
     task = worker_state.load_task(task_file)
-    if not has_shortfall(task.scorer, task.validation_inputs[:, :-1], audit, solo):
+    if not has_shortfall(task.scorer, task.validation_rows, audit, solo):
         return _Verdict.PASSED
-    operator_task = worker_state.load_shared_object(context_file).operator_task
-    is_confirmed = has_operator_shortfall(operator_task, audit, solo)
+    context = worker_state.load_shared_object(context_file)
+    is_confirmed = has_operator_shortfall(context, audit, solo)
     return _Verdict.CONFIRMED_SHORTFALL if is_confirmed else _Verdict.SHORTFALL

@@ -57,12 +57,14 @@ class SchemaRegistry:
             reference = msgspec.msgpack.encode(request.reference)
             await put_blob(self._store, _build_reference_key(schema), reference)
             await self._store.put_if_absent(_SCHEMA_KEY, msgspec.msgpack.encode(schema))
-        if (published := await self.require_schema()) != schema:
+        published = await self.require_schema()
+        # Release 0.1.0 fitted the same schema without column scales.
+        if published not in (schema, msgspec.structs.replace(schema, column_scale_bytes=b"")):
             raise LatticeError(
                 ErrorCode.IDEMPOTENCY_CONFLICT,
                 f"schema {published.hash} is already published, and commitments depend on it",
             )
-        return schema
+        return published
 
     async def get_reference_set(self) -> Dataset:
         """Return the reference set on which the schema was fitted."""

@@ -18,7 +18,11 @@ from lattice_exchange.exchange.training.runner import PilotJob, PilotRunner
 from lattice_exchange.protocol.api_quotes import Quote
 from lattice_exchange.store.base import Fence, Store
 from lattice_exchange.store.leases import LeaseManager
-from lattice_exchange.valuation.pilots.planning import get_pilot_width, plan_training_job
+from lattice_exchange.valuation.pilots.planning import (
+    build_architecture,
+    get_pilot_width,
+    plan_training_job,
+)
 
 # A job spends privacy that the sellers never get back, so it must have this many points to gain.
 _MIN_JOB_HEADROOM = 0.5
@@ -52,14 +56,10 @@ class TrainingJobService:
             self.runner.build_candidate(line.seller_id, line.commitment_id, "training")
             for line in quote.lines
         ]
+        architecture = build_architecture(schema.transform, schema.class_count, hidden_units)
+        weights = [line.weight for line in quote.lines]
         plan = await asyncio.to_thread(
-            plan_training_job,
-            payment_id,
-            candidates,
-            dimension=schema.dimension,
-            class_count=schema.class_count,
-            hidden_units=hidden_units,
-            weights=[line.weight for line in quote.lines],
+            plan_training_job, payment_id, candidates, architecture, weights
         )
         return None if plan is None else PilotJob("training_job", plan, quote.buyer_id)
 

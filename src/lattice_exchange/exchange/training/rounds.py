@@ -138,6 +138,8 @@ class Federation:
             clip_norm=plan.clip_norm,
             buyer_id=self._buyer_id,
             input_map=plan.input_map,
+            residual_scale=plan.residual_scale,
+            label_step_count=plan.label_step_count,
         )
         opened = await self._router.request_seller(
             participant.seller_id, request, messages.TrainingOpened, timeout_seconds

@@ -6,7 +6,6 @@ from its stored update at no further privacy cost.
 """
 
 import asyncio
-import math
 from collections.abc import Container
 from contextlib import suppress
 from dataclasses import dataclass
@@ -84,14 +83,13 @@ class PilotRunner:
         if presence is None or purpose not in presence.heartbeat.policy.approved_purposes:
             return PilotCandidate(seller_id, table_id, row_count, remaining_rho=0.0)
         budget = presence.heartbeat.budget
-        rho, fresh_rho = {
-            "pilot": (budget.pilot_rho, budget.fresh_pilot_rho),
-            "training": (budget.training_rho, budget.fresh_training_rho),
+        rho, row_weight = {
+            "pilot": (budget.fresh_pilot_rho, budget.pilot_row_weight),
+            "training": (budget.fresh_training_rho, budget.training_row_weight),
         }[purpose]
-        # Private training is worth rows**2 * rho, so new batches alone may beat the whole table.
-        if budget.fresh_row_share**2 * fresh_rho > rho:
-            row_count, rho = math.ceil(budget.fresh_row_share * row_count), fresh_rho
-        return PilotCandidate(seller_id, table_id, row_count, rho, budget.order)
+        # A step samples one row of a patient. Their number is not audited, so it can only lower.
+        row_count = min(row_count, budget.unit_count or row_count)
+        return PilotCandidate(seller_id, table_id, row_count, rho, budget.order, row_weight)
 
     def choose_attempt(
         self, plan: pilots.PilotPlan, rejected_ids: Container[str] = ()
@@ -191,9 +189,9 @@ class PilotRunner:
         store, plan = self.store, job.plan
         state_key = _build_state_key(plan.pilot_id)
         state = await store.get_object(state_key, pilots.PilotState) or pilots.start_pilot(plan)
-        timeout_seconds = plan.round_count * self.config.round_timeout_seconds
+        timeout_seconds = plan.total_round_count * self.config.round_timeout_seconds
         deadline = asyncio.get_running_loop().time() + timeout_seconds
-        while state.round_index < plan.round_count:
+        while state.round_index < plan.total_round_count:
             next_state = None
             with suppress(TimeoutError):
                 async with asyncio.timeout_at(deadline):
@@ -236,7 +234,7 @@ def _should_store_state(
     return (
         len(plan.participants) > 1
         or plan.purpose == "training"
-        or len(state.checkpoints) > len(previous.checkpoints)
+        or state.checkpoints != previous.checkpoints
         or state.round_index % _SOLO_STATE_INTERVAL_ROUNDS == 0
     )
 

@@ -1,4 +1,7 @@
-"""Runs each listed commitment's solo pilots, at the node that holds its seller's connection."""
+"""Runs a listing's solo pilots when it starts and each time it doubles.
+
+They run at the node that holds the seller's connection. Erasures and smaller appends start none.
+"""
 
 import asyncio
 from dataclasses import dataclass
@@ -11,7 +14,11 @@ from lattice_exchange.exchange.market_config import MarketConfig
 from lattice_exchange.exchange.training.runner import PilotJob, PilotRunner
 from lattice_exchange.exchange.training.slots import limit_hold_time
 from lattice_exchange.ledger.service import Ledger
-from lattice_exchange.valuation.pilots.planning import plan_solo_pilots
+from lattice_exchange.valuation.pilots.planning import (
+    GENERATION_GROWTH,
+    build_architecture,
+    plan_solo_pilots,
+)
 
 SCHEDULE_INTERVAL_SECONDS = 0.25
 
@@ -51,18 +58,29 @@ class SoloPilotScheduler:
                 session.tasks.start_task(_TASK_KEY, self._run_pilots, session, commitment_id)
 
     async def _run_pilots(self, session: SellerSession, commitment_id: str) -> None:
-        evidence, schema = self.evidence, self.schemas.get_schema()
-        await evidence.refresh_index()
+        schema = self.schemas.get_schema()
+        await self._run_stored_jobs(session.seller_id)
+        await self.evidence.refresh_index()
         candidate = self.runner.build_candidate(session.seller_id, commitment_id, "pilot")
-        plans = await asyncio.to_thread(
-            plan_solo_pilots, candidate, dimension=schema.dimension, class_count=schema.class_count
-        )
+        architecture = build_architecture(schema.transform, schema.class_count)
         # All plans are stored before the first is charged, because each is sized by the budget.
-        for plan in plans:
-            if evidence.get_pilot_entry(plan.pilot_id) is None:
+        for plan in await asyncio.to_thread(plan_solo_pilots, candidate, architecture):
+            if self._is_pilot_due(commitment_id, plan.architecture.hidden_units):
                 await self.runner.submit_job(PilotJob("solo", plan))
-        if jobs := await self.runner.list_jobs("solo", session.seller_id):
+        await self._run_stored_jobs(session.seller_id)
+        session.update_presence(piloted_commitment_id=commitment_id)
+
+    async def _run_stored_jobs(self, seller_id: str) -> None:
+        if jobs := await self.runner.list_jobs("solo", seller_id):
             async with limit_hold_time(self._slots):
                 for job in sorted(jobs, key=lambda job: job.plan.architecture.hidden_units):
                     await self.runner.run_job(job)
-        session.update_presence(piloted_commitment_id=commitment_id)
+
+    def _is_pilot_due(self, commitment_id: str, hidden_units: int) -> bool:
+        evidence = self.evidence
+        row_count = evidence.get_row_count(commitment_id)
+        return all(
+            row_count >= GENERATION_GROWTH * evidence.get_row_count(entry.commitment_ids[0])
+            for entry in map(evidence.get_pilot_entry, evidence.get_solo_pilot_ids(commitment_id))
+            if entry is not None and entry.hidden_units == hidden_units
+        )

@@ -6,6 +6,7 @@ import time
 import msgspec
 
 from lattice_exchange.privacy.accounting import compute_training_curve, get_rho
+from lattice_exchange.privacy.cost_division import CostDivision
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.seller_channel import Channel, RefusedError
 from lattice_exchange.protocol.seller_messages import (
@@ -53,7 +54,9 @@ class TrainingService:
                 self._state.put_document(self._reserve_session(request), request.pilot_id)
             session = self._get_open_session(request.pilot_id)
             if session.request != request:
-                unmapped_request = msgspec.structs.replace(request, input_map=b"")
+                unmapped_request = msgspec.structs.replace(
+                    request, input_map=b"", residual_scale=0.0
+                )
                 if session.request != unmapped_request or session.next_round_index > 0:
                     raise RefusedError(RefusalCode.CONFLICT)
                 session.request = request
@@ -88,7 +91,7 @@ class TrainingService:
     def _charge_reservation(self, pilot_id: str) -> None:
         if (reservation := self._state.get_document(Reservation, pilot_id)) is None:
             return
-        costs = dict.fromkeys(reservation.batch_ids, reservation.cost)
+        costs = reservation.compute_batch_costs()
         try:
             self._accountant.charge_batches(costs, reservation.purpose)
         except LatticeError:  # A new ceiling can change the order, and with it the cost.
@@ -136,38 +139,40 @@ class TrainingService:
         )
         if commitment is None:
             raise RefusedError(RefusalCode.UNKNOWN_COMMITMENT)
-        step_count = request.round_count * request.steps_per_round
+        step_count = request.step_count
         expected_batch_size = request.sampling_rate * sum(commitment.unit_counts.values())
         if step_count > MAX_STEP_COUNT or expected_batch_size > MAX_EXPECTED_BATCH_SIZE:
             raise RefusedError(RefusalCode.INVALID_REQUEST)
         cost = compute_training_curve(request.sampling_rate, request.noise_multiplier, step_count)
         budget = self._accountant.get_unreserved_budget()
-        unit_counts = {
-            batch_id: unit_count
-            for batch_id, unit_count in commitment.unit_counts.items()
-            if budget.can_afford(batch_id, request.purpose, cost)
-        }
-        if not unit_counts:
+        division = CostDivision.from_budget(budget, request.purpose, commitment.unit_counts)
+        if not 0 < (rho := get_rho(cost, budget.order)) <= division.max_rho:
             raise RefusedError(RefusalCode.BUDGET_EXCEEDED)
+        batch_ids, shares = tuple(division.cost_shares), tuple(division.cost_shares.values())
         expires_at = time.time() + _RESERVATION_SECONDS
         self._state.put_document(
-            Reservation(request.pilot_id, tuple(unit_counts), request.purpose, cost, expires_at),
+            Reservation(request.pilot_id, batch_ids, request.purpose, cost, expires_at, shares),
             request.pilot_id,
         )
         return TrainingSession(
             request,
-            batch_ids=tuple(unit_counts),
+            batch_ids=batch_ids,
             class_ids=commitment.class_ids,
-            unit_count=sum(unit_counts.values()),
-            rho=get_rho(cost, budget.order),
+            unit_count=sum(commitment.unit_counts.values()),
+            rho=rho,
+            cost_shares=shares,
+            mean_row_weight=division.mean_row_weight,
         )
 
 
 def _validate_round(request: TrainingRound, session: TrainingSession) -> None:
     if request.round_index < session.next_round_index:
         raise RefusedError(RefusalCode.STALE_ROUND)
-    if (
-        request.round_index >= session.request.round_count
-        or not 1 <= len(request.learning_rates) <= session.request.steps_per_round
-    ):
+    settings, step_count = session.request, len(request.learning_rates)
+    if request.round_index < settings.round_count:
+        is_paid = 1 <= step_count <= settings.steps_per_round
+    else:
+        is_label_round = request.round_index == settings.round_count and step_count == 0
+        is_paid = is_label_round and settings.label_step_count > 0
+    if not is_paid:
         raise RefusedError(RefusalCode.INVALID_REQUEST)

@@ -1,18 +1,26 @@
 """The rounds of one training session, on rows gathered from the record store."""
 
 import math
+from collections import defaultdict
+from collections.abc import Iterator
 
 import numpy as np
 
 from lattice_exchange.datasets.schema import Schema
+from lattice_exchange.models.clipping import TrainingRows
 from lattice_exchange.models.input_map import InputMap
 from lattice_exchange.models.network import Architecture
-from lattice_exchange.models.private_training import run_private_steps
+from lattice_exchange.models.private_training import PrivateTrainer, list_chunks
 from lattice_exchange.privacy.sampling import RandomBytes, sample_normal, sample_poisson_indices
 from lattice_exchange.privacy.sketch_budget import ROW_COUNT_VARIANCE
-from lattice_exchange.protocol.arrays import FloatArray, IntArray
+from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.protocol.seller_messages import MAX_MAGNITUDE, PARAMETER_DTYPE, TrainingRound
+from lattice_exchange.protocol.training_messages import (
+    MAX_MAGNITUDE,
+    PARAMETER_DTYPE,
+    OpenTraining,
+    TrainingRound,
+)
 from lattice_exchange.seller.records.record_store import NO_LABEL, RecordStore
 from lattice_exchange.seller.records.subnormals import flush_subnormals
 from lattice_exchange.seller.records.unit_sampler import UnitSampler
@@ -20,6 +28,15 @@ from lattice_exchange.seller.state.documents import TrainingSession
 
 # The noisy number of units plus this many of its deviations is above the true number.
 _PADDING_DEVIATION_COUNT = 6
+
+
+def decode_network(settings: OpenTraining, schema: Schema) -> tuple[Architecture, InputMap]:
+    """Return the network of a session, and the map from stored rows to its inputs."""
+    residual_width = schema.transform.residual_width if settings.residual_scale else 0
+    return (
+        Architecture(schema.dimension, settings.hidden_units, schema.class_count, residual_width),
+        InputMap.decode(settings.input_map, schema.dimension, settings.residual_scale),
+    )
 
 
 class Trainer:
@@ -36,15 +53,23 @@ class Trainer:
         store: RecordStore,
         random_bytes: RandomBytes,
     ) -> None:
-        self._settings = session.request
-        self._expected_batch_size = max(1.0, session.request.sampling_rate * session.unit_count)
-        self._architecture = Architecture(
-            schema.dimension, session.request.hidden_units, schema.class_count
+        settings = self._settings = session.request
+        self._architecture, self._input_map = decode_network(settings, schema)
+        weighted_count = session.unit_count * session.mean_row_weight
+        self._private_trainer = PrivateTrainer(
+            architecture=self._architecture,
+            clip_norm=settings.clip_norm,
+            noise_multiplier=settings.noise_multiplier,
+            expected_batch_size=max(1.0, settings.sampling_rate * weighted_count),
+            label_step_count=settings.label_step_count,
+            sample_batch=self.sample_batch,
+            sample_noise=lambda count: sample_normal(count, random_bytes),
         )
-        self._input_map = InputMap.decode(session.request.input_map, schema.dimension)
         self._random_bytes = random_bytes
         self._rows = store.map_rows()
+        self._residuals = store.map_full_width_rows()[:, : self._architecture.residual_width]
         self._labels = store.select_labels(session.batch_ids)
+        self._row_weights = _build_row_weights(session, store)
         row_indices = np.flatnonzero(np.isin(self._labels, session.class_ids)).astype(np.int32)
         self._sampler = UnitSampler(row_indices, store.map_metadata())
         margin = _PADDING_DEVIATION_COUNT * math.sqrt(ROW_COUNT_VARIANCE * len(session.batch_ids))
@@ -52,35 +77,32 @@ class Trainer:
         self._padding_count = max(0, padded_count - self._sampler.unit_count)
 
     def run_round(self, request: TrainingRound) -> bytes:
-        """Return the encoded parameters after one step per learning rate.
+        """Return the encoded parameters after one step per learning rate, or the label counts.
 
         Raises:
             LatticeError: `request.parameters` is invalid. This does not depend on any record.
         """
-        settings = self._settings
+        parameters = self._decode_parameters(request.parameters)
         with flush_subnormals():
-            parameters = run_private_steps(
-                self._decode_parameters(request.parameters),
-                self._architecture,
-                input_map=self._input_map,
-                learning_rates=request.learning_rates,
-                weight_decay=request.weight_decay,
-                clip_norm=settings.clip_norm,
-                noise_multiplier=settings.noise_multiplier,
-                expected_batch_size=self._expected_batch_size,
-                sample_batch=self.sample_batch,
-                sample_noise=lambda count: sample_normal(count, self._random_bytes),
+            release = self._private_trainer.run_round(
+                parameters, request.learning_rates, request.weight_decay
             )
-        return parameters.astype(PARAMETER_DTYPE).tobytes()
+        return release.astype(PARAMETER_DTYPE).tobytes()
 
-    def sample_batch(self) -> tuple[IntArray, IntArray]:
-        """Return the rows and labels of one step. Padding rows have `NO_LABEL`."""
+    def sample_batch(self) -> Iterator[TrainingRows]:
+        """Yield the rows of one step. A padding row takes as long as any, and has no weight."""
         sampling_rate = self._settings.sampling_rate
-        indices = self._sampler.sample_rows(sampling_rate, self._random_bytes)
+        sampled = self._sampler.sample_rows(sampling_rate, self._random_bytes)
         padding = sample_poisson_indices(self._padding_count, sampling_rate, self._random_bytes)
-        rows = self._rows.take(np.concatenate([indices, padding % len(self._rows)]), axis=0)
-        padding_labels = np.full(len(padding), NO_LABEL, self._labels.dtype)
-        return rows, np.concatenate([self._labels.take(indices), padding_labels])
+        indices = np.concatenate([sampled, padding % len(self._rows)])
+        labels = self._labels.take(indices).clip(min=0)
+        weights = self._row_weights.take(indices)
+        weights[len(sampled) :] = 0
+        for chunk in list_chunks(len(indices), self._architecture):
+            inputs = self._input_map.map_rows(
+                self._rows.take(indices[chunk], axis=0), self._residuals[indices[chunk]]
+            )
+            yield TrainingRows(inputs, labels[chunk], weights[chunk])
 
     def _decode_parameters(self, encoded: bytes) -> FloatArray:
         byte_count = self._architecture.parameter_count * np.dtype(PARAMETER_DTYPE).itemsize
@@ -95,3 +117,14 @@ class Trainer:
                 ErrorCode.INVALID_REQUEST, f"parameters must be within +-{MAX_MAGNITUDE:g}"
             )
         return parameters
+
+
+def _build_row_weights(session: TrainingSession, store: RecordStore) -> FloatArray:
+    """Return the weight for which each stored row has paid. See `CostDivision`."""
+    batch_ids_by_share = defaultdict(list)
+    for batch_id, share in zip(session.batch_ids, session.cost_shares, strict=False):
+        batch_ids_by_share[share].append(batch_id)
+    weights = np.ones(store.count_rows(), np.float32)
+    for share, batch_ids in batch_ids_by_share.items():
+        weights[store.select_labels(batch_ids) != NO_LABEL] = math.sqrt(share)
+    return weights

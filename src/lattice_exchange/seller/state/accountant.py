@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from lattice_exchange.privacy.accounting import DEFAULT_DELTA, ORDERS, Curve
 from lattice_exchange.privacy.budget import PrivacyBudget, merge_spending
+from lattice_exchange.privacy.cost_division import CostDivision
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.seller_messages import Budget, Checkpoint, Purpose, Spending
 from lattice_exchange.seller.state.commitments import abandon_enrollment, close_sessions
@@ -48,34 +49,32 @@ class Accountant:
         """Return the budget as it will be once every reservation has been charged."""
         budget = self.get_budget()
         for reservation in self._state.get_all(Reservation):
-            for batch_id in reservation.batch_ids:
-                budget = budget.add_cost(batch_id, reservation.purpose, reservation.cost)
+            for batch_id, cost in reservation.compute_batch_costs().items():
+                budget = budget.add_cost(batch_id, reservation.purpose, cost)
         return budget
 
     def summarize_budget(self, unit_counts: Mapping[int, int]) -> Budget:
         """Return what is left for work on the batches that have these noisy sizes."""
         budget = self.get_unreserved_budget()
-        enrollment_counts = {
-            batch_id: budget.get_spending(batch_id, "sketch").release_count
-            for batch_id in unit_counts
-        }
-        least_count = min(enrollment_counts.values())
-        fresh_ids = [key for key, count in enrollment_counts.items() if count == least_count]
+        pilot = CostDivision.from_budget(budget, "pilot", unit_counts)
+        training = CostDivision.from_budget(budget, "training", unit_counts)
 
-        def compute_remaining(batch_ids: Iterable[int], purpose: Purpose) -> float:
-            return min(budget.compute_remaining_rho(batch_id, purpose) for batch_id in batch_ids)
+        def compute_least_rho(purpose: Purpose) -> float:
+            return min(budget.compute_remaining_rho(batch_id, purpose) for batch_id in unit_counts)
 
         return Budget(
             order=budget.order,
-            sketch_rho=compute_remaining(unit_counts, "sketch"),
-            pilot_rho=compute_remaining(unit_counts, "pilot"),
-            training_rho=compute_remaining(unit_counts, "training"),
-            fresh_pilot_rho=compute_remaining(fresh_ids, "pilot"),
-            fresh_training_rho=compute_remaining(fresh_ids, "training"),
+            sketch_rho=compute_least_rho("sketch"),
+            pilot_rho=compute_least_rho("pilot"),
+            training_rho=compute_least_rho("training"),
+            fresh_pilot_rho=pilot.max_rho,
+            fresh_training_rho=training.max_rho,
             spent_epsilon=max(map(self.get_budget().compute_spent_epsilon, unit_counts)),
             ceiling_epsilon=budget.ceiling_epsilon,
             delta=DEFAULT_DELTA,
-            fresh_row_share=sum(unit_counts[key] for key in fresh_ids) / sum(unit_counts.values()),
+            pilot_row_weight=pilot.mean_row_weight,
+            training_row_weight=training.mean_row_weight,
+            unit_count=sum(unit_counts.values()),
         )
 
     def charge_batches(

@@ -99,6 +99,9 @@ class TrainingSession(msgspec.Struct):
         batch_ids: The batches that pay for it and are trained on.
         unit_count: Their noisy number of privacy units.
         latest_update: The answer to round `next_round_index - 1`.
+        cost_shares: The share of the session's cost that each batch pays; empty for all of it.
+            A row's weight is the square root of its batch's share.
+        mean_row_weight: The mean of those weights over the noisy units.
     """
 
     request: OpenTraining
@@ -109,6 +112,8 @@ class TrainingSession(msgspec.Struct):
     next_round_index: int = 0
     latest_update: bytes = b""
     is_closed: bool = False
+    cost_shares: tuple[float, ...] = ()
+    mean_row_weight: float = 1.0
 
 
 class Reservation(msgspec.Struct):
@@ -116,6 +121,7 @@ class Reservation(msgspec.Struct):
 
     Attributes:
         expires_at: The Unix time at which the session is closed, unless it has started.
+        cost_shares: See `TrainingSession`.
     """
 
     pilot_id: str
@@ -123,6 +129,15 @@ class Reservation(msgspec.Struct):
     purpose: TrainingPurpose
     cost: Curve
     expires_at: float
+    cost_shares: tuple[float, ...] = ()
+
+    def compute_batch_costs(self) -> dict[int, Curve]:
+        """Return what each batch pays."""
+        shares = self.cost_shares or [1.0] * len(self.batch_ids)
+        return {
+            batch_id: tuple(share * divergence for divergence in self.cost)
+            for batch_id, share in zip(self.batch_ids, shares, strict=True)
+        }
 
 
 class LostSpending(msgspec.Struct):

@@ -14,7 +14,13 @@ from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.specs import ModelKind
 from lattice_exchange.valuation.market.prior import MarketPrior
 from lattice_exchange.valuation.pilots.consistency import compute_share_error
-from lattice_exchange.valuation.pilots.coordinator import PilotResult, decode_parameters
+from lattice_exchange.valuation.pilots.coordinator import PilotResult
+from lattice_exchange.valuation.pilots.models import (
+    PilotModel,
+    SellerPilots,
+    build_seller_pilots,
+    select_best_result,
+)
 from lattice_exchange.valuation.statistics.clones import is_reference_copy
 from lattice_exchange.valuation.statistics.context import MarketContext
 from lattice_exchange.valuation.statistics.distance import Embedding, embed_moments
@@ -44,12 +50,13 @@ class PilotCurve:
     @classmethod
     def from_result(cls, result: PilotResult) -> Self:
         """Decode `result`, which must have a checkpoint."""
+        model = PilotModel.from_result(result)
         return cls(
             result.pilot_id,
             result.seller_ids,
-            result.architecture,
-            tuple(checkpoint.effective_size for checkpoint in result.checkpoints),
-            np.stack([decode_parameters(point.parameters) for point in result.checkpoints]),
+            model.architecture,
+            (model.effective_row_count,),
+            model.parameters[None],
         )
 
 
@@ -86,6 +93,7 @@ class SellerProfile:
     pilot_share_errors: dict[ModelKind, float]
     logistic_pilot: PilotCurve | None
     mlp_pilot: PilotCurve | None
+    pilots: SellerPilots
 
     @functools.cached_property
     def logistic_offset(self) -> FloatArray | None:
@@ -127,11 +135,13 @@ def build_seller_profile(
     fingerprint = build_fingerprint(noisy, moments)
     operator_task = context.operator_task
     weights = train_surrogate(moments, operator_task.train, operator_task.baseline_weights)
-    solo_results = sorted(
-        (r for r in pilots if r.checkpoints and r.seller_ids == (seller_id,)),
-        key=lambda result: (result.checkpoints[-1].effective_size, result.pilot_id),
-    )
-    curves = {bool(r.architecture.hidden_units): PilotCurve.from_result(r) for r in solo_results}
+    solo_results = [result for result in pilots if result.seller_ids == (seller_id,)]
+    seller_pilots = build_seller_pilots(solo_results)
+    curves = {
+        is_mlp: PilotCurve.from_result(result)
+        for is_mlp in (False, True)
+        if (result := select_best_result(solo_results, is_mlp=is_mlp))
+    }
     return SellerProfile(
         seller_id=seller_id,
         commitment_id=commitment_id,
@@ -154,6 +164,7 @@ def build_seller_profile(
         },
         logistic_pilot=curves.get(False),
         mlp_pilot=curves.get(True),
+        pilots=seller_pilots,
     )
 
 

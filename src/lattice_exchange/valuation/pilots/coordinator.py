@@ -3,7 +3,8 @@
 Each round, every participant runs a few private SGD steps from the same parameters and the
 coordinator averages the results by audited size (McMahan et al., 2017). A checkpoint is the mean of
 the iterates since the previous one, which cancels much of the privacy noise (Polyak and Juditsky,
-1992). Checkpoints fall at doubling round counts, so one pilot yields a learning curve.
+1992). Checkpoints fall at doubling round counts, so a pilot that ends early still has a model.
+A solo pilot has one more round, in which the seller counts how its labels agree with the last one.
 """
 
 import math
@@ -14,6 +15,7 @@ import msgspec
 import numpy as np
 
 from lattice_exchange.models.input_map import InputMap
+from lattice_exchange.models.label_counts import LABEL_COUNT_SHAPE
 from lattice_exchange.models.network import Architecture, initialize_parameters
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
@@ -24,10 +26,12 @@ CHECKPOINT_COUNT = 3
 _UPDATE_NORM_MARGIN = 1.5
 # The learning rate falls linearly to this share in the second half of the rounds.
 _FINAL_RATE_FACTOR = 0.2
+_LABEL_COUNT_BYTES = 4 * math.prod(LABEL_COUNT_SHAPE)
+_MAX_COUNT = 1e9
 
 
 class Participant(msgspec.Struct, frozen=True):
-    """One seller's part in a pilot. `rho` is its privacy cost."""
+    """One seller's part in a pilot. `rho` is its privacy cost, and `row_count` is weighted."""
 
     seller_id: str
     commitment_id: str
@@ -46,6 +50,8 @@ class PilotPlan(msgspec.Struct, frozen=True):
         initial_parameters: Float32 bytes; empty for a cold start.
         input_map: An encoded `InputMap`. Rounds exchange parameters on the mapped inputs, and
             checkpoints hold them on model inputs.
+        residual_scale: See `InputMap`.
+        label_step_count: The steps of the round of label counts; 0 for no such round.
     """
 
     pilot_id: str
@@ -60,7 +66,18 @@ class PilotPlan(msgspec.Struct, frozen=True):
     quorum: int
     initial_parameters: bytes = b""
     input_map: bytes = b""
+    residual_scale: float = 0.0
+    label_step_count: int = 0
     format_version: int = PILOT_FORMAT_VERSION
+
+    @property
+    def total_round_count(self) -> int:
+        """The rounds of training and of label counts."""
+        return self.round_count + bool(self.label_step_count)
+
+    def decode_input_map(self) -> InputMap:
+        """Return the map that the participants apply to their rows."""
+        return InputMap.decode(self.input_map, self.architecture.dimension, self.residual_scale)
 
 
 class RoundRequest(msgspec.Struct, frozen=True):
@@ -79,8 +96,24 @@ class Checkpoint(msgspec.Struct, frozen=True):
     parameters: bytes
 
 
+class LabelCounts(msgspec.Struct, frozen=True):
+    """A seller's unproven histogram of its labels against its own pilot.
+
+    Attributes:
+        counts: Float32 bytes of shape `LABEL_COUNT_SHAPE`, over samples of the rows.
+        noise_deviation: That of the privacy noise in each count.
+    """
+
+    counts: bytes
+    noise_deviation: float
+
+    def decode_counts(self) -> FloatArray:
+        """Return the noisy counts by margin bin and outcome. See `models.label_counts`."""
+        return decode_parameters(self.counts).reshape(LABEL_COUNT_SHAPE)
+
+
 class PilotState(msgspec.Struct, frozen=True):
-    """Resumable progress. The pilot has ended when `round_index == plan.round_count`."""
+    """Resumable progress. The pilot has ended when `round_index == plan.total_round_count`."""
 
     round_index: int
     parameters: bytes
@@ -89,11 +122,19 @@ class PilotState(msgspec.Struct, frozen=True):
     effective_size: float
     answered_round_counts: tuple[int, ...]
     checkpoints: tuple[Checkpoint, ...]
+    label_counts: LabelCounts | None = None
     format_version: int = PILOT_FORMAT_VERSION
 
 
 class PilotResult(msgspec.Struct, frozen=True):
-    """A finished pilot, labelled by the mix that ran: `weights` are shares of the updates."""
+    """A finished pilot, labelled by the mix that ran.
+
+    Attributes:
+        weights: Each seller's share of the updates.
+        checkpoints: Ends with the pilot's model. Empty if the pilot ended before it had one.
+        row_count: The weighted rows of the sellers that ran. 0 in results of release 0.1.0.
+        has_all_rounds: False in results of release 0.1.0, so use `is_complete`.
+    """
 
     pilot_id: str
     architecture: Architecture
@@ -102,7 +143,15 @@ class PilotResult(msgspec.Struct, frozen=True):
     weights: tuple[float, ...]
     missing_seller_ids: tuple[str, ...]
     checkpoints: tuple[Checkpoint, ...]
+    label_counts: LabelCounts | None = None
+    row_count: int = 0
+    has_all_rounds: bool = False
     format_version: int = PILOT_FORMAT_VERSION
+
+    @property
+    def is_complete(self) -> bool:
+        """Whether every round of training ran. Release 0.1.0 kept each checkpoint instead."""
+        return self.has_all_rounds or len(self.checkpoints) == CHECKPOINT_COUNT
 
 
 def decode_parameters(parameters: bytes) -> FloatArray:
@@ -134,6 +183,8 @@ def start_pilot(plan: PilotPlan) -> PilotState:
 
 def build_round(plan: PilotPlan, state: PilotState) -> RoundRequest:
     """Return the request for round `state.round_index`."""
+    if state.round_index == plan.round_count:
+        return RoundRequest(state.round_index, state.parameters, (), 0.0)
     progress = (state.round_index + 0.5) / plan.round_count
     factor = 1 - (1 - _FINAL_RATE_FACTOR) * max(0, 2 * progress - 1)
     learning_rates = (plan.learning_rate * factor,) * plan.steps_per_round
@@ -149,17 +200,15 @@ def apply_round(plan: PilotPlan, state: PilotState, updates: Mapping[str, bytes]
     Raises:
         LatticeError: `seller_unavailable` if fewer than `plan.quorum` updates are valid.
     """
+    if state.round_index == plan.round_count:
+        return _apply_label_counts(plan, state, updates)
     previous = decode_parameters(state.parameters)
     steps = {
         participant: _validate_step(plan, participant, previous, updates.get(participant.seller_id))
         for participant in plan.participants
     }
     valid_steps = {participant: step for participant, step in steps.items() if step is not None}
-    if len(valid_steps) < plan.quorum:
-        raise LatticeError(
-            ErrorCode.SELLER_UNAVAILABLE,
-            f"round {state.round_index} has {len(valid_steps)} valid updates, quorum={plan.quorum}",
-        )
+    _require_quorum(plan, state, len(valid_steps))
     total_weight = sum(participant.weight for participant in valid_steps)
     parameters = previous.astype(np.float64)
     for participant, step in valid_steps.items():
@@ -199,9 +248,12 @@ def finish_pilot(plan: PilotPlan, state: PilotState) -> PilotResult:
             for participant, count in zip(
                 plan.participants, state.answered_round_counts, strict=True
             )
-            if count < state.round_index
+            if count < min(state.round_index, plan.round_count)
         ),
         checkpoints=state.checkpoints,
+        label_counts=state.label_counts,
+        row_count=sum(participant.row_count for participant in shares),
+        has_all_rounds=state.round_index >= plan.round_count,
     )
 
 
@@ -217,6 +269,29 @@ def compute_round_size(plan: PilotPlan, participants: list[Participant]) -> floa
         noise = 2 * plan.architecture.parameter_count * participant.noise_multiplier**2
         variance += (participant.weight / total_weight) ** 2 * (batch_size + noise) / batch_size**2
     return plan.steps_per_round / variance
+
+
+def _require_quorum(plan: PilotPlan, state: PilotState, update_count: int) -> None:
+    if update_count < plan.quorum:
+        raise LatticeError(
+            ErrorCode.SELLER_UNAVAILABLE,
+            f"round {state.round_index} has {update_count} valid updates, quorum={plan.quorum}",
+        )
+
+
+def _apply_label_counts(
+    plan: PilotPlan, state: PilotState, updates: Mapping[str, bytes]
+) -> PilotState:
+    """End a solo pilot. Counts that are malformed or impossibly large are dropped."""
+    _require_quorum(plan, state, len(updates))
+    (participant,) = plan.participants
+    update, label_counts = updates[participant.seller_id], None
+    if len(update) == _LABEL_COUNT_BYTES and (abs(decode_parameters(update)) < _MAX_COUNT).all():
+        deviation = participant.noise_multiplier * math.sqrt(plan.label_step_count)
+        label_counts = LabelCounts(update, deviation)
+    return msgspec.structs.replace(
+        state, round_index=state.round_index + 1, label_counts=label_counts
+    )
 
 
 def _validate_step(
@@ -250,11 +325,12 @@ def _record_checkpoint(plan: PilotPlan, state: PilotState) -> PilotState:
     average = decode_parameters(state.parameter_sum) / state.summed_round_count
     checkpoints = state.checkpoints
     if state.round_index != boundaries[-1]:
-        input_map = InputMap.decode(plan.input_map, plan.architecture.dimension)
-        folded = input_map.fold_parameters(average, plan.architecture)
-        checkpoints += (Checkpoint(state.effective_size, encode_parameters(folded)),)
+        folded = plan.decode_input_map().fold_parameters(average, plan.architecture)
+        checkpoints = (Checkpoint(state.effective_size, encode_parameters(folded)),)
+    is_last = state.round_index == plan.round_count
     return msgspec.structs.replace(
         state,
+        parameters=encode_parameters(average) if is_last else state.parameters,
         parameter_sum=bytes(len(state.parameter_sum)),
         summed_round_count=0,
         checkpoints=checkpoints,

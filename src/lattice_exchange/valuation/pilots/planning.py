@@ -1,17 +1,20 @@
 """Which pilots run, on whom, and at what privacy cost.
 
 A private pilot on `n` rows with `D` parameters and cost `rho` is worth about `n**2 * rho / D`
-noise-free rows. The cost of matching full training therefore falls as `1 / n`: a large seller
-pays almost nothing, and a small one spends its allowance once, on the pilots that every later task
-reuses.
+noise-free rows. Solo pilots run when a listing starts and each time it doubles, and spend a fixed
+share of what each patient has left. The budget therefore never ends, and a later generation has
+more than half the `n**2 * rho` of a fresh enrollment (journal/pilot-schedule.md).
 """
 
 import hashlib
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass
-from typing import Literal
+from typing import Literal, NamedTuple
 
+import msgspec
+
+from lattice_exchange.datasets.transform import PublicTransform
 from lattice_exchange.models.network import Architecture
 from lattice_exchange.privacy.accounting import (
     DEFAULT_ORDER,
@@ -26,19 +29,35 @@ from lattice_exchange.valuation.pilots.coordinator import (
     compute_round_size,
 )
 
+
+class _Duration(NamedTuple):
+    epoch_count: int
+    min_steps_per_round: int
+    max_steps_per_round: int
+
+
 SOLO_WIDTH = 128
-PILOT_WIDTHS = (16, 32, 64, 128, 256, 512)
+PILOT_WIDTHS = (16, 32, 64, 128, 256, 512, 1024)
 MAX_JOINT_SELLER_COUNT = 4
 MIN_JOINT_ROW_COUNT = 50_000
 MIN_RHO = 1e-3
+# Three appended segments of 25% reach this factor.
+GENERATION_GROWTH = 1.9
+
+_SOLO_BUDGET_SHARE = 0.6
+_OUTCOME_BUDGET_SHARE = 0.12
+_JOB_BUDGET_SHARE = 0.25
+# The linear pilot's part of a generation's cost. The sketch already gives a linear model of the
+# table's columns, so this rises with the share of the features that the projection drops.
+_MIN_LINEAR_SHARE, _MAX_LINEAR_SHARE = 0.1, 0.7
 
 _ROUND_COUNT = 16
-_MIN_STEPS_PER_ROUND, _MAX_STEPS_PER_ROUND = 16, 64
 # A payment waits for an outcome pilot, whose test allows for its smaller effective size.
 _MAX_OUTCOME_STEPS_PER_ROUND = 24
 # Subsampling amplifies privacy fully only at noise multipliers above about 1.5, which takes large
 # batches. At 12 epochs of 1,024 steps, the same rho needs twice the noise.
-_EPOCH_COUNT = 30
+_MLP_DURATION = _Duration(epoch_count=30, min_steps_per_round=16, max_steps_per_round=64)
+_LINEAR_DURATION = _Duration(epoch_count=20, min_steps_per_round=8, max_steps_per_round=32)
 _MAX_BATCH_SIZE = 8192
 # Below this many effective rows per audited row, a job cannot improve on the stored pilots.
 _MIN_JOB_SIZE_RATIO = 0.5
@@ -48,13 +67,32 @@ _TARGET_NOISE_RATIO = 0.25
 
 @dataclass(frozen=True)
 class PilotCandidate:
-    """A seller that could take part, with its audited size and its budget for the purpose."""
+    """A seller that could take part.
+
+    Attributes:
+        row_count: Its audited rows, or its patients if they are fewer.
+        remaining_rho: The most that any of its rows has left for the purpose.
+        mean_row_weight: Below 1 if some rows have less left. See `Budget`.
+    """
 
     seller_id: str
     commitment_id: str
     row_count: int
     remaining_rho: float
     order: int = DEFAULT_ORDER
+    mean_row_weight: float = 1.0
+
+    @property
+    def weighted_row_count(self) -> int:
+        """The sum of the rows' weights."""
+        return max(1, round(self.row_count * self.mean_row_weight))
+
+
+def build_architecture(
+    transform: PublicTransform, class_count: int, hidden_units: int = 0
+) -> Architecture:
+    """Return the network that reads every feature of a market."""
+    return Architecture(transform.dimension, hidden_units, class_count, transform.residual_width)
 
 
 def get_pilot_width(model: ModelSpec) -> int:
@@ -64,19 +102,20 @@ def get_pilot_width(model: ModelSpec) -> int:
     return min(PILOT_WIDTHS, key=lambda width: abs(math.log(width / model.hidden_units)))
 
 
-def plan_solo_pilots(
-    candidate: PilotCandidate, *, dimension: int, class_count: int
-) -> list[PilotPlan]:
-    """Plan the pilots on one commitment alone: logistic regression, then the MLP."""
+def plan_solo_pilots(candidate: PilotCandidate, linear: Architecture) -> list[PilotPlan]:
+    """Plan one generation of pilots on one listing alone: `linear`, and then the MLP."""
+    dropped_share = 1 - linear.dimension / max(linear.residual_width, linear.dimension)
+    linear_share = _MIN_LINEAR_SHARE + (_MAX_LINEAR_SHARE - _MIN_LINEAR_SHARE) * dropped_share
     plans = [
         _plan_training(
             f"solo/{candidate.commitment_id}",
             "pilot",
-            Architecture(dimension, hidden_units, class_count),
+            msgspec.structs.replace(linear, hidden_units=hidden_units),
             [candidate],
-            budget_share,
+            _SOLO_BUDGET_SHARE * share,
+            has_label_round=True,
         )
-        for hidden_units, budget_share in ((0, 0.1), (SOLO_WIDTH, 0.72))
+        for hidden_units, share in ((0, linear_share), (SOLO_WIDTH, 1 - linear_share))
     ]
     return [plan for plan in plans if plan is not None]
 
@@ -108,27 +147,28 @@ def plan_joint_pilot(
     return _plan_training(_name_mix("joint", selected), "pilot", architecture, selected, 0.25)
 
 
-def plan_outcome_pilot(
-    candidates: Sequence[PilotCandidate], *, dimension: int, class_count: int, hidden_units: int
-) -> PilotPlan | None:
-    """Plan a fresh pilot on purchased commitments; None if it is not affordable."""
-    architecture = Architecture(dimension, hidden_units, class_count)
-    name, max_steps = _name_mix("outcome", candidates), _MAX_OUTCOME_STEPS_PER_ROUND
-    return _plan_training(name, "pilot", architecture, candidates, 0.25, max_steps=max_steps)
+def plan_outcome_pilot(candidate: PilotCandidate, solo: PilotResult) -> PilotPlan | None:
+    """Plan a smaller repetition of `solo`; None if it is not affordable."""
+    return _plan_training(
+        f"outcome/{solo.commitment_ids[0]}",
+        "pilot",
+        solo.architecture,
+        [candidate],
+        _OUTCOME_BUDGET_SHARE,
+        max_steps=_MAX_OUTCOME_STEPS_PER_ROUND,
+    )
 
 
 def plan_training_job(
     job_id: str,
     candidates: Sequence[PilotCandidate],
-    *,
-    dimension: int,
-    class_count: int,
-    hidden_units: int,
+    architecture: Architecture,
     weights: Sequence[float] | None = None,
 ) -> PilotPlan | None:
     """Plan full-scale training for a purchase; None if the budget is too small to add gain."""
-    architecture = Architecture(dimension, hidden_units, class_count)
-    plan = _plan_training(f"job/{job_id}", "training", architecture, candidates, 0.25, weights)
+    plan = _plan_training(
+        f"job/{job_id}", "training", architecture, candidates, _JOB_BUDGET_SHARE, weights=weights
+    )
     if plan is None:
         return None
     effective_size = plan.round_count * compute_round_size(plan, list(plan.participants))
@@ -146,34 +186,35 @@ def _plan_training(
     architecture: Architecture,
     candidates: Sequence[PilotCandidate],
     budget_share: float,
+    *,
     weights: Sequence[float] | None = None,
-    max_steps: int = _MAX_STEPS_PER_ROUND,
+    max_steps: int = _MLP_DURATION.max_steps_per_round,
+    has_label_round: bool = False,
 ) -> PilotPlan | None:
     """Plan training that costs each candidate at most `budget_share` of its remaining budget."""
     if not candidates or any(c.remaining_rho * budget_share < MIN_RHO for c in candidates):
         return None
     # The ratio of a gradient's signal to its noise, over the whole of training.
     signal = math.hypot(
-        *(c.row_count * math.sqrt(budget_share * c.remaining_rho) for c in candidates)
+        *(c.weighted_row_count * math.sqrt(budget_share * c.remaining_rho) for c in candidates)
     )
     signal /= math.sqrt(architecture.parameter_count)
-    row_count = max(c.row_count for c in candidates) if architecture.hidden_units else 0
-    steps_per_round = round(_EPOCH_COUNT * row_count / (_MAX_BATCH_SIZE * _ROUND_COUNT))
-    steps_per_round = min(max(steps_per_round, _MIN_STEPS_PER_ROUND), max_steps)
-    step_count = _ROUND_COUNT * steps_per_round
+    duration = _get_duration(architecture)
+    sample_count = duration.epoch_count * max(c.row_count for c in candidates)
+    steps_per_round = min(
+        max(round(sample_count / (_MAX_BATCH_SIZE * _ROUND_COUNT)), duration.min_steps_per_round),
+        duration.max_steps_per_round,
+        max_steps,
+    )
+    label_step_count = steps_per_round // 2 if has_label_round else 0
+    step_count = _ROUND_COUNT * steps_per_round + label_step_count
     participants = tuple(
         _plan_participant(candidate, weight, architecture, step_count, budget_share)
         for candidate, weight in zip(
             candidates, weights or [c.row_count for c in candidates], strict=True
         )
     )
-    # With less noise, longer steps converge further and looser clipping leaves less bias.
-    step_length = min(max(1.9 * (signal / 450) ** 0.7, 0.5), 7)
-    step_length *= (_MIN_STEPS_PER_ROUND / steps_per_round) ** 0.22
-    clip_factor = min(max(math.sqrt(signal / 1400), 0.5), 2.0)
-    total_decay = 0.4
-    if not architecture.hidden_units:
-        step_length, clip_factor, total_decay = min(step_length / 2, 1), max(clip_factor, 0.7), 0
+    step_length, clip_factor, total_decay = _tune_optimizer(architecture, signal, steps_per_round)
     digest = hashlib.sha256(f"{name}/{architecture.hidden_units}".encode()).hexdigest()
     return PilotPlan(
         pilot_id=f"{name.partition('/')[0]}-{digest[:24]}",
@@ -186,7 +227,30 @@ def _plan_training(
         learning_rate=step_length / clip_factor,
         weight_decay=total_decay * clip_factor / (step_length * step_count),
         quorum=(len(participants) + 1) // 2,
+        label_step_count=label_step_count,
     )
+
+
+def _get_duration(architecture: Architecture) -> _Duration:
+    return _MLP_DURATION if architecture.hidden_units else _LINEAR_DURATION
+
+
+class _Optimizer(NamedTuple):
+    step_length: float
+    clip_factor: float
+    total_decay: float
+
+
+def _tune_optimizer(architecture: Architecture, signal: float, steps_per_round: int) -> _Optimizer:
+    """With less noise, longer steps converge further and looser clipping leaves less bias."""
+    if not architecture.hidden_units:
+        # The best total length lets the accumulated noise move a row's logits by about 1.
+        total_length = 1.1 * signal * math.sqrt(2 * architecture.parameter_count)
+        step_length = total_length / (_ROUND_COUNT * steps_per_round * architecture.dimension)
+        return _Optimizer(min(step_length, 4), min(max(math.sqrt(signal / 1150), 0.3), 1), 0)
+    step_length = min(max(1.9 * (signal / 450) ** 0.7, 0.5), 7)
+    step_length *= (_MLP_DURATION.min_steps_per_round / steps_per_round) ** 0.22
+    return _Optimizer(step_length, min(max(math.sqrt(signal / 1400), 0.5), 2), 0.4)
 
 
 def _plan_participant(
@@ -196,7 +260,8 @@ def _plan_participant(
     step_count: int,
     budget_share: float,
 ) -> Participant:
-    batch_size = min(_EPOCH_COUNT * candidate.row_count / step_count, _MAX_BATCH_SIZE)
+    epoch_count = _get_duration(architecture).epoch_count
+    batch_size = min(epoch_count * candidate.row_count / step_count, _MAX_BATCH_SIZE)
     sampling_rate = batch_size / candidate.row_count
     noise_multiplier = max(
         calibrate_noise_multiplier(
@@ -207,7 +272,7 @@ def _plan_participant(
     return Participant(
         seller_id=candidate.seller_id,
         commitment_id=candidate.commitment_id,
-        row_count=candidate.row_count,
+        row_count=candidate.weighted_row_count,
         sampling_rate=sampling_rate,
         noise_multiplier=noise_multiplier,
         rho=compute_training_rho(sampling_rate, noise_multiplier, step_count, candidate.order),

@@ -5,15 +5,15 @@ import math
 import numpy as np
 
 from lattice_exchange.models.metrics import Scorer
-from lattice_exchange.models.network import Architecture, compute_logits, compute_softmax
+from lattice_exchange.models.network import Architecture, InputRows, compute_softmax
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.pilots.coordinator import (
     PilotPlan,
     PilotResult,
     compute_round_size,
-    decode_parameters,
 )
-from lattice_exchange.valuation.statistics.operator_task import OperatorTask
+from lattice_exchange.valuation.pilots.models import PilotModel
+from lattice_exchange.valuation.statistics.context import MarketContext
 
 # Under 1% of honest pilots exceed both terms together (journal/pricing.md). The standard error
 # covers only the rows, not the pilots' own noise, which is why so many are allowed.
@@ -31,13 +31,11 @@ def is_informative(plan: PilotPlan) -> bool:
     return _is_large_enough(effective_size, plan.architecture)
 
 
-def has_shortfall(
-    scorer: Scorer, inputs: FloatArray, audit: PilotResult, solo: PilotResult
-) -> bool:
+def has_shortfall(scorer: Scorer, inputs: InputRows, audit: PilotResult, solo: PilotResult) -> bool:
     """Return whether `audit` scores lower than `solo` by more than its size and chance explain.
 
     Args:
-        inputs: The rows of `scorer`, without a bias column.
+        inputs: The rows of `scorer`.
     """
     audit_size = audit.checkpoints[-1].effective_size
     if not _is_large_enough(audit_size, audit.architecture):
@@ -51,19 +49,21 @@ def has_shortfall(
     return shortfall > allowance + _STANDARD_ERROR_COUNT * standard_error
 
 
-def has_operator_shortfall(task: OperatorTask, audit: PilotResult, solo: PilotResult) -> bool:
-    """Return `has_shortfall` on the operator's task, which no buyer can craft."""
-    return has_shortfall(task.scorer, task.validation_inputs[:, :-1], audit, solo)
+def has_operator_shortfall(context: MarketContext, audit: PilotResult, solo: PilotResult) -> bool:
+    """Return `has_shortfall` on the reference set, which no buyer can craft."""
+    order = np.argsort(context.reference_labels, kind="stable")
+    scorer = Scorer.from_sorted_labels(context.reference_labels[order], "balanced_accuracy")
+    inputs = context.build_input_rows(context.reference_features[order])
+    return has_shortfall(scorer, inputs, audit, solo)
 
 
 def compute_row_losses(
-    scorer: Scorer, inputs: FloatArray, audit: PilotResult, solo: PilotResult
+    scorer: Scorer, inputs: InputRows, audit: PilotResult, solo: PilotResult
 ) -> FloatArray:
     """Return the points by which `audit` scores below `solo` on each row."""
 
     def score_rows(result: PilotResult) -> FloatArray:
-        parameters = decode_parameters(result.checkpoints[-1].parameters)
-        logits = compute_logits(parameters, result.architecture, inputs)
+        logits = PilotModel.from_result(result).compute_logits(inputs)
         return 100 * scorer.score_rows(compute_softmax(logits))
 
     return score_rows(solo) - score_rows(audit)

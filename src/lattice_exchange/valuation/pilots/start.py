@@ -5,6 +5,8 @@ public reference set, because each participant receives the start. Neither depen
 the market prior, so a seller cannot borrow what other sellers' evidence shows.
 """
 
+import math
+
 import msgspec
 import numpy as np
 
@@ -19,9 +21,16 @@ from lattice_exchange.valuation.statistics.moments import rebuild_matrices
 from lattice_exchange.valuation.statistics.sketch import decode_sketch, denoise_moments
 from lattice_exchange.valuation.types import ReleasedSketch
 
-# The public transform whitens, which gives an encoder's weakest directions as much of the clipping
-# norm as its strongest. The MLP learns best with this much of the whitening undone.
-_UNWHITENING_POWER = 0.75
+# Standardized features are scaled along each principal axis by `(variance + floor) ** -exponent`.
+# Convex training is fastest near full whitening, except along axes that would collect more noise
+# than signal. The MLP learns best if an encoder's strongest axes keep most of the clipping norm.
+_LINEAR_WHITENING = (1.0, 0.4)
+_MLP_WHITENING = (0.01, 0.15)
+# The norm of a row's residual, relative to that of its table columns.
+_RESIDUAL_NORM_RATIO = 1.1
+# Where the projection drops almost nothing, the residuals are rounding errors and stay small.
+_MIN_RESIDUAL_VARIANCE = 0.15
+_RESIDUAL_ROW_COUNT = 512
 _SAMPLE_COUNT = 32_768
 _STEP_COUNT = 500
 _LEARNING_RATE = 0.01
@@ -40,33 +49,51 @@ def initialize_plan(
     if sketch is not None:
         moments = denoise_moments(decode_sketch(sketch), moments)
     architecture, rng = plan.architecture, np.random.default_rng(0)
-    input_map = InputMap.from_center(
-        moments.shares @ moments.means, _build_preconditioner(context, architecture)
-    )
+    center, covariance = moments.compute_total_moments()
+    matrix = _build_preconditioner(context, architecture, covariance)
+    input_map = InputMap.from_center(center, matrix)
     labels = np.sort(
         rng.choice(context.class_count, _SAMPLE_COUNT, p=moments.counts / moments.counts.sum())
     )
     normals = rng.standard_normal((_SAMPLE_COUNT, context.dimension), dtype=np.float32)
     inputs = draw_gaussian_rows(moments, labels, normals)
-    parameters = train_on_batches(
-        initialize_parameters(architecture, rng),
-        architecture,
-        input_map.map_rows(inputs / get_input_scale(context.dimension)),
+    network = msgspec.structs.replace(architecture, residual_width=0)
+    parameters = np.zeros(architecture.parameter_count)
+    parameters[: network.parameter_count] = train_on_batches(
+        initialize_parameters(network, rng),
+        network,
+        input_map.map_rows(inputs / get_input_scale(context.dimension), inputs[:, :0]).projected,
         np.eye(context.class_count, dtype=np.float32)[:, labels],
         batches=rng.integers(_SAMPLE_COUNT, size=(_STEP_COUNT, BATCH_SIZE)),
         learning_rate=_LEARNING_RATE,
         weight_decay=_WEIGHT_DECAY,
     )
     return msgspec.structs.replace(
-        plan, input_map=input_map.encode(), initial_parameters=encode_parameters(parameters)
+        plan,
+        input_map=input_map.encode(),
+        residual_scale=_compute_residual_scale(context) if architecture.residual_width else 0.0,
+        initial_parameters=encode_parameters(parameters),
     )
 
 
-def _build_preconditioner(context: MarketContext, architecture: Architecture) -> FloatArray:
-    """Return a matrix that keeps the inputs' total variance. Convex training needs none."""
-    if not architecture.hidden_units:
-        return np.eye(context.dimension)
+def _build_preconditioner(
+    context: MarketContext, architecture: Architecture, covariance: FloatArray
+) -> FloatArray:
+    """Return the matrix that maps model inputs with this `covariance` to about unit variance."""
     whitening = context.transform.projection * context.reference_features.std(axis=0)[:, None]
-    eigenvalues, eigenvectors = np.linalg.eigh(whitening.T.astype(np.float64) @ whitening)
-    scales = np.maximum(eigenvalues, 1e-9 * eigenvalues[-1]) ** (-_UNWHITENING_POWER / 2)
-    return rebuild_matrices(scales / np.sqrt(np.mean(scales**2)), eigenvectors)
+    whitening = whitening.astype(np.float64) * get_input_scale(context.dimension)
+    eigenvalues, eigenvectors = np.linalg.eigh(whitening.T @ whitening)
+    eigenvalues = np.maximum(eigenvalues, 1e-9 * eigenvalues[-1])
+    unwhitening = rebuild_matrices(eigenvalues**-0.5, eigenvectors)
+    variances, axes = np.linalg.eigh(unwhitening @ covariance @ unwhitening)
+    floor, exponent = _MLP_WHITENING if architecture.hidden_units else _LINEAR_WHITENING
+    scales = (np.maximum(variances, 0) + floor) ** -exponent
+    scales /= np.sqrt(max(np.mean(variances * scales**2), 1e-3))
+    return unwhitening @ rebuild_matrices(scales, axes)
+
+
+def _compute_residual_scale(context: MarketContext) -> float:
+    stride = -(-len(context.reference_features) // _RESIDUAL_ROW_COUNT)
+    residuals = context.transform.compute_residuals(context.reference_features[::stride])
+    variance = float(np.sum(residuals**2)) / (len(residuals) * context.dimension)
+    return _RESIDUAL_NORM_RATIO / math.sqrt(max(variance, _MIN_RESIDUAL_VARIANCE))

@@ -6,6 +6,7 @@ import numpy as np
 
 from lattice_exchange.datasets.transform import PublicTransform, quantize_rows
 from lattice_exchange.models.input_map import get_input_scale
+from lattice_exchange.models.network import InputRows
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.valuation.statistics.moments import ClassMoments, measure_moments
 from lattice_exchange.valuation.statistics.operator_task import OperatorTask, build_operator_task
@@ -36,6 +37,12 @@ class MarketContext:
     def project_features(self, features: FloatArray) -> FloatArray:
         """Map original features to float32 model inputs. The map is affine: nothing is clipped."""
         return _project_features(self.transform, features)
+
+    def build_input_rows(self, features: FloatArray) -> InputRows:
+        """Map original features to the inputs of a full-width model."""
+        return InputRows(
+            self.project_features(features), self.transform.compute_residuals(features)
+        )
 
 
 def build_context(

@@ -9,7 +9,7 @@ import numpy as np
 from lattice_exchange.models.input_map import get_input_scale
 from lattice_exchange.models.logistic import append_bias_column, get_effective_penalty
 from lattice_exchange.models.metrics import Scorer
-from lattice_exchange.models.network import compute_softmax
+from lattice_exchange.models.network import InputRows, compute_softmax
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.protocol.specs import ModelSpec, Weighting
 from lattice_exchange.valuation.statistics.context import MarketContext
@@ -42,6 +42,7 @@ class PreparedTask:
     Attributes:
         train: The buyer's rows, and the task's L2 penalty as a quadratic form in those units.
         validation_inputs: Shape (row_count, dimension + 1), with a bias column.
+        validation_residuals: What the projection drops of those rows.
         baseline_probabilities: Shape (seed_count, class_count, row_count), from the buyer's model
             trained on the buyer's rows alone.
         reference_probabilities: Shape (class_count, row_count), from the same model trained on the
@@ -56,6 +57,7 @@ class PreparedTask:
     train: ObservedRows
     train_moments: ClassMoments
     validation_inputs: FloatArray
+    validation_residuals: FloatArray
     validation_groups: IntArray | None
     validation_moments: ClassMoments
     validation_embedding: Embedding
@@ -66,6 +68,11 @@ class PreparedTask:
     reference_gain: float
     projection_covariates: FloatArray
     free_models: tuple[FreeModel, ...]
+
+    @property
+    def validation_rows(self) -> InputRows:
+        """The validation rows as a full-width model reads them."""
+        return InputRows(self.validation_inputs[:, :-1], self.validation_residuals)
 
     @property
     def free_model(self) -> FreeModel:
@@ -127,6 +134,7 @@ def prepare_task(
         train=ObservedRows(append_bias_column(train_inputs), task.train_labels, penalty),
         train_moments=train_moments,
         validation_inputs=append_bias_column(validation_inputs),
+        validation_residuals=context.transform.compute_residuals(task.validation_features),
         validation_groups=task.validation_groups,
         validation_moments=validation_moments,
         validation_embedding=embed_moments(validation_moments),

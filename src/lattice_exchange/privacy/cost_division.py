@@ -1,0 +1,47 @@
+"""How batches with unequal budgets pay for one training session.
+
+A row whose contribution is multiplied by `w <= 1` has the noise multiplier `sigma / w`. The Renyi
+divergence of a sampled Gaussian is convex in `1 / sigma**2` and zero at zero, so that row pays at
+most `w**2` times the session's cost. Each batch pays the same share of what it has left.
+"""
+
+import math
+from collections.abc import Mapping
+from dataclasses import dataclass
+from typing import Self
+
+from lattice_exchange.privacy.budget import PrivacyBudget
+from lattice_exchange.protocol.message_types import TrainingPurpose
+
+# Keeps the rounded product of a share and a cost within a batch's remainder.
+_ROUNDING_MARGIN = 1 - 1e-12
+
+
+@dataclass(frozen=True)
+class CostDivision:
+    """The batches that can take part in a session.
+
+    Attributes:
+        max_rho: The most that the session may cost.
+        cost_shares: The share of that cost that each batch pays. An exhausted batch is absent.
+        mean_row_weight: The mean square root of the shares, over the units of all batches.
+    """
+
+    max_rho: float
+    cost_shares: dict[int, float]
+    mean_row_weight: float
+
+    @classmethod
+    def from_budget(
+        cls, budget: PrivacyBudget, purpose: TrainingPurpose, unit_counts: Mapping[int, int]
+    ) -> Self:
+        """Divide a cost among the batches that have these noisy `unit_counts`."""
+        remaining = {key: budget.compute_remaining_rho(key, purpose) for key in unit_counts}
+        max_rho = max(remaining.values())
+        shares = {
+            key: 1.0 if rho == max_rho else _ROUNDING_MARGIN * rho / max_rho
+            for key, rho in remaining.items()
+            if rho > 0
+        }
+        weighted_count = sum(unit_counts[key] * math.sqrt(share) for key, share in shares.items())
+        return cls(max_rho, shares, weighted_count / max(sum(unit_counts.values()), 1))

@@ -1,0 +1,108 @@
+"""The models that finished pilots yield."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass
+from typing import Self
+
+import msgspec
+
+from lattice_exchange.models.network import (
+    Architecture,
+    InputRows,
+    compute_logits,
+    get_residual_weights,
+)
+from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.protocol.specs import ModelKind
+from lattice_exchange.valuation.pilots.coordinator import (
+    LabelCounts,
+    PilotResult,
+    decode_parameters,
+)
+
+
+@dataclass(frozen=True)
+class FullWidthModel:
+    """A network on the projected columns, plus a linear model of what the projection drops.
+
+    Attributes:
+        architecture: That of the network alone, without a residual path.
+        residual_weights: Shape (residual_width, class_count). It has no rows in a market without
+            a projection, or for a model that saw only the projected columns.
+    """
+
+    architecture: Architecture
+    parameters: FloatArray
+    residual_weights: FloatArray
+
+    def compute_logits(self, rows: InputRows) -> FloatArray:
+        """Return logits of shape (class_count, row_count)."""
+        logits = compute_logits(self.parameters, self.architecture, rows.projected)
+        logits += self.compute_residual_logits(rows)
+        return logits
+
+    def compute_residual_logits(self, rows: InputRows) -> FloatArray:
+        """Return the part of `compute_logits` that the dropped columns contribute."""
+        return (rows.residual[:, : len(self.residual_weights)] @ self.residual_weights).T
+
+
+@dataclass(frozen=True)
+class PilotModel(FullWidthModel):
+    """A pilot's final model, on the result of `MarketContext.build_input_rows`.
+
+    Attributes:
+        row_count: See `PilotResult`.
+        effective_row_count: The noise-free single-pass rows that its training is worth.
+        label_counts: None unless it is a solo pilot whose seller released them.
+    """
+
+    pilot_id: str
+    row_count: int
+    effective_row_count: float
+    label_counts: LabelCounts | None
+
+    @classmethod
+    def from_result(cls, result: PilotResult) -> Self:
+        """Decode `result`, which must have a checkpoint."""
+        checkpoint = result.checkpoints[-1]
+        parameters = decode_parameters(checkpoint.parameters)
+        architecture = msgspec.structs.replace(result.architecture, residual_width=0)
+        return cls(
+            architecture=architecture,
+            parameters=parameters[: architecture.parameter_count].copy(),
+            residual_weights=get_residual_weights(parameters, result.architecture).copy(),
+            pilot_id=result.pilot_id,
+            row_count=result.row_count,
+            effective_row_count=checkpoint.effective_size,
+            label_counts=result.label_counts,
+        )
+
+
+@dataclass(frozen=True)
+class SellerPilots:
+    """The best solo pilot of each kind on one listing."""
+
+    linear: PilotModel | None = None
+    mlp: PilotModel | None = None
+
+    def get_models(self) -> dict[ModelKind, PilotModel]:
+        """Return the pilots that exist, by kind."""
+        models: dict[ModelKind, PilotModel | None]
+        models = {"logistic_regression": self.linear, "mlp": self.mlp}
+        return {kind: model for kind, model in models.items() if model is not None}
+
+
+def select_best_result(results: Iterable[PilotResult], *, is_mlp: bool) -> PilotResult | None:
+    """Return the pilot of one kind with the most rows and least noise; None if none has a model."""
+    return max(
+        (x for x in results if x.checkpoints and bool(x.architecture.hidden_units) == is_mlp),
+        key=lambda result: result.checkpoints[-1].effective_size * (result.row_count + 1),
+        default=None,
+    )
+
+
+def build_seller_pilots(results: Iterable[PilotResult]) -> SellerPilots:
+    """Decode the best of one listing's solo pilots, which may be of several generations."""
+    candidates = list(results)
+    best_results = (select_best_result(candidates, is_mlp=is_mlp) for is_mlp in (False, True))
+    return SellerPilots(*(PilotModel.from_result(x) if x else None for x in best_results))
