@@ -1,4 +1,4 @@
-"""One timed run of both audits on generated rows, with production noise and randomness."""
+"""One timed run of each audit on generated rows, with production noise and randomness."""
 
 import os
 import resource
@@ -14,7 +14,10 @@ from lattice_exchange.audit.commitment import commit_table
 from lattice_exchange.audit.enrollment import derive_challenge
 from lattice_exchange.audit.enrollment_prover import prove_enrollment
 from lattice_exchange.audit.enrollment_verifier import verify_enrollment
+from lattice_exchange.audit.erasure_prover import prove_erasure
+from lattice_exchange.audit.erasure_verifier import verify_erasure
 from lattice_exchange.audit.scalars import draw_uniform_scalars
+from lattice_exchange.audit.segment import build_enrolled_opening, build_enrolled_version
 from lattice_exchange.audit.table import arrange_table
 from lattice_exchange.audit.witness import Witness
 from lattice_exchange.datasets.transform import fit_transform, quantize_rows
@@ -71,7 +74,7 @@ def count_required_additions(manifest, opening, rows, seed: bytes) -> int:
 
 
 def measure_enrollment(family_name: str, row_count: int, seed: int) -> dict[str, float]:
-    """Run both audits once. Every proof is verified, so a wrong answer raises."""
+    """Run each audit once. Every proof is verified, so a wrong answer raises."""
     rows, labels, class_count = generate_records(family_name, row_count, seed)
     figures: dict[str, float] = {}
     with measure_cpu_time(figures, "commit s"):
@@ -90,10 +93,18 @@ def measure_enrollment(family_name: str, row_count: int, seed: int) -> dict[str,
         proof = possession.prove_possession(manifest, opening, table.rows, challenge, **RANDOMNESS)
     with measure_cpu_time(figures, "possession verify s"):
         possession.verify_possession(manifest, challenge, proof)
+    version = build_enrolled_version(manifest, answer.commitment_id)
+    with measure_cpu_time(figures, "erasure prove s"):
+        erasure = prove_erasure(
+            version, build_enrolled_opening(opening), table.rows, [0], erasure_level=1, **RANDOMNESS
+        )
+    with measure_cpu_time(figures, "erasure verify s"):
+        verify_erasure(version, erasure.update, **RANDOMNESS)
     addition_count = count_required_additions(manifest, opening, table.rows, audit_seed)
     return figures | {
         "roofline s": addition_count * measure_addition_seconds(),
         "manifest MB": len(manifest.encoded) / 1e6,
         "answer MB": len(answer.encoded) / 1e6,
+        "update MB": len(erasure.update) / 1e6,
         "peak MiB": resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1024,
     }

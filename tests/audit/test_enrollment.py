@@ -10,6 +10,7 @@ from lattice_exchange.audit.errors import SelfCheckError
 from lattice_exchange.audit.opening import decode_opening, encode_opening
 from lattice_exchange.audit.release import build_released_sketch
 from lattice_exchange.audit.sketch import Sketch
+from lattice_exchange.protocol.api import MAX_CLASS_COUNT
 from lattice_exchange.protocol.errors import LatticeError
 from tests.audit import harness
 
@@ -101,3 +102,12 @@ def test_opening_survives_storage_and_hides_its_fields():
     opening = harness.get_honest_prover().opening
     assert decode_opening(encode_opening(opening)) == opening
     assert f"{opening} {opening!r}" == "Opening(<secret>) Opening(<secret>)"
+
+
+def test_table_with_the_most_classes_enrolls():
+    records = harness.generate_records(130 * MAX_CLASS_COUNT, class_count=MAX_CLASS_COUNT)
+    prover = harness.create_prover(harness.arrange_honestly(*records))
+
+    sketch = prover.verify_answer(prover.prove_honestly().encoded)
+
+    assert len(sketch.header.class_ids) == MAX_CLASS_COUNT

@@ -14,7 +14,9 @@ from lattice_exchange.audit.manifest import build_manifest
 from lattice_exchange.audit.opening import derive_blindings
 from lattice_exchange.audit.opening_batch import OpeningBatch
 from lattice_exchange.audit.parameters import (
+    MIN_TESTED_COUNT,
     RESIDUE_VARIANCE,
+    compute_count_margin,
 )
 from lattice_exchange.audit.pedersen import commit_integer_vectors
 from lattice_exchange.audit.range_proof import verify_range
@@ -23,6 +25,7 @@ from lattice_exchange.audit.scalars import GROUP_ORDER
 from lattice_exchange.audit.table import build_table
 from lattice_exchange.datasets.transform import quantize_rows
 from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.valuation.statistics.sketch import decode_sketch
 from tests.audit import harness
 from tests.audit.harness import copy_records, create_prover, generate_records
 
@@ -306,3 +309,18 @@ def test_concentrated_noise_is_accepted_and_gives_impossible_moments():
     sketch = create_prover(table, sample_noise=concentrate_noise).enroll_without_self_check()
 
     assert np.diagonal(build_released_sketch(sketch, 2).second_moments[0]).min() < 0
+
+
+def test_eight_copied_records_have_no_more_weight_than_their_tested_rows():
+    rho, class_count = 0.002, 8
+    copy_count = MIN_TESTED_COUNT + compute_count_margin(rho)
+    rows, labels = harness.copy_records(
+        *harness.generate_records(8, class_count=class_count), copy_count
+    )
+    members = {label: np.flatnonzero(labels == label) for label in range(class_count)}
+    table = build_table(rows, members, (MIN_TESTED_COUNT,) * class_count, rho)
+
+    sketch = harness.create_prover(table).enroll_without_self_check()
+
+    assert len(rows) == 4_056
+    assert decode_sketch(build_released_sketch(sketch, class_count)).counts.sum() == 256

@@ -2,10 +2,11 @@
 
 from fnmatch import fnmatch
 
+from lattice_exchange.audit.segment import SegmentVersion
 from lattice_exchange.audit.sketch import Sketch
 from lattice_exchange.datasets.schema import Schema
 from lattice_exchange.exchange.audits import challenges, reports
-from lattice_exchange.exchange.enrollment import checkpoints
+from lattice_exchange.exchange.enrollment import checkpoints, listings
 from lattice_exchange.exchange.enrollment.enrollment import Enrollment
 from lattice_exchange.exchange.gateway import presence
 from lattice_exchange.exchange.market import evidence, market_cache
@@ -56,12 +57,14 @@ DOCUMENT_TYPES = {
     "task-history/*": Task,
     "task-quota/*": task_quota._QuotaUsage,
     "task/*": Task,
+    "update-usage/*": listings._UpdateUsage,
     "valuation/job/*": valuation_jobs._JobRecord,
 }
 # None marks a manifest, which the test of the enrollment proof reads.
 BLOB_TYPES = {
     "blob/evidence/manifest/*": None,
     "blob/evidence/sketch/*": Sketch,
+    "blob/evidence/version/*": SegmentVersion,
     "blob/schema/reference/*": Dataset,
     "blob/task/*": TaskRequest,
 }

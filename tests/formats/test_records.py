@@ -13,7 +13,9 @@ from lattice_exchange.audit.manifest import decode_manifest
 from lattice_exchange.audit.sketch import Sketch
 from lattice_exchange.client import load_estimator, verify_quote, verify_receipt
 from lattice_exchange.exchange.enrollment.enrollment import Enrollment
+from lattice_exchange.exchange.market.evidence import EvidenceStore
 from lattice_exchange.ledger.backup import read_backup
+from lattice_exchange.ledger.types import Listing
 from lattice_exchange.protocol.api_payments import Payment
 from lattice_exchange.protocol.formats import decode_record
 from lattice_exchange.protocol.seller_messages import Checkpoint
@@ -97,6 +99,32 @@ def test_enrollment_proof_verifies_and_gives_the_stored_sketch(paths):
 
     encoded_sketch = contents[f"blob/evidence/sketch/{enrollment.commitment_id}"]
     assert sketch == decode_record(encoded_sketch, Sketch)
+
+
+def test_listing_is_one_segment_with_its_id_sketch_and_pilots(paths):
+    stored, contents = read_sqlite_store(paths)
+    segment_id = stored[f"enrollment/{SELLER_ID}"].decode(Enrollment).commitment_id
+    commitment_id = stored[f"ledger/listing/{SELLER_ID}"].decode(Listing).commitment_id
+
+    async def read_evidence():
+        store = await SqliteStore.open(paths.sqlite_store)
+        evidence = EvidenceStore(store)
+        versions, sketch = (
+            await evidence.get_versions(commitment_id),
+            await evidence.get_sketch(commitment_id),
+        )
+        await store.close()
+        return versions, sketch, evidence.get_solo_pilot_ids(commitment_id)
+
+    (version,), sketch, pilot_ids = asyncio.run(read_evidence())
+
+    assert version.version_id == segment_id != commitment_id
+    assert version.commitments in contents[f"blob/evidence/manifest/{segment_id}"]
+    assert sketch.segments == (
+        decode_record(contents[f"blob/evidence/sketch/{segment_id}"], Sketch),
+    )
+    assert sketch.credited_row_count == version.header.credited_row_count
+    assert len(pilot_ids) == 2
 
 
 def test_quote_and_receipt_verify_offline(paths, expectations):
