@@ -4,6 +4,8 @@ from collections.abc import Awaitable, Callable, Iterable
 from functools import partial
 from typing import TypeVar
 
+from cachetools import LRUCache
+
 from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.store import quorum_reads
 from lattice_exchange.store.base import Document, LogTail, Put, StoreError, create_revision
@@ -13,15 +15,17 @@ from lattice_exchange.store.hedging import Hedger
 from lattice_exchange.store.mongodb import MongoStore
 from lattice_exchange.store.mongodb_client import EXPIRY_FIELD
 from lattice_exchange.store.mongodb_rows import build_prefix_filter, decode_document, encode_put
+from lattice_exchange.store.quorum_reads import AppliedDocuments, Selector
 from lattice_exchange.store.replica_link import ReplicaLink
 from lattice_exchange.store.spool import Spool
 
 T = TypeVar("T")
 
 _MIN_HEDGE_DELAY_SECONDS = 0.2
-# A node sends each kind of quorum read at most this often, whatever its rate of quotes.
-_READ_INTERVAL_SECONDS = 0.02
-_MAX_READ_BATCH_SIZE = 1000
+# A node sends one query to two replicas at most this often, whatever its rate of quotes.
+_READ_INTERVAL_SECONDS = 0.03
+_MAX_READ_BATCH_SIZE = 2000
+_MAX_CACHED_DOCUMENT_COUNT = 10_000
 
 
 class QuorumMongoStore(MongoStore):
@@ -31,16 +35,12 @@ class QuorumMongoStore(MongoStore):
         super().__init__(config)
         self._hedger = Hedger(_MIN_HEDGE_DELAY_SECONDS)
         self._spool = Spool(self._replicas, self._insertions.submit_request)
-        self._log_checks = Batcher(
-            partial(quorum_reads.find_last_keys, self._replicas),
+        self._applied_reads = Batcher(
+            self._read_applied,
             max_batch_size=_MAX_READ_BATCH_SIZE,
             min_interval_seconds=_READ_INTERVAL_SECONDS,
         )
-        self._confirmations = Batcher(
-            partial(quorum_reads.confirm_documents, self._replicas),
-            max_batch_size=_MAX_READ_BATCH_SIZE,
-            min_interval_seconds=_READ_INTERVAL_SECONDS,
-        )
+        self._committed_documents: LRUCache[str, Document] = LRUCache(_MAX_CACHED_DOCUMENT_COUNT)
 
     async def get_many(
         self, keys: Iterable[str], *, allow_stale: bool = False
@@ -48,11 +48,10 @@ class QuorumMongoStore(MongoStore):
         key_list = list(keys)
 
         async def confirm_on_quorum() -> dict[str, Document]:
-            [(is_confirmed, document)] = await quorum_reads.confirm_documents(
-                self._replicas, key_list
-            )
+            replies = await quorum_reads.read_applied(self._replicas, map(Selector, key_list))
+            document = await self._confirm_document(key_list[0], replies)
             # Only a revision never recurs. Absence can, and so can the value of a ledger row.
-            if not (is_confirmed and document and document.revision):
+            if document is None or not document.revision:
                 raise _build_unconfirmed_error(key_list[0])
             return {document.key: document}
 
@@ -90,7 +89,8 @@ class QuorumMongoStore(MongoStore):
 
     async def read_log_tail(self, prefix: str, after: str) -> LogTail:
         async def read_from_quorum() -> LogTail:
-            if (last_key := await self._log_checks.submit_request(prefix)) <= after:
+            replies = await self._applied_reads.submit_request(Selector(prefix, is_prefix=True))
+            if (last_key := quorum_reads.find_last_key(replies, prefix)) <= after:
                 return LogTail(is_truncated=last_key < after)
             return await quorum_reads.read_log_tail(self._replicas, prefix, after)
 
@@ -101,9 +101,9 @@ class QuorumMongoStore(MongoStore):
 
     async def get_monotonic(self, key: str) -> Document | None:
         async def confirm_on_quorum() -> Document | None:
-            is_confirmed, document = await self._confirmations.submit_request(key)
-            if not is_confirmed:
-                raise _build_unconfirmed_error(key)
+            replies = await self._applied_reads.submit_request(Selector(key))
+            if document := await self._confirm_document(key, replies):
+                self._committed_documents[key] = document
             return document
 
         return await self._hedge_read(confirm_on_quorum, partial(super().get_monotonic, key))
@@ -127,14 +127,27 @@ class QuorumMongoStore(MongoStore):
         return purged_count
 
     async def close(self) -> None:
-        await self._log_checks.close()
-        await self._confirmations.close()
+        await self._applied_reads.close()
         await self._spool.close()
         await super().close()
 
     async def _hedge_read(self, *reads: Callable[[], Awaitable[T]]) -> T:
         await self._require_format()
         return await self._hedger.get_first_result(*reads)
+
+    async def _read_applied(self, selectors: list[Selector]) -> list[AppliedDocuments]:
+        return [await quorum_reads.read_applied(self._replicas, selectors)] * len(selectors)
+
+    async def _confirm_document(self, key: str, replies: AppliedDocuments) -> Document | None:
+        """Return what both `replies` hold at `key`, if it is committed, or raise `StoreError`."""
+        document, other_document = (reply.get(key) for reply in replies)
+        if document == other_document and (
+            document is None
+            or document == self._committed_documents.get(key)
+            or await quorum_reads.is_committed(self._replicas, document)
+        ):
+            return document
+        raise _build_unconfirmed_error(key)
 
     async def _get_committed(self, keys: list[str]) -> dict[str, Document]:
         """Read from the quickest replica. It may lag, so keys that it lacks are read again."""

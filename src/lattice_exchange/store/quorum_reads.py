@@ -5,7 +5,7 @@ replicas have applied is therefore an upper bound on the committed state, and wh
 to be committed is a lower bound. Where the bounds meet, the answer is exact.
 """
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
 from pymongo.asynchronous.collection import AsyncCollection
@@ -16,30 +16,36 @@ from lattice_exchange.store.mongodb_rows import build_prefix_filter, decode_docu
 from lattice_exchange.store.replica_group import ReplicaGroup
 from lattice_exchange.store.replica_link import ReplicaLink
 
-
-class Confirmation(NamedTuple):
-    """What two replicas hold at one key. Unless `is_confirmed`, only the primary can tell."""
-
-    is_confirmed: bool
-    document: Document | None
+# The documents that each of two replicas has applied, by key. They need not be committed.
+AppliedDocuments = list[dict[str, Document]]
 
 
-async def find_last_keys(replicas: ReplicaGroup, prefixes: Sequence[str]) -> list[str]:
-    """Return an upper bound on the last committed key of each log, or "" if it is empty."""
-    distinct_prefixes = sorted(set(prefixes))
-    pipeline, *other_pipelines = map(_build_last_key_pipeline, distinct_prefixes)
-    pipeline += [{"$unionWith": {"coll": COLLECTION_NAME, "pipeline": p}} for p in other_pipelines]
+class Selector(NamedTuple):
+    """Selects the document at `key`, or the last key under the prefix `key` without its value."""
 
-    async def read_keys(link: ReplicaLink) -> list[str]:
+    key: str
+    is_prefix: bool = False
+
+
+async def read_applied(replicas: ReplicaGroup, selectors: Iterable[Selector]) -> AppliedDocuments:
+    """Read all `selectors` from two replicas, with one query to each."""
+    distinct_selectors = sorted(set(selectors))
+    keys = [key for key, is_prefix in distinct_selectors if not is_prefix]
+    pipeline = [{"$match": {"_id": {"$in": keys}}}] + [
+        _build_last_key_stage(key) for key, is_prefix in distinct_selectors if is_prefix
+    ]
+
+    async def read_documents(link: ReplicaLink) -> dict[str, Document]:
         await link.wait_for_application()
-        return [row["_id"] async for row in await link.applied.aggregate(pipeline)]
+        cursor = await link.applied.aggregate(pipeline, batchSize=len(distinct_selectors) + 1)
+        return {row["_id"]: decode_document(row) async for row in cursor}
 
-    keys = [key for reply in await replicas.call_quorum(read_keys) for key in reply]
-    last_keys = {
-        prefix: max((key for key in keys if key.startswith(prefix)), default="")
-        for prefix in distinct_prefixes
-    }
-    return [last_keys[prefix] for prefix in prefixes]
+    return await replicas.call_quorum(read_documents)
+
+
+def find_last_key(replies: AppliedDocuments, prefix: str) -> str:
+    """Return an upper bound on the last committed key of the log `prefix`, or "" if it is empty."""
+    return max((key for reply in replies for key in reply if key.startswith(prefix)), default="")
 
 
 async def read_log_tail(replicas: ReplicaGroup, prefix: str, after: str) -> LogTail:
@@ -59,25 +65,11 @@ async def read_log_tail(replicas: ReplicaGroup, prefix: str, after: str) -> LogT
     return LogTail([*map(decode_document, committed_rows)], [*map(decode_document, undecided_rows)])
 
 
-async def confirm_documents(replicas: ReplicaGroup, keys: Sequence[str]) -> list[Confirmation]:
-    """For each key, return whether two replicas have applied the same committed document.
-
-    That document is current only if the key cannot have changed and then returned to it.
-    """
-
-    async def read_documents(link: ReplicaLink) -> tuple[dict[str, Document], dict[str, Document]]:
-        await link.wait_for_application()
-        applied = await find_documents(link.applied, set(keys))
-        return applied, await find_documents(link.committed, applied) if applied else {}
-
-    replies = await replicas.call_quorum(read_documents)
-
-    def confirm_key(key: str) -> Confirmation:
-        document, other_document = (applied.get(key) for applied, _ in replies)
-        is_committed = any(committed.get(key) == document for _, committed in replies)
-        return Confirmation(is_committed and document == other_document, document)
-
-    return [confirm_key(key) for key in keys]
+async def is_committed(replicas: ReplicaGroup, document: Document) -> bool:
+    """Return whether one of two replicas knows that `document` is committed."""
+    keys = [document.key]
+    replies = await replicas.call_quorum(lambda link: find_documents(link.committed, keys))
+    return any(reply.get(document.key) == document for reply in replies)
 
 
 async def find_documents(
@@ -88,13 +80,14 @@ async def find_documents(
     return {row["_id"]: decode_document(row) async for row in cursor}
 
 
-def _build_last_key_pipeline(prefix: str) -> list[BsonDocument]:
-    return [
+def _build_last_key_stage(prefix: str) -> BsonDocument:
+    pipeline = [
         {"$match": build_prefix_filter(prefix)},
         {"$sort": {"_id": -1}},
         {"$limit": 1},
-        {"$project": {"_id": 1}},
+        {"$project": {"value": {"$literal": b""}}},
     ]
+    return {"$unionWith": {"coll": COLLECTION_NAME, "pipeline": pipeline}}
 
 
 def _get_last_key(rows: list[BsonDocument]) -> str:
