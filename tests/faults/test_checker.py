@@ -544,6 +544,31 @@ def test_answer_without_majority_is_reported(faults, expected):
     assert list_broken_promises(replace(build_history(), faults=faults)) == expected
 
 
+@pytest.mark.parametrize(
+    ("fields", "expected"),
+    [
+        ({"lineage_id": "l"}, {"exactly_once"}),
+        ({"lineage_id": "l", "known_payment_ids": ["p1"]}, set()),
+        ({"lineage_id": "other"}, set()),
+    ],
+)
+def test_second_hold_for_a_purchased_seller_needs_a_quote_that_knew_the_first(fields, expected):
+    history = build_history()
+    history.calls[1] = build_quote_call(10, "q1", lineage_id="l")
+    history.calls[2] = build_quote_call(12, "q2", **fields)
+
+    assert list_broken_promises(history) == expected
+
+
+@pytest.mark.parametrize(("start", "expected"), [(16, {"refusal"}), (24, set())])
+def test_already_purchased_needs_an_earlier_payment(start, expected):
+    history = extend_history([build_pay_call(start, "q3", "k3", code="already_purchased")])
+    history.calls[1] = build_quote_call(10, "q1", lineage_id="l")
+    history.calls[3] = build_quote_call(14, "q3", lineage_id="l")
+
+    assert list_broken_promises(history) == expected
+
+
 def test_history_survives_file_round_trip(tmp_path):
     history, writer = build_history(), HistoryWriter(tmp_path / "history.gz")
     writer.write_state(history)
