@@ -17,6 +17,7 @@ from lattice_exchange.valuation.estimation.estimator import (
 from lattice_exchange.valuation.estimation.experts import ExpertPanel
 from lattice_exchange.valuation.estimation.predictors import fit_surrogate
 from lattice_exchange.valuation.estimation.scaling_law import JointCurve, fit_deficit
+from lattice_exchange.valuation.estimation.task_fusion import TaskFusion
 from lattice_exchange.valuation.market.market import Market
 from lattice_exchange.valuation.market.mix import BUYER_SHARES, Mix
 from lattice_exchange.valuation.market.profile import PilotCurve, SellerProfile
@@ -45,6 +46,7 @@ class TaskSession:
     def __init__(self, task: PreparedTask, cache: ResultCache | None = None) -> None:
         self.task = task
         self.cache = cache or LocalResultCache()
+        self.fusion = TaskFusion(task, self.cache)
         self.panel = ExpertPanel.from_validation_set(task, self.cache)
         self.buyer_votes = len(task.train.labels) * self.panel.buyer_probabilities
         self._distances: dict[str, float] = {}

@@ -9,6 +9,7 @@ from typing import Self
 
 import numpy as np
 
+from lattice_exchange.models.full_width import FullWidthModel
 from lattice_exchange.models.network import Architecture, compute_logits
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.specs import ModelKind
@@ -20,6 +21,7 @@ from lattice_exchange.valuation.pilots.models import (
     SellerPilots,
     build_seller_pilots,
     select_best_result,
+    train_sketch_model,
 )
 from lattice_exchange.valuation.statistics.clones import is_reference_copy
 from lattice_exchange.valuation.statistics.context import MarketContext
@@ -75,6 +77,8 @@ class SellerProfile:
         operator_gains: The gain on the operator's task, in points, by the kind of model sold: that
             surrogate's, or for the MLP the better of it and the pilot.
         pilot_share_errors: The result of `compute_share_error` for each kind that has a pilot.
+        sketch_model: The logistic model of this sketch without the market prior, which would
+            credit the seller with the other sellers' evidence.
     """
 
     seller_id: str
@@ -94,6 +98,7 @@ class SellerProfile:
     logistic_pilot: PilotCurve | None
     mlp_pilot: PilotCurve | None
     pilots: SellerPilots
+    sketch_model: FullWidthModel
 
     @functools.cached_property
     def logistic_offset(self) -> FloatArray | None:
@@ -165,6 +170,7 @@ def build_seller_profile(
         logistic_pilot=curves.get(False),
         mlp_pilot=curves.get(True),
         pilots=seller_pilots,
+        sketch_model=train_sketch_model(context, noisy),
     )
 
 

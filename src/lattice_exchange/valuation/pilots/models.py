@@ -1,49 +1,26 @@
-"""The models that finished pilots yield."""
+"""The models that a seller's releases yield."""
 
 from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import Self
 
 import msgspec
+import numpy as np
 
+from lattice_exchange.models.full_width import FullWidthModel
 from lattice_exchange.models.network import (
     Architecture,
-    InputRows,
-    compute_logits,
     get_residual_weights,
 )
-from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.specs import ModelKind
 from lattice_exchange.valuation.pilots.coordinator import (
     LabelCounts,
     PilotResult,
     decode_parameters,
 )
-
-
-@dataclass(frozen=True)
-class FullWidthModel:
-    """A network on the projected columns, plus a linear model of what the projection drops.
-
-    Attributes:
-        architecture: That of the network alone, without a residual path.
-        residual_weights: Shape (residual_width, class_count). It has no rows in a market without
-            a projection, or for a model that saw only the projected columns.
-    """
-
-    architecture: Architecture
-    parameters: FloatArray
-    residual_weights: FloatArray
-
-    def compute_logits(self, rows: InputRows) -> FloatArray:
-        """Return logits of shape (class_count, row_count)."""
-        logits = compute_logits(self.parameters, self.architecture, rows.projected)
-        logits += self.compute_residual_logits(rows)
-        return logits
-
-    def compute_residual_logits(self, rows: InputRows) -> FloatArray:
-        """Return the part of `compute_logits` that the dropped columns contribute."""
-        return (rows.residual[:, : len(self.residual_weights)] @ self.residual_weights).T
+from lattice_exchange.valuation.statistics.context import MarketContext
+from lattice_exchange.valuation.statistics.sketch import NoisyMoments, denoise_moments
+from lattice_exchange.valuation.statistics.surrogate import train_surrogate
 
 
 @dataclass(frozen=True)
@@ -106,3 +83,14 @@ def build_seller_pilots(results: Iterable[PilotResult]) -> SellerPilots:
     candidates = list(results)
     best_results = (select_best_result(candidates, is_mlp=is_mlp) for is_mlp in (False, True))
     return SellerPilots(*(PilotModel.from_result(x) if x else None for x in best_results))
+
+
+def train_sketch_model(context: MarketContext, sketch: NoisyMoments) -> FullWidthModel:
+    """Return the logistic surrogate of `sketch`, shrunk towards the public reference set only."""
+    moments, task = denoise_moments(sketch, context.reference_moments), context.operator_task
+    weights = train_surrogate(moments, task.train, task.baseline_weights)
+    return FullWidthModel(
+        Architecture(context.dimension, 0, context.class_count),
+        weights.T.astype(np.float32).ravel(),
+        np.empty((0, context.class_count), np.float32),
+    )

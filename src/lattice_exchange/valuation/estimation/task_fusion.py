@@ -1,0 +1,187 @@
+"""The best model that stored evidence gives for one task. It costs sellers no further privacy."""
+
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, replace
+from functools import cached_property
+from typing import Self
+
+import numpy as np
+
+from lattice_exchange.models.full_width import FullWidthModel, linearize_model
+from lattice_exchange.models.network import compute_softmax
+from lattice_exchange.models.stacking import Stack
+from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.valuation.market.profile import SellerProfile
+from lattice_exchange.valuation.pilots import fusion
+from lattice_exchange.valuation.result_cache import ResultCache
+from lattice_exchange.valuation.tasks.task import PreparedTask
+
+# The MLP pilots of further sellers are linearized, which bounds the delivered model's size.
+_MAX_MLP_SOURCE_COUNT = 8
+# A fit's score on its own rows exceeds that on new rows by this many deviations of one row's score,
+# times its effective parameters for each row (journal/fusion.md).
+_OPTIMISM_FACTOR = 0.6
+
+
+@dataclass(frozen=True)
+class ModelSource:
+    """Models that were trained on the same rows.
+
+    Attributes:
+        key: Identifies `class_counts` and `models` in a cache.
+        is_linearized: Whether to use the models' linear approximations even for an MLP task.
+    """
+
+    key: str
+    class_counts: FloatArray
+    models: tuple[FullWidthModel, ...]
+    is_linearized: bool = False
+
+    @classmethod
+    def from_profile(cls, profile: SellerProfile) -> Self:
+        """Take a seller's pilots. Its sketch's model stands in for a missing linear pilot."""
+        models = (profile.pilots.linear or profile.sketch_model, profile.pilots.mlp)
+        return cls(profile.evidence_id, profile.moments.counts, tuple(filter(None, models)))
+
+
+@dataclass(frozen=True)
+class Fusion:
+    """A fused model on the validation rows.
+
+    Attributes:
+        logits: Shape (class_count, row_count).
+        gain: Over the baseline, in points.
+        optimism: The expected part of `gain` that comes from fitting to those rows.
+        stack: See `fusion.fit_mix`. None for fewer than two `sources`.
+    """
+
+    logits: FloatArray
+    gain: float
+    optimism: float
+    sources: tuple[ModelSource, ...]
+    stack: Stack | None
+
+
+class TaskFusion:
+    """Fuses the task's free models with any sellers' models.
+
+    A sum of `free_terms` and of some sellers' `get_terms` describes their fusion without its last
+    stack. `score_terms` is therefore a cheap proxy for searches and price splits.
+    """
+
+    def __init__(self, task: PreparedTask, cache: ResultCache) -> None:
+        self.task = task
+        self._cache = cache
+
+    @cached_property
+    def free_fit(self) -> fusion.FreeFit:
+        """The stack of the task's free models."""
+        return self._cache.get_or_compute(("free_fit",), self._fit_free_models)
+
+    @cached_property
+    def decision_offsets(self) -> FloatArray:
+        """Shape (class_count, 1). The log class priors that are best for the task's metric."""
+        log_priors = self.free_fit.log_priors
+        if self.task.scorer.metric != "balanced_accuracy":
+            return log_priors
+        # Only a class without validation rows has a negative entry.
+        return np.minimum(log_priors, 0)
+
+    @cached_property
+    def free_terms(self) -> FloatArray:
+        """The sum of no seller's terms."""
+        class_count, row_count = self._free_logits.shape
+        return np.zeros((class_count, row_count + 1), np.float32)
+
+    def get_terms(self, profile: SellerProfile) -> FloatArray:
+        """Return what `profile` adds to a sum of terms."""
+        return self._get_source_terms(ModelSource.from_profile(profile))[1]
+
+    def score_terms(self, summed_terms: FloatArray) -> float:
+        """Return the gain of a sum of terms."""
+        logits = fusion.combine_terms(self.free_fit, self._free_decisions, summed_terms)
+        return self._compute_gain(logits)
+
+    def fuse_sellers(self, profiles: Iterable[SellerProfile]) -> Fusion:
+        """Return the model that a purchase of `profiles` delivers. Their order has no effect."""
+        return self.fuse_sources(map(ModelSource.from_profile, profiles))
+
+    def fuse_sources(self, sources: Iterable[ModelSource]) -> Fusion:
+        """Return the fusion of the free models with `sources`, which may be none."""
+        selected = self._limit_hidden_units(sorted(sources, key=lambda source: source.key))
+        fitted = [self._get_source_terms(source) for source in selected]
+        free, terms, stack = self.free_fit, [terms for _, terms in fitted], None
+        if len(selected) > 1:
+            stack = self._cache.get_or_compute(
+                ("mix_stack", *((source.key, source.is_linearized) for source in selected)),
+                lambda: fusion.fit_mix(free, self._free_logits, terms, self.task.scorer.labels),
+            )
+        logits = fusion.combine_mix(free, self._free_logits, terms, stack) + self.decision_offsets
+        freedom = free.stack.weight_freedom + free.stack.intercept_freedom
+        freedom += sum(fit.stack.weight_freedom for fit, _ in fitted)
+        optimism = _OPTIMISM_FACTOR * self._row_deviation * freedom
+        return Fusion(logits, self._compute_gain(logits), optimism, tuple(selected), stack)
+
+    def get_source_fit(self, source: ModelSource) -> fusion.SellerFit:
+        """Return the stack of the models that `adapt_models` returns."""
+        return self._get_source_terms(source)[0]
+
+    def adapt_models(self, source: ModelSource) -> list[FullWidthModel]:
+        """Return the models of `source` with the task's classes, and of a kind that it accepts."""
+        rows = self.task.validation_rows
+        models = list(source.models)
+        if self.task.model.kind == "mlp" and not source.is_linearized:
+            return models
+        return [linearize_model(model, rows) for model in models]
+
+    @cached_property
+    def _free_logits(self) -> FloatArray:
+        return self.free_fit.combine_models([model.logits for model in self.task.free_models])
+
+    @cached_property
+    def _free_decisions(self) -> FloatArray:
+        return self._free_logits + self.decision_offsets
+
+    @cached_property
+    def _row_deviation(self) -> float:
+        """The standard error of the free fusion's score, times the root of the row count."""
+        weights = self.task.scorer.row_weights
+        values = self.task.scorer.score_rows(compute_softmax(self._free_decisions))
+        standard_error = 100 * np.linalg.norm((values - values @ weights) * weights)
+        return float(standard_error * np.sqrt(len(values)))
+
+    def _fit_free_models(self) -> fusion.FreeFit:
+        models = self.task.free_models
+        counts = np.stack([model.class_counts for model in models])
+        exponents = np.array([[model.spec.class_weight_exponent] for model in models])
+        return fusion.fit_free_models(
+            [model.logits for model in models],
+            counts * (counts.mean(axis=1, keepdims=True) / np.maximum(counts, 1)) ** exponents,
+            counts.max(axis=0),
+            self.task.scorer.labels,
+        )
+
+    def _get_source_terms(self, source: ModelSource) -> tuple[fusion.SellerFit, FloatArray]:
+        def fit_source() -> tuple[fusion.SellerFit, FloatArray]:
+            task, free = self.task, (self.free_fit, self._free_logits)
+            logits = [x.compute_logits(task.validation_rows) for x in self.adapt_models(source)]
+            class_counts = source.class_counts
+            fit = fusion.fit_seller_models(*free, logits, class_counts, task.scorer.labels)
+            return fit, fit.compute_terms(*free, logits)
+
+        return self._cache.get_or_compute(("terms", source.key, source.is_linearized), fit_source)
+
+    def _limit_hidden_units(self, sources: Sequence[ModelSource]) -> Sequence[ModelSource]:
+        if self.task.model.kind != "mlp" or len(sources) <= _MAX_MLP_SOURCE_COUNT:
+            return sources
+        ranked = sorted(sources, key=lambda x: -self.get_source_fit(x).stack.loss_reduction)
+        return [
+            replace(source, is_linearized=rank >= _MAX_MLP_SOURCE_COUNT)
+            for rank, source in enumerate(ranked)
+        ]
+
+    def _compute_gain(self, logits: FloatArray) -> float:
+        scorer = self.task.scorer
+        is_argmax_enough = scorer.metric in ("accuracy", "balanced_accuracy")
+        score = scorer.compute_score(logits if is_argmax_enough else compute_softmax(logits))
+        return score - self.task.baseline_score

@@ -1,0 +1,166 @@
+"""The fusion of free models and full-width pilots, in a market whose projection hides signal."""
+
+import dataclasses
+import functools
+
+import numpy as np
+import pytest
+
+from lattice_exchange.datasets.transform import fit_transform
+from lattice_exchange.models.network import compute_activations
+from lattice_exchange.protocol.specs import ModelSpec
+from lattice_exchange.simulation.evidence import build_simulated_market, simulate_evidence
+from lattice_exchange.simulation.ground_truth import measure_scores
+from lattice_exchange.simulation.tables import build_table
+from lattice_exchange.valuation.estimation.fused_layers import build_fused_layers
+from lattice_exchange.valuation.estimation.task_fusion import TaskFusion
+from lattice_exchange.valuation.pilots.models import SellerPilots
+from lattice_exchange.valuation.result_cache import LocalResultCache
+from lattice_exchange.valuation.statistics.context import build_context
+from lattice_exchange.valuation.tasks.task import prepare_task
+from lattice_exchange.valuation.types import TaskData
+
+WIDTH = 120
+CLASS_MEANS = np.random.default_rng(0).normal(0, 0.16, (4, WIDTH))
+LOGISTIC, MLP = ModelSpec("logistic_regression"), ModelSpec("mlp", hidden_units=16)
+
+
+def draw_rows(row_count, seed, shares=(0.5, 0.3, 0.15, 0.05)):
+    rng = np.random.default_rng(seed)
+    labels = np.sort(rng.choice(4, row_count, p=shares))
+    features = 5 + 3 * (CLASS_MEANS[labels] + rng.normal(size=(row_count, WIDTH)))
+    return features.astype(np.float32), labels
+
+
+REFERENCE, TRAIN = draw_rows(200, 1), draw_rows(200, 2)
+VALIDATION, TEST = draw_rows(2_000, 3), draw_rows(20_000, 4)
+SELLERS = {
+    "useful": draw_rows(8_000, 5),
+    "two-classes": draw_rows(4_000, 6, (0.5, 0.5, 0, 0)),
+    "useless": (
+        np.random.default_rng(0).permutation(draw_rows(8_000, 7)[0]),
+        draw_rows(8_000, 7)[1],
+    ),
+}
+CONTEXT = build_context(fit_transform(*REFERENCE, max_dimension=16), *REFERENCE, 4)
+
+
+@pytest.fixture(scope="module")
+def profiles():
+    rng = np.random.default_rng(0)
+    tables = {key: build_table(CONTEXT.transform, *rows) for key, rows in SELLERS.items()}
+    tables["without-residuals"] = tables["useful"][:2]
+    evidence = {key: simulate_evidence(CONTEXT, key, table, rng) for key, table in tables.items()}
+    return build_simulated_market(CONTEXT, evidence).profiles
+
+
+@functools.cache
+def get_task_fusion(model=LOGISTIC, metric="accuracy"):
+    task = prepare_task(CONTEXT, TaskData(*TRAIN, *VALIDATION, model, metric))
+    return TaskFusion(task, LocalResultCache())
+
+
+def compute_logits(layers, features):
+    return compute_activations(list(layers), features)[-1] @ layers[-1][0] + layers[-1][1]
+
+
+def deliver_layers(task_fusion, sellers):
+    return build_fused_layers(CONTEXT.transform, task_fusion, task_fusion.fuse_sellers(sellers))
+
+
+def measure_recalls(layers):
+    is_correct = compute_logits(layers, TEST[0]).argmax(axis=1) == TEST[1]
+    return 100 * np.bincount(TEST[1], is_correct) / np.bincount(TEST[1])
+
+
+def measure_accuracy(layers):
+    return np.average(measure_recalls(layers), weights=np.bincount(TEST[1]))
+
+
+@pytest.mark.parametrize("model", [LOGISTIC, MLP], ids=["logistic", "mlp"])
+@pytest.mark.parametrize("seller_count", [0, 1, 3])
+def test_delivered_layers_reproduce_the_scored_logits(profiles, model, seller_count):
+    task_fusion, sellers = get_task_fusion(model), list(profiles.values())[:seller_count]
+
+    layers = deliver_layers(task_fusion, sellers)
+
+    expected = task_fusion.fuse_sellers(sellers[::-1]).logits.T
+    np.testing.assert_allclose(compute_logits(layers, VALIDATION[0]), expected, atol=2e-3)
+    assert len(layers) == 1 + (model is MLP)
+
+
+def test_only_full_width_pilots_deliver_most_of_the_margin_of_pooled_training(profiles):
+    task_fusion = get_task_fusion()
+    free_score = measure_accuracy(task_fusion.task.free_model.layers)
+    pooled = measure_scores(
+        TRAIN, TEST, [SELLERS["useful"]], ModelSpec(LOGISTIC.kind, l2_penalty=30)
+    )
+
+    full_width_margin, projected_margin = (
+        measure_accuracy(deliver_layers(task_fusion, [profiles[key]])) - free_score
+        for key in ("useful", "without-residuals")
+    )
+
+    assert full_width_margin > 0.85 * (pooled.accuracy - free_score) > 2 * projected_margin
+
+
+def test_a_seller_without_a_class_does_not_remove_it(profiles):
+    task_fusion = get_task_fusion()
+
+    recalls = measure_recalls(deliver_layers(task_fusion, [profiles["two-classes"]]))
+
+    changes = recalls - measure_recalls(deliver_layers(task_fusion, []))
+    assert changes[:2].min() > 0
+    assert changes[2:].min() > -3
+
+
+def test_the_model_is_tuned_for_the_metric(profiles):
+    plain, balanced = (
+        deliver_layers(get_task_fusion(metric=metric), [profiles["useful"]])
+        for metric in ("accuracy", "balanced_accuracy")
+    )
+
+    assert measure_accuracy(plain) > measure_accuracy(balanced) + 2
+    assert measure_recalls(balanced).mean() > measure_recalls(plain).mean() + 2
+
+
+@pytest.mark.parametrize("has_pilots", [True, False])
+def test_a_useless_seller_neither_adds_gain_nor_dilutes_another(profiles, has_pilots):
+    task_fusion, useless = get_task_fusion(), profiles["useless"]
+    if not has_pilots:
+        useless = dataclasses.replace(useless, evidence_id="sketch", pilots=SellerPilots())
+
+    for others in ([], [profiles["useful"]]):
+        expected_gain = task_fusion.fuse_sellers(others).gain
+        terms = sum(map(task_fusion.get_terms, [*others, useless]), task_fusion.free_terms)
+        gains = task_fusion.fuse_sellers([*others, useless]).gain, task_fusion.score_terms(terms)
+        assert gains == pytest.approx([expected_gain] * 2, abs=0.6)
+
+
+def test_the_proxy_is_exact_for_one_seller(profiles):
+    task_fusion, profile = get_task_fusion(metric="auroc"), profiles["useful"]
+
+    gain = task_fusion.score_terms(task_fusion.free_terms + task_fusion.get_terms(profile))
+
+    assert gain == pytest.approx(task_fusion.fuse_sellers([profile]).gain, abs=1e-3)
+
+
+def test_the_hidden_layer_stops_growing_with_the_mix(profiles):
+    sellers = [dataclasses.replace(profiles["useful"], evidence_id=str(i)) for i in range(12)]
+
+    smaller, larger = (deliver_layers(get_task_fusion(MLP), x) for x in (sellers[:8], sellers))
+
+    assert larger[0][0].shape == smaller[0][0].shape
+    assert measure_accuracy(larger) == pytest.approx(measure_accuracy(smaller), abs=0.5)
+
+
+def test_label_counts_show_how_often_a_sellers_labels_match_its_pilot(profiles):
+    useful, useless = (
+        profiles[key].pilots.linear.label_counts.decode_counts() for key in ("useful", "useless")
+    )
+
+    features, labels = SELLERS["useful"]
+    logits = profiles["useful"].pilots.linear.compute_logits(CONTEXT.build_input_rows(features))
+    accuracy = np.mean(logits.argmax(axis=0) == labels)
+    assert useful[:, 0].sum() / useful.sum() == pytest.approx(accuracy, abs=0.02)
+    assert useless[:, 0].sum() / useless.sum() < 0.55
