@@ -1,0 +1,105 @@
+"""Checks for a validation set that was crafted to hide a gain, and so to lower a price.
+
+The validation rows are compared with the same buyer's training rows, under a model that saw neither.
+No seller takes part, so no change in the market can change the result, and labels that are merely
+hard, as real ones are, pass.
+"""
+
+from lattice_exchange.protocol.arrays import IntArray
+import math
+
+import numpy as np
+
+from lattice_exchange.models.network import compute_logits, compute_softmax
+from lattice_exchange.protocol.arrays import BoolArray, FloatArray
+from lattice_exchange.protocol.specs import ModelSpec, ValidationDefect
+from lattice_exchange.valuation.tasks.baseline import FreeRows, train_network
+
+MIN_ROW_COUNT = 500
+# Near copies, such as many images of one lesion, may make up this much of an honest set.
+_MAX_REPEATED_SHARE = 0.5
+_MAX_SAMPLE_ROW_COUNT = 3_000
+_MIN_TRAIN_ROW_COUNT = 100
+_L2_PENALTY = 100.0
+_HARD_ROW_QUANTILE = 0.3
+# A difference between two shares counts if it exceeds its tolerance by this many standard errors.
+_STANDARD_ERROR_COUNT = 2.5
+_ERROR_TOLERANCE = 0.08
+_HARD_SHARE_TOLERANCE = 0.05
+
+
+def has_few_rows(is_repeated: BoolArray) -> bool:
+    """Return whether a validation set is small, or only looks large through near copies."""
+    return len(is_repeated) < MIN_ROW_COUNT or bool(is_repeated.mean() > _MAX_REPEATED_SHARE)
+
+
+def compare_with_training_rows(rows: FreeRows, train_row_count: int) -> ValidationDefect | None:
+    """Return `noisy_labels`, `easy_rows` or None. `rows` must include the reference set."""
+    if train_row_count < _MIN_TRAIN_ROW_COUNT:
+        return None
+    order = np.random.default_rng(0).permutation(len(rows.targets))
+    train_indices = order[order < train_row_count][:_MAX_SAMPLE_ROW_COUNT]
+    reference_indices = order[order >= train_row_count][:_MAX_SAMPLE_ROW_COUNT]
+    if _has_noisy_labels(rows, reference_indices, train_indices):
+        return "noisy_labels"
+    fitted_indices = np.concatenate([reference_indices, train_indices[::2]])
+    return "easy_rows" if _has_easy_rows(rows, fitted_indices, train_indices[1::2]) else None
+
+
+def _has_noisy_labels(rows: FreeRows, reference_indices: IntArray, train_indices: IntArray) -> bool:
+    """Compare the errors of a reference set's model on the rows where it is confident.
+
+    A model of the buyer's rows would look better on the other images of the same patients.
+    """
+    labels = np.flatnonzero(rows.class_counts)[rows.targets]
+    reference_counts, train_counts, validation_counts = (
+        np.bincount(values, minlength=len(rows.class_counts))
+        for values in (labels[reference_indices], labels[train_indices], rows.scorer.labels)
+    )
+
+    def adjust_prior(probabilities: FloatArray, counts: IntArray) -> FloatArray:
+        weighted = probabilities * ((counts + 1) / (reference_counts + 1))[:, None]
+        return np.asarray(weighted / weighted.sum(axis=0))
+
+    train, validation = _predict_probabilities(rows, reference_indices, train_indices)
+    train, validation = adjust_prior(train, train_counts), adjust_prior(validation, validation_counts)
+    threshold = np.median(train.max(axis=0))
+    return _is_share_larger(
+        (validation.argmax(axis=0) != rows.scorer.labels)[validation.max(axis=0) >= threshold],
+        (train.argmax(axis=0) != labels[train_indices])[train.max(axis=0) >= threshold],
+        _ERROR_TOLERANCE,
+    )
+
+
+def _has_easy_rows(rows: FreeRows, fitted_indices: IntArray, held_out_indices: IntArray) -> bool:
+    """Compare the shares of the rows on which a model is uncertain."""
+    train, validation = (
+        values.max(axis=0) for values in _predict_probabilities(rows, fitted_indices, held_out_indices)
+    )
+    threshold = np.quantile(train, _HARD_ROW_QUANTILE)
+    return _is_share_larger(train < threshold, validation < threshold, _HARD_SHARE_TOLERANCE)
+
+
+def _predict_probabilities(
+    rows: FreeRows, fitted_indices: IntArray, held_out_indices: IntArray
+) -> list[FloatArray]:
+    """Fit a logistic model, and apply it to the held-out rows and to the validation rows."""
+    targets, dense_targets = np.unique(rows.targets[fitted_indices], return_inverse=True)
+    architecture, parameters = train_network(
+        ModelSpec(l2_penalty=_L2_PENALTY), rows.features[fitted_indices], dense_targets
+    )
+    to_all_classes = np.eye(len(rows.class_counts))[:, np.flatnonzero(rows.class_counts)[targets]]
+    return [
+        to_all_classes @ compute_softmax(compute_logits(parameters, architecture, features))
+        for features in (rows.features[held_out_indices], rows.validation_features)
+    ]
+
+
+def _is_share_larger(first: BoolArray, second: BoolArray, tolerance: float) -> bool:
+    """Apply a one-sided test of two proportions."""
+    if not (len(first) and len(second)):
+        return False
+    pooled_share = np.concatenate([first, second]).mean()
+    variance = pooled_share * (1 - pooled_share) * (1 / len(first) + 1 / len(second))
+    margin = tolerance + _STANDARD_ERROR_COUNT * math.sqrt(variance)
+    return bool(first.mean() - second.mean() > margin)
