@@ -78,6 +78,7 @@ ENCLOSED_TYPES = {
     "Listing": "the ledger's head",
     "Payment": "the ledger's head",
     "SignedDocument": "its payload",
+    "TaskRequest": "its task",
     "_PreparedTaskDigest": "its key, which has the fingerprint of the code",
 }
 

@@ -44,7 +44,9 @@ def client(cluster):
 
 
 def request_complete_quote(cluster, client, seller_ids):
-    quote = client.request_quote(create_buyer_task(cluster, client), seller_ids, require_all=True)
+    quote = client.request_quote(
+        create_buyer_task(cluster, client), seller_ids, require_all=True, ignore_purchases=True
+    )
     assert [line.seller_id for line in sorted(quote.lines, key=str)] == seller_ids
     assert all(line.amount_cents > 0 for line in quote.lines)
     return quote
@@ -89,7 +91,7 @@ def test_commitment_replaced_before_the_hold_is_refused(cluster, client):
 
     with pytest.raises(PaymentError) as error:
         client.settle_quote(quote, idempotency_key="replaced-before-hold")
-    assert error.value.code == "commitment_replaced"
+    assert (error.value.code, error.value.seller_id) == ("commitment_replaced", MIX[0])
     assert get_balances(cluster) == balances_before
     assert client.get_account().held_cents == 0
     cluster.start()
@@ -111,6 +113,7 @@ def test_commitment_replaced_between_hold_and_payout_voids_the_payment(cluster, 
     payment = client.settle_quote(quote, "replaced-after-hold")
 
     assert (payment.status, payment.void_reason) == ("voided", "commitment_replaced")
+    assert payment.void_seller_id == MIX[0]
     assert client.get_account() == account_before
     assert get_balances(cluster) == balances_before
 
@@ -123,6 +126,8 @@ def test_changed_record_voids_the_payment_and_no_seller_is_credited(cluster, cli
     payment = client.settle_quote(quote, "changed-record")
 
     assert (payment.status, payment.void_reason) == ("voided", "audit_failed")
+    assert (payment.void_seller_id, payment.task_id) == (TAMPERING_SELLER_ID, quote.task_id)
+    assert f"{TAMPERING_SELLER_ID} failed its possession audit" in payment.void_message
     assert client.get_account() == account_before
     assert get_balances(cluster) == balances_before
     assert get_seller_status(cluster, TAMPERING_SELLER_ID).state == "delisted"

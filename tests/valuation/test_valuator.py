@@ -15,10 +15,11 @@ from lattice_exchange.valuation.estimation.delivery import (
     build_deliverable_model,
     compute_model_gain,
 )
+from lattice_exchange.valuation.market.market import build_market
 from lattice_exchange.valuation.pilots.consistency import compute_share_error
 from lattice_exchange.valuation.statistics.context import build_context
 from lattice_exchange.valuation.tasks.task import prepare_task
-from lattice_exchange.valuation.types import Tariff, TaskData, ValuationRequest
+from lattice_exchange.valuation.types import EarlierPurchase, Tariff, TaskData, ValuationRequest
 from lattice_exchange.valuation.valuator import Valuator
 
 CLASS_COUNT = 4
@@ -99,24 +100,62 @@ def test_predictions_are_near_real_training(market, tables, task):
     assert np.abs(errors).mean() < (2.5 if task.model == MLP else 1.0)
 
 
-def test_the_price_is_the_tariff_times_the_gain_beyond_public_data(market, task):
+def test_the_price_is_the_tariff_times_the_gain_beyond_the_free_alternative(market, task):
     valuation = value_sellers(market, task, "good")
 
-    assert valuation.priced_gain > 0
     assert valuation.validation_defect is None
-    (ranked,) = Valuator(task).rank_sellers(market, ["good"], TARIFF)
-    confirmed_gain = min(
-        valuation.deliverable_gain, valuation.predicted_gain, ranked.predicted_gain
-    )
-    unpriced_gain = confirmed_gain - valuation.priced_gain
-    assert unpriced_gain == pytest.approx(max(valuation.reference_gain, 0), abs=0.11)
+    assert valuation.free_alternative.gain >= max(valuation.reference_gain, 0)
+    margin = valuation.deliverable_gain - valuation.free_alternative.gain
+    assert 0.8 * margin < valuation.priced_gain <= margin + 0.11
     assert valuation.price_cents == round(valuation.priced_gain * TARIFF.cents_per_point)
+
+
+def test_gain_that_the_buyer_can_get_for_free_is_not_sold(market):
+    # The penalty ruins the baseline, and matters much less with a seller's rows.
+    model = ModelSpec("mlp", hidden_units=64, l2_penalty=1_000.0)
+    task = prepare_task(CONTEXT, TaskData(*draw_rows(8_000, 2), *VALIDATION, model))
+
+    valuation = value_sellers(market, task, "shifted")
+
+    assert valuation.free_alternative.gain > valuation.predicted_gain > 2
+    assert valuation.priced_gain < 1
+
+
+@pytest.mark.parametrize("first_row", range(0, 2_500, 500))
+def test_an_honest_validation_set_of_500_rows_pays_the_tariff(market, first_row):
+    valuation = value_crafted_task(market, *(x[first_row : first_row + 500] for x in VALIDATION))
+
+    assert valuation.validation_defect is None
+    assert valuation.price_cents == round(valuation.priced_gain * TARIFF.cents_per_point) > 0
+
+
+@pytest.mark.parametrize("row_count", [300, 2_500], ids=["at_the_reserve", "at_the_tariff"])
+def test_delisting_other_sellers_does_not_change_a_price(market, row_count):
+    validation = [array[:row_count] for array in VALIDATION]
+    expected_cents = value_crafted_task(market, *validation).price_cents
+
+    smallest_market = build_market([market.profiles["good"]], [])
+
+    assert value_crafted_task(smallest_market, *validation).price_cents == expected_cents > 0
+
+
+def test_a_purchased_seller_is_sold_again_only_for_new_gain(market, task):
+    first = value_sellers(market, task, "good")
+
+    def value_again(owned_gain, *seller_ids):
+        purchases = (EarlierPurchase("pay_1", ("good",), owned_gain),)
+        return value_sellers(market, task, *seller_ids, purchases=purchases)
+
+    repeat = value_again(first.deliverable_gain, "clone", "good")
+    assert (repeat.lines, repeat.no_sale_reason) == ((), "already_purchased")
+    assert repeat.omitted_counts == {"already_purchased": 1, "duplicate": 1}
+    assert 1 < value_again(first.deliverable_gain - 2, "good").priced_gain <= 2.1
 
 
 def test_copies_public_data_and_harmful_sellers_are_not_sold(market, task):
     valuation = value_sellers(market, task, "clone", "flipped", "good", "reseller")
 
-    assert valuation.excluded == (
+    assert tuple((seller.seller_id, seller.reason) for seller in valuation.omitted) == (
         ("clone", "duplicate"),
         ("flipped", "no_gain"),
         ("reseller", "public_data"),
@@ -191,16 +230,6 @@ def test_small_groups_are_withheld_and_the_others_average_to_the_gain(market, ta
         assert np.mean(list(gains.values())) == pytest.approx(valuation.predicted_gain, abs=1)
 
 
-def test_the_mlp_reserve_includes_the_pilot_and_is_capped_at_the_median(market):
-    operator_gains = market.profiles["good"].operator_gains
-    mlp_gains = [profile.operator_gains["mlp"] for profile in market.profiles.values()]
-
-    assert operator_gains["mlp"] > operator_gains["logistic_regression"]
-    assert max(market.get_reserve_gain(key, "mlp") for key in market.profiles) == np.median(
-        mlp_gains
-    )
-
-
 def value_crafted_task(market, *validation, groups=None):
     data = TaskData(*TRAIN, *validation, LOGISTIC, validation_groups=groups)
     return value_sellers(market, prepare_task(CONTEXT, data), "good")
@@ -250,15 +279,6 @@ def test_a_pilot_from_a_table_with_other_class_shares_is_not_priced(market):
     assert good.pilot_share_errors["mlp"] < 0.05 < 0.4 < error
     assert discounted.predicted_gain == honest.predicted_gain
     assert discounted.priced_gain < honest.priced_gain - 1
-
-
-@pytest.mark.parametrize("panel_ids", [("flipped",), ("low_classes", "low_classes", "good")])
-def test_errors_of_the_panel_are_not_a_defect_of_the_validation_set(market, panel_ids):
-    summary = dataclasses.replace(market.summary, panel_ids={"logistic_regression": panel_ids})
-
-    valuation = value_crafted_task(dataclasses.replace(market, summary=summary), *VALIDATION)
-
-    assert valuation.validation_defect is None
 
 
 def test_a_subgroup_of_copies_is_withheld_even_with_one_distant_row(market):

@@ -33,7 +33,7 @@ IdOnlyOption = Annotated[bool, typer.Option("--id-only", help="Print only the ne
 _DEFAULT_MODEL = ModelSpec()
 _HISTORY_FIELDS = {
     "tasks": ("task_id", "name", "metric", "train_row_count", "validation_row_count", "expires_at"),
-    "quotes": ("quote_id", "task_id", "status", "predicted_gain", "price_cents"),
+    "quotes": ("quote_id", "task_id", "status", "offered_gain", "price_cents"),
     "payments": ("payment_id", "quote_id", "status", "amount_cents", "refunded_cents"),
 }
 
@@ -274,7 +274,14 @@ def _print_valuation(valuation: Quote | Ranking, *, as_json: bool) -> None:
     elif isinstance(valuation, Quote):
         print(valuation)
     else:
-        columns = ("seller_id", "predicted_gain", "gain_interval", "priced_gain", "price_cents")
+        columns = (
+            "seller_id",
+            "offered_gain",
+            "offered_interval",
+            "price_cents",
+            "priced_gain",
+            "predicted_gain",
+        )
         print_result(valuation.sellers, as_json=False, text_fields=columns)
         for seller in valuation.omitted:
             print(f"omitted {seller.seller_id}: {seller.reason}")

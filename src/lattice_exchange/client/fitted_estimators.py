@@ -10,7 +10,6 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 from sklearn import linear_model, neural_network
-from sklearn.preprocessing import LabelBinarizer
 
 from lattice_exchange.client.errors import classify_errors
 from lattice_exchange.datasets.feature_order import find_feature_order
@@ -48,11 +47,9 @@ def build_estimator(model: ExportedModel) -> LogisticRegression | MLPClassifier:
     else:
         hidden_weights, hidden_biases = model.layers[0]
         estimator = MLPClassifier(hidden_layer_sizes=(len(hidden_biases),))
+        # One step creates the rest of the fitted state, part of which is private.
+        estimator.partial_fit(np.zeros((len(labels), len(hidden_weights))), labels, classes=labels)
         estimator.coefs_, estimator.intercepts_ = [hidden_weights, weights], [hidden_biases, biases]
-        estimator.n_layers_, estimator.n_outputs_ = 3, len(biases)
-        estimator.out_activation_ = "logistic" if len(labels) == 2 else "softmax"
-        # `MLPClassifier.predict` maps outputs to labels through this private attribute.
-        estimator._label_binarizer = LabelBinarizer().fit(labels)
     estimator.classes_, estimator.n_features_in_ = labels[order], len(model.layers[0][0])
     if model.feature_names:
         estimator.feature_names_in_ = np.array(model.feature_names, dtype=object)

@@ -126,7 +126,7 @@ class OmittedSeller(msgspec.Struct, frozen=True, omit_defaults=True):
     """A seller that the request covered and the quote does not sell.
 
     Attributes:
-        payment_id: For the reason `already_purchased`, the payment that bought the seller.
+        payment_id: The earlier payment that purchased the seller, if one did.
     """
 
     seller_id: str
@@ -185,7 +185,7 @@ class Quote(msgspec.Struct, frozen=True, kw_only=True):
         deliverable_interval: The 90% interval of the delivered model's gain on new rows.
         free_alternative: Its gain is not priced, and no delivery gains less.
         no_sale_reason: Why there are no `lines`.
-        cheapest_price_cents: For `over_budget`, the least budget that buys one seller.
+        cheapest_price_cents: For `over_budget`, the price of the cheapest offer.
         omitted_counts: The number of covered sellers that are not sold, by reason.
         lineage_id: See `Task`.
         known_payment_ids: The settled payments of that lineage, which the price accounts for.

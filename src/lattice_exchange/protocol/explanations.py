@@ -28,7 +28,7 @@ def describe_no_sale(quote: Quote) -> str:
         return f"The budget is below the cheapest offer, which costs {price}."
     if quote.no_sale_reason == "already_purchased":
         payment_ids = sorted({seller.payment_id for seller in quote.omitted if seller.payment_id})
-        return f"These sellers were already purchased by {', '.join(payment_ids)}."
+        return f"All that these sellers add was already purchased by {', '.join(payment_ids)}."
     if quote.no_sale_reason == "no_gain":
         return f"No seller adds gain beyond the free alternative's {quote.free_gain:+.1f} points."
     return "No seller adds gain within the request's limits."

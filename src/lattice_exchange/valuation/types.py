@@ -2,6 +2,12 @@
 
 from dataclasses import dataclass, field
 
+from lattice_exchange.protocol.api_quotes import (
+    FreeAlternative,
+    NoSaleReason,
+    OmittedSeller,
+    PurchasedSeller,
+)
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.protocol.specs import Metric, ModelSpec, ValidationDefect, Weighting
 
@@ -58,12 +64,27 @@ class Tariff:
 
 
 @dataclass(frozen=True)
+class EarlierPurchase:
+    """A settled payment of the task's lineage, and the gain of its model on the task."""
+
+    payment_id: str
+    seller_ids: tuple[str, ...]
+    gain: float
+
+
+@dataclass(frozen=True)
 class ValuationRequest:
-    """A named mix, or a search among `seller_ids` when either limit is set."""
+    """A named mix, or a search among `seller_ids` when either limit is set.
+
+    Attributes:
+        is_whole_market: The buyer named no seller, so those that are not sold are only counted.
+    """
 
     seller_ids: tuple[str, ...]
     max_seller_count: int | None = None
     budget_cents: int | None = None
+    purchases: tuple[EarlierPurchase, ...] = ()
+    is_whole_market: bool = False
 
     @property
     def is_search(self) -> bool:
@@ -88,28 +109,32 @@ class ValuationLine:
 
 @dataclass(frozen=True)
 class Valuation:
-    """The estimate for one request, rounded for release to the buyer.
+    """The estimate for one request, rounded for release to the buyer. See `Quote`.
 
     Attributes:
-        reference_gain: What the public reference set alone would gain.
-        predicted_gain: For a named mix, the gain of all named sellers, sold or not.
-        surrogate_gain: Gain of the model that the audited sketches alone give.
-        excluded: (seller_id, reason) for each named seller that is not sold.
+        omitted: The available sellers that were named and are not sold.
         class_gains: Recall gain by class index, for the classes in the validation set.
         group_gains: Metric gain by group index.
-        learning_curve: (row_count, gain) points of the scaling law for this mix.
     """
 
     baseline_score: float
     reference_gain: float
+    free_alternative: FreeAlternative
     predicted_gain: float = 0.0
     gain_interval: tuple[float, float] = (0.0, 0.0)
+    offered_gain: float = 0.0
+    offered_interval: tuple[float, float] = (0.0, 0.0)
     deliverable_gain: float = 0.0
+    deliverable_interval: tuple[float, float] = (0.0, 0.0)
     priced_gain: float = 0.0
     surrogate_gain: float = 0.0
     price_cents: int = 0
     lines: tuple[ValuationLine, ...] = ()
-    excluded: tuple[tuple[str, str], ...] = ()
+    purchased_sellers: tuple[PurchasedSeller, ...] = ()
+    omitted: tuple[OmittedSeller, ...] = ()
+    omitted_counts: dict[str, int] = field(default_factory=dict)
+    no_sale_reason: NoSaleReason | None = None
+    cheapest_price_cents: int | None = None
     pilot_ids: tuple[str, ...] = ()
     class_gains: dict[int, float] = field(default_factory=dict)
     group_gains: dict[int, float] = field(default_factory=dict)

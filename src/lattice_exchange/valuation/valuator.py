@@ -1,28 +1,25 @@
 """From a request to a valuation: choose the mix, estimate its gain, and price it."""
 
-import math
-from collections.abc import Mapping, Sequence
+from collections import Counter
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import replace
 
+from lattice_exchange.protocol.api_quotes import NoSaleReason, OmittedSeller, PurchasedSeller
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.valuation.estimation.breakdown import compute_class_gains, compute_group_gains
 from lattice_exchange.valuation.estimation.estimator import Estimate
-from lattice_exchange.valuation.estimation.nearest import select_nearest_ids
+from lattice_exchange.valuation.estimation.nearest import find_later_copies, select_nearest_ids
 from lattice_exchange.valuation.estimation.session import TaskSession
 from lattice_exchange.valuation.market.market import Market
 from lattice_exchange.valuation.market.profile import SellerProfile
-from lattice_exchange.valuation.pricing.offers import (
-    build_offer,
-    compute_delivery_shares,
-    compute_shares,
-    remove_copies,
-    round_figure,
-)
-from lattice_exchange.valuation.pricing.reserve import get_consensus_labels, get_repeated_rows
+from lattice_exchange.valuation.pricing.deliverable import predict_delivered_interval
+from lattice_exchange.valuation.pricing.offers import Offer, OfferBuilder
+from lattice_exchange.valuation.pricing.prices import round_figure
+from lattice_exchange.valuation.pricing.reserve import find_validation_defect, get_repeated_rows
 from lattice_exchange.valuation.pricing.search import NEAREST_COUNT, search_mixes
 from lattice_exchange.valuation.result_cache import ResultCache
 from lattice_exchange.valuation.tasks.task import PreparedTask
-from lattice_exchange.valuation.types import Tariff, Valuation, ValuationRequest
+from lattice_exchange.valuation.types import EarlierPurchase, Tariff, Valuation, ValuationRequest
 
 ESTIMATOR_VERSION = "3"
 
@@ -40,22 +37,24 @@ class Valuator:
             LatticeError: `unknown_seller`, or `numerical_failure`.
         """
         _require_listed(market, request.seller_ids)
+        builder = OfferBuilder(self.session, market, tariff, request.purchases)
         if request.is_search:
-            return self._value_best_mix(market, request, tariff)
-        profiles = _get_profiles(market, request.seller_ids)
-        estimate = self.session.estimate_mix(market, profiles, is_final=True).estimate
-        return self._add_breakdown(self._value_mix(market, profiles, estimate, tariff), estimate)
+            return self._value_best_mix(builder, request)
+        return self._value_named_mix(builder, request, is_final=True)
 
     def rank_sellers(
-        self, market: Market, seller_ids: Sequence[str], tariff: Tariff
+        self,
+        market: Market,
+        seller_ids: Sequence[str],
+        tariff: Tariff,
+        purchases: Sequence[EarlierPurchase] = (),
     ) -> list[Valuation]:
         """Value each seller alone with the screening estimate, in the order of `seller_ids`."""
         _require_listed(market, seller_ids)
+        builder = OfferBuilder(self.session, market, tariff, purchases)
         return [
-            self._value_mix(
-                market, [profile], self.session.estimate_mix(market, [profile]).estimate, tariff
-            )
-            for profile in _get_profiles(market, seller_ids)
+            self._value_named_mix(builder, ValuationRequest((seller_id,)), is_final=False)
+            for seller_id in seller_ids
         ]
 
     def compute_distances(self, market: Market, seller_ids: Sequence[str]) -> list[float]:
@@ -63,75 +62,83 @@ class Valuator:
         profiles = _get_profiles(market, seller_ids)
         return [round_figure(self.session.get_distance(profile)) for profile in profiles]
 
-    def _value_mix(
-        self, market: Market, profiles: list[SellerProfile], estimate: Estimate, tariff: Tariff
+    def _value_named_mix(
+        self, builder: OfferBuilder, request: ValuationRequest, *, is_final: bool
     ) -> Valuation:
-        """Report the `estimate` of all `profiles`, and sell those that add gain."""
-        originals, reasons = remove_copies(market, profiles)
-        shares = compute_shares(self.session, market, originals)
-        max_gain = estimate.predicted_gain if len(shares) == len(profiles) else math.inf
-        valuation = self._build_valuation(market, estimate, shares, tariff, max_gain)
-        unsold_ids = {p.seller_id for p in profiles} - {line.seller_id for line in valuation.lines}
-        excluded = tuple((key, reasons.get(key, "no_gain")) for key in sorted(unsold_ids))
-        return replace(valuation, excluded=excluded)
+        """Predict the gain of all named sellers, and sell those that add gain."""
+        profiles = _get_profiles(builder.market, request.seller_ids)
+        reasons = _find_ineligible_sellers(builder, request.seller_ids)
+        shares = builder.compute_shares([p for p in profiles if p.seller_id not in reasons])
+        valuation = self._describe_offer(builder, builder.build_offer(shares, is_final=is_final))
+        valuation = self._add_prediction(valuation, builder.market, profiles, is_final=is_final)
+        return _add_omissions(valuation, builder, request, reasons, default_reason="no_gain")
 
-    def _value_best_mix(
-        self, market: Market, request: ValuationRequest, tariff: Tariff
-    ) -> Valuation:
-        session = self.session
+    def _value_best_mix(self, builder: OfferBuilder, request: ValuationRequest) -> Valuation:
+        session, market = self.session, builder.market
+        reasons = _find_ineligible_sellers(builder, request.seller_ids)
+        eligible_ids = set(request.seller_ids).difference(reasons)
         nearest_ids = select_nearest_ids(
-            session.task, session.cache, market, request.seller_ids, NEAREST_COUNT
+            session.task, session.cache, market, eligible_ids, NEAREST_COUNT
         )
-        result = search_mixes(session, market, _get_profiles(market, nearest_ids), request, tariff)
-        if not result.shares:
-            return self._build_empty_valuation()
-        profiles = _get_profiles(market, list(result.shares))
-        estimate = session.estimate_mix(market, profiles, is_final=True).estimate
-        # The prediction is for the validation rows, whose luck real training shares. The buyer
-        # should neither pay for that luck nor rely on it.
-        unbiased_gain = estimate.predicted_gain - result.selection_bias
-        valuation = self._build_valuation(market, estimate, result.shares, tariff, unbiased_gain)
-        interval = (
-            self._round_bound(unbiased_gain - estimate.half_width),
-            valuation.gain_interval[1],
+        result = search_mixes(builder, _get_profiles(market, nearest_ids), request)
+        bias = result.selection_bias
+        offer = builder.build_offer(result.shares, is_final=True, selection_bias=bias)
+        valuation = self._describe_offer(builder, offer, bias)
+        if profiles := _get_profiles(market, result.shares):
+            valuation = self._add_prediction(valuation, market, profiles, bias, is_final=True)
+        valuation = replace(valuation, cheapest_price_cents=result.cheapest_price_cents)
+        return _add_omissions(
+            valuation, builder, request, reasons | result.reasons, default_reason="not_selected"
         )
-        return self._add_breakdown(replace(valuation, gain_interval=interval), estimate)
 
-    def _round_bound(self, gain: float) -> float:
-        """Limit an end of an interval to the gains that leave the score between 0 and 100."""
-        baseline_score = self.session.task.baseline_score
-        return round_figure(min(max(gain, -baseline_score), 100 - baseline_score))
-
-    def _build_empty_valuation(self) -> Valuation:
-        task = self.session.task
-        return Valuation(round(task.baseline_score, 2), round_figure(task.reference_gain))
-
-    def _build_valuation(
-        self,
-        market: Market,
-        estimate: Estimate,
-        shares: Mapping[str, float],
-        tariff: Tariff,
-        max_gain: float,
+    def _describe_offer(
+        self, builder: OfferBuilder, offer: Offer | None, selection_bias: float = 0.0
     ) -> Valuation:
-        gain, half_width = estimate.predicted_gain, estimate.half_width
-        shares = compute_delivery_shares(self.session, market, shares)
-        offer = build_offer(self.session, market, shares, tariff, max_gain)
+        task, entitlement = self.session.task, builder.entitlement
+        valuation = Valuation(
+            round(task.baseline_score, 2),
+            round_figure(task.reference_gain),
+            entitlement.free_alternative,
+            validation_defect=find_validation_defect(self.session),
+        )
+        if offer is None:
+            return valuation
+        estimate = offer.entry.estimate
         return replace(
-            self._build_empty_valuation(),
-            predicted_gain=round_figure(gain),
-            gain_interval=(
-                self._round_bound(gain - half_width),
-                self._round_bound(gain + half_width),
+            valuation,
+            offered_gain=round_figure(estimate.predicted_gain),
+            offered_interval=self._compute_interval(estimate, selection_bias),
+            deliverable_gain=round_figure(offer.deliverable.gain),
+            deliverable_interval=self._round_interval(
+                *predict_delivered_interval(task, offer.deliverable, selection_bias)
             ),
-            deliverable_gain=offer.deliverable_gain,
             priced_gain=offer.priced_gain,
-            surrogate_gain=offer.surrogate_gain,
+            surrogate_gain=round_figure(estimate.surrogate_gain),
             price_cents=offer.price_cents,
             lines=offer.lines,
-            pilot_ids=estimate.pilot_ids,
-            validation_defect=get_consensus_labels(self.session, market).defect,
+            purchased_sellers=tuple(
+                PurchasedSeller(key, profile.commitment_id, entitlement.payment_ids[key])
+                for key, profile in entitlement.profiles.items()
+            ),
         )
+
+    def _add_prediction(
+        self,
+        valuation: Valuation,
+        market: Market,
+        profiles: Sequence[SellerProfile],
+        selection_bias: float = 0.0,
+        *,
+        is_final: bool,
+    ) -> Valuation:
+        estimate = self.session.estimate_mix(market, profiles, is_final=is_final).estimate
+        valuation = replace(
+            valuation,
+            predicted_gain=round_figure(estimate.predicted_gain),
+            gain_interval=self._compute_interval(estimate, selection_bias),
+            pilot_ids=estimate.pilot_ids,
+        )
+        return self._add_breakdown(valuation, estimate) if is_final else valuation
 
     def _add_breakdown(self, valuation: Valuation, estimate: Estimate) -> Valuation:
         task, is_distinct = self.session.task, ~get_repeated_rows(self.session)
@@ -144,11 +151,62 @@ class Valuator:
             ),
         )
 
+    def _compute_interval(self, estimate: Estimate, selection_bias: float) -> tuple[float, float]:
+        """Lower only the lower end by `selection_bias`: real training shares the same rows."""
+        gain, half_width = estimate.predicted_gain, estimate.half_width
+        return self._round_interval(gain - selection_bias - half_width, gain + half_width)
+
+    def _round_interval(self, *bounds: float) -> tuple[float, float]:
+        """Limit both ends to the gains that leave the score between 0 and 100."""
+        score = self.session.task.baseline_score
+        lower, upper = (round_figure(min(max(gain, -score), 100 - score)) for gain in bounds)
+        return lower, upper
+
+
+def _find_ineligible_sellers(builder: OfferBuilder, seller_ids: Sequence[str]) -> dict[str, str]:
+    """Return the reason for each of `seller_ids` that no offer can contain."""
+    summary, purchased_ids = builder.market.summary, builder.entitlement.profiles.keys()
+    named_ids = set(seller_ids)
+    ids_by_reason = {
+        "duplicate": find_later_copies(summary, named_ids | purchased_ids),
+        "public_data": summary.reference_copy_ids,
+        "already_purchased": purchased_ids,
+    }
+    return {key: reason for reason, keys in ids_by_reason.items() for key in named_ids & keys}
+
+
+def _add_omissions(
+    valuation: Valuation,
+    builder: OfferBuilder,
+    request: ValuationRequest,
+    reasons: Mapping[str, str],
+    *,
+    default_reason: str,
+) -> Valuation:
+    """Account for each seller of `request` that has no line, and for a quote without lines."""
+    unsold_ids = set(request.seller_ids) - {line.seller_id for line in valuation.lines}
+    counts = Counter(sorted(reason for key, reason in reasons.items() if key in unsold_ids))
+    counts += Counter({default_reason: len(unsold_ids) - counts.total()})
+    payment_ids = builder.entitlement.payment_ids
+    omitted = tuple(
+        OmittedSeller(key, reasons.get(key, default_reason), payment_ids.get(key))
+        for key in (() if request.is_whole_market else sorted(unsold_ids))
+    )
+    reason: NoSaleReason = "no_gain"
+    if valuation.cheapest_price_cents is not None:
+        reason = "over_budget"
+    elif omitted and counts["already_purchased"]:
+        reason = "already_purchased"
+    no_sale_reason = None if valuation.lines else reason
+    return replace(
+        valuation, omitted=omitted, omitted_counts=dict(counts), no_sale_reason=no_sale_reason
+    )
+
 
 def _require_listed(market: Market, seller_ids: Sequence[str]) -> None:
     if unknown_ids := [key for key in seller_ids if key not in market.profiles]:
         raise LatticeError(ErrorCode.UNKNOWN_SELLER, f"seller_ids has unlisted {unknown_ids}")
 
 
-def _get_profiles(market: Market, seller_ids: Sequence[str]) -> list[SellerProfile]:
+def _get_profiles(market: Market, seller_ids: Iterable[str]) -> list[SellerProfile]:
     return [market.profiles[seller_id] for seller_id in seller_ids]

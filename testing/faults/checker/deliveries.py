@@ -59,7 +59,8 @@ def check_deliverable_gains(history: History, quotes: dict[str, Quote]) -> Itera
 
 
 def _identify_offer(quote: Quote) -> tuple:
-    return quote.task_id, frozenset(line.seller_id for line in quote.lines), quote.deliverable_gain
+    sellers = [*quote.lines, *quote.purchased_sellers]
+    return quote.task_id, frozenset(seller.seller_id for seller in sellers), quote.deliverable_gain
 
 
 def _check_delivery(
@@ -77,18 +78,29 @@ def _check_delivery(
 
 
 def _is_refund_correct(delivery: Delivery, payment: Payment, quote: Quote) -> bool:
-    paid_gain = min(quote.deliverable_gain, quote.priced_gain + max(quote.reference_gain, 0.0))
+    if delivery.model_source == "free_alternative":
+        return payment.refunded_cents == delivery.refunded_cents == payment.amount_cents
+    free_gain = quote.free_gain if delivery.free_gain is None else delivery.free_gain
 
-    def compute_refund_cents(shortfall: float, round_cents: Callable[[float], int]) -> int:
+    def compute_refund_cents(
+        shortfall: float, round_cents: Callable[[float], int], reserve_share: int
+    ) -> int:
         if shortfall <= REFUND_THRESHOLD_POINTS:
             return 0
         share = shortfall / max(quote.priced_gain, shortfall)
         return sum(
-            min(round_cents(share * line.amount_cents), line.amount_cents - line.reserve_cents)
+            min(
+                round_cents(share * line.amount_cents),
+                line.amount_cents - reserve_share * line.reserve_cents,
+            )
             for line in quote.lines
         )
 
-    shortfall = paid_gain - delivery.realized_gain
-    least_cents = compute_refund_cents(shortfall - ROUNDING_TOLERANCE_POINTS, math.floor)
-    most_cents = compute_refund_cents(shortfall + ROUNDING_TOLERANCE_POINTS, math.ceil)
+    shortfall = quote.priced_gain - (delivery.realized_gain - free_gain)
+    # An earlier payment that the quote did not know may have paid the reserve.
+    least_reserve_share = int(free_gain == quote.free_gain)
+    least_cents = compute_refund_cents(shortfall - ROUNDING_TOLERANCE_POINTS, math.floor, 1)
+    most_cents = compute_refund_cents(
+        shortfall + ROUNDING_TOLERANCE_POINTS, math.ceil, least_reserve_share
+    )
     return least_cents <= payment.refunded_cents == delivery.refunded_cents <= most_cents

@@ -19,7 +19,6 @@ from lattice_exchange.exchange.settlement import delivery as delivery_module
 from lattice_exchange.exchange.settlement import delivery_queue, model_building, purchases
 from lattice_exchange.exchange.settlement.refunds import compute_refunds
 from lattice_exchange.ledger.types import build_buyer_account_id, build_seller_account_id
-from lattice_exchange.models.network import Architecture
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.api import encode_dataset
 from lattice_exchange.protocol.api_operator import PartyUpdate, Quota, SettingsUpdate
@@ -175,6 +174,20 @@ async def test_undelivered_gain_is_refunded_by_a_balanced_entry(market):
 
 
 @run_with_market()
+async def test_model_that_loses_to_the_free_alternative_is_replaced_and_refunded(market):
+    # The buyer has many rows, with the opposite labels to the seller's.
+    rows = encode_dataset(FEATURES, 1 - LABELS)
+    task = await market.nodes[0].tasks.create_task(BUYER_ID, TaskRequest(rows, rows))
+
+    payment = await market.pay_quote([await market.add_listed_seller()], task_id=task.task_id)
+    delivery, estimator = await wait_for_delivery(market, payment)
+
+    assert (delivery.model_source, delivery.refunded_cents) == ("free_alternative", LINE_CENTS)
+    assert delivery.realized_gain >= 0
+    assert estimator.score(FEATURES, 1 - LABELS) > 0.65
+
+
+@run_with_market()
 async def test_repeated_build_failure_is_final_and_refunds_the_whole_payment(market, build_errors):
     build_errors += [ErrorCode.NUMERICAL_FAILURE] * purchases.MAX_BUILD_FAILURE_COUNT
     seller, task_id = await market.add_listed_seller(), await create_task(market)
@@ -185,7 +198,7 @@ async def test_repeated_build_failure_is_final_and_refunds_the_whole_payment(mar
     await purchases.PurchaseStore(market.nodes[0].store).record_delivery(
         payment.payment_id,
         purchases.DeliveryResult("surrogate", 1.0, {}),
-        purchases.PurchasedModel(Architecture(DIMENSION, 0, 2), b""),
+        b"model file",
     )
 
     reader = market.nodes[0].delivery_reader
@@ -239,7 +252,7 @@ async def test_exception_or_worker_crash_is_a_build_failure(
 async def test_every_node_takes_part_in_a_backlog(market, monkeypatch):
     seller, node_ids = await market.add_listed_seller(), set()
 
-    async def stall_build(builder, _quote):
+    async def stall_build(builder, *_arguments):
         node_ids.add(builder.jobs.presence.node_id)
         await asyncio.Future()
 
@@ -281,7 +294,7 @@ async def test_deliveries_of_a_dead_node_overtake_the_newer_ones_of_their_buyer(
     survivor_queue = market.nodes[1].deliveries._build_queue
     survivor_queue.slot_count = 0
 
-    async def record_build(_builder, quote):
+    async def record_build(_builder, quote, _earlier_ids):
         quote_ids.append(quote.quote_id)
         raise LatticeError(ErrorCode.UNAVAILABLE, "injected outage")
 
@@ -605,6 +618,13 @@ def test_refund_is_the_undelivered_share_above_the_reserve(realized_gain, expect
         SimpleNamespace(seller_id="a", amount_cents=300, reserve_cents=0),
         SimpleNamespace(seller_id="b", amount_cents=100, reserve_cents=40),
     ]
-    quote = SimpleNamespace(paid_gain=6.0, priced_gain=4.0, lines=lines)
+    quote = SimpleNamespace(priced_gain=4.0, lines=lines)
 
-    assert compute_refunds(quote, realized_gain) == expected_refunds
+    assert compute_refunds(quote, realized_gain - 2.0) == expected_refunds
+
+
+def test_an_overlapping_purchase_counts_towards_the_reserve():
+    line = SimpleNamespace(seller_id="a", amount_cents=300, reserve_cents=200)
+    quote = SimpleNamespace(priced_gain=3.0, lines=[line])
+
+    assert [compute_refunds(quote, 0.0, cents)["a"] for cents in (0, 50, 900)] == [100, 150, 300]

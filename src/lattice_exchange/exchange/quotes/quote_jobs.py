@@ -8,7 +8,7 @@ from lattice_exchange.exchange.market.worker_state import (
     load_valuator,
 )
 from lattice_exchange.exchange.workers.cache_files import FilePath
-from lattice_exchange.valuation.types import Tariff, Valuation, ValuationRequest
+from lattice_exchange.valuation.types import EarlierPurchase, Tariff, Valuation, ValuationRequest
 
 
 def value_request(
@@ -19,10 +19,14 @@ def value_request(
 
 
 def rank_sellers(
-    files: MarketFiles, task_file: FilePath, seller_ids: Sequence[str], tariff: Tariff
+    files: MarketFiles,
+    task_file: FilePath,
+    seller_ids: Sequence[str],
+    tariff: Tariff,
+    purchases: Sequence[EarlierPurchase],
 ) -> list[tuple[Valuation, float]]:
     """Return the valuation and the distance of each seller alone, in the order of `seller_ids`."""
     valuator, market = load_valuator(task_file), load_market(files)
-    valuations = valuator.rank_sellers(market, seller_ids, tariff)
+    valuations = valuator.rank_sellers(market, seller_ids, tariff, purchases)
     distances = valuator.compute_distances(market, seller_ids)
     return list(zip(valuations, map(float, distances), strict=True))

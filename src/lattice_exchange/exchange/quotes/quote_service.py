@@ -1,8 +1,11 @@
 """The main job: a valuation request becomes a signed quote."""
 
+import asyncio
 import math
 import os
 import time
+from collections import Counter
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
 from lattice_exchange.exchange.background import Clock
@@ -27,8 +30,11 @@ from lattice_exchange.protocol.api_quotes import (
 )
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.signatures import DocumentSigner, SignedDocument
-from lattice_exchange.valuation.types import Tariff, Valuation, ValuationRequest
+from lattice_exchange.valuation.types import EarlierPurchase, Tariff, Valuation, ValuationRequest
 from lattice_exchange.valuation.valuator import ESTIMATOR_VERSION
+
+# A search of the whole market names this many unavailable sellers, and counts the rest.
+_MAX_NAMED_UNAVAILABLE_COUNT = 16
 
 
 @dataclass(frozen=True)
@@ -43,14 +49,16 @@ class QuoteService:
     signer: DocumentSigner
     quote_store: QuoteStore
     metrics: NodeMetrics
+    list_purchases: Callable[[Task], Awaitable[tuple[EarlierPurchase, ...]]]
     clock: Clock = time.time
 
     async def create_quote(self, buyer_id: str, request: QuoteRequest) -> SignedDocument:
         """Value `request`, and return the signed quote once it is stored."""
         validate_quote_request(request)
         cached = await self.tasks.load_task(buyer_id, request.task_id)
-        selection = await self.selector.select_sellers(
-            buyer_id, request.seller_ids, request.excluded_seller_ids
+        selection, purchases = await asyncio.gather(
+            self.selector.select_sellers(buyer_id, request.seller_ids, request.excluded_seller_ids),
+            self._find_purchases(cached.task, request),
         )
         if request.require_all and selection.omitted:
             raise selection.build_refusal()
@@ -61,11 +69,15 @@ class QuoteService:
             selection.snapshot.files,
             cached.file,
             ValuationRequest(
-                selection.available_ids, request.max_seller_count, request.budget_cents
+                selection.available_ids,
+                request.max_seller_count,
+                request.budget_cents,
+                purchases,
+                is_whole_market=request.seller_ids is None,
             ),
             self._get_tariff(),
         )
-        quote = self._build_quote(cached.task, valuation, selection.omitted)
+        quote = self._build_quote(cached.task, request, valuation, selection.omitted, purchases)
         signed = self.signer.sign_document(quote)
         await self.quote_store.save_quote(quote, signed)
         self.metrics.quotes.labels(quote.status).inc()
@@ -83,6 +95,7 @@ class QuoteService:
             cached.file,
             selection.available_ids,
             self._get_tariff(),
+            await self.list_purchases(cached.task),
         )
         sellers = [
             RankedSeller(
@@ -93,24 +106,38 @@ class QuoteService:
                 gain_interval=result.gain_interval,
                 priced_gain=result.priced_gain,
                 price_cents=result.price_cents,
+                offered_gain=result.offered_gain,
+                offered_interval=result.offered_interval,
             )
             for seller_id, (result, distance) in zip(selection.available_ids, results, strict=True)
         ]
         sellers.sort(key=lambda seller: -seller.predicted_gain)
         return Ranking(request.task_id, results[0][0].baseline_score, sellers, selection.omitted)
 
+    async def _find_purchases(
+        self, task: Task, request: QuoteRequest
+    ) -> tuple[EarlierPurchase, ...]:
+        return () if request.ignore_purchases else await self.list_purchases(task)
+
     def _get_tariff(self) -> Tariff:
         settings = self.directory.settings
         return Tariff(settings.cents_per_point, settings.reserve_share)
 
     def _build_quote(
-        self, task: Task, valuation: Valuation, unavailable: list[OmittedSeller]
+        self,
+        task: Task,
+        request: QuoteRequest,
+        valuation: Valuation,
+        unavailable: list[OmittedSeller],
+        purchases: tuple[EarlierPurchase, ...],
     ) -> Quote:
         issued_at = self.clock()
         expires_at = issued_at + self.directory.settings.quote_lifetime_seconds
         class_names = self.schemas.get_schema().class_names
+        quote_id = generate_quote_id(issued_at)
+        named_count = _MAX_NAMED_UNAVAILABLE_COUNT if request.seller_ids is None else None
         return Quote(
-            quote_id=generate_quote_id(issued_at),
+            quote_id=quote_id,
             buyer_id=task.buyer_id,
             task_id=task.task_id,
             metric=task.metric,
@@ -127,7 +154,7 @@ class QuoteService:
             reference_gain=valuation.reference_gain,
             price_cents=valuation.price_cents,
             lines=[QuoteLine(**vars(line)) for line in valuation.lines],
-            omitted=unavailable + [OmittedSeller(*excluded) for excluded in valuation.excluded],
+            omitted=[*unavailable[:named_count], *valuation.omitted],
             pilot_ids=list(valuation.pilot_ids),
             class_gains={class_names[key]: gain for key, gain in valuation.class_gains.items()},
             group_gains={
@@ -135,6 +162,16 @@ class QuoteService:
             },
             learning_curve=list(valuation.learning_curve),
             validation_defect=valuation.validation_defect,
+            offered_gain=valuation.offered_gain,
+            offered_interval=valuation.offered_interval,
+            deliverable_interval=valuation.deliverable_interval,
+            free_alternative=valuation.free_alternative,
+            no_sale_reason=valuation.no_sale_reason,
+            cheapest_price_cents=valuation.cheapest_price_cents,
+            omitted_counts={**Counter(x.reason for x in unavailable), **valuation.omitted_counts},
+            lineage_id=quote_id if request.ignore_purchases else task.get_lineage_id(),
+            known_payment_ids=[purchase.payment_id for purchase in purchases],
+            purchased_sellers=list(valuation.purchased_sellers),
         )
 
 

@@ -8,7 +8,7 @@ the speed of all nodes, whichever of them die.
 import asyncio
 import time
 from collections import Counter
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
 
@@ -22,6 +22,7 @@ from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.exchange.settlement.delivery_queue import DeliveryQueue
 from lattice_exchange.exchange.settlement.model_building import ModelBuilder
 from lattice_exchange.exchange.settlement.purchases import Purchase, PurchaseStore
+from lattice_exchange.exchange.settlement.refunds import compute_full_refunds
 from lattice_exchange.exchange.settlement.stall_detector import StallDetector
 from lattice_exchange.exchange.settlement.training_jobs import (
     TrainingJobService,
@@ -126,9 +127,15 @@ class DeliveryService:
         elif purchase.job is not None and await self.jobs.is_job_pending(purchase.job):
             self._job_queue.add_payments([payment])
             return False
+        elif not await self._are_final(payment.earlier_payment_ids):
+            return False  # Its model must beat theirs. The sweep requeues it.
         return await self.leases.run_exclusively(
             f"delivery/{payment_id}", lambda _: self._complete_purchase(payment), _LEASE_SECONDS
         )
+
+    async def _are_final(self, payment_ids: Sequence[str]) -> bool:
+        purchases = await asyncio.gather(*map(self._purchases.get_purchase, payment_ids))
+        return all(purchase.is_final for purchase in purchases)
 
     async def _train_mix(self, payment: Payment) -> bool:
         """Return False if another job on the mix is running. The sweep then requeues `payment`."""
@@ -145,12 +152,14 @@ class DeliveryService:
         purchase = await self._purchases.get_purchase(payment_id)
         if not purchase.is_final:
             async with self._count_failure(payment):
-                result, model = await self.builder.build_model(purchase.decode_quote())
+                result, model = await self.builder.build_model(
+                    purchase.decode_quote(), payment.earlier_payment_ids
+                )
                 await self._purchases.record_delivery(payment_id, result, model)
             purchase = await self._purchases.get_purchase(payment_id)
         if (job := purchase.job) and self.evidence.get_pilot_entry(job.plan.pilot_id) is None:
             await self.runner.cancel_job(job)  # It was not needed, so its budget is free again.
-        full_refunds = {line.seller_id: line.amount_cents for line in payment.lines}
+        full_refunds = compute_full_refunds(purchase.decode_quote())
         refunds = full_refunds if purchase.result is None else purchase.result.refunds
         await self.ledger.release_credits(payment_id, refunds)
 

@@ -1,6 +1,5 @@
 """What a buyer reads about a purchase: the progress of its delivery, and the model file."""
 
-import asyncio
 from dataclasses import dataclass
 
 from lattice_exchange.exchange.market.evidence import EvidenceStore
@@ -8,13 +7,9 @@ from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.settlement.purchases import Purchase, PurchaseStore
 from lattice_exchange.exchange.training.runner import PilotRunner
 from lattice_exchange.ledger.types import Payment, PaymentStatus
-from lattice_exchange.models import export
-from lattice_exchange.models.input_map import get_input_scale
-from lattice_exchange.models.network import split_layers
 from lattice_exchange.protocol.api_payments import Delivery, DeliveryStatus
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.base import Store
-from lattice_exchange.valuation.pilots.coordinator import decode_parameters
 
 
 @dataclass(kw_only=True)
@@ -48,26 +43,14 @@ class DeliveryReader:
             refunded_cents=payment.refunded_cents,
             completed_round_count=round_count if result else completed_round_count,
             round_count=round_count,
+            offered_gain=quote.offered_gain,
+            free_gain=quote.free_gain if result is None else result.free_gain,
         )
 
     async def export_model(self, payment: Payment) -> bytes:
         """Return the delivered model in the format of `models.export`."""
-        model = await self._purchases.get_model(_require_not_voided(payment).payment_id)
-        if model is None:
-            is_failed = (await self._purchases.get_purchase(payment.payment_id)).is_failed
-            cause = "could not be built and is refunded" if is_failed else "is not delivered yet"
-            raise LatticeError(ErrorCode.NOT_FOUND, f"the model of {payment.payment_id} {cause}")
         schema = await self.schemas.wait_for_schema()
-
-        def encode_model() -> bytes:
-            layers = export.fold_transform(
-                split_layers(decode_parameters(model.parameters), model.architecture),
-                schema.transform.mean,
-                get_input_scale(schema.dimension) * schema.transform.projection,
-            )
-            return export.encode_model(export.ExportedModel(schema.class_names, tuple(layers)))
-
-        return await asyncio.to_thread(encode_model)
+        return await self._purchases.get_model_file(_require_not_voided(payment).payment_id, schema)
 
 
 def _get_delivery_status(payment: Payment, purchase: Purchase) -> DeliveryStatus:

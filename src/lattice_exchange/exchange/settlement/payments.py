@@ -8,11 +8,12 @@ import asyncio
 import time
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from prometheus_client import Counter
 
 from lattice_exchange.exchange.audits.challenges import AUDIT_FAILED_REASON
-from lattice_exchange.exchange.audits.outcome import OutcomeAuditor
+from lattice_exchange.exchange.audits.outcome import OUTCOME_AUDIT_FAILED_REASON, OutcomeAuditor
 from lattice_exchange.exchange.audits.possession import PossessionAuditor
 from lattice_exchange.exchange.errors import RateLimitError
 from lattice_exchange.exchange.gateway.presence import PresenceView
@@ -25,11 +26,19 @@ from lattice_exchange.exchange.settlement.delivery import DeliveryService
 from lattice_exchange.exchange.settlement.purchases import Purchase, PurchaseStore
 from lattice_exchange.exchange.settlement.stall_detector import StallDetector
 from lattice_exchange.exchange.tasks.task_service import TaskService
+from lattice_exchange.ledger.lineage_rules import build_repeat_error
 from lattice_exchange.ledger.service import Ledger
-from lattice_exchange.ledger.types import Payment, PaymentLine, PaymentStatus, derive_payment_id
+from lattice_exchange.ledger.types import (
+    Payment,
+    PaymentLine,
+    PaymentStatus,
+    PurchaseScope,
+    derive_payment_id,
+)
 from lattice_exchange.protocol.api_payments import PaymentRequest
 from lattice_exchange.protocol.api_quotes import Quote
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.explanations import describe_no_sale
 from lattice_exchange.protocol.signatures import DocumentSigner, SignedDocument, verify_document
 from lattice_exchange.store.base import Fence, Store
 
@@ -39,6 +48,11 @@ _VOID_REASONS = {
     "replaced": "commitment_replaced",
     "unresponsive": "audit_timeout",
 }
+
+
+class _VoidCause(NamedTuple):
+    reason: str
+    seller_id: str | None = None
 
 
 @dataclass(kw_only=True)
@@ -80,7 +94,7 @@ class PaymentService:
         if quote.buyer_id != buyer_id:
             raise LatticeError(ErrorCode.FORBIDDEN, f"quote {quote.quote_id} is another buyer's")
         if not quote.lines:
-            raise LatticeError(ErrorCode.INVALID_REQUEST, f"quote {quote.quote_id} sells nothing")
+            raise _build_empty_quote_error(quote)
         payment_id = derive_payment_id(quote.quote_id)
         await self._require_delivery_capacity(buyer_id, payment_id)
         # Stored first, so that a node that finds the hold after a crash also finds its quote.
@@ -97,6 +111,9 @@ class PaymentService:
                 for line in quote.lines
             ],
             hold_seconds=self.config.hold_seconds,
+            scope=PurchaseScope(
+                quote.task_id, quote.lineage_id or quote.task_id, frozenset(quote.known_payment_ids)
+            ),
         )
         if payment.status is PaymentStatus.HELD:
             self.start_settlement(payment)
@@ -137,9 +154,11 @@ class PaymentService:
                     self.start_settlement(payment)
             await asyncio.gather(*map(self.deliveries.cancel_job, expired_ids))
 
-    async def void_payment(self, payment_id: str, reason: str) -> Payment:
+    async def void_payment(
+        self, payment_id: str, reason: str, seller_id: str | None = None
+    ) -> Payment:
         """Return the escrow and free the sellers' budgets, unless the payment has settled."""
-        payment = await self.ledger.void_payment(payment_id, reason)
+        payment = await self.ledger.void_payment(payment_id, reason, seller_id)
         if payment.status is PaymentStatus.VOIDED:
             await self.deliveries.cancel_job(payment_id)
         return payment
@@ -163,13 +182,13 @@ class PaymentService:
     async def _settle_payment(self, payment: Payment) -> Payment:
         ledger, payment_id = self.ledger, payment.payment_id
         purchase = await self.deliveries.reserve_job(payment_id)
-        void_reason = (
+        cause = (
             await self._audit_possession(payment)
             or await self._audit_outcome(payment, purchase)
             or await self._check_parties(payment)
         )
-        if void_reason is not None:
-            return await self.void_payment(payment_id, void_reason)
+        if cause is not None:
+            return await self.void_payment(payment_id, *cause)
 
         if not purchase.is_confirmed:
             quote = purchase.decode_quote()
@@ -188,43 +207,53 @@ class PaymentService:
             await self.deliveries.cancel_job(payment_id)
         return payment
 
-    async def _audit_outcome(self, payment: Payment, purchase: Purchase) -> str | None:
-        """Return a void reason if the purchase was drawn for an outcome audit and fails it."""
+    async def _audit_outcome(self, payment: Payment, purchase: Purchase) -> _VoidCause | None:
+        """Return a cause if the purchase was drawn for an outcome audit and fails it."""
         if purchase.is_confirmed or not purchase.needs_outcome_audit:
             return None
         # The audit spends the sellers' privacy, so it runs only for a payment that can settle.
-        return await self._check_parties(payment) or await self.outcome_auditor.audit_purchase(
-            payment, purchase.decode_quote()
-        )
+        if cause := await self._check_parties(payment):
+            return cause
+        seller_id = await self.outcome_auditor.audit_purchase(payment, purchase.decode_quote())
+        return None if seller_id is None else _VoidCause(OUTCOME_AUDIT_FAILED_REASON, seller_id)
 
-    async def _check_parties(self, payment: Payment) -> str | None:
-        """Return a void reason if a party is inactive, or a clinic has withdrawn its approval."""
-        directory, presence = self.directory, self.presence
+    async def _check_parties(self, payment: Payment) -> _VoidCause | None:
+        """Return a cause if a party is inactive, or a clinic has withdrawn its approval."""
+        await self.directory.refresh_state()
         seller_ids = [line.seller_id for line in payment.lines]
-        await directory.refresh_state()
-        parties = map(directory.require_party, [payment.buyer_id, *seller_ids])
-        if any(party.status != "active" for party in parties):
-            return ErrorCode.ACCOUNT_SUSPENDED
-        if any(presence.has_declined_buyer(key, payment.buyer_id) for key in seller_ids):
-            return "buyer_not_approved"
+        for seller_id in (None, *seller_ids):
+            if self.directory.require_party(seller_id or payment.buyer_id).status != "active":
+                return _VoidCause(ErrorCode.ACCOUNT_SUSPENDED, seller_id)
+        for seller_id in seller_ids:
+            if self.presence.has_declined_buyer(seller_id, payment.buyer_id):
+                return _VoidCause("buyer_not_approved", seller_id)
         return None
 
-    async def _audit_possession(self, payment: Payment) -> str | None:
-        """Audit all sellers at once, and return the void reason of the first that does not pass."""
-        audits = [
-            asyncio.create_task(
-                self.possession_auditor.audit_for_payment(
-                    AuditRequest(line.seller_id, line.commitment_id, payment.hold_sequence)
-                )
+    async def _audit_possession(self, payment: Payment) -> _VoidCause | None:
+        """Audit all sellers at once, and return the first that does not pass."""
+
+        async def audit_line(line: PaymentLine) -> _VoidCause | None:
+            request = AuditRequest(line.seller_id, line.commitment_id, payment.hold_sequence)
+            outcome = await self.possession_auditor.audit_for_payment(request)
+            return (
+                None if outcome == "passed" else _VoidCause(_VOID_REASONS[outcome], line.seller_id)
             )
-            for line in payment.lines
-        ]
+
+        audits = [asyncio.create_task(audit_line(line)) for line in payment.lines]
         try:
             for audit in asyncio.as_completed(audits):
-                if (outcome := await audit) != "passed":
-                    return _VOID_REASONS[outcome]
+                if cause := await audit:
+                    return cause
             return None
         finally:
             for audit in audits:
                 audit.cancel()
             await asyncio.gather(*audits, return_exceptions=True)
+
+
+def _build_empty_quote_error(quote: Quote) -> LatticeError:
+    for seller in quote.omitted:
+        if quote.no_sale_reason == "already_purchased" and seller.payment_id is not None:
+            return build_repeat_error(seller.seller_id, seller.payment_id)
+    message = f"quote {quote.quote_id} sells nothing. {describe_no_sale(quote)}"
+    return LatticeError(ErrorCode.INVALID_REQUEST, message)

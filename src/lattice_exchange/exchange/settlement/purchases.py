@@ -1,37 +1,57 @@
 """What the exchange stores about a purchase beside its payment in the ledger."""
 
-from typing import Literal
+import asyncio
+import hashlib
 
 import msgspec
 
+from lattice_exchange.datasets.schema import Schema
 from lattice_exchange.exchange.training.runner import PilotJob
-from lattice_exchange.models.network import Architecture
+from lattice_exchange.models import export
+from lattice_exchange.models.input_map import get_input_scale
+from lattice_exchange.models.network import Architecture, split_layers
+from lattice_exchange.protocol.api_payments import ModelSource
 from lattice_exchange.protocol.api_quotes import Quote
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.signatures import SignedDocument, decode_document
-from lattice_exchange.store.base import Put, Store
+from lattice_exchange.store.base import Store
+from lattice_exchange.store.blobs import get_blob, put_blob
+from lattice_exchange.valuation.pilots.coordinator import decode_parameters
 
 # An unconfirmed purchase outlives any hold that its quote can still get by this much.
 _UNCONFIRMED_RETENTION_SECONDS = 7 * 86_400
 MAX_BUILD_FAILURE_COUNT = 5
 
-ModelSource = Literal["surrogate", "training_job"]
-
 
 class PurchasedModel(msgspec.Struct, frozen=True):
-    """A model on the market's transformed features. `parameters` are float32 bytes."""
+    """A model as release 0.1.0 stored it: float32 parameters on the transformed features."""
 
     architecture: Architecture
     parameters: bytes
     format_version: int = 1
 
+    def encode_model_file(self, schema: Schema) -> bytes:
+        """Convert to the format of `models.export`, in which models are now stored."""
+        layers = export.fold_transform(
+            split_layers(decode_parameters(self.parameters), self.architecture),
+            schema.transform.mean,
+            get_input_scale(schema.dimension) * schema.transform.projection,
+        )
+        model = export.ExportedModel(schema.class_names, tuple(layers), schema.feature_names)
+        return export.encode_model(model)
+
 
 class DeliveryResult(msgspec.Struct, frozen=True):
-    """The delivered model's gain on the task, and the cents that each seller returns."""
+    """The delivered model's gain on the task, and the cents that each seller returns.
+
+    Attributes:
+        free_gain: The gain beyond which `realized_gain` earns the price.
+    """
 
     model_source: ModelSource
     realized_gain: float
     refunds: dict[str, int]
+    free_gain: float | None = None
 
 
 class Purchase(msgspec.Struct, frozen=True):
@@ -43,6 +63,7 @@ class Purchase(msgspec.Struct, frozen=True):
         job: The training job, if the purchase gets one.
         build_failure_count: Model builds that failed for a reason other than an outage.
         is_failed: Whether delivery was abandoned. It excludes a `result`.
+        model_sha256: Identifies the model file of `result`.
     """
 
     signed_quote: SignedDocument
@@ -52,6 +73,7 @@ class Purchase(msgspec.Struct, frozen=True):
     result: DeliveryResult | None = None
     build_failure_count: int = 0
     is_failed: bool = False
+    model_sha256: str | None = None
     format_version: int = 1
 
     @property
@@ -105,23 +127,21 @@ class PurchaseStore:
         return await self._store.update_object(_build_key(payment_id), Purchase, mark_confirmed)
 
     async def record_delivery(
-        self, payment_id: str, result: DeliveryResult, model: PurchasedModel
+        self, payment_id: str, result: DeliveryResult, model_file: bytes
     ) -> Purchase:
-        """Store `model` and `result` in one write, unless the purchase is already final."""
-        key = _build_key(payment_id)
-        while True:
-            document = await self._store.get_document(key)
-            if document is None:
-                raise _build_not_found_error(payment_id)
-            if (purchase := document.decode(Purchase)).is_final:
+        """Store `model_file` and then `result`, unless the purchase is already final.
+
+        The file's key has its digest, so a build that loses a race cannot replace the winner's.
+        """
+        digest = hashlib.sha256(model_file).hexdigest()
+        await put_blob(self._store, f"{_build_model_key(payment_id)}/{digest}", model_file)
+
+        def add_result(stored: Purchase | None) -> Purchase:
+            if (purchase := _require_purchase(payment_id, stored)).is_final:
                 return purchase
-            completed = msgspec.structs.replace(purchase, result=result)
-            puts = [
-                Put(_build_model_key(payment_id), msgspec.msgpack.encode(model)),
-                Put(key, msgspec.msgpack.encode(completed)),
-            ]
-            if await self._store.write_documents(puts, expected_revisions={key: document.revision}):
-                return completed
+            return msgspec.structs.replace(purchase, result=result, model_sha256=digest)
+
+        return await self._store.update_object(_build_key(payment_id), Purchase, add_result)
 
     async def record_build_failure(self, payment_id: str) -> Purchase:
         """Count a failed model build, and abandon delivery at `MAX_BUILD_FAILURE_COUNT`."""
@@ -138,9 +158,18 @@ class PurchaseStore:
 
         return await self._store.update_object(_build_key(payment_id), Purchase, count_failure)
 
-    async def get_model(self, payment_id: str) -> PurchasedModel | None:
-        """Return the delivered model, or None before delivery."""
-        return await self._store.get_object(_build_model_key(payment_id), PurchasedModel)
+    async def get_model_file(self, payment_id: str, schema: Schema) -> bytes:
+        """Return the delivered model in the format of `models.export`, or raise `not_found`."""
+        purchase, key = await self.get_purchase(payment_id), _build_model_key(payment_id)
+        if purchase.model_sha256 is not None:
+            if model_file := await get_blob(self._store, f"{key}/{purchase.model_sha256}"):
+                return model_file
+        elif (model := await self._store.get_object(key, PurchasedModel)) is not None:
+            return await asyncio.to_thread(model.encode_model_file, schema)
+        cause = (
+            "could not be built and is refunded" if purchase.is_failed else "is not delivered yet"
+        )
+        raise LatticeError(ErrorCode.NOT_FOUND, f"the model of {payment_id} {cause}")
 
 
 def _require_purchase(payment_id: str, purchase: Purchase | None) -> Purchase:

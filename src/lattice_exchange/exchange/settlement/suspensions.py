@@ -35,9 +35,12 @@ class SuspensionService:
             build_account_id(party), party.status != "active", version=version
         )
         if account.is_suspended:
+            seller_id = party_id if party.role == "seller" else None
             await asyncio.gather(
                 *(
-                    self.payments.void_payment(payment.payment_id, ErrorCode.ACCOUNT_SUSPENDED)
+                    self.payments.void_payment(
+                        payment.payment_id, ErrorCode.ACCOUNT_SUSPENDED, seller_id
+                    )
                     for payment in await self.ledger.list_held_payments()
                     if party_id in (payment.buyer_id, *(line.seller_id for line in payment.lines))
                 )

@@ -91,6 +91,10 @@ class TaskService:
         """Return the buyer's task, or raise `not_found`."""
         return await self._task_store.get_task(buyer_id, task_id)
 
+    async def get_request(self, task: Task) -> bytes:
+        """Return the encoded `TaskRequest` of `task`."""
+        return await self._task_store.get_request(task)
+
     async def list_tasks(self, buyer_id: str, cursor: str | None, limit: int) -> Page[Task]:
         """Return a page of the buyer's tasks, newest first."""
         return await self._task_store.list_tasks(buyer_id, cursor, limit)

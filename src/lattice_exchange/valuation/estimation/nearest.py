@@ -31,7 +31,7 @@ def select_nearest_ids(
         return []
     eligible_ids = set(market.seller_ids if seller_ids is None else seller_ids)
     eligible_ids -= market.summary.reference_copy_ids
-    eligible_ids -= _find_later_copies(market.summary, eligible_ids)
+    eligible_ids -= find_later_copies(market.summary, eligible_ids)
     target = task.validation_embedding, task.validation_moments.shares
     distances = np.concatenate(
         [
@@ -45,7 +45,7 @@ def select_nearest_ids(
     return list(islice(filter(eligible_ids.__contains__, ranked_ids), count))
 
 
-def _find_later_copies(summary: MarketSummary, seller_ids: Collection[str]) -> set[str]:
+def find_later_copies(summary: MarketSummary, seller_ids: Collection[str]) -> set[str]:
     """Return those of `seller_ids` whose clone group has an earlier member among them."""
     first_ids: dict[str, str] = {}
     return {

@@ -1,22 +1,17 @@
 """The listed sellers, and the evidence that concerns more than one of them."""
 
-import statistics
 from collections.abc import Iterable, Mapping, Sequence, Set
 from dataclasses import dataclass
 from functools import cached_property
-from typing import get_args
 
 import numpy as np
 
 from lattice_exchange.protocol.arrays import IntArray
-from lattice_exchange.protocol.specs import ModelKind
 from lattice_exchange.valuation.market.profile import PilotCurve, SellerProfile
 from lattice_exchange.valuation.market.profile_blocks import ProfileBlock, split_into_blocks
 from lattice_exchange.valuation.pilots.coordinator import PilotResult
 from lattice_exchange.valuation.statistics.clones import find_copy_pairs, group_clones
 from lattice_exchange.valuation.statistics.fingerprints import MomentEstimates
-
-_MAX_PANEL_SIZE = 8
 
 CopyPairs = frozenset[tuple[str, str]]
 """Pairs of sellers whose tables were made from the same records, each in the order of the IDs."""
@@ -30,16 +25,11 @@ class MarketSummary:
         original_ids: For each detected copy, in listing order, the seller that listed those
             records first.
         reference_copy_ids: Sellers whose table was made from the public reference set.
-        max_reserve_gains: The median gain on the operator's task, by model kind. That task is cut
-            from public data, so no seller can raise its reserve above the median by imitating it.
-        panel_ids: By model kind, the sellers whose consensus labels a buyer's rows for the reserve.
         joint_pilots: Joint pilots, outcome audits and finished training jobs.
     """
 
     original_ids: dict[str, str]
     reference_copy_ids: frozenset[str]
-    max_reserve_gains: dict[ModelKind, float]
-    panel_ids: dict[ModelKind, tuple[str, ...]]
     joint_pilots: tuple[PilotCurve, ...]
 
 
@@ -65,11 +55,6 @@ class Market:
     def seller_ranks(self) -> IntArray:
         """The rank of each of `seller_ids` by ID, which breaks ties alike on every node."""
         return np.argsort(np.argsort(self.seller_ids))
-
-    def get_reserve_gain(self, seller_id: str, kind: ModelKind) -> float:
-        """Return the gain that sets the reserve price of `seller_id` for a model of `kind`."""
-        operator_gain = self.profiles[seller_id].operator_gains[kind]
-        return min(operator_gain, self.summary.max_reserve_gains[kind])
 
 
 def build_market(
@@ -118,35 +103,13 @@ def summarize_market(
         copy_pairs, dict(zip(_list_seller_ids(blocks), sequences, strict=True))
     )
     reference_copy_ids = frozenset[str]().union(*(block.reference_copy_ids for block in blocks))
-    copy_ids = reference_copy_ids.union(original_ids)
     return MarketSummary(
         original_ids=original_ids,
         reference_copy_ids=reference_copy_ids,
-        panel_ids={kind: _select_panel(blocks, kind, copy_ids) for kind in get_args(ModelKind)},
-        max_reserve_gains={
-            kind: statistics.median(
-                [gain for block in blocks for gain in block.operator_gains[kind]] or [0.0]
-            )
-            for kind in get_args(ModelKind)
-        },
         joint_pilots=tuple(
             PilotCurve.from_result(result) for result in joint_pilots if result.checkpoints
         ),
     )
-
-
-def _select_panel(
-    blocks: Sequence[ProfileBlock], kind: ModelKind, copy_ids: Set[str]
-) -> tuple[str, ...]:
-    """Return the best sellers on the operator's task, from the better half of the market."""
-    ranked = sorted(
-        (-gain, seller_id)
-        for block in blocks
-        for seller_id, gain in zip(block.seller_ids, block.operator_gains[kind], strict=True)
-        if seller_id not in copy_ids
-    )
-    panel_size = min(_MAX_PANEL_SIZE, (len(ranked) + 1) // 2)
-    return tuple(seller_id for _, seller_id in ranked[:panel_size])
 
 
 def _list_seller_ids(blocks: Sequence[ProfileBlock]) -> list[str]:

@@ -11,7 +11,6 @@ from typing import Self, TypeVar
 
 import numpy as np
 
-from lattice_exchange.protocol.specs import ModelKind
 from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.statistics.distance import Embedding
 from lattice_exchange.valuation.statistics.fingerprints import MomentEstimates
@@ -35,7 +34,6 @@ class ProfileBlock:
     listing_sequences: tuple[int, ...]
     embeddings: Embedding
     means: MomentEstimates
-    operator_gains: dict[ModelKind, list[float]]
     reference_copy_ids: frozenset[str]
 
     @classmethod
@@ -51,10 +49,6 @@ class ProfileBlock:
                 np.stack([profile.embedding.squared_norms for profile in profiles]),
             ),
             means=MomentEstimates.concatenate_tables([p.fingerprint.means for p in profiles]),
-            operator_gains={
-                kind: [profile.operator_gains[kind] for profile in profiles]
-                for kind in profiles[0].operator_gains
-            },
             reference_copy_ids=frozenset(p.seller_id for p in profiles if p.is_reference_copy),
         )
 

@@ -1,41 +1,43 @@
 """Which sellers of a mix are sold, and for how much."""
 
-import math
-import statistics
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
 
 from lattice_exchange.protocol.arrays import FloatArray
-from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.valuation.estimation.estimator import blend_public_model
-from lattice_exchange.valuation.estimation.session import TaskSession
+from lattice_exchange.valuation.estimation.session import EstimatedMix, TaskSession
 from lattice_exchange.valuation.market.market import Market
 from lattice_exchange.valuation.market.profile import SellerProfile
-from lattice_exchange.valuation.pricing.prices import compute_line_amounts, compute_shapley_values
+from lattice_exchange.valuation.pricing.deliverable import Deliverable, measure_deliverable
+from lattice_exchange.valuation.pricing.entitlement import assess_entitlement
+from lattice_exchange.valuation.pricing.prices import (
+    compute_line_amounts,
+    compute_shapley_values,
+    round_figure,
+)
 from lattice_exchange.valuation.pricing.reserve import compute_reserve_gain
-from lattice_exchange.valuation.types import Tariff, ValuationLine
+from lattice_exchange.valuation.types import EarlierPurchase, Tariff, ValuationLine
 
+# A smaller margin is within the rounding of the gains, and below the default reserve.
+_MIN_PRICED_GAIN = 0.2
 # A seller is sold only if its gain alone exceeds this with a probability of about 87%.
 _MIN_SOLO_GAIN = -1.0
 _LOWER_BOUND_HALF_WIDTHS = 0.7
-# Between these gains, the proxy alone cannot tell a useful seller from a harmful one.
-_UNCERTAIN_PROXY_GAINS = {"logistic_regression": (-2.0, 3.0), "mlp": (-6.0, 6.0)}
 # Sellers that harm alone, such as those with few classes, are sold if together they add this much.
 _MIN_COMPLEMENT_GAIN = 1.5
-_MIN_SHARE = 0.01
-# A pilot is not priced if its share error exceeds both this and a multiple of the panel's median.
-_MAX_SHARE_ERROR = 0.12
-_MAX_SHARE_ERROR_RATIO = 2.5
+# A pilot is not priced if the class shares that it predicts differ this much from its sketch's.
+_MAX_SHARE_ERROR = 0.2
+# Above this gain by the proxy, a seller needs no estimate to show that it is not harmful.
+_CLEAR_PROXY_GAINS = {"logistic_regression": 3.0, "mlp": 6.0}
 
 
 @dataclass(frozen=True)
 class Offer:
-    """The sold part of a mix. With no lines, nothing is for sale."""
+    """The sold part of a mix. `entry` and `deliverable` include the sellers already purchased."""
 
-    lines: tuple[ValuationLine, ...] = ()
-    deliverable_gain: float = 0.0
-    priced_gain: float = 0.0
-    surrogate_gain: float = 0.0
+    lines: tuple[ValuationLine, ...]
+    entry: EstimatedMix
+    deliverable: Deliverable
+    priced_gain: float
 
     @property
     def price_cents(self) -> int:
@@ -43,159 +45,146 @@ class Offer:
         return sum(line.amount_cents for line in self.lines)
 
 
-def remove_copies(
-    market: Market, profiles: Sequence[SellerProfile]
-) -> tuple[list[SellerProfile], dict[str, str]]:
-    """Keep the first-listed table of each clone group. Also return the others' reasons."""
-    kept: dict[str, SellerProfile] = {}
-    reasons = {}
-    for profile in sorted(profiles, key=lambda p: (p.listing_sequence, p.seller_id)):
-        original_id = market.summary.original_ids.get(profile.seller_id, profile.seller_id)
-        if profile.seller_id in market.summary.reference_copy_ids:
-            reasons[profile.seller_id] = "public_data"
-        elif kept.setdefault(original_id, profile) is not profile:
-            reasons[profile.seller_id] = "duplicate"
-    return list(kept.values()), reasons
+class OfferBuilder:
+    """Prices mixes for one task. A price depends on no seller outside the mix and the purchases.
 
-
-def compute_shares(
-    session: TaskSession, market: Market, profiles: Sequence[SellerProfile]
-) -> dict[str, float]:
-    """Return the positive Shapley values of those `profiles` that are worth selling, by ID."""
-    named = sorted(profiles, key=lambda profile: profile.seller_id)
-    eligible = [profile for profile in named if _passes_solo_test(session, market, profile)]
-    players = named if _are_complementary(session, market, named, eligible) else eligible
-    if len(players) < 2:
-        return {profile.seller_id: 1.0 for profile in players}
-    votes = [session.panel.get_votes(profile) for profile in players]
-    values = compute_shapley_values(session.buyer_votes, votes, session.score_votes)
-    rounded = {p.seller_id: round(float(v), 2) for p, v in zip(players, values, strict=True)}
-    positive = {seller_id: value for seller_id, value in rounded.items() if value > 0}
-    return positive or {players[int(values.argmax())].seller_id: 1.0}
-
-
-def compute_delivery_shares(
-    session: TaskSession, market: Market, shares: Mapping[str, float]
-) -> Mapping[str, float]:
-    """Return the Shapley values of the sellers in `shares` for the model that is delivered.
-
-    A delivered MLP is blended with the public model, which helps noisy sellers most. The plain
-    proxy would move part of their share to a seller that evades its privacy noise.
+    Attributes:
+        base_votes: The proxy's sum over the buyer and the sellers that it has purchased.
     """
-    if session.task.model.kind != "mlp" or len(shares) < 2:
-        return shares
 
-    def score_coalition(votes: FloatArray) -> float:
-        if votes is session.buyer_votes:
-            return 0.0
-        public = session.task.reference_probabilities
-        return session.score_votes(blend_public_model(votes / votes.sum(axis=0), public))
+    def __init__(
+        self,
+        session: TaskSession,
+        market: Market,
+        tariff: Tariff,
+        purchases: Sequence[EarlierPurchase] = (),
+    ) -> None:
+        self.session, self.market, self.tariff = session, market, tariff
+        self.entitlement = assess_entitlement(session, market, purchases)
+        purchased_votes = map(self.get_votes, self.entitlement.profiles.values())
+        self.base_votes = sum(purchased_votes, session.buyer_votes)
 
-    votes = [session.panel.get_votes(_get_priced_profile(session, market, key)) for key in shares]
-    values = compute_shapley_values(session.buyer_votes, votes, score_coalition)
-    return {
-        seller_id: max(round(float(value), 2), _MIN_SHARE)
-        for seller_id, value in zip(shares, values, strict=True)
-    }
+    def get_votes(self, profile: SellerProfile) -> FloatArray:
+        """Return the term that `profile` adds to the proxy."""
+        return self.session.panel.get_votes(profile)
 
-
-def build_offer(
-    session: TaskSession,
-    market: Market,
-    shares: Mapping[str, float],
-    tariff: Tariff,
-    max_gain: float = math.inf,
-) -> Offer:
-    """Price the sellers in `shares` by the gain that their own evidence can deliver.
-
-    Args:
-        max_gain: A further cap on the gain that is priced. It can only lower the price, so an
-            offer that a search found affordable stays so.
-    """
-    if not shares:
-        return Offer()
-    entry = session.estimate_mix(market, [market.profiles[seller_id] for seller_id in shares])
-    mix, estimate = entry.mix, entry.estimate
-    priced_profiles = [_get_priced_profile(session, market, seller_id) for seller_id in shares]
-    priced_estimate = session.estimate_mix(market, priced_profiles).estimate
-    confirmed_gain = round_figure(
-        min(estimate.confirmed_gain, priced_estimate.confirmed_gain, max_gain)
-    )
-    if confirmed_gain <= 0:
-        return Offer()
-    reference_gain = max(round_figure(session.task.reference_gain), 0)
-    priced_gain = round_figure(max(confirmed_gain - reference_gain, 0))
-    amounts = compute_line_amounts(
-        priced_gain,
-        round_figure(compute_reserve_gain(session, market, entry, tariff.reserve_share)),
-        [shares[profile.seller_id] for profile in mix.profiles],
-        tariff,
-    )
-    lines = tuple(
-        ValuationLine(
-            profile.seller_id,
-            profile.commitment_id,
-            float(weight),
-            round_figure(session.get_distance(profile)),
-            *amount,
+    def estimate_mix(
+        self, profiles: Iterable[SellerProfile], *, is_final: bool = False
+    ) -> EstimatedMix:
+        """Estimate full-scale training with `profiles` and the purchased sellers."""
+        return self.session.estimate_mix(
+            self.market, self._add_purchased(profiles), is_final=is_final
         )
-        for profile, weight, amount in zip(mix.profiles, mix.loss_shares, amounts, strict=True)
-    )
-    deliverable_gain = round_figure(estimate.evidence_gain)
-    return Offer(lines, deliverable_gain, priced_gain, round_figure(estimate.surrogate_gain))
 
+    def measure_deliverable(self, profiles: Iterable[SellerProfile]) -> Deliverable:
+        """Score the model from `profiles` and the purchased sellers."""
+        return measure_deliverable(self.session, self.market, self._add_purchased(profiles))
 
-def round_figure(value: float) -> float:
-    """Round a released figure to a tenth. Finer figures would help to rebuild a sketch.
+    def compute_shares(self, profiles: Sequence[SellerProfile]) -> dict[str, float]:
+        """Return the positive Shapley values of those `profiles` that are worth selling, by ID."""
+        named = sorted(profiles, key=lambda profile: profile.seller_id)
+        eligible = list(filter(self._passes_solo_test, named))
+        players = named if self._are_complementary(named, eligible) else eligible
+        if len(players) < 2:
+            return {profile.seller_id: 1.0 for profile in players}
+        votes = [self.get_votes(self._get_priced_profile(profile)) for profile in players]
+        values = compute_shapley_values(self.base_votes, votes, self.session.score_votes)
+        rounded = {p.seller_id: round(float(v), 2) for p, v in zip(players, values, strict=True)}
+        positive = {seller_id: value for seller_id, value in rounded.items() if value > 0}
+        return positive or {players[int(values.argmax())].seller_id: 1.0}
 
-    Raises:
-        LatticeError: `numerical_failure` if `value` is not finite.
-    """
-    if not math.isfinite(value):
-        raise LatticeError(ErrorCode.NUMERICAL_FAILURE, "the estimate is not finite")
-    return round(float(value), 1) + 0.0
+    def build_offer(
+        self, shares: Mapping[str, float], *, is_final: bool = False, selection_bias: float = 0.0
+    ) -> Offer | None:
+        """Price the sellers in `shares`, or return None if they add nothing to the entitlement.
 
+        The priced gain is the delivered model's measured margin. The prediction, which also reads
+        releases that nothing proves, can only lower it.
 
-def _get_priced_profile(session: TaskSession, market: Market, seller_id: str) -> SellerProfile:
-    """Return the seller's profile, without its pilots if they do not fit its audited sketch."""
-    kind, profile = session.task.model.kind, market.profiles[seller_id]
-    if (error := profile.pilot_share_errors.get(kind, 0.0)) <= _MAX_SHARE_ERROR:
-        return profile
-    panel_errors = [
-        market.profiles[key].pilot_share_errors.get(kind, 0.0)
-        for key in market.summary.panel_ids[kind]
-        if key != seller_id
-    ]
-    if error <= _MAX_SHARE_ERROR_RATIO * statistics.median(panel_errors or [error]):
-        return profile
-    evidence_id = f"{profile.evidence_id}-sketch"
-    return replace(profile, evidence_id=evidence_id, logistic_pilot=None, mlp_pilot=None)
+        Args:
+            selection_bias: The points of that margin which a search owes to chance.
+        """
+        profiles = [self.market.profiles[seller_id] for seller_id in sorted(shares)]
+        if (
+            not profiles
+            or round_figure(margin := self._measure_margin(profiles)) < _MIN_PRICED_GAIN
+        ):
+            return None
+        offered_gain = self.estimate_mix(profiles).estimate.predicted_gain
+        if round_figure(offered_gain) < _MIN_PRICED_GAIN:
+            return None
+        entry, deliverable = (
+            self.estimate_mix(profiles, is_final=is_final),
+            self.measure_deliverable(profiles),
+        )
+        gain = min(margin - selection_bias, offered_gain, entry.estimate.predicted_gain)
+        priced_gain = max(round_figure(gain), _MIN_PRICED_GAIN)
+        reserve_gain = compute_reserve_gain(
+            self.session, profiles, deliverable, self.entitlement, self.tariff.reserve_share
+        )
+        amounts = compute_line_amounts(
+            priced_gain,
+            round_figure(reserve_gain),
+            [shares[profile.seller_id] for profile in profiles],
+            self.tariff,
+        )
+        seller_ids = (profile.seller_id for profile in entry.mix.profiles)
+        weights = dict(zip(seller_ids, entry.mix.loss_shares.tolist(), strict=True))
+        lines = tuple(
+            ValuationLine(
+                profile.seller_id,
+                profile.commitment_id,
+                weights[profile.seller_id],
+                round_figure(self.session.get_distance(profile)),
+                *amount,
+            )
+            for profile, amount in zip(profiles, amounts, strict=True)
+        )
+        return Offer(lines, entry, deliverable, priced_gain)
 
+    def _add_purchased(self, profiles: Iterable[SellerProfile]) -> list[SellerProfile]:
+        return [*self.entitlement.profiles.values(), *profiles]
 
-def _passes_solo_test(session: TaskSession, market: Market, profile: SellerProfile) -> bool:
-    """Decide on the proxy where it is far from zero, and on an estimate otherwise."""
-    proxy_gain = session.get_proxy_gain(profile)
-    lower, upper = _UNCERTAIN_PROXY_GAINS[session.task.model.kind]
-    if proxy_gain > upper:
-        return True
-    if proxy_gain < lower and session.task.weighting == "pooled":
-        return False
-    estimate = session.estimate_mix(market, [profile]).estimate
-    return estimate.predicted_gain - _LOWER_BOUND_HALF_WIDTHS * estimate.half_width > _MIN_SOLO_GAIN
+    def _measure_margin(self, profiles: Sequence[SellerProfile]) -> float:
+        """Return the lower gain beyond the entitlement, with and without any unpriced pilot."""
+        gain = min(
+            self.measure_deliverable(sellers).expected_gain
+            for sellers in (profiles, map(self._get_priced_profile, profiles))
+        )
+        return gain + self.entitlement.deliverable.optimism - self.entitlement.unpriced_gain
 
+    def _get_priced_profile(self, profile: SellerProfile) -> SellerProfile:
+        """Return `profile`, without its pilots if they do not fit its audited sketch."""
+        if profile.pilot_share_errors.get(self.session.task.model.kind, 0.0) <= _MAX_SHARE_ERROR:
+            return profile
+        evidence_id = f"{profile.evidence_id}-sketch"
+        return replace(profile, evidence_id=evidence_id, logistic_pilot=None, mlp_pilot=None)
 
-def _are_complementary(
-    session: TaskSession, market: Market, named: list[SellerProfile], eligible: list[SellerProfile]
-) -> bool:
-    """Return whether all of `named` clearly beat `eligible`, by the proxy and then by estimate."""
+    def _passes_solo_test(self, profile: SellerProfile) -> bool:
+        session = self.session
+        if session.get_proxy_gain(profile) > _CLEAR_PROXY_GAINS[session.task.model.kind]:
+            return True
+        estimate = session.estimate_mix(self.market, [profile]).estimate
+        return (
+            estimate.predicted_gain - _LOWER_BOUND_HALF_WIDTHS * estimate.half_width
+            > _MIN_SOLO_GAIN
+        )
 
-    def compute_proxy_gain(profiles: list[SellerProfile]) -> float:
-        return session.score_votes(sum(map(session.panel.get_votes, profiles), session.buyer_votes))
+    def _are_complementary(self, named: list[SellerProfile], eligible: list[SellerProfile]) -> bool:
+        """Return whether all of `named` clearly beat `eligible`, by the proxy and by estimate."""
 
-    def predict_gain(profiles: list[SellerProfile]) -> float:
-        return session.estimate_mix(market, profiles).estimate.predicted_gain if profiles else 0.0
+        def compute_proxy_gain(profiles: list[SellerProfile]) -> float:
+            return self.session.score_votes(sum(map(self.get_votes, profiles), self.base_votes))
 
-    return len(named) > max(len(eligible), 1) and all(
-        get_gain(named) > get_gain(eligible) + _MIN_COMPLEMENT_GAIN
-        for get_gain in (compute_proxy_gain, predict_gain)
-    )
+        def predict_gain(profiles: list[SellerProfile]) -> float:
+            has_sellers = bool(self._add_purchased(profiles))
+            return self.estimate_mix(profiles).estimate.predicted_gain if has_sellers else 0.0
+
+        return (
+            len(named) > len(eligible)
+            and len(self._add_purchased(named)) > 1
+            and all(
+                get_gain(named) > get_gain(eligible) + _MIN_COMPLEMENT_GAIN
+                for get_gain in (compute_proxy_gain, predict_gain)
+            )
+        )

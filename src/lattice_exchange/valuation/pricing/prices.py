@@ -9,6 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.valuation.types import Tariff
 
 _MAX_EXACT_PLAYER_COUNT = 5
@@ -78,3 +79,14 @@ def compute_line_amounts(
         LineAmount(reserve + excess, reserve)
         for reserve, excess in zip(reserves, split_cents(excess_cents, shares), strict=True)
     ]
+
+
+def round_figure(value: float) -> float:
+    """Round a released figure to a tenth. Finer figures would help to rebuild a sketch.
+
+    Raises:
+        LatticeError: `numerical_failure` if `value` is not finite.
+    """
+    if not math.isfinite(value):
+        raise LatticeError(ErrorCode.NUMERICAL_FAILURE, "the estimate is not finite")
+    return round(float(value), 1) + 0.0

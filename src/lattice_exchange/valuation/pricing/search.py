@@ -11,12 +11,9 @@ from dataclasses import dataclass
 import numpy as np
 
 from lattice_exchange.protocol.arrays import FloatArray
-from lattice_exchange.valuation.estimation.estimator import Estimate
-from lattice_exchange.valuation.estimation.session import TaskSession
-from lattice_exchange.valuation.market.market import Market
 from lattice_exchange.valuation.market.profile import SellerProfile
-from lattice_exchange.valuation.pricing.offers import build_offer, compute_shares
-from lattice_exchange.valuation.types import Tariff, ValuationRequest
+from lattice_exchange.valuation.pricing.offers import OfferBuilder
+from lattice_exchange.valuation.types import ValuationRequest
 
 NEAREST_COUNT = 96
 _SHORTLIST_COUNT = 8
@@ -34,9 +31,6 @@ _MAX_PROPOSAL_DEFICIT = 2.0
 _LINE_COST = 0.05
 # Points of objective that a proposal loses for each point by which it seems to exceed the budget.
 _OVER_BUDGET_PENALTY = 3.0
-# A quote's price is capped by the final estimate, which can be this much below the screening one.
-_MAX_REPRICING_POINTS = {"logistic_regression": 0.0, "mlp": 2.0}
-_MAX_REPRICING_COUNT = 2
 _SPLIT_COUNT = 16
 
 _Members = tuple[int, ...]
@@ -45,10 +39,19 @@ _Members = tuple[int, ...]
 
 @dataclass(frozen=True)
 class SearchResult:
-    """The chosen sellers' shares, and the selection bias of their gain in points."""
+    """The outcome of a search.
+
+    Attributes:
+        shares: Of the chosen sellers. Empty if no affordable mix gains anything.
+        selection_bias: The points of their gain that the choice owes to chance.
+        reasons: `no_gain` or `over_budget`, for the sellers that were priced alone and are so.
+        cheapest_price_cents: The least price over the budget that the search saw.
+    """
 
     shares: dict[str, float]
     selection_bias: float
+    reasons: dict[str, str]
+    cheapest_price_cents: int | None
 
 
 @dataclass(frozen=True)
@@ -59,31 +62,34 @@ class _Finalist:
 
 
 def search_mixes(
-    session: TaskSession,
-    market: Market,
-    candidates: Sequence[SellerProfile],
-    request: ValuationRequest,
-    tariff: Tariff,
+    builder: OfferBuilder, candidates: Sequence[SellerProfile], request: ValuationRequest
 ) -> SearchResult:
-    """Choose among `candidates`. The shares are empty if no affordable mix gains anything."""
+    """Choose among `candidates`."""
+    session = builder.session
     budget_cents = math.inf if request.budget_cents is None else request.budget_cents
-    affordable_gain = budget_cents / max(tariff.cents_per_point, 1)
-    affordable_gain += _MAX_REPRICING_POINTS[session.task.model.kind] / 2
-    max_gain = min(affordable_gain + max(session.task.reference_gain, 0), 100)
-    ranked = sorted(candidates, key=lambda profile: abs(max_gain - session.get_proxy_gain(profile)))
+    affordable_gain = budget_cents / max(builder.tariff.cents_per_point, 1)
+    max_gain = min(affordable_gain + builder.entitlement.unpriced_gain, 100)
+    ranked = sorted(candidates, key=lambda p: abs(max_gain - _compute_proxy_gain(builder, p)))
     shortlist = ranked[: max(_SHORTLIST_COUNT, request.max_seller_count or 0)]
-    proposals = _BeamSearch(session, market, shortlist, max_gain).propose_mixes(
-        request.max_seller_count or len(shortlist)
+    selection = _FinalistSelection(builder, budget_cents)
+    selection.add_proposals(
+        _BeamSearch(builder, shortlist, max_gain).propose_mixes(
+            request.max_seller_count or len(shortlist)
+        )
     )
-    finalists = _FinalistSelection(session, market, budget_cents, tariff).select_finalists(
-        proposals
-    )
+    if not selection.finalists:
+        # An empty quote states its cause and the cheapest price, so it has to price every seller.
+        for profile in ranked:
+            selection.add_mix([profile])
+    finalists = list(selection.finalists.values())
     if not finalists:
-        return SearchResult({}, 0.0)
+        return SearchResult({}, 0.0, selection.reasons, min(selection.excess_prices, default=None))
     row_values = np.array([finalist.row_values for finalist in finalists], float)
     return SearchResult(
         max(finalists, key=lambda finalist: finalist.objective).shares,
         estimate_selection_bias(row_values, session.task.scorer.row_weights),
+        selection.reasons,
+        None,
     )
 
 
@@ -104,99 +110,94 @@ def estimate_selection_bias(row_values: FloatArray, row_weights: FloatArray) -> 
     return 100 * max(0.0, float(np.mean(scores[winners] - other_scores[winners]))) / math.sqrt(2)
 
 
-def _compute_supported_gain(estimate: Estimate) -> float:
-    """Count gain that only a projection to size supports by half, so size alone cannot win."""
-    return (estimate.predicted_gain + estimate.confirmed_gain) / 2
+def _compute_proxy_gain(builder: OfferBuilder, profile: SellerProfile) -> float:
+    if not builder.entitlement.profiles:
+        return builder.session.get_proxy_gain(profile)
+    return builder.session.score_votes(builder.base_votes + builder.get_votes(profile))
+
+
+def _compute_gains(builder: OfferBuilder, profiles: Sequence[SellerProfile]) -> tuple[float, float]:
+    """Return the gain that a search maximizes, and the deliverable gain.
+
+    Half of the former is measured, so a size that only the prediction rewards cannot win alone.
+    """
+    deliverable_gain = builder.measure_deliverable(profiles).expected_gain
+    predicted_gain = builder.estimate_mix(profiles).estimate.predicted_gain
+    return (predicted_gain + deliverable_gain) / 2, deliverable_gain
 
 
 class _FinalistSelection:
-    """Estimates and prices the best proposals, and keeps those that are sold within the budget."""
+    """Estimates and prices mixes, and keeps those that are sold within the budget.
 
-    def __init__(
-        self, session: TaskSession, market: Market, budget_cents: float, tariff: Tariff
-    ) -> None:
-        self._session, self._market, self._tariff = session, market, tariff
-        self._budget_cents = budget_cents
-        self._finalists: dict[tuple[str, ...], _Finalist] = {}
-        self._best_objective = -math.inf
-        self._repricing_count = 0
+    Attributes:
+        reasons: See `SearchResult`.
+        excess_prices: The prices, in cents, of the offers that exceed the budget.
+    """
 
-    def select_finalists(
-        self, proposals: Sequence[tuple[float, list[SellerProfile]]]
-    ) -> list[_Finalist]:
+    def __init__(self, builder: OfferBuilder, budget_cents: float) -> None:
+        self._builder, self._budget_cents = builder, budget_cents
+        self.finalists: dict[tuple[str, ...], _Finalist] = {}
+        self.reasons: dict[str, str] = {}
+        self.excess_prices: list[int] = []
+
+    def add_proposals(self, proposals: Sequence[tuple[float, list[SellerProfile]]]) -> None:
         """Take `proposals` with their objectives by the proxy, best first."""
-        max_mix_count, attempt_count = _FINALIST_COUNTS[self._session.task.model.kind], 0
+        max_mix_count, attempt_count = _FINALIST_COUNTS[self._builder.session.task.model.kind], 0
         for proxy_objective, profiles in proposals:
-            if proxy_objective < self._best_objective - _MAX_PROPOSAL_DEFICIT:
+            best_objective = max((x.objective for x in self.finalists.values()), default=-math.inf)
+            if proxy_objective < best_objective - _MAX_PROPOSAL_DEFICIT:
                 break
             attempt_count += len(profiles) > 1
-            mix_count = sum(len(seller_ids) > 1 for seller_ids in self._finalists)
-            is_promising = proxy_objective > self._best_objective + _MAX_PROPOSAL_DEFICIT
+            mix_count = sum(len(seller_ids) > 1 for seller_ids in self.finalists)
+            is_promising = proxy_objective > best_objective + _MAX_PROPOSAL_DEFICIT
             if len(profiles) == 1 or (
                 attempt_count <= _MAX_PROMISING_ATTEMPT_COUNT
                 if is_promising
                 else mix_count < max_mix_count and attempt_count <= _MAX_ATTEMPT_COUNT
             ):
-                self._add_finalist(compute_shares(self._session, self._market, profiles))
-        return list(self._finalists.values())
+                self.add_mix(profiles)
 
-    def _add_finalist(self, shares: dict[str, float]) -> None:
-        offer = build_offer(self._session, self._market, shares, self._tariff)
-        if not offer.lines:
-            return
-        profiles = [self._market.profiles[seller_id] for seller_id in shares]
-        estimate = self._session.estimate_mix(self._market, profiles).estimate
-        objective = _compute_supported_gain(estimate) - _LINE_COST * len(shares)
-        if self._is_worth_repricing(offer.price_cents, objective):
-            self._repricing_count += 1
-            final = self._session.estimate_mix(self._market, profiles, is_final=True).estimate
-            offer = build_offer(
-                self._session, self._market, shares, self._tariff, final.predicted_gain
+    def add_mix(self, profiles: Sequence[SellerProfile]) -> None:
+        """Price `profiles`, and record a finalist or the reason against one."""
+        shares = self._builder.compute_shares(profiles)
+        offer = self._builder.build_offer(shares)
+        if offer is not None and offer.price_cents <= self._budget_cents:
+            sold = [profile for profile in profiles if profile.seller_id in shares]
+            objective = _compute_gains(self._builder, sold)[0] - _LINE_COST * len(shares)
+            self.finalists[tuple(shares)] = _Finalist(
+                shares, objective, offer.entry.estimate.row_values
             )
-        if offer.lines and offer.price_cents <= self._budget_cents:
-            self._finalists[tuple(shares)] = _Finalist(shares, objective, estimate.row_values)
-            self._best_objective = max(self._best_objective, objective)
-
-    def _is_worth_repricing(self, price_cents: int, objective: float) -> bool:
-        """Return whether the final estimate could bring a new best mix within the budget."""
-        max_excess_cents = (
-            _MAX_REPRICING_POINTS[self._session.task.model.kind] * self._tariff.cents_per_point
-        )
-        return (
-            0 < price_cents - self._budget_cents <= max_excess_cents
-            and objective > self._best_objective
-            and self._repricing_count < _MAX_REPRICING_COUNT
-        )
+            return
+        if offer is not None:
+            self.excess_prices.append(offer.price_cents)
+        if len(profiles) == 1:
+            self.reasons[profiles[0].seller_id] = "no_gain" if offer is None else "over_budget"
 
 
 class _BeamSearch:
     """Ranks mixes of a shortlist by the proxy, corrected by each seller's own estimate."""
 
     def __init__(
-        self,
-        session: TaskSession,
-        market: Market,
-        shortlist: Sequence[SellerProfile],
-        max_gain: float,
+        self, builder: OfferBuilder, shortlist: Sequence[SellerProfile], max_gain: float
     ) -> None:
-        """Take the largest confirmed gain that the budget pays for."""
-        self._session, self._shortlist, self._max_gain = session, shortlist, max_gain
-        self._votes = [session.panel.get_votes(profile) for profile in shortlist]
+        """Take the largest deliverable gain that the budget pays for."""
+        self._builder, self._shortlist, self._max_gain = builder, shortlist, max_gain
+        self._votes = list(map(builder.get_votes, shortlist))
         self._sizes = np.array([profile.row_count for profile in shortlist])
-        estimates = [session.estimate_mix(market, [profile]).estimate for profile in shortlist]
         # A mix inherits the proxy's errors for its members, in proportion to their sizes.
         self._proxy_errors = np.array(
             [
-                np.array([_compute_supported_gain(estimate), estimate.confirmed_gain])
-                - session.get_proxy_gain(profile)
-                for profile, estimate in zip(shortlist, estimates, strict=True)
+                np.subtract(
+                    _compute_gains(builder, [profile]), _compute_proxy_gain(builder, profile)
+                )
+                for profile in shortlist
             ]
         )
 
     def propose_mixes(self, max_seller_count: int) -> list[tuple[float, list[SellerProfile]]]:
         """Return every mix that the search visits with its objective, best first."""
         objectives: dict[_Members, float] = {}
-        beam: dict[_Members, FloatArray] = {(): self._session.buyer_votes}
+        beam: dict[_Members, FloatArray] = {(): self._builder.base_votes}
         for size in range(1, min(max_seller_count, len(self._shortlist)) + 1):
             best_objective = max(objectives.values(), default=-math.inf)
             level = {
@@ -218,7 +219,7 @@ class _BeamSearch:
     def _compute_objective(self, members: _Members, mix_votes: FloatArray) -> float:
         sizes = self._sizes[list(members)]
         errors = sizes @ self._proxy_errors[list(members)] / sizes.sum()
-        supported_gain, confirmed_gain = self._session.score_votes(mix_votes) + errors
-        excess_gain = max(confirmed_gain - self._max_gain, 0)
+        supported_gain, deliverable_gain = self._builder.session.score_votes(mix_votes) + errors
+        excess_gain = max(deliverable_gain - self._max_gain, 0)
         penalty = (1 + _OVER_BUDGET_PENALTY) * excess_gain + _LINE_COST * len(members)
         return float(supported_gain - penalty)

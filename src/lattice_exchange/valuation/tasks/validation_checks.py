@@ -1,17 +1,16 @@
 """Checks for a validation set that was crafted to hide a gain, and so to lower a price.
 
-The validation rows are compared with the same buyer's training rows, under a model that saw neither.
-No seller takes part, so no change in the market can change the result, and labels that are merely
-hard, as real ones are, pass.
+The validation rows are compared with the same buyer's training rows, under a model that saw
+neither. No seller takes part, so no change in the market can change the result, and labels that are
+merely hard, as real ones are, pass.
 """
 
-from lattice_exchange.protocol.arrays import IntArray
 import math
 
 import numpy as np
 
 from lattice_exchange.models.network import compute_logits, compute_softmax
-from lattice_exchange.protocol.arrays import BoolArray, FloatArray
+from lattice_exchange.protocol.arrays import BoolArray, FloatArray, IntArray
 from lattice_exchange.protocol.specs import ModelSpec, ValidationDefect
 from lattice_exchange.valuation.tasks.baseline import FreeRows, train_network
 
@@ -62,7 +61,10 @@ def _has_noisy_labels(rows: FreeRows, reference_indices: IntArray, train_indices
         return np.asarray(weighted / weighted.sum(axis=0))
 
     train, validation = _predict_probabilities(rows, reference_indices, train_indices)
-    train, validation = adjust_prior(train, train_counts), adjust_prior(validation, validation_counts)
+    train, validation = (
+        adjust_prior(train, train_counts),
+        adjust_prior(validation, validation_counts),
+    )
     threshold = np.median(train.max(axis=0))
     return _is_share_larger(
         (validation.argmax(axis=0) != rows.scorer.labels)[validation.max(axis=0) >= threshold],
@@ -74,7 +76,8 @@ def _has_noisy_labels(rows: FreeRows, reference_indices: IntArray, train_indices
 def _has_easy_rows(rows: FreeRows, fitted_indices: IntArray, held_out_indices: IntArray) -> bool:
     """Compare the shares of the rows on which a model is uncertain."""
     train, validation = (
-        values.max(axis=0) for values in _predict_probabilities(rows, fitted_indices, held_out_indices)
+        values.max(axis=0)
+        for values in _predict_probabilities(rows, fitted_indices, held_out_indices)
     )
     threshold = np.quantile(train, _HARD_ROW_QUANTILE)
     return _is_share_larger(train < threshold, validation < threshold, _HARD_SHARE_TOLERANCE)

@@ -1,0 +1,51 @@
+"""What a buyer has without a further payment: the free alternative and its earlier purchases."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from lattice_exchange.protocol.api_quotes import FreeAlternative
+from lattice_exchange.valuation.estimation.session import TaskSession
+from lattice_exchange.valuation.market.market import Market
+from lattice_exchange.valuation.market.profile import SellerProfile
+from lattice_exchange.valuation.pricing.deliverable import Deliverable, measure_deliverable
+from lattice_exchange.valuation.pricing.prices import round_figure
+from lattice_exchange.valuation.types import EarlierPurchase
+
+# Purchased sellers are for sale again once their evidence beats the buyer's best model by this many
+# points, which takes new records or a different task. A smaller improvement is free.
+_MIN_RESALE_GAIN = 1.0
+
+
+@dataclass(frozen=True)
+class Entitlement:
+    """The starting point of every offer for one task.
+
+    Attributes:
+        payment_ids: The latest payment for each purchased seller, by seller ID.
+        profiles: The purchased sellers that every offer includes at no charge, by seller ID.
+        deliverable: The model from `profiles` alone.
+        unpriced_gain: An offer is priced by its gain beyond this.
+    """
+
+    free_alternative: FreeAlternative
+    payment_ids: dict[str, str]
+    profiles: dict[str, SellerProfile]
+    deliverable: Deliverable
+    unpriced_gain: float
+
+
+def assess_entitlement(
+    session: TaskSession, market: Market, purchases: Sequence[EarlierPurchase]
+) -> Entitlement:
+    """Combine the task's tuned model with `purchases`, which are in order of time."""
+    task = session.task
+    free = FreeAlternative(round_figure(task.free_gain), task.free_model.spec)
+    for purchase in purchases:
+        if (gain := round_figure(purchase.gain)) >= free.gain:
+            free = FreeAlternative(gain, payment_id=purchase.payment_id)
+    payment_ids = {key: item.payment_id for item in purchases for key in item.seller_ids}
+    profiles = {key: market.profiles[key] for key in sorted(payment_ids) if key in market.profiles}
+    deliverable = measure_deliverable(session, market, list(profiles.values()))
+    if profiles and deliverable.expected_gain >= free.gain + _MIN_RESALE_GAIN:
+        profiles, deliverable = {}, measure_deliverable(session, market, [])
+    return Entitlement(free, payment_ids, profiles, deliverable, max(free.gain, deliverable.gain))
