@@ -112,12 +112,12 @@ def test_the_price_is_the_tariff_times_the_gain_beyond_the_free_alternative(mark
 
 def test_gain_that_the_buyer_can_get_for_free_is_not_sold(market):
     # The penalty ruins the baseline, and matters much less with a seller's rows.
-    model = ModelSpec("mlp", hidden_units=64, l2_penalty=1_000.0)
+    model = ModelSpec("logistic_regression", l2_penalty=100_000.0)
     task = prepare_task(CONTEXT, TaskData(*draw_rows(8_000, 2), *VALIDATION, model))
 
-    valuation = value_sellers(market, task, "shifted")
+    valuation = value_sellers(market, task, "good")
 
-    assert valuation.free_alternative.gain > valuation.predicted_gain > 2
+    assert min(valuation.free_alternative.gain, valuation.predicted_gain) > 5
     assert valuation.priced_gain < 1
 
 

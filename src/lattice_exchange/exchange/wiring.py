@@ -39,6 +39,7 @@ from lattice_exchange.exchange.settlement import suspensions
 from lattice_exchange.exchange.settlement.delivery import DeliveryService
 from lattice_exchange.exchange.settlement.delivery_reader import DeliveryReader
 from lattice_exchange.exchange.settlement.model_building import ModelBuilder
+from lattice_exchange.exchange.settlement.owned_models import OwnedModels
 from lattice_exchange.exchange.settlement.payments import PaymentService
 from lattice_exchange.exchange.settlement.stall_detector import SWEEP_INTERVAL_SECONDS
 from lattice_exchange.exchange.settlement.suspensions import SuspensionService
@@ -109,6 +110,13 @@ class ExchangeNode:
             PreparedTaskStore(store, self.signer, config.task_lifetime_seconds),
         )
         self.quotes = QuoteStore(store, config.unsold_quote_retention_seconds)
+        self.owned_models = OwnedModels(
+            store=store,
+            ledger=self.ledger,
+            schemas=self.schemas,
+            tasks=self.tasks,
+            workers=self.workers,
+        )
         self.quote_service = QuoteService(
             directory=self.directory,
             schemas=self.schemas,
@@ -117,6 +125,7 @@ class ExchangeNode:
             workers=self.workers,
             signer=self.signer,
             quote_store=self.quotes,
+            list_purchases=self.owned_models.list_purchases,
             metrics=self.metrics,
         )
         self.valuation_jobs = ValuationJobService(store, self.leases, self.quote_service)
@@ -248,6 +257,9 @@ class ExchangeNode:
             runner=self.runner,
         )
         self.model_builder = ModelBuilder(
+            store=self.store,
+            schemas=self.schemas,
+            owned_models=self.owned_models,
             evidence=self.evidence,
             workers=self.workers,
             market_cache=self.market_cache,

@@ -194,6 +194,7 @@ class TestMarket:
             "quote_id": f"quote_{secrets.token_hex(8)}",
             "buyer_id": BUYER_ID,
             "task_id": PLACEHOLDER_TASK_ID,
+            "lineage_id": f"lineage_{secrets.token_hex(8)}",
             "metric": "accuracy",
             "estimator_version": "test",
             "issued_at": time.time(),

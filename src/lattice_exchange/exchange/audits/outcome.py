@@ -88,14 +88,15 @@ class OutcomeAuditor:
         return _random.random() < probability
 
     async def audit_purchase(self, payment: Payment, quote: Quote) -> str | None:
-        """Audit the largest lines. Return the reason to void `payment`, or None."""
+        """Audit the largest lines. Return the ID of a seller that fails, or None."""
         task = await self.tasks.get_task(quote.buyer_id, quote.task_id)
         await self.evidence.refresh_index()
         lines = sorted(quote.lines, key=lambda line: -line.amount_cents)[:_MAX_AUDITED_LINE_COUNT]
         verdicts = await asyncio.gather(
             *(self._audit_line(payment, quote, line, task.model.kind) for line in lines)
         )
-        return None if set(verdicts) == {_Verdict.PASSED} else OUTCOME_AUDIT_FAILED_REASON
+        results = zip(lines, verdicts, strict=True)
+        return next((line.seller_id for line, x in results if x is not _Verdict.PASSED), None)
 
     async def _audit_line(
         self, payment: Payment, quote: Quote, line: QuoteLine, kind: ModelKind

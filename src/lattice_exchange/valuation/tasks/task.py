@@ -11,7 +11,7 @@ from lattice_exchange.models.logistic import append_bias_column, get_effective_p
 from lattice_exchange.models.metrics import Scorer
 from lattice_exchange.models.network import InputRows, compute_softmax
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
-from lattice_exchange.protocol.specs import ModelSpec, Weighting
+from lattice_exchange.protocol.specs import ModelSpec, ValidationDefect, Weighting
 from lattice_exchange.valuation.statistics.context import MarketContext
 from lattice_exchange.valuation.statistics.distance import Embedding, embed_moments
 from lattice_exchange.valuation.statistics.moments import (
@@ -22,6 +22,7 @@ from lattice_exchange.valuation.statistics.moments import (
 from lattice_exchange.valuation.statistics.surrogate import ObservedRows
 from lattice_exchange.valuation.tasks.baseline import (
     FreeModel,
+    FreeRows,
     Scaler,
 )
 from lattice_exchange.valuation.tasks.free_alternative import (
@@ -32,6 +33,7 @@ from lattice_exchange.valuation.tasks.free_alternative import (
 )
 from lattice_exchange.valuation.tasks.projection import describe_projection
 from lattice_exchange.valuation.tasks.task_limits import validate_task
+from lattice_exchange.valuation.tasks.validation_checks import compare_with_training_rows
 from lattice_exchange.valuation.types import TaskData
 
 
@@ -50,6 +52,7 @@ class PreparedTask:
         reference_gain: What adding the public reference set to the buyer's rows gains.
         projection_covariates: See `describe_projection`.
         free_models: See `select_free_models`.
+        validation_defect: See `compare_with_training_rows`.
     """
 
     model: ModelSpec
@@ -68,6 +71,7 @@ class PreparedTask:
     reference_gain: float
     projection_covariates: FloatArray
     free_models: tuple[FreeModel, ...]
+    validation_defect: ValidationDefect | None
 
     @property
     def validation_rows(self) -> InputRows:
@@ -149,6 +153,9 @@ def prepare_task(
             np.concatenate([task.train_labels, task.validation_labels]),
         ),
         free_models=select_free_models(models.values()),
+        validation_defect=compare_with_training_rows(
+            FreeRows.from_task(context, task, has_reference=True), len(task.train_labels)
+        ),
     )
 
 

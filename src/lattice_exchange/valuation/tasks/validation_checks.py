@@ -21,8 +21,8 @@ _MAX_SAMPLE_ROW_COUNT = 3_000
 _MIN_TRAIN_ROW_COUNT = 100
 _L2_PENALTY = 100.0
 _HARD_ROW_QUANTILE = 0.3
-# A difference between two shares counts if it exceeds its tolerance by this many standard errors.
-_STANDARD_ERROR_COUNT = 2.5
+_ERROR_FLOOR_QUANTILE = 0.85
+_MAX_ERROR_FLOOR_RATIO = 0.65
 _ERROR_TOLERANCE = 0.08
 _HARD_SHARE_TOLERANCE = 0.05
 
@@ -39,14 +39,24 @@ def compare_with_training_rows(rows: FreeRows, train_row_count: int) -> Validati
     order = np.random.default_rng(0).permutation(len(rows.targets))
     train_indices = order[order < train_row_count][:_MAX_SAMPLE_ROW_COUNT]
     reference_indices = order[order >= train_row_count][:_MAX_SAMPLE_ROW_COUNT]
-    if _has_noisy_labels(rows, reference_indices, train_indices):
-        return "noisy_labels"
+    errors, train_errors = _find_confident_errors(rows, reference_indices, train_indices)
     fitted_indices = np.concatenate([reference_indices, train_indices[::2]])
-    return "easy_rows" if _has_easy_rows(rows, fitted_indices, train_indices[1::2]) else None
+    train, validation = _predict_probabilities(rows, fitted_indices, train_indices[1::2])
+    # A small training set cannot make an excess significant, but an error floor confirms it.
+    if _is_share_larger(errors, train_errors, _ERROR_TOLERANCE) or (
+        _is_share_larger(errors, train_errors, _ERROR_TOLERANCE, standard_error_count=0)
+        and _has_error_floor(validation, rows.scorer.labels)
+    ):
+        return "noisy_labels"
+    threshold = np.quantile(train.max(axis=0), _HARD_ROW_QUANTILE)
+    is_train_hard, is_hard = (values.max(axis=0) < threshold for values in (train, validation))
+    return "easy_rows" if _is_share_larger(is_train_hard, is_hard, _HARD_SHARE_TOLERANCE) else None
 
 
-def _has_noisy_labels(rows: FreeRows, reference_indices: IntArray, train_indices: IntArray) -> bool:
-    """Compare the errors of a reference set's model on the rows where it is confident.
+def _find_confident_errors(
+    rows: FreeRows, reference_indices: IntArray, train_indices: IntArray
+) -> tuple[BoolArray, BoolArray]:
+    """Return a reference set's model's errors on its confident validation and training rows.
 
     A model of the buyer's rows would look better on the other images of the same patients.
     """
@@ -66,21 +76,17 @@ def _has_noisy_labels(rows: FreeRows, reference_indices: IntArray, train_indices
         adjust_prior(validation, validation_counts),
     )
     threshold = np.median(train.max(axis=0))
-    return _is_share_larger(
+    return (
         (validation.argmax(axis=0) != rows.scorer.labels)[validation.max(axis=0) >= threshold],
         (train.argmax(axis=0) != labels[train_indices])[train.max(axis=0) >= threshold],
-        _ERROR_TOLERANCE,
     )
 
 
-def _has_easy_rows(rows: FreeRows, fitted_indices: IntArray, held_out_indices: IntArray) -> bool:
-    """Compare the shares of the rows on which a model is uncertain."""
-    train, validation = (
-        values.max(axis=0)
-        for values in _predict_probabilities(rows, fitted_indices, held_out_indices)
-    )
-    threshold = np.quantile(train, _HARD_ROW_QUANTILE)
-    return _is_share_larger(train < threshold, validation < threshold, _HARD_SHARE_TOLERANCE)
+def _has_error_floor(probabilities: FloatArray, labels: IntArray) -> bool:
+    """Return whether a model errs almost as often on its most confident rows as on all rows."""
+    errors, confidences = probabilities.argmax(axis=0) != labels, probabilities.max(axis=0)
+    is_confident = confidences >= np.quantile(confidences, _ERROR_FLOOR_QUANTILE)
+    return bool(errors[is_confident].mean() > _MAX_ERROR_FLOOR_RATIO * errors.mean())
 
 
 def _predict_probabilities(
@@ -98,11 +104,13 @@ def _predict_probabilities(
     ]
 
 
-def _is_share_larger(first: BoolArray, second: BoolArray, tolerance: float) -> bool:
+def _is_share_larger(
+    first: BoolArray, second: BoolArray, tolerance: float, standard_error_count: float = 2.5
+) -> bool:
     """Apply a one-sided test of two proportions."""
     if not (len(first) and len(second)):
         return False
     pooled_share = np.concatenate([first, second]).mean()
     variance = pooled_share * (1 - pooled_share) * (1 / len(first) + 1 / len(second))
-    margin = tolerance + _STANDARD_ERROR_COUNT * math.sqrt(variance)
+    margin = tolerance + standard_error_count * math.sqrt(variance)
     return bool(first.mean() - second.mean() > margin)
