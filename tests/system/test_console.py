@@ -68,7 +68,7 @@ def page(cluster, browser):
 def purchase(cluster):
     with cluster.create_client("b0000") as client:
         task = create_buyer_task(cluster, client, name="Purchased")
-        payment = client.settle_quote(client.request_quote(task, ["s0000"]))
+        payment = client.settle_quote(client.request_quote(task, ["s0000"], ignore_purchases=True))
         client.wait_for_delivery(payment)
     return task, payment
 

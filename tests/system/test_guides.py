@@ -21,8 +21,9 @@ def cluster(tmp_path_factory):
 
 @pytest.fixture
 def environment(cluster, tmp_path):
+    """The README's buyer cannot purchase the same model again, so the guide has its own."""
     write_buyer_files(cluster.market, tmp_path)
-    exports = run_lattice("cluster", "env", "--state", cluster.state_directory, "b0000").stdout
+    exports = run_lattice("cluster", "env", "--state", cluster.state_directory, "b0001").stdout
     assignments = [word for word in shlex.split(exports) if word != "export"]
     return build_environment(dict(assignment.split("=", 1) for assignment in assignments))
 
@@ -43,7 +44,7 @@ def test_readme_example_pays_for_a_quote(cluster, environment):
 def test_python_blocks(tmp_path, environment):
     output = run_guide("buyer.md", "python", tmp_path, environment)
 
-    assert "Predicted gain" in output
+    assert "Offered gain" in output
     assert {"deposit", "settlement"} <= read_statement_kinds(tmp_path)
 
 

@@ -61,8 +61,8 @@ class Quote(api_quotes.Quote, frozen=True, kw_only=True):
         deliverable = _format_gain(self.deliverable_gain, self.deliverable_interval, " on new rows")
         fields += [
             ("Price", format_cents(self.price_cents)),
-            ("Priced gain", _format_gain(self.priced_gain)),
-            ("Deliverable gain", deliverable),
+            ("Priced gain", _format_gain(self.priced_gain) if self.lines else ""),
+            ("Deliverable gain", deliverable if self.lines else ""),
         ]
         if (free := self.free_alternative) is not None:
             text = f"{_format_gain(free.gain)}: {describe_free_alternative(free)}"

@@ -190,12 +190,14 @@ def _add_omissions(
     payment_ids = builder.entitlement.payment_ids
     omitted = tuple(
         OmittedSeller(key, reasons.get(key, default_reason), payment_ids.get(key))
-        for key in (() if request.is_whole_market else sorted(unsold_ids))
+        for key in sorted(
+            unsold_ids & payment_ids.keys() if request.is_whole_market else unsold_ids
+        )
     )
     reason: NoSaleReason = "no_gain"
     if valuation.cheapest_price_cents is not None:
         reason = "over_budget"
-    elif omitted and counts["already_purchased"]:
+    elif counts["already_purchased"]:
         reason = "already_purchased"
     no_sale_reason = None if valuation.lines else reason
     return replace(

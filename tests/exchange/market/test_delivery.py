@@ -27,6 +27,8 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.valuation.pilots import planning as pilot_planning
 from lattice_exchange.valuation.pilots import shortfall
+from lattice_exchange.valuation.tasks import task as task_module
+from lattice_exchange.valuation.tasks.free_alternative import select_free_models
 from testing.waiting import DEFAULT_TIMEOUT_SECONDS
 from tests.audit.harness import generate_records
 from tests.exchange.market import harness
@@ -51,6 +53,16 @@ RELIES_ON_PILOTS = {"surrogate_gain": 0.0}
 def allow_jobs_and_audits_on_small_tables(monkeypatch):
     monkeypatch.setattr(pilot_planning, "_MIN_JOB_SIZE_RATIO", 0.0)
     monkeypatch.setattr(shortfall, "_MIN_EFFECTIVE_SIZE", 0)
+
+
+@pytest.fixture(autouse=True)
+def withhold_reference_set_from_free_models(monkeypatch):
+    """The reference set has the sellers' distribution, and would leave them nothing to add."""
+
+    def select_own_models(models):
+        return select_free_models(model for model in models if not model.spec.has_reference)
+
+    monkeypatch.setattr(task_module, "select_free_models", select_own_models)
 
 
 async def create_task(market, labels=LABELS, **options):
@@ -577,7 +589,7 @@ async def test_seller_without_budget_is_judged_only_by_a_stored_pilot(
 
 @pytest.mark.parametrize(
     ("fault", "expected_failure_count", "expected_state"),
-    [("both_tasks", 1, "delisted"), ("buyer_task", 0, "listed"), ("refusal", 0, "listed")],
+    [("both_tasks", 1, "locked"), ("buyer_task", 0, "listed"), ("refusal", 0, "listed")],
 )
 @run_with_market(outcome_audit_share=1.0)
 async def test_failed_outcome_audit_voids_the_payment_and_only_the_operator_task_marks_the_seller(

@@ -43,7 +43,7 @@ class TrainingJobService:
 
     async def plan_job(self, payment_id: str, quote: Quote) -> PilotJob | None:
         """Return a training job for `quote`, or None if it is unaffordable or would add nothing."""
-        if quote.predicted_gain - quote.deliverable_gain < _MIN_JOB_HEADROOM:
+        if quote.get_offered_gain()[0] - quote.deliverable_gain < _MIN_JOB_HEADROOM:
             return None
         schema = self.schemas.get_schema()
         hidden_units = await self.get_job_width(quote)
