@@ -35,6 +35,7 @@ def read_statement_kinds(directory):
 
 def test_readme_example_pays_for_a_quote(cluster, environment):
     code = "\n".join([*read_code_blocks("../README.md", "python"), "print(payment.status)"])
+    environment["LATTICE_API_KEY"] = cluster.state.buyer_api_keys["b0000"]
 
     output = run_code(code, "python", cluster.market.root.parent, environment)
 
