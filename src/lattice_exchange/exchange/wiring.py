@@ -202,7 +202,6 @@ class ExchangeNode:
         self.enrollments = EnrollmentService(
             config=self.config.market,
             store=self.store,
-            ledger=self.ledger,
             evidence=self.evidence,
             workers=self.workers,
             schemas=self.schemas,

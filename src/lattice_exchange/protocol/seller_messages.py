@@ -44,7 +44,7 @@ from lattice_exchange.protocol.training_messages import TrainingOpened as Traini
 from lattice_exchange.protocol.training_messages import TrainingRound as TrainingRound
 from lattice_exchange.protocol.training_messages import TrainingUpdate as TrainingUpdate
 
-PROTOCOL_VERSION = 1
+PROTOCOL_VERSION = 2
 
 # The largest message is an enrollment answer of up to 40 MiB.
 MAX_FRAME_BYTES = 41 * 2**20
@@ -199,6 +199,7 @@ class Welcome(Message, frozen=True, forbid_unknown_fields=False):
         commitment_id: The seller's listed commitment, if any.
         checkpoint: The stored checkpoint, if any.
         heartbeat_interval_seconds: The longest pause between two heartbeats.
+        segments: Those of `commitment_id`.
     """
 
     schema_hash: Identifier
@@ -206,6 +207,7 @@ class Welcome(Message, frozen=True, forbid_unknown_fields=False):
     commitment_id: Identifier | None = None
     checkpoint: Checkpoint | None = None
     heartbeat_interval_seconds: Annotated[float, Meta(ge=0.05, le=3600)] = 5.0
+    segments: Segments = ()
 
 
 class Heartbeat(Message, frozen=True, forbid_unknown_fields=False):
@@ -223,7 +225,7 @@ class Heartbeat(Message, frozen=True, forbid_unknown_fields=False):
 
 
 class ManifestOffer(Message, frozen=True):
-    """Start or resume an enrollment. Reply: `Acknowledgement`.
+    """Start or resume the enrollment of a segment. Reply: `Acknowledgement`.
 
     The gateway then sends `EnrollmentChallenge` and `EnrollmentVerdict`, or only the verdict if
     it has one. The seller repeats the offer on each connection until it has the verdict. An offer
@@ -259,22 +261,6 @@ class ListingState(Message, frozen=True):
 
     commitment_id: Identifier | None = None
     segments: Segments = ()
-
-
-class Reissue(Message, frozen=True):
-    """List the same table and sketch under a new ID. Reply: `Acknowledgement`.
-
-    The new ID is `derive_reissued_id(commitment_id)`. The request also succeeds if that ID is
-    already the listed one.
-    """
-
-    commitment_id: Identifier
-
-
-class Retire(Message, frozen=True):
-    """Delist `commitment_id` if it is listed. Reply: `Acknowledgement`."""
-
-    commitment_id: Identifier
 
 
 class StatementRequest(Message, frozen=True):
@@ -341,24 +327,28 @@ class EnrollmentAnswer(Message, frozen=True):
 
 
 class EnrollmentVerdict(Message, frozen=True):
-    """The listed ID, or None if the enrollment was rejected. Reply: `Acknowledgement`."""
+    """The ID that may now be published, or None after a rejection. Reply: `Acknowledgement`."""
 
     manifest_hash: Identifier
-    commitment_id: Identifier | None
+    segment_id: Identifier | None
 
 
 class PossessionChallenge(Message, frozen=True):
-    """Ask for proof that the seller holds the committed table. Reply: `PossessionAnswer`."""
+    """Ask for proof that the seller holds `segments`. Reply: `PossessionAnswer`.
+
+    A seller that has replaced or withdrawn one of them refuses with `SUPERSEDED`.
+    """
 
     commitment_id: Identifier
     audit_id: Identifier
     seed: Seed
+    segments: Segments
 
 
 class PossessionAnswer(Message, frozen=True):
-    """A proof in the encoding of the `audit` package."""
+    """One proof for each segment, in the encoding of the `audit` package."""
 
-    proof: bytes
+    proofs: Annotated[tuple[bytes, ...], Meta(max_length=MAX_SEGMENT_COUNT)]
 
 
 AnyMessage = (
@@ -375,8 +365,6 @@ AnyMessage = (
     | SegmentUpdate
     | PublishListing
     | ListingState
-    | Reissue
-    | Retire
     | StatementRequest
     | Statement
     | GatewayNotice
@@ -399,11 +387,6 @@ def derive_table_id(segment_ids: Sequence[str]) -> str:
     if len(segment_ids) == 1:
         return segment_ids[0]
     return hashlib.sha256("/".join(("lattice/table/2", *segment_ids)).encode()).hexdigest()
-
-
-def derive_reissued_id(commitment_id: str) -> str:
-    """Return the ID that replaces `commitment_id` when it is reissued."""
-    return hashlib.sha256(b"lattice/reissue/1/" + commitment_id.encode()).hexdigest()
 
 
 def decode_message(body: bytes | msgspec.Raw) -> Message:

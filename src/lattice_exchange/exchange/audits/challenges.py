@@ -96,10 +96,9 @@ class Challenger:
     ) -> Sequence[bytes] | RefusedError:
         """Return the seller's proof or its final refusal, or raise `SellerUnresponsiveError`."""
         challenge = audit.pending.challenge
+        segments = (await self.evidence.get_commitment(audit.commitment_id)).segments
         request = seller_messages.PossessionChallenge(
-            (await self.evidence.get_commitment(audit.commitment_id)).segment_ids[0],
-            challenge.audit_id,
-            challenge.seed,
+            audit.commitment_id, challenge.audit_id, challenge.seed, segments
         )
         timeout_seconds = self.config.audit_timeout_seconds
         try:
@@ -108,7 +107,7 @@ class Challenger:
             )
         except RefusedError as error:
             return error
-        return (answer.proof,)
+        return answer.proofs
 
     async def find_failure(
         self, audit: StoredAudit, answer: Sequence[bytes] | RefusedError

@@ -1,4 +1,4 @@
-"""Enrollment: from a seller's manifest to its listing, and the later changes to that listing.
+"""Enrollment: from a seller's manifest to an audited segment, which the seller may then list.
 
 The manifest's hash and its seed are stored in one write before the seller sees the seed, and a
 seller's sequence numbers only rise, so a manifest has one seed for ever. Every later step can be
@@ -30,11 +30,9 @@ from lattice_exchange.exchange.market.evidence import EvidenceStore
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.market_config import MarketConfig
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
-from lattice_exchange.ledger.service import Ledger
-from lattice_exchange.ledger.types import Listing
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.api_operator import AuditReport
-from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.seller_channel import RefusedError
 from lattice_exchange.protocol.seller_messages import RefusalCode
 from lattice_exchange.store.base import Put, Store, StoreError
@@ -44,8 +42,6 @@ _VERDICT_TIMEOUT_SECONDS = 30.0
 _RETRY_DELAY_SECONDS = 1.0
 _MAX_SEQUENCE_NUMBER = 2**31
 _ABANDONED_REASON = "the seller abandoned the manifest"
-# A listing's version is its manifest's sequence number, followed by a count of reissues.
-_REISSUE_BITS = 30
 
 
 class Enrollment(msgspec.Struct, frozen=True, kw_only=True):
@@ -78,11 +74,10 @@ async def get_enrollments(store: Store, seller_ids: Sequence[str]) -> dict[str, 
 
 @dataclass(kw_only=True)
 class EnrollmentService:
-    """Answers the requests with which a seller changes its listing."""
+    """Audits the segments that sellers offer."""
 
     config: MarketConfig
     store: Store
-    ledger: Ledger
     evidence: EvidenceStore
     workers: WorkerPool
     schemas: SchemaRegistry
@@ -94,30 +89,6 @@ class EnrollmentService:
         session.tasks.start_task(
             enrollment.manifest_hash, self._finish_enrollment, session, manifest, enrollment
         )
-
-    async def reissue_commitment(self, seller_id: str, commitment_id: str) -> None:
-        """List the same table under a new ID, which invalidates quotes that name the old one."""
-        reissued_id = messages.derive_reissued_id(commitment_id)
-        if (listing := await self._find_reissuable(seller_id, commitment_id)) is not None:
-            entry = await self.evidence.get_commitment(commitment_id)
-            await self.evidence.record_commitment(
-                msgspec.structs.replace(entry, commitment_id=reissued_id)
-            )
-            await self.ledger.publish_commitment(seller_id, reissued_id, listing.version + 1)
-
-    async def retire_commitment(self, seller_id: str, commitment_id: str) -> None:
-        """Delist `commitment_id` if it is the seller's listed commitment."""
-        if await self.ledger.get_listing(seller_id) is not None:
-            await self.ledger.delist_commitment(seller_id, commitment_id, "retired")
-
-    async def _find_reissuable(self, seller_id: str, commitment_id: str) -> Listing | None:
-        """Return the listing of `commitment_id`, or None if it has already been reissued."""
-        listing = await self.ledger.get_listing(seller_id)
-        if listing and listing.commitment_id == messages.derive_reissued_id(commitment_id):
-            return None
-        if listing is None or not listing.is_listed or listing.commitment_id != commitment_id:
-            raise RefusedError(RefusalCode.UNKNOWN_COMMITMENT)
-        return listing
 
     async def _record_manifest(
         self, seller_id: str, manifest: bytes, schema_hash: str
@@ -181,7 +152,7 @@ class EnrollmentService:
     async def _finish_enrollment(
         self, session: SellerSession, manifest: bytes, enrollment: Enrollment
     ) -> None:
-        """Audit, list and send the verdict, retrying for as long as the seller is connected."""
+        """Audit and send the verdict, retrying for as long as the seller is connected."""
         key = _build_key(session.seller_id)
         while True:
             try:
@@ -230,16 +201,6 @@ class EnrollmentService:
         )
 
     async def _announce_verdict(self, session: SellerSession, enrollment: Enrollment) -> None:
-        if enrollment.commitment_id is not None:
-            version = enrollment.sequence_number << _REISSUE_BITS
-            try:
-                await self.ledger.publish_commitment(
-                    enrollment.seller_id, enrollment.commitment_id, version
-                )
-            except LatticeError as error:
-                # An earlier attempt listed it, and it has been delisted or replaced since.
-                if error.code is not ErrorCode.COMMITMENT_REPLACED:
-                    raise
         verdict = messages.EnrollmentVerdict(enrollment.manifest_hash, enrollment.commitment_id)
         await send_request(
             session.channel, verdict, messages.Acknowledgement, _VERDICT_TIMEOUT_SECONDS

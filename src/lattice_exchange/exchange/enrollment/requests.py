@@ -66,10 +66,6 @@ class SellerRequestHandler:
                 state = await self.listings.publish_listing(seller_id, request)
                 await self.challenger.refresh_overdue_flag(session)
                 return state
-            case messages.Reissue():
-                await self.enrollments.reissue_commitment(seller_id, request.commitment_id)
-            case messages.Retire():
-                await self.enrollments.retire_commitment(seller_id, request.commitment_id)
             case _:
                 raise RefusedError(messages.RefusalCode.INVALID_REQUEST)
         return messages.Acknowledgement()
@@ -85,12 +81,13 @@ class SellerRequestHandler:
         seller_id = session.seller_id
         schema_hash = await self._wait_for_schema_hash()
         is_schema_known = hello.schema_hash == schema_hash
-        listing = (await self.ledger.get_catalogue()).listings.get(seller_id)
+        listing = await self.listings.get_listing_state(seller_id)
         await self.challenger.refresh_overdue_flag(session)
         return messages.Welcome(
             schema_hash=schema_hash,
             schema=None if is_schema_known else msgspec.msgpack.encode(self.schemas.get_schema()),
-            commitment_id=None if listing is None else listing.commitment_id,
+            commitment_id=listing.commitment_id,
+            segments=listing.segments,
             checkpoint=await get_checkpoint(self.store, seller_id),
             heartbeat_interval_seconds=self.config.heartbeat_interval_seconds,
         )
