@@ -6,13 +6,19 @@ from functools import cache
 
 import numpy as np
 
+from lattice_exchange.audit import erasure_prover
 from lattice_exchange.audit.commitment import commit_table
 from lattice_exchange.audit.encoding import encode_message
 from lattice_exchange.audit.enrollment import derive_challenge
 from lattice_exchange.audit.enrollment_prover import prove_enrollment, prove_sketch
 from lattice_exchange.audit.enrollment_verifier import verify_enrollment
+from lattice_exchange.audit.erasure import ErasureLayout
+from lattice_exchange.audit.erasure_prover import ErasedRows, ErasureWitness, prove_erasure
+from lattice_exchange.audit.erasure_verifier import verify_erasure
 from lattice_exchange.audit.manifest import Manifest
 from lattice_exchange.audit.opening import Opening
+from lattice_exchange.audit.possession import PossessionChallenge, prove_possession
+from lattice_exchange.audit.segment import SegmentOpening, SegmentVersion
 from lattice_exchange.audit.sketch import Sketch, build_sketch
 from lattice_exchange.audit.table import Table, arrange_table, build_table
 from lattice_exchange.audit.witness import Witness
@@ -109,6 +115,59 @@ class Prover:
 
     def enroll_without_self_check(self, **edits) -> Sketch:
         return self.verify_answer(self.prove_without_self_check(**edits))
+
+
+@dataclasses.dataclass(frozen=True)
+class Segment:
+    """A seller's state after an enrollment, or after the erasure that `update` proves."""
+
+    version: SegmentVersion
+    opening: SegmentOpening
+    rows: np.ndarray
+    update: bytes = b""
+
+    def erase_rows(self, indices, erasure_level=1):
+        result = prove_erasure(
+            self.version,
+            self.opening,
+            self.rows,
+            indices,
+            erasure_level=erasure_level,
+            random_bytes=create_random_bytes(list(self.opening.blinding_key)),
+        )
+        return Segment(
+            result.version, result.opening, ErasedRows(self.rows, indices)[:], result.update
+        )
+
+    def prove_possession(self, audit_id, seed):
+        challenge = PossessionChallenge(self.version.segment_id, audit_id, seed)
+        return prove_possession(
+            self.version, self.opening, self.rows, challenge, random_bytes=create_random_bytes(3)
+        )
+
+    def verify_update(self, update):
+        return verify_erasure(self.version, update, random_bytes=create_random_bytes(1))
+
+    def build_witness(self, *, changed, masked):
+        layout = ErasureLayout(self.version, 1)
+        new_rows = ErasedRows(self.rows, changed)
+        return ErasureWitness(
+            erasure_prover.build_flags(layout, masked),
+            erasure_prover.build_masks(layout.table, self.opening.erased_indices),
+            erasure_prover.compute_differences(layout.table, self.rows, new_rows),
+        )
+
+    def verify_witness(self, witness):
+        return self.verify_update(
+            erasure_prover.build_unchecked_update(
+                self.version,
+                witness,
+                erasure_level=1,
+                previous_key=self.opening.blinding_key,
+                blinding_key=SEED,
+                random_bytes=create_random_bytes(2),
+            )
+        )
 
 
 def create_prover(table, *, sample_noise=None, random_seed=7, **header_fields) -> Prover:

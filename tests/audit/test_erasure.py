@@ -10,9 +10,8 @@ import pytest
 from lattice_exchange.audit import erasure_prover, pedersen
 from lattice_exchange.audit.curve import POINT_SIZE
 from lattice_exchange.audit.encoding import encode_message
-from lattice_exchange.audit.erasure import IMAGINARY_UNIT, ErasureLayout, decode_update
-from lattice_exchange.audit.erasure_prover import ErasedRows, ErasureWitness, prove_erasure
-from lattice_exchange.audit.erasure_verifier import verify_erasure
+from lattice_exchange.audit.erasure import IMAGINARY_UNIT, decode_update
+from lattice_exchange.audit.erasure_prover import ErasedRows
 from lattice_exchange.audit.errors import SelfCheckError
 from lattice_exchange.audit.possession import (
     PossessionChallenge,
@@ -23,7 +22,6 @@ from lattice_exchange.audit.possession import (
 from lattice_exchange.audit.scalars import GROUP_ORDER
 from lattice_exchange.audit.segment import (
     SegmentOpening,
-    SegmentVersion,
     build_enrolled_opening,
     build_enrolled_version,
     compute_erasure_limits,
@@ -31,54 +29,9 @@ from lattice_exchange.audit.segment import (
     decode_version,
 )
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from tests.audit.harness import SEED, create_random_bytes, get_honest_prover
+from tests.audit.harness import SEED, Segment, create_random_bytes, get_honest_prover
 
 CHALLENGE = PossessionChallenge("segment", "audit", SEED)
-
-
-@dataclasses.dataclass(frozen=True)
-class Segment:
-    version: SegmentVersion
-    opening: SegmentOpening
-    rows: np.ndarray
-    update: bytes = b""
-
-    def erase_rows(self, indices, erasure_level=1):
-        result = prove_erasure(
-            self.version,
-            self.opening,
-            self.rows,
-            indices,
-            erasure_level=erasure_level,
-            random_bytes=create_random_bytes(list(self.opening.blinding_key)),
-        )
-        return Segment(
-            result.version, result.opening, ErasedRows(self.rows, indices)[:], result.update
-        )
-
-    def verify_update(self, update):
-        return verify_erasure(self.version, update, random_bytes=create_random_bytes(1))
-
-    def build_witness(self, *, changed, masked):
-        layout = ErasureLayout(self.version, 1)
-        new_rows = ErasedRows(self.rows, changed)
-        return ErasureWitness(
-            erasure_prover.build_flags(layout, masked),
-            erasure_prover.build_masks(layout.table, self.opening.erased_indices),
-            erasure_prover.compute_differences(layout.table, self.rows, new_rows),
-        )
-
-    def verify_witness(self, witness):
-        return self.verify_update(
-            erasure_prover.build_unchecked_update(
-                self.version,
-                witness,
-                erasure_level=1,
-                previous_key=self.opening.blinding_key,
-                blinding_key=SEED,
-                random_bytes=create_random_bytes(2),
-            )
-        )
 
 
 @cache

@@ -21,7 +21,7 @@ VALID_FRAMES = [
     for message in (
         messages.TrainingRound("p", 0, bytes(8), (0.1, 0.2), 0.0),
         messages.Checkpoint(1, 1, (messages.Spending(1, "pilot", (0.5,) * 13),)),
-        messages.PossessionChallenge("c", "a", bytes(32)),
+        messages.PossessionChallenge("c", "a", bytes(32), (messages.SegmentReference("s", "v"),)),
     )
 ]
 
@@ -59,7 +59,7 @@ def run_exchange(handler, scenario):
 
 def send_requests(client, commitment_ids):
     requests = (
-        client.send_request(messages.Retire(name), messages.Retire, timeout_seconds=60)
+        client.send_request(messages.ListingState(name), messages.ListingState, timeout_seconds=60)
         for name in commitment_ids
     )
     return asyncio.gather(*requests, return_exceptions=True)

@@ -13,9 +13,9 @@ import msgspec
 import numpy as np
 from websockets.asyncio.client import connect
 
-from lattice_exchange.audit import possession
 from lattice_exchange.audit.commitment import commit_table
 from lattice_exchange.audit.enrollment_prover import prove_enrollment
+from lattice_exchange.audit.segment import build_enrolled_opening, build_enrolled_version
 from lattice_exchange.datasets.transform import quantize_rows
 from lattice_exchange.exchange.background import run_in_background, run_periodically
 from lattice_exchange.exchange.config import load_config
@@ -35,7 +35,7 @@ from lattice_exchange.protocol.tls import create_client_context
 from lattice_exchange.simulation.cluster.ports import LOOPBACK_HOST, reserve_port
 from lattice_exchange.store.config import SqliteConfig, open_store
 from testing.waiting import DEFAULT_TIMEOUT_SECONDS, await_with_timeout
-from tests.audit.harness import arrange_honestly, generate_records
+from tests.audit.harness import Segment, arrange_honestly, generate_records
 
 BUYER_ID = "buyer"
 DEPOSIT_CENTS = 1_000_000
@@ -240,6 +240,7 @@ class ScriptedSeller:
     """Gives real proofs about a small table, and keeps the protocol's rules for training.
 
     Attributes:
+        segments: The seller's current version of each segment that it lists.
         requests: Everything that a gateway has sent.
         overrides: By request type, a coroutine function that is awaited first. A result other
             than None replaces the honest reply.
@@ -254,7 +255,7 @@ class ScriptedSeller:
         self.tls = market.keys.authority.issue_files(
             market.directory / seller_id, "seller", seller_id
         )
-        self.commitment_id = None
+        self.commitment_id, self.segments = None, []
         self.headers = build_handshake_headers(secrets.token_hex(8))
         self.is_sending_heartbeats = True
         self.logistic_step = 0.001
@@ -304,12 +305,14 @@ class ScriptedSeller:
         self.overrides[request_type] = wait_for_event
         return event
 
-    def commit_table(self, **changes):
+    def commit_table(self, row_range=slice(400), **changes):
         """Commit to the table with the next sequence number, and return the encoded manifest."""
         self._sequence_number += 1
-        features, labels = generate_records(400, dimension=DIMENSION)
+        features, labels = generate_records(
+            row_range.stop, dimension=self._market.schema.input_width
+        )
         rows = quantize_rows(self._market.schema.transform.project_rows(features))
-        self._table = arrange_honestly(rows, labels)
+        self._table = arrange_honestly(rows[row_range], labels[row_range])
         arguments = {
             "seller_id": self.seller_id,
             "sequence_number": self._sequence_number,
@@ -320,12 +323,28 @@ class ScriptedSeller:
         self._manifest, self._opening = commit_table(self._table, **arguments | changes)
         return self._manifest.encoded
 
-    async def enroll_table(self, manifest=None):
-        """Offer a manifest, and return the commitment ID of its verdict."""
+    async def enroll_segment(self, manifest=None):
+        """Offer a manifest, and return its unlisted segment, or None if it is rejected."""
         manifest = manifest or self.commit_table()
         await self.send_request(messages.ManifestOffer(manifest))
         verdict = await wait_until(lambda: self._verdicts.get(messages.hash_manifest(manifest)))
-        return verdict.commitment_id
+        if verdict.segment_id is None:
+            return None
+        version = build_enrolled_version(self._manifest, verdict.segment_id)
+        return Segment(version, build_enrolled_opening(self._opening), self._table.rows)
+
+    async def enroll_table(self, manifest=None):
+        """List a new segment alone, and return the commitment ID, or None if it is rejected."""
+        segment = await self.enroll_segment(manifest)
+        return segment and await self.publish_segments([segment])
+
+    async def publish_segments(self, segments):
+        """Replace the listed commitment, and return the new ID."""
+        request = messages.PublishListing(self.commitment_id, build_references(segments))
+        state = await self.send_request(request, messages.ListingState)
+        assert state.segments == request.segments
+        self.commitment_id, self.segments = state.commitment_id, segments
+        return self.commitment_id
 
     async def _send_heartbeats(self):
         while True:
@@ -344,15 +363,15 @@ class ScriptedSeller:
     async def answer_honestly(self, request):
         match request:
             case messages.EnrollmentChallenge():
-                answer = await self._compute_proof(prove_enrollment, request.seed)
+                arguments = (self._manifest, self._opening, self._table.rows, request.seed)
+                answer = await asyncio.to_thread(
+                    prove_enrollment, *arguments, random_bytes=os.urandom
+                )
                 return messages.EnrollmentAnswer(answer.encoded)
             case messages.EnrollmentVerdict():
                 self._verdicts[request.manifest_hash] = request
-                self.commitment_id = request.commitment_id or self.commitment_id
             case messages.PossessionChallenge():
-                challenge = possession.PossessionChallenge(**msgspec.structs.asdict(request))
-                proof = await self._compute_proof(possession.prove_possession, challenge)
-                return messages.PossessionAnswer(proof)
+                return await asyncio.to_thread(self._prove_possession, request, self.segments)
             case messages.OpenTraining():
                 reserved = msgspec.structs.replace(request, input_map=b"")
                 if self.opened_sessions.get(request.pilot_id, request) not in (request, reserved):
@@ -364,9 +383,11 @@ class ScriptedSeller:
                 return self._train_round(request)
         return messages.Acknowledgement()
 
-    async def _compute_proof(self, prove, challenge):
-        arguments = (self._manifest, self._opening, self._table.rows, challenge)
-        return await asyncio.to_thread(prove, *arguments, random_bytes=os.urandom)
+    def _prove_possession(self, request, segments):
+        if request.segments != build_references(segments):
+            return messages.Refusal(messages.RefusalCode.SUPERSEDED)
+        proofs = [segment.prove_possession(request.audit_id, request.seed) for segment in segments]
+        return messages.PossessionAnswer(tuple(proofs))
 
     def _train_round(self, request):
         latest_index, update = self._latest_rounds.get(request.pilot_id, (-1, None))
@@ -382,6 +403,11 @@ class ScriptedSeller:
             self._latest_rounds[request.pilot_id] = (request.round_index, update)
             self.computed_rounds[request.pilot_id, request.round_index] += 1
         return update
+
+
+def build_references(segments):
+    versions = [segment.version for segment in segments]
+    return tuple(messages.SegmentReference(item.segment_id, item.version_id) for item in versions)
 
 
 def reply_with(reply):

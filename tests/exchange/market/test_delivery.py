@@ -133,7 +133,7 @@ async def test_model_is_delivered_after_its_seller_has_retired_and_left(market):
         await market.ledger.record_withdrawal(account_id, 1, idempotency_key="before delivery")
     with pytest.raises(LatticeError, match="not delivered"):
         await market.nodes[0].delivery_reader.export_model(payment)
-    await seller.send_request(messages.Retire(seller.commitment_id))
+    await seller.publish_segments([])
     await seller.close_connection()
 
     build_allowed.set()
@@ -155,7 +155,7 @@ async def test_reissue_before_delivery_does_not_change_the_model(market):
     build_allowed = block_deliveries(market)
     payment = await market.pay_quote([seller], task_id=task_id)
 
-    await seller.send_request(messages.Reissue(seller.commitment_id))
+    await seller.publish_segments(seller.segments)
     await market.nodes[0].market_cache.refresh_snapshot()
     build_allowed.set()
 

@@ -132,34 +132,6 @@ async def test_failed_replacement_keeps_the_listing_and_a_passed_one_replaces_it
 
 
 @run_with_market()
-async def test_reissue_keeps_the_evidence_and_a_retired_commitment_stays_delisted(market):
-    seller = await market.add_seller(policy=messages.Policy())
-    manifest = seller.commit_table()
-    original_id = await seller.enroll_table(manifest)
-    evidence = market.nodes[0].evidence
-    await wait_until(lambda: len(evidence.get_solo_pilot_ids(original_id)) == 2)
-
-    for _ in range(2):
-        await seller.send_request(messages.Reissue(original_id))
-    seller.commitment_id = reissued_id = messages.derive_reissued_id(original_id)
-
-    presences = market.nodes[0].presence.sellers
-    await wait_until(lambda: presences[seller.seller_id].piloted_commitment_id == reissued_id)
-    assert len(seller.opened_sessions) == 2
-    results = await evidence.get_pilot_results(evidence.get_solo_pilot_ids(reissued_id))
-    assert [result.commitment_ids for result in results] == [(original_id,)] * 2
-    assert (await market.pay_quote([seller])).status == "settled"
-
-    await seller.send_request(messages.Retire(reissued_id))
-    with pytest.raises(RefusedError, match="unknown_commitment"):
-        await seller.send_request(messages.Reissue(reissued_id))
-    await seller.send_request(messages.ManifestOffer(manifest))
-    await wait_until(lambda: len(seller.list_requests(messages.EnrollmentVerdict)) == 2)
-    status = await market.get_status(seller)
-    assert (status.state, status.reason) == ("delisted", "retired")
-
-
-@run_with_market()
 async def test_seller_sees_the_decision_of_a_review_but_not_its_note(market):
     seller, store = await market.add_seller(), market.nodes[0].store
     assert await seller.enroll_table(b"not a manifest") is None

@@ -12,7 +12,7 @@ from lattice_exchange.exchange.errors import WorkerCrashError
 from lattice_exchange.exchange.wiring import ExchangeNode
 from lattice_exchange.exchange.workers.cache_files import load_object
 from lattice_exchange.protocol.api_operator import PartyUpdate
-from lattice_exchange.protocol.seller_messages import Policy, Reissue
+from lattice_exchange.protocol.seller_messages import Policy
 from tests.exchange.market.harness import BUYER_ID, NO_PILOTS, run_with_market, wait_until
 
 
@@ -89,9 +89,9 @@ async def test_a_replaced_commitment_rebuilds_one_profile_and_deletes_the_old_fi
 async def test_a_profile_keeps_its_pilots_after_a_reissue_of_its_commitment(market):
     node, seller = market.nodes[0], await market.add_listed_seller(policy=Policy())
     await wait_until(lambda: len(node.evidence.get_solo_pilot_ids(seller.commitment_id)) == 2)
-    await seller.send_request(Reissue(seller.commitment_id))
-
     purchased_ids = {seller.seller_id: seller.commitment_id}
+    await seller.publish_segments(seller.segments)
+
     snapshot = await node.market_cache.get_purchase_snapshot(purchased_ids)
 
     profile = load_object(snapshot.profiles[seller.seller_id].file)

@@ -53,8 +53,8 @@ async def test_one_audit_covers_only_the_payments_held_before_its_seed(market):
 @pytest.mark.parametrize(
     "reply",
     [
-        messages.PossessionAnswer(bytes(8_257)),
-        messages.PossessionAnswer(encode_message(PossessionProof(b"", b"", version=2))),
+        messages.PossessionAnswer((bytes(8_257),)),
+        messages.PossessionAnswer((encode_message(PossessionProof(b"", b"", version=2)),)),
         messages.Refusal(messages.RefusalCode.SELF_CHECK_FAILED),
         messages.Acknowledgement(),
     ],
@@ -118,7 +118,7 @@ async def test_reissue_during_an_audit_voids_the_held_payments(market):
     await market.hold_payment([seller])
     await wait_until(lambda: seller.list_requests(Challenge))
     queued_payment = await market.hold_payment([seller])
-    await seller.send_request(messages.Reissue(seller.commitment_id))
+    await seller.publish_segments(seller.segments)
 
     answer_allowed.set()
 
@@ -145,7 +145,7 @@ async def test_answer_to_an_older_seed_does_not_cover_a_later_hold(market):
 @run_with_market(random_audit_interval_seconds=1.0)
 async def test_random_audit_delists_without_a_payment(market):
     seller = await market.add_listed_seller()
-    seller.overrides[Challenge] = reply_with(messages.PossessionAnswer(b""))
+    seller.overrides[Challenge] = reply_with(messages.PossessionAnswer(()))
 
     async def get_failures():
         return (await reports.list_failed_reports(market.nodes[0].store, None, 10)).items
