@@ -25,10 +25,10 @@ from lattice_exchange.audit.manifest import decode_manifest
 from lattice_exchange.audit.parameters import NORM_BOUND
 from lattice_exchange.audit.release import build_released_sketch
 from lattice_exchange.datasets.schema import Schema, build_schema
-from lattice_exchange.seller.state import commitments
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import Batch, TrainingSession
+from lattice_exchange.seller.state.segment_files import SegmentFiles
 from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
 from lattice_exchange.simulation.generation import MarketSpec, generate_market
 from lattice_exchange.simulation.market_directory import MarketDirectory
@@ -78,14 +78,14 @@ def plant_canaries(
 def attack_seller(data_directory: Path, attacker: Attacker, is_member: np.ndarray) -> Result:
     """Score the canaries from the bytes that the seller in `data_directory` sent."""
     with closing(SellerState(data_directory)) as state:
-        commitment = state.find_commitment("listed")
-        directory = state.get_commitment_directory(commitment.sequence_number)
+        (segment,) = state.list_segments("verified")
+        files = SegmentFiles(state, segment.sequence_number)
         sessions = state.get_all(TrainingSession)
         (batch,) = state.get_all(Batch)
         stated_epsilon = Accountant(state).get_budget().compute_spent_epsilon(batch.batch_id)
-    manifest = decode_manifest((directory / commitments.MANIFEST_FILE).read_bytes())
-    answer = (directory / commitments.ANSWER_FILE).read_bytes()
-    sketch = verify_enrollment(manifest, commitment.seed, answer, random_bytes=os.urandom)
+    manifest = decode_manifest(files.manifest.read_bytes())
+    answer = files.answer.read_bytes()
+    sketch = verify_enrollment(manifest, segment.seed, answer, random_bytes=os.urandom)
     rounds = recording_seller.read_rounds(data_directory)
     scores = {
         "sketch": attacker.score_sketch(build_released_sketch(sketch, attacker.schema.class_count)),

@@ -14,9 +14,9 @@ import numpy as np
 from benchmarks.seller.ingestion import CLASS_COUNT, create_node, sample_records
 from lattice_exchange.models.network import Architecture, initialize_parameters
 from lattice_exchange.protocol import seller_messages as messages
-from lattice_exchange.seller.jobs import CommitJob
 from lattice_exchange.seller.records.engine import Engine
-from lattice_exchange.seller.state.documents import Commitment, TrainingSession
+from lattice_exchange.seller.records.erasure import ErasureRequest, erase_records
+from lattice_exchange.seller.state.documents import Segment, TrainingSession
 
 EPOCH_COUNT = 3
 ROUND_COUNT = 32
@@ -25,21 +25,30 @@ STEPS_PER_ROUND = 32
 
 def write_records(path: Path, row_count: int, width: int) -> None:
     features, labels = sample_records(row_count, width)
-    np.savez(path, features=features, labels=labels)
+    np.savez(path, features=features, labels=labels, record_id=np.arange(row_count))
 
 
 def enroll_file(engine: Engine) -> None:
     engine.ingest_records(engine.state.directory.parent / "records.npz")
-    job = CommitJob("s0", 1, (1,), affordable_rho=0.48, duplicate_allowance=1.25)
-    result = engine.commit_records(job)
-    commitment = Commitment(1, "", result.class_ids, result.unit_counts, result.moment_rho)
-    engine.state.put_document(commitment, 1)
-    if engine.prove_enrollment(1, os.urandom(32)) is None:
+    engine.commit_batches()
+    result = engine.commit_records("s0", 1, duplicate_allowance=1.25)
+    segment = Segment(1, "", result.class_ids, result.unit_counts, result.scope, "verified")
+    engine.state.put_document(segment, 1)
+    segment.segment_id = engine.answer_challenge(1, os.urandom(32))
+    if segment.segment_id is None:
         raise RuntimeError("the enrollment proof failed its self-check")
+    engine.state.put_document(segment, 1)
+
+
+def erase_record(engine: Engine) -> None:
+    report = erase_records(engine.state, ErasureRequest(record_ids=["7"]))
+    if report.erased_count != 1 or report.ended_segments:
+        raise RuntimeError(f"expected one erased record and no ended segment, got {report}")
 
 
 def prove_possession(engine: Engine) -> None:
-    if engine.prove_possession(1, messages.PossessionChallenge("c", "a", os.urandom(32))) is None:
+    request = messages.PossessionChallenge("c", "a", os.urandom(32), ())
+    if engine.prove_possession(engine.state.get_segment(1), request) is None:
         raise RuntimeError("the possession proof failed its self-check")
 
 
@@ -69,9 +78,9 @@ def main() -> None:
     parser.add_argument("--row-counts", type=int, nargs="+", default=[20_000, 200_000, 2_000_000])
     parser.add_argument("--width", type=int, default=64)
     arguments = parser.parse_args()
-    jobs = ((enroll_file,), (prove_possession,), (run_pilot, 0), (run_pilot, 128))
-    print("| Rows | Ingest, commit and prove | Possession | Logistic pilot | MLP pilot |")
-    print("| --- " * 5 + "|")
+    jobs = ((enroll_file,), (erase_record,), (prove_possession,), (run_pilot, 0), (run_pilot, 128))
+    print("| Rows | Ingest, commit and prove | Erase | Possession | Logistic pilot | MLP pilot |")
+    print("| --- " * 6 + "|")
     with multiprocessing.get_context("spawn").Pool(1, maxtasksperchild=1) as pool:
         for row_count in arguments.row_counts:
             with tempfile.TemporaryDirectory() as name:

@@ -43,8 +43,10 @@ RAW_DECODER_COUNTS = {
     "exchange.market.schemas": 1,
     "exchange.tasks.task_jobs": 1,
     "ledger.backup": 1,
-    "seller.records.engine": 1,
-    "seller.records.record_store": 1,
+    "seller.records.migration": 1,
+    "seller.records.record_store": 2,
+    "seller.records.segment_store": 1,
+    "seller.state.migration": 1,
     "seller.state.database": 4,
     # A signed document and a delivered model: `test_unknown_versions.py`.
     "cli.buyer": 1,

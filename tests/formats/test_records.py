@@ -20,8 +20,10 @@ from lattice_exchange.protocol.api_payments import Payment
 from lattice_exchange.protocol.formats import decode_record
 from lattice_exchange.protocol.seller_messages import Checkpoint
 from lattice_exchange.protocol.signatures import SignedDocument
-from lattice_exchange.seller.state import commitments, documents
+from lattice_exchange.seller.state import documents
 from lattice_exchange.seller.state.database import SellerState
+from lattice_exchange.seller.state.migration import CommitmentV1
+from lattice_exchange.seller.state.segment_files import SegmentFiles
 from lattice_exchange.store.blobs import get_blob
 from lattice_exchange.store.sqlite import SqliteStore
 from testing.cli import run_lattice_json
@@ -77,13 +79,15 @@ def test_every_record_of_the_seller_decodes_without_loss(paths, expectations):
     with contextlib.closing(sqlite3.connect(paths.seller_data / "state.sqlite")) as database:
         rows = database.execute("SELECT kind, value FROM documents").fetchall()
         rows += database.execute("SELECT 'SentMessage', value FROM sent_messages").fetchall()
-    record_types = {**vars(documents), "Checkpoint": Checkpoint}
+    record_types = {**vars(documents), "Checkpoint": Checkpoint, "Commitment": CommitmentV1}
 
     for kind, value in rows:
         assert_record_preserved(value, record_types[kind], kind)
 
     assert {"Batch", "Commitment", "SentMessage", "TrainingSession"} <= {kind for kind, _ in rows}
     spent_budget = run_lattice_json("seller", "budget", "--config", paths.seller_config)
+    for entry in (*expectations.spent_budget, *spent_budget):
+        entry["pilot_rho"] += entry.pop("sketch_rho")  # Format 2 divides these shares differently.
     assert_fields_preserved(expectations.spent_budget, spent_budget, "budget", tolerance=1e-9)
 
 
@@ -91,9 +95,8 @@ def test_enrollment_proof_verifies_and_gives_the_stored_sketch(paths):
     stored, contents = read_sqlite_store(paths)
     enrollment = stored[f"enrollment/{SELLER_ID}"].decode(Enrollment)
     with contextlib.closing(SellerState(paths.seller_data)) as state:
-        directory = state.get_commitment_directory(enrollment.sequence_number)
+        answer = SegmentFiles(state, enrollment.sequence_number).answer.read_bytes()
     manifest = decode_manifest(contents[f"blob/evidence/manifest/{enrollment.commitment_id}"])
-    answer = (directory / commitments.ANSWER_FILE).read_bytes()
 
     sketch = verify_enrollment(manifest, enrollment.seed, answer, random_bytes=secrets.token_bytes)
 

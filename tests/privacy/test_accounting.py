@@ -47,10 +47,8 @@ def test_calibrated_noise_spends_nearly_all_of_rho(sampling_rate, order):
 
 
 def test_constants_are_consistent():
-    reserved_delta = DEFAULT_DELTA - USABLE_DELTA
-
     assert PrivacyBudget(accounting.DEFAULT_EPSILON).order == accounting.DEFAULT_ORDER
-    assert reserved_delta >= sketch_budget.MAX_ENROLLMENTS_PER_BATCH * ENROLLMENT_DELTA
+    assert pytest.approx(ENROLLMENT_DELTA) == sketch_budget.COUNT_DELTA + sketch_budget.ANSWER_DELTA
 
 
 @settings(derandomize=True, max_examples=60, deadline=None)
@@ -65,36 +63,29 @@ def test_no_sequence_of_charges_passes_the_ceiling(ceiling_epsilon, requests):
     for purpose, sampling_rate, noise_multiplier in requests:
         cost = accounting.compute_training_curve(sampling_rate, noise_multiplier, 20)
         if budget.can_afford(1, purpose, cost):
-            budget = budget.charge_batch(1, purpose, cost)
+            budget = budget.charge_batches({1: cost}, purpose)
         else:
             with pytest.raises(LatticeError, match="privacy_budget_exceeded"):
-                budget.charge_batch(1, purpose, cost)
+                budget.charge_batches({1: cost}, purpose)
     for purpose in PURPOSES:
         remaining_rho = budget.compute_remaining_rho(1, purpose) * (1 - 1e-12)
-        budget = budget.charge_batch(1, purpose, accounting.compute_gaussian_curve(remaining_rho))
+        budget = budget.charge_batches(
+            {1: accounting.compute_gaussian_curve(remaining_rho)}, purpose
+        )
 
     assert 0.75 * ceiling_epsilon < budget.compute_spent_epsilon(1) <= ceiling_epsilon
     assert budget.compute_spent_epsilon(2) == 0
 
 
 def test_lowered_ceiling_counts_what_other_purposes_spent():
-    spent = PrivacyBudget(10).charge_batch(1, "pilot", accounting.compute_gaussian_curve(0.7))
+    spent = PrivacyBudget(10).charge_batches({1: accounting.compute_gaussian_curve(0.7)}, "pilot")
 
     assert PrivacyBudget(5, spent.spending).compute_remaining_rho(1, "training") == 0
 
 
 @pytest.mark.parametrize(
-    ("noisy_row_count", "affordable_rho", "expected_rho"),
-    [
-        (20_000, 0.48, 0.25),
-        (50_000, 0.48, 0.125),
-        (799_999, 0.48, 0.06),
-        (2_000_000, 0.48, 0.03),
-        (20_000, 0.23, 0.125),
-        (20_000, 0.0021, 0.002),
-    ],
+    ("noisy_row_count", "expected_rho"),
+    [(20_000, 0.25), (50_000, 0.125), (799_999, 0.06), (2_000_000, 0.03)],
 )
-def test_sketch_rho_follows_the_size_and_leaves_budget(
-    noisy_row_count, affordable_rho, expected_rho
-):
-    assert sketch_budget.select_sketch_rho(noisy_row_count, affordable_rho) == expected_rho
+def test_sketch_rho_follows_the_size(noisy_row_count, expected_rho):
+    assert sketch_budget.get_published_rho(noisy_row_count) == expected_rho

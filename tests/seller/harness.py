@@ -8,15 +8,20 @@ import ssl
 import subprocess
 import sys
 import threading
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
 import msgspec
 import numpy as np
 from websockets.asyncio.server import serve
 
+from lattice_exchange.audit import possession
 from lattice_exchange.audit.enrollment_verifier import verify_enrollment
+from lattice_exchange.audit.erasure import decode_update
+from lattice_exchange.audit.erasure_verifier import verify_erasure
 from lattice_exchange.audit.manifest import decode_manifest
+from lattice_exchange.audit.segment import build_enrolled_version
+from lattice_exchange.audit.segment_list import check_segment_list
 from lattice_exchange.datasets.schema import build_schema
 from lattice_exchange.models.network import Architecture
 from lattice_exchange.protocol import seller_messages as messages
@@ -25,6 +30,10 @@ from lattice_exchange.protocol.seller_channel import Channel, RefusedError
 from lattice_exchange.protocol.tls import create_server_context
 from lattice_exchange.seller.clinic import Clinic
 from lattice_exchange.seller.config import SellerConfig
+from lattice_exchange.seller.records.erasure import ErasureRequest, erase_records
+from lattice_exchange.seller.records.ingestion import IngestionOptions, ingest_file
+from lattice_exchange.seller.records.projection import ExactProjection
+from lattice_exchange.seller.records.source_file import SourceFile
 from lattice_exchange.seller.state.database import SellerState
 from testing.waiting import wait_until
 
@@ -45,6 +54,10 @@ def sample_records(row_count, seed):
 
 
 SCHEMA = build_schema(*sample_records(2_000, seed=0))
+PROJECTED_SCHEMA = build_schema(*sample_records(2_000, seed=0), max_dimension=8)
+# The records of a `NodeProcess`.
+FEATURES, LABELS = sample_records(3_000, seed=1)
+ROWS = ExactProjection(SCHEMA.transform).quantize_features(FEATURES)
 
 
 def write_records(path, row_count, seed):
@@ -52,6 +65,46 @@ def write_records(path, row_count, seed):
     features, labels = sample_records(row_count, seed)
     np.savez(path, features=features, labels=labels)
     return path
+
+
+def write_selection(state, indices, **arrays):
+    """Write the records at `indices` beside the data directory, with further or other `arrays`."""
+    path = state.directory.parent / "selection.npz"
+    np.savez(path, **{"features": FEATURES[indices], "labels": LABELS[indices]} | arrays)
+    return SourceFile(path)
+
+
+def add_selection(state, indices, options=None, **arrays):
+    """Add the file of `write_selection`, and return the report."""
+    source = write_selection(state, indices, **arrays)
+    return ingest_file(state, source, IngestionOptions(**options or {}))
+
+
+def add_new_records(state, row_count, seed, options=None, **arrays):
+    """Add the records of `sample_records`, and return the report."""
+    features, labels = sample_records(row_count, seed)
+    return add_selection(state, [], options, **{"features": features, "labels": labels} | arrays)
+
+
+def erase_selection(state, indices=None, *, is_dry_run=False, **fields):
+    """Erase the records at `indices`, and what the `fields` of an `ErasureRequest` name."""
+    sources = [] if indices is None else [write_selection(state, indices)]
+    return erase_records(
+        state, ErasureRequest(**{"sources": sources} | fields), is_dry_run=is_dry_run
+    )
+
+
+def read_stored_bytes(directory):
+    """Return the content of all files under `directory`, except those that vanish meanwhile."""
+    contents = []
+    for path in filter(Path.is_file, directory.rglob("*")):
+        # Closing a descriptor of an open SQLite database would drop this process's locks on it.
+        if path.name.startswith("state.sqlite"):
+            contents.append(subprocess.run(["cat", path], capture_output=True).stdout)
+        else:
+            with suppress(FileNotFoundError):
+                contents.append(path.read_bytes())
+    return b"".join(contents)
 
 
 def create_state(directory, schema=SCHEMA):
@@ -108,7 +161,8 @@ class ScriptedGateway:
         self._files = self.authority.issue_files(directory / "gateway", "exchange", "e0")
         self.frames, self.manifests, self.errors = [], [], []
         self.channel = self.heartbeat = self.checkpoint = self.commitment_id = None
-        self.stores_checkpoints = True
+        self.versions, self.segments = {}, ()
+        self.stores_checkpoints, self.is_locked = True, False
         self.schema, self.redirect_url = SCHEMA, None
         self.certificate_lifetime = SELLER_LIFETIME
         self._loop = asyncio.new_event_loop()
@@ -143,14 +197,21 @@ class ScriptedGateway:
 
     def send_request(self, message):
         """Return the node's reply, or its `RefusalCode`."""
+        return self.start_request(message).result()
+
+    def start_request(self, message):
+        """Return a future for the result of `send_request`."""
         channel = wait_until(lambda: self.channel, "the node is connected")
-        try:
-            request = channel.send_request(
-                message, messages.Message, timeout_seconds=TIMEOUT_SECONDS
-            )
-            return self._run_coroutine(request)
-        except RefusedError as error:
-            return error.code
+
+        async def get_reply():
+            try:
+                return await channel.send_request(
+                    message, messages.Message, timeout_seconds=TIMEOUT_SECONDS
+                )
+            except RefusedError as error:
+                return error.code
+
+        return asyncio.run_coroutine_threadsafe(get_reply(), self._loop)
 
     def wait_for_manifest(self, sequence_number):
         def find_manifest():
@@ -166,18 +227,50 @@ class ScriptedGateway:
             "the heartbeat has the expected value",
         )
 
-    def enroll_node(self, sequence_number=1):
-        """Challenge, verify and list a manifest. Return the commitment ID."""
-        manifest, seed = self.wait_for_manifest(sequence_number), os.urandom(32)
-        manifest_hash = messages.hash_manifest(manifest)
+    def answer_manifest(self, sequence_number=1):
+        """Challenge and verify a manifest. Return the verdict, which is not yet sent."""
+        encoded, seed = self.wait_for_manifest(sequence_number), os.urandom(32)
+        manifest, manifest_hash = decode_manifest(encoded), messages.hash_manifest(encoded)
         reply = self.send_request(messages.EnrollmentChallenge(manifest_hash, seed))
-        self.sketch = verify_enrollment(
-            decode_manifest(manifest), seed, reply.answer, random_bytes=os.urandom
+        self.sketch = verify_enrollment(manifest, seed, reply.answer, random_bytes=os.urandom)
+        segment_id = self.sketch.commitment_id
+        self.versions[segment_id] = build_enrolled_version(manifest, segment_id)
+        return messages.EnrollmentVerdict(manifest_hash, segment_id)
+
+    def enroll_node(self, sequence_number=1):
+        """Verify a manifest and wait until the node lists it. Return the ID to train on."""
+        verdict = self.answer_manifest(sequence_number)
+        self.send_request(verdict)
+        self.wait_for_heartbeat(
+            lambda heartbeat: (
+                verdict.segment_id in self.list_segment_ids()
+                and heartbeat.commitment_id == self.commitment_id
+            )
         )
-        self.commitment_id = self.sketch.commitment_id
-        self.send_request(messages.EnrollmentVerdict(manifest_hash, self.commitment_id))
-        self.wait_for_heartbeat(lambda heartbeat: heartbeat.commitment_id == self.commitment_id)
-        return self.commitment_id
+        return messages.derive_table_id(self.list_segment_ids())
+
+    def list_segment_ids(self):
+        return [reference.segment_id for reference in self.segments]
+
+    def audit_possession(self, segments=None):
+        """Return True if the node proves possession of the listing, or its refusal code."""
+        segments, seed = segments or self.segments, os.urandom(32)
+        assert segments
+        reply = self.send_request(messages.PossessionChallenge("c", "audit-1", seed, segments))
+        if isinstance(reply, messages.RefusalCode):
+            return reply
+        for reference, proof in zip(segments, reply.proofs, strict=True):
+            challenge = possession.PossessionChallenge(reference.segment_id, "audit-1", seed)
+            possession.verify_possession(self.versions[reference.version_id], challenge, proof)
+        return True
+
+    def _publish_listing(self, request):
+        assert all(reference.version_id in self.versions for reference in request.segments)
+        check_segment_list([self.versions[item.version_id].header for item in request.segments])
+        if request.previous_id == self.commitment_id:
+            self.commitment_id = os.urandom(32).hex() if request.segments else None
+            self.segments = request.segments
+        return messages.ListingState(self.commitment_id, self.segments)
 
     def _run_coroutine(self, coroutine):
         return asyncio.run_coroutine_threadsafe(coroutine, self._loop).result()
@@ -215,7 +308,12 @@ class ScriptedGateway:
             case messages.Hello():
                 schema = msgspec.msgpack.encode(self.schema)
                 return messages.Welcome(
-                    self.schema.hash, schema, self.commitment_id, self.checkpoint, 0.1
+                    self.schema.hash,
+                    schema,
+                    commitment_id=self.commitment_id,
+                    segments=self.segments,
+                    checkpoint=self.checkpoint,
+                    heartbeat_interval_seconds=0.1,
                 )
             case messages.Checkpoint():
                 if not self.stores_checkpoints:
@@ -232,12 +330,16 @@ class ScriptedGateway:
                 return messages.Statement(available_cents=120, held_cents=30)
             case messages.Heartbeat():
                 self.heartbeat = message
+            case messages.ManifestOffer() | messages.PublishListing() if self.is_locked:
+                raise RefusedError(messages.RefusalCode.NOT_APPROVED)
             case messages.ManifestOffer():
                 self.manifests.append(message.manifest)
-            case messages.Reissue() if message.commitment_id == self.commitment_id:
-                self.commitment_id = messages.derive_reissued_id(self.commitment_id)
-            case messages.Retire() if message.commitment_id == self.commitment_id:
-                self.commitment_id = None
+            case messages.SegmentUpdate():
+                previous = self.versions[decode_update(message.update).previous_version_id]
+                version = verify_erasure(previous, message.update, random_bytes=os.urandom)
+                self.versions[version.version_id] = version
+            case messages.PublishListing():
+                return self._publish_listing(message)
         return messages.Acknowledgement()
 
 

@@ -2,6 +2,7 @@
 
 import logging
 import sys
+import threading
 import warnings
 from pathlib import Path
 
@@ -26,21 +27,29 @@ class FailingEngine(Engine):
 
 
 class RowInProofEngine(Engine):
-    def prove_possession(self, sequence_number, request):
-        proof = super().prove_possession(sequence_number, request)
+    def prove_possession(self, segment, request):
+        proof = super().prove_possession(segment, request)
         return proof and proof + self.store.map_rows()[7].tobytes()
 
 
 class FingerprintInProofEngine(Engine):
-    def prove_possession(self, sequence_number, request):
-        proof = super().prove_possession(sequence_number, request)
-        return proof and proof + self.store.map_metadata()["fingerprint"][7].tobytes()
+    def prove_possession(self, segment, request):
+        proof = super().prove_possession(segment, request)
+        return proof and proof + self.store.map_index().identities["fingerprint"][7].tobytes()
 
 
 class NoiselessEngine(Engine):
     def train_round(self, session, request):
         session.request = msgspec.structs.replace(session.request, noise_multiplier=1e-9)
         return super().train_round(session, request)
+
+
+class StalledCommitEngine(Engine):
+    """Writes a manifest's files, and never tells the node."""
+
+    def commit_records(self, *arguments):
+        super().commit_records(*arguments)
+        threading.Event().wait()
 
 
 class LoggingNode(SellerNode):

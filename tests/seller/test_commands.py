@@ -2,12 +2,14 @@
 
 import json
 
+import numpy as np
 import pytest
 
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.seller.config import load_config, write_config
+from lattice_exchange.seller.state.accountant import Accountant
 from testing.cli import run_lattice, run_lattice_json
-from tests.seller.harness import write_records
+from tests.seller.harness import add_new_records, write_records
 
 CONFIG_TEXT = """
 seller_id = "s0"
@@ -42,15 +44,54 @@ def test_written_configuration_has_a_version_and_another_one_is_refused(config_f
         load_config(config_file)
 
 
-def test_commit_is_queued_for_a_stopped_node(config_file, tmp_path):
+def run_failing_command(config_file, *arguments):
+    process = run_lattice("seller", *arguments, "--config", config_file, "--json", check=False)
+    assert process.returncode == 1
+    return json.loads(process.stderr)
+
+
+def test_commit_for_a_stopped_node_succeeds_only_if_asked_to_queue(config_file, tmp_path):
     records_file = write_records(tmp_path / "records.npz", 500, seed=1)
-    run_lattice("seller", "add", records_file, "--config", config_file)
+    checked = run_lattice_json("seller", "check", records_file, "--config", config_file)
+    added = run_lattice_json("seller", "add", records_file, "--config", config_file)
 
-    status = run_lattice_json("seller", "commit", "--config", config_file)
+    error = run_failing_command(config_file, "commit")
+    status = run_lattice_json("seller", "commit", "--no-wait", "--config", config_file)
 
-    assert status["record_count"] == 500
+    assert checked | {"batch_id": 1} == added != checked
+    assert error["code"] == "unavailable"
+    assert (status["record_count"], status["buffered_count"]) == (500, 500)
     assert (status["is_running"], status["is_enrolling"]) == (False, True)
     assert run_lattice_json("seller", "sent", "--config", config_file) == []
+
+
+def test_class_that_the_patient_limit_would_omit_stops_the_commit(state, config_file):
+    labels, patients = (np.arange(13_600) < 380).astype(int), np.arange(13_600) // 7
+    options = {"max_records_per_patient": 8}
+    add_new_records(state, 13_600, 1, options, labels=labels, patients=patients)
+
+    dry_run = run_lattice("seller", "commit", "--dry-run", "--config", config_file)
+    error = run_failing_command(config_file, "commit")
+
+    assert "class '1' has 380 new records, and stays buffered" in dry_run.stderr
+    assert "class '1'" in error["message"]
+    assert Accountant(state).get_checkpoint().spending == ()
+    assert not state.get_settings().is_enrollment_requested
+    arguments = ("commit", "--allow-partial", "--no-wait", "--config", config_file)
+    assert "cost_rho" in run_lattice("seller", *arguments).stderr
+    assert state.get_settings().is_enrollment_requested
+
+
+def test_every_file_of_an_erasure_is_erased(state, config_file, tmp_path):
+    paths = [write_records(tmp_path / f"{seed}.npz", 10, seed) for seed in (1, 2)]
+    for seed in (1, 2):
+        add_new_records(state, 10, seed)
+    arguments = ("erase", "--records", paths[0], "--records", paths[1], "--config", config_file)
+
+    dry_run = run_lattice_json("seller", *arguments, "--dry-run")
+
+    assert dry_run == run_lattice_json("seller", *arguments)
+    assert (dry_run["erased_count"], state.get_settings().erasure_count) == (20, 1)
 
 
 @pytest.mark.parametrize(
@@ -61,6 +102,8 @@ def test_commit_is_queued_for_a_stopped_node(config_file, tmp_path):
         ("approve --buyer b0 --all-buyers", "invalid_request"),
         ("add missing.npz", "invalid_file"),
         ("add missing.npz --max-records-per-patient 0", "invalid_request"),
+        ("approve --purpose none --purpose pilot", "invalid_request"),
+        ("erase --patient P-1 --label-column dx", "invalid_request"),
         ("erase", "invalid_request"),
         ("erase --batch 3", "not_found"),
         ("erase --patient P-1", "not_found"),
@@ -71,8 +114,5 @@ def test_commit_is_queued_for_a_stopped_node(config_file, tmp_path):
 def test_invalid_command_changes_nothing(state, config_file, arguments, expected_code):
     settings = state.get_settings()
 
-    options = ("--config", config_file, "--json")
-    process = run_lattice("seller", *arguments.split(), *options, check=False)
-
-    assert (process.returncode, json.loads(process.stderr)["code"]) == (1, expected_code)
+    assert run_failing_command(config_file, *arguments.split())["code"] == expected_code
     assert state.get_settings() == settings

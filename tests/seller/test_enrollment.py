@@ -1,6 +1,5 @@
 """Enrollment, possession audits and the connection of a real node process."""
 
-import os
 import subprocess
 import sys
 from contextlib import suppress
@@ -12,25 +11,12 @@ import psutil
 import pytest
 from filelock import FileLock
 
-from lattice_exchange.audit import possession
-from lattice_exchange.audit.manifest import decode_manifest
 from lattice_exchange.privacy.accounting import get_rho
 from lattice_exchange.protocol import certificates
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.seller_messages import RefusalCode
 from testing.waiting import wait_until
-from tests.seller.harness import WIDTH, sample_records
-
-
-def audit_possession(gateway, commitment_id):
-    """Return True if the node proves possession, or its refusal code."""
-    fields = (commitment_id, "audit-1", os.urandom(32))
-    reply = gateway.send_request(messages.PossessionChallenge(*fields))
-    if isinstance(reply, RefusalCode):
-        return reply
-    manifest = decode_manifest(gateway.manifests[-1])
-    possession.verify_possession(manifest, possession.PossessionChallenge(*fields), reply.proof)
-    return True
+from tests.seller.harness import WIDTH, build_open_request, sample_records
 
 
 def test_manifest_is_answered_for_one_seed_and_charged_once_across_a_crash(node, gateway):
@@ -50,7 +36,7 @@ def test_manifest_is_answered_for_one_seed_and_charged_once_across_a_crash(node,
 
 def test_duplicate_verdict_is_withheld_until_the_exchange_holds_its_charge(node, gateway):
     features, labels = sample_records(20, seed=1)
-    jitter = np.random.default_rng(0).normal(scale=0.02, size=(3_000, WIDTH))
+    jitter = np.random.default_rng(0).normal(scale=0.05, size=(3_000, WIDTH))
     np.savez(node.data_file, features=features.repeat(150, 0) + jitter, labels=labels.repeat(150))
     node.start()
     manifest_hash = messages.hash_manifest(gateway.wait_for_manifest(1))
@@ -62,21 +48,22 @@ def test_duplicate_verdict_is_withheld_until_the_exchange_holds_its_charge(node,
     assert gateway.send_request(challenge) == RefusalCode.SELF_CHECK_FAILED
 
     (spending,) = gateway.checkpoint.spending
-    assert get_rho(spending.divergences, 4) > 0.26
+    assert get_rho(spending.divergences, 4) == pytest.approx(1e-4 + 0.01 + 0.01008, rel=1e-3)
 
 
 def test_changed_record_fails_the_self_check_and_retires_the_commitment(
     node, gateway, commitment_id
 ):
-    assert audit_possession(gateway, commitment_id) is True
+    assert gateway.audit_possession() is True
+    segments = gateway.segments
 
     rows = np.memmap(node.data_directory / "records" / "rows.bin", np.int8, "r+")
     rows[5 * WIDTH] ^= 1
     rows.flush()
 
-    assert audit_possession(gateway, commitment_id) == RefusalCode.SELF_CHECK_FAILED
+    assert gateway.audit_possession() == RefusalCode.SELF_CHECK_FAILED
     wait_until(lambda: gateway.commitment_id is None, "the node retires the commitment")
-    assert audit_possession(gateway, commitment_id) == RefusalCode.UNKNOWN_COMMITMENT
+    assert gateway.audit_possession(segments) == RefusalCode.SUPERSEDED
     assert len(gateway.manifests) == 1
 
 
@@ -87,7 +74,7 @@ def test_reissue_is_free_and_retirement_survives_being_offline(node, gateway, co
         reissued_id = clinic.wait_for_listing(300).commitment_id
 
         assert reissued_id == gateway.commitment_id != commitment_id
-        assert audit_possession(gateway, reissued_id) is True
+        assert gateway.audit_possession() is True
         assert gateway.checkpoint == checkpoint
 
         node.kill()
@@ -95,24 +82,59 @@ def test_reissue_is_free_and_retirement_survives_being_offline(node, gateway, co
         node.start()
 
     wait_until(lambda: gateway.commitment_id is None, "the node retires the commitment")
-    opening_file = node.data_directory / "commitments" / "1" / "opening.bin"
-    wait_until(lambda: not opening_file.exists(), "the node deletes the opening")
+    with node.open_clinic() as clinic:
+        assert clinic.plan_commit().action == "relist"
+        clinic.request_commit()
+        assert clinic.wait_for_listing(300).commitment_id == gateway.commitment_id
+    assert gateway.audit_possession() is True
+    assert gateway.checkpoint.spending == checkpoint.spending
 
 
-def test_commitment_retired_before_its_verdict_is_delisted_after_it(node, gateway):
+def test_segment_retired_before_its_verdict_is_listed_only_by_the_next_commit(node, gateway):
     node.start()
-    manifest_hash = messages.hash_manifest(gateway.wait_for_manifest(1))
-    gateway.send_request(messages.EnrollmentChallenge(manifest_hash, bytes(32)))
+    verdict = gateway.answer_manifest()
     with node.open_clinic() as clinic:
         clinic.retire_listing()
+
+        gateway.send_request(verdict)
+
+        assert clinic.wait_for_listing(300).commitment_id is gateway.commitment_id is None
+        request = build_open_request(verdict.segment_id)
+        assert gateway.send_request(request) == RefusalCode.UNKNOWN_COMMITMENT
+        clinic.request_commit()
         clinic.wait_for_listing(300)
-        gateway.commitment_id = clinic.state.get_commitment(1).commitment_id
+    assert gateway.list_segment_ids() == [verdict.segment_id]
 
-    gateway.send_request(messages.EnrollmentVerdict(manifest_hash, gateway.commitment_id))
 
-    wait_until(lambda: gateway.commitment_id is None, "the node retires the commitment")
+def test_lockout_is_named_and_a_repeated_commit_offers_the_same_manifest(node, gateway):
+    gateway.is_locked = True
+    node.start()
+    gateway.wait_for_heartbeat(lambda heartbeat: heartbeat.has_enrollment_problem)
     with node.open_clinic() as clinic:
-        assert clinic.state.get_commitment(1).state == "retired"
+        clinic.request_commit()
+        status = clinic.wait_for_listing(300)
+        assert "locked out" in status.enrollment_problem
+        assert not status.is_enrolling
+
+        gateway.is_locked = False
+        clinic.request_commit()
+
+    assert gateway.enroll_node(1)
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_delisted_node_is_listed_again_only_by_a_commit(node, gateway, commitment_id, restarts):
+    gateway.commitment_id, gateway.segments = None, ()
+    if restarts:
+        node.restart()
+        gateway.wait_for_heartbeat(lambda heartbeat: heartbeat.has_enrollment_problem)
+    assert gateway.commitment_id is None
+
+    with node.open_clinic() as clinic:
+        clinic.request_commit()
+        clinic.wait_for_listing(300)
+
+    assert gateway.list_segment_ids() == [commitment_id]
 
 
 def test_rejected_enrollment_is_not_repeated(node, gateway):
@@ -132,7 +154,7 @@ def test_node_fails_over_to_another_gateway(node, gateway, commitment_id):
     gateway.close_connected_listener()
 
     wait_until(lambda: gateway.channel not in (None, channel), "the node reconnects")
-    assert audit_possession(gateway, commitment_id) is True
+    assert gateway.audit_possession() is True
 
 
 def test_node_leaves_a_gateway_that_has_stopped(node, gateway):
@@ -177,7 +199,7 @@ def test_enrollment_waits_for_a_slot(node, gateway, tmp_path):
     gateway.wait_for_heartbeat(lambda heartbeat: heartbeat.is_enrolling)
     frame_count = len(gateway.frames)
     wait_until(lambda: len(gateway.frames) > frame_count + 20, "20 more heartbeats arrive")
-    assert not (node.data_directory / "records").exists()
+    assert not (node.data_directory / "records" / "rows.bin").exists()
 
     slot.release()
 
@@ -187,13 +209,14 @@ def test_enrollment_waits_for_a_slot(node, gateway, tmp_path):
 def test_worker_ends_when_idle_and_when_the_node_is_killed(node, gateway):
     node.start(worker_idle_seconds=0.0)
     process = psutil.Process(node.process.pid)
-    assert audit_possession(gateway, gateway.enroll_node()) is True
+    gateway.enroll_node()
+    assert gateway.audit_possession() is True
     wait_until(lambda: not process.children(), "the idle worker exits")
     assert process.memory_info().rss < 60 * 2**20
 
     node.kill()
     node.start(worker_idle_seconds=3_600.0)
-    assert audit_possession(gateway, gateway.commitment_id) is True
+    assert gateway.audit_possession() is True
     (worker,) = psutil.Process(node.process.pid).children()
     node.kill()
 
@@ -219,8 +242,11 @@ def test_second_node_on_the_same_directory_is_refused(node, gateway):
 @pytest.mark.parametrize(
     ("module", "forbidden_packages"),
     [
-        ("node", {"numpy", "scipy", "opendp", "typer", "rich", "pandas", "pyarrow", "aiohttp"}),
-        ("engine", {"scipy", "sklearn", "pandas", "pyarrow", "websockets", "aiohttp"}),
+        (
+            "node.node",
+            {"numpy", "scipy", "opendp", "typer", "rich", "pandas", "pyarrow", "aiohttp"},
+        ),
+        ("records.engine", {"scipy", "sklearn", "pandas", "pyarrow", "websockets", "aiohttp"}),
     ],
 )
 def test_import_list(module, forbidden_packages):

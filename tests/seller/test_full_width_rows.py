@@ -4,13 +4,17 @@ from contextlib import closing
 
 import numpy as np
 
-from lattice_exchange.datasets.schema import build_schema
-from lattice_exchange.seller.records.erasure import erase_records
-from lattice_exchange.seller.records.ingestion import SourceFile, ingest_file
+from lattice_exchange.seller.records.erasure import ErasureRequest, erase_records
+from lattice_exchange.seller.records.ingestion import ingest_file
 from lattice_exchange.seller.records.record_store import RecordStore
-from tests.seller.harness import SCHEMA, create_state, sample_records, write_records
-
-PROJECTED_SCHEMA = build_schema(*sample_records(2_000, seed=0), max_dimension=8)
+from lattice_exchange.seller.records.source_file import SourceFile
+from tests.seller.harness import (
+    PROJECTED_SCHEMA,
+    SCHEMA,
+    create_state,
+    sample_records,
+    write_records,
+)
 
 
 def test_full_width_row_is_stored_and_erased_with_its_record(tmp_path):
@@ -20,7 +24,7 @@ def test_full_width_row_is_stored_and_erased_with_its_record(tmp_path):
     with closing(create_state(tmp_path / "data", PROJECTED_SCHEMA)) as state:
         ingest_file(state, SourceFile(write_records(tmp_path / "a.npz", 100, seed=1)))
 
-        erase_records(state, source=SourceFile(tmp_path / "erased.npz"))
+        erase_records(state, ErasureRequest(sources=[SourceFile(tmp_path / "erased.npz")]))
 
         expected_rows[7] = 0
         stored_rows = RecordStore(state, PROJECTED_SCHEMA).map_full_width_rows()

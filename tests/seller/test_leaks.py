@@ -14,21 +14,20 @@ from numpy.lib.stride_tricks import sliding_window_view
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.seller_channel import decode_frame
 from lattice_exchange.protocol.seller_messages import RefusalCode
-from lattice_exchange.seller.records.projection import ExactProjection
-from lattice_exchange.seller.records.record_store import METADATA_DTYPE
+from lattice_exchange.seller.records.record_store import RecordStore
 from testing.waiting import wait_until
 from tests.seller.harness import (
     CLASS_COUNT,
+    FEATURES,
+    LABELS,
     PARAMETER_COUNT,
+    ROWS,
     SCHEMA,
     WIDTH,
     build_open_request,
     build_round_request,
-    sample_records,
 )
 
-FEATURES, LABELS = sample_records(3_000, seed=1)
-ROWS = ExactProjection(SCHEMA.transform).quantize_features(FEATURES)
 SINGLE_RECORD_ROUND_COUNT = 30
 
 
@@ -76,7 +75,9 @@ def find_gradient_leaks(updates):
 def exercise_node(node, gateway):
     """Run every kind of request and failure. Return the replies to the training rounds."""
     commitment_id = gateway.enroll_node()
-    challenge = messages.PossessionChallenge(commitment_id, "audit", os.urandom(32))
+    challenge = messages.PossessionChallenge(
+        commitment_id, "audit", os.urandom(32), gateway.segments
+    )
     gateway.send_request(challenge)
     # Each round samples about one record, with the least noise that the budget allows.
     settings = {"round_count": 40, "steps_per_round": 1, "sampling_rate": 1 / 3_000}
@@ -102,13 +103,13 @@ def exercise_node(node, gateway):
 
 
 def find_leaks(node, gateway, replies):
-    metadata = np.fromfile(node.data_directory / "records" / "metadata.bin", METADATA_DTYPE)
     with node.open_clinic() as clinic:
+        identities = RecordStore(clinic.state, SCHEMA).map_index().identities
         logged = node.log_file.read_bytes() + msgspec.json.encode(clinic.state.list_sent_messages())
     output = b"".join(gateway.frames) + logged
     updates = [reply.parameters for reply in replies if isinstance(reply, messages.TrainingUpdate)]
     return (
-        find_binary_leaks(output, metadata["fingerprint"])
+        find_binary_leaks(output, np.append(identities["fingerprint"], identities["tokens"]))
         | find_text_leaks(output.decode("latin-1"))
         | find_gradient_leaks(updates)
     )

@@ -10,11 +10,15 @@ import pytest
 from lattice_exchange.audit.encoding import decode_message
 from lattice_exchange.audit.possession import MAX_PROOF_SIZE, PossessionProof
 from lattice_exchange.protocol.seller_messages import PossessionChallenge
-from lattice_exchange.seller.jobs import CommitJob
 from lattice_exchange.seller.records.engine import Engine
 from lattice_exchange.seller.records.random_stream import RandomStream
-from lattice_exchange.seller.state.documents import TrainingSession
-from tests.seller.harness import build_open_request, build_round_request, write_records
+from lattice_exchange.seller.state.documents import Segment, TrainingSession
+from tests.seller.harness import (
+    build_open_request,
+    build_round_request,
+    erase_selection,
+    write_records,
+)
 
 
 @pytest.fixture
@@ -33,16 +37,23 @@ def run_after_rollback(state, tmp_path, monkeypatch):
     return run_job
 
 
-def test_possession_masks_differ_between_challenges(run_after_rollback):
-    run_after_rollback("commit_records", CommitJob("s0", 1, (1,), 0.48, 1.25))
+def test_possession_masks_differ_between_challenges_and_versions(state, run_after_rollback):
+    run_after_rollback("commit_batches")
+    result = run_after_rollback("commit_records", "s0", 1, 1.25)
+    segment = Segment(1, "", result.class_ids, result.unit_counts, result.scope, "verified")
+    state.put_document(segment, 1)
+    segment.segment_id = run_after_rollback("answer_challenge", 1, bytes(32))
+    state.put_document(segment, 1)
 
-    proofs = [
-        run_after_rollback("prove_possession", 1, PossessionChallenge("c", "a", bytes([seed]) * 32))
-        for seed in (0, 0, 1)
-    ]
+    def get_mask(seed):
+        request = PossessionChallenge("c", "a", bytes([seed]) * 32, ())
+        proof = run_after_rollback("prove_possession", state.get_segment(1), request)
+        return decode_message(proof, PossessionProof, MAX_PROOF_SIZE).mask
 
-    masks = [decode_message(proof, PossessionProof, MAX_PROOF_SIZE).mask for proof in proofs]
-    assert masks[0] == masks[1] != masks[2]
+    masks = [get_mask(seed) for seed in (0, 0, 1)]
+    erase_selection(state, patient_ids=["absent"])
+
+    assert get_mask(0) != masks[0] == masks[1] != masks[2]
 
 
 def test_training_noise_differs_between_sessions(run_after_rollback):

@@ -1,4 +1,4 @@
-"""Ingestion, erasure and the patient as the unit of privacy."""
+"""Ingestion, and the patient as the unit of privacy."""
 
 import os
 
@@ -8,55 +8,35 @@ import pandas as pd
 import pytest
 
 from lattice_exchange.audit.verdict import compute_verdict_curve
-from lattice_exchange.datasets.table import ColumnNames
 from lattice_exchange.privacy.accounting import get_rho
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.protocol.seller_messages import RefusalCode
-from lattice_exchange.seller.records.erasure import ErasureReport, erase_records
 from lattice_exchange.seller.records.fingerprints import fingerprint_records
-from lattice_exchange.seller.records.ingestion import (
-    SourceFile,
-    check_file,
-    ingest_file,
-    read_blocks,
-)
-from lattice_exchange.seller.records.projection import ExactProjection
-from lattice_exchange.seller.records.record_store import METADATA_DTYPE, RecordStore
+from lattice_exchange.seller.records.ingestion import check_file, ingest_file
+from lattice_exchange.seller.records.record_index import METADATA_DTYPE
+from lattice_exchange.seller.records.record_store import RecordStore
+from lattice_exchange.seller.records.source_file import SourceFile
 from lattice_exchange.seller.records.unit_sampler import UnitSampler
 from lattice_exchange.seller.state.documents import Batch
 from testing.waiting import wait_until
-from tests.audit.harness import estimate_row_count
 from tests.seller.harness import (
+    FEATURES,
+    LABELS,
+    ROWS,
     SCHEMA,
     WIDTH,
+    add_selection,
     build_open_request,
     build_round_request,
-    sample_records,
+    erase_selection,
+    read_stored_bytes,
+    write_selection,
 )
 
-FEATURES, LABELS = sample_records(3_000, seed=1)
-ROWS = ExactProjection(SCHEMA.transform).quantize_features(FEATURES)
 
-
-def write_selection(path, indices):
-    np.savez(path, features=FEATURES[indices], labels=LABELS[indices])
-    return SourceFile(path)
-
-
-def write_patient_file(path, indices, patient_ids, **options):
-    frame = pd.DataFrame(FEATURES[indices], columns=[f"f{index}" for index in range(WIDTH)])
-    frame.assign(label=LABELS[indices], person=patient_ids).to_csv(path, index=False)
-    return SourceFile(path, ColumnNames(patient="person"), **options)
-
-
-def read_stored_bytes(directory):
-    return b"".join(path.read_bytes() for path in directory.rglob("*") if path.is_file())
-
-
-def test_repeated_and_known_records_get_no_new_budget(state, tmp_path):
-    first = ingest_file(state, write_selection(tmp_path / "a.npz", [*range(100), 3, 3]))
-    second_source = write_selection(tmp_path / "b.npz", np.arange(60, 200))
+def test_repeated_and_known_records_get_no_new_budget(state):
+    first = add_selection(state, [*range(100), 3, 3])
+    second_source = write_selection(state, np.arange(60, 200))
     checked, second = check_file(state, second_source), ingest_file(state, second_source)
 
     assert (first.record_count, first.duplicate_count, first.known_count) == (100, 2, 0)
@@ -75,11 +55,11 @@ def test_named_columns_are_read_in_the_order_of_the_schema(tmp_path):
     source = SourceFile(tmp_path / "reversed.parquet")
     named_schema = msgspec.structs.replace(SCHEMA, feature_names=tuple(names))
 
-    ((rows, *_),) = read_blocks(source, named_schema, bytes(32))
+    (block,) = source.read_blocks(named_schema)
 
-    np.testing.assert_array_equal(rows, ROWS)
+    np.testing.assert_array_equal(block.features, FEATURES)
     with pytest.raises(LatticeError, match="the schema names no features"):
-        list(read_blocks(source, SCHEMA, bytes(32)))
+        list(source.read_blocks(SCHEMA))
 
 
 @pytest.mark.parametrize(
@@ -93,7 +73,7 @@ def test_named_columns_are_read_in_the_order_of_the_schema(tmp_path):
     ],
 )
 def test_refused_file_changes_nothing(state, tmp_path, features, labels, expected_code):
-    ingest_file(state, write_selection(tmp_path / "a.npz", np.arange(100)))
+    add_selection(state, np.arange(100))
     stored_bytes = read_stored_bytes(state.directory / "records")
     np.savez(tmp_path / "b.npz", features=features, labels=labels)
 
@@ -105,50 +85,28 @@ def test_refused_file_changes_nothing(state, tmp_path, features, labels, expecte
     assert read_stored_bytes(state.directory / "records") == stored_bytes
 
 
-def test_rows_left_by_an_interrupted_ingestion_are_discarded(state, tmp_path):
-    ingest_file(state, write_selection(tmp_path / "a.npz", np.arange(100)))
+def test_rows_left_by_an_interrupted_ingestion_are_discarded(state):
+    add_selection(state, np.arange(100))
     with (state.directory / "records" / "rows.bin").open("ab") as file:
         file.write(b"partial")
 
-    ingest_file(state, write_selection(tmp_path / "b.npz", np.arange(100, 200)))
+    add_selection(state, np.arange(100, 200))
 
     np.testing.assert_array_equal(RecordStore(state, SCHEMA).map_rows(), ROWS[:200])
 
 
-def test_patient_keeps_a_bounded_number_of_records_in_one_batch(state, tmp_path):
-    patient_ids = ["A", "a", "A", "B", "C", "C"]
-    first = ingest_file(state, write_patient_file(tmp_path / "a.csv", np.arange(6), patient_ids))
-    second = ingest_file(state, write_patient_file(tmp_path / "b.csv", [6, 7], ["b", "D"]))
-
-    assert (first.privacy_unit, first.record_count, first.surplus_count) == ("patient", 5, 1)
-    assert (second.record_count, second.known_count) == (1, 1)
-    assert erase_records(state, patient_ids=["c", "Z"]) == ErasureReport(2, 1, 4)
-
-
-def test_erasing_an_unreleased_batch_lets_its_file_be_added_differently(state, tmp_path):
-    arguments = (tmp_path / "a.csv", np.arange(6), ["007"] * 5 + ["12"])
-    ingest_file(state, write_patient_file(*arguments))
-
-    erase_records(state, batch_ids=[1])
-    report = ingest_file(state, write_patient_file(*arguments, max_records_per_patient=4))
-
-    assert (report.batch_id, report.record_count) == (1, 5)
-    assert erase_records(state, patient_ids=["007"]) == ErasureReport(4, 0, 1)
-
-
-def test_patient_bears_the_squared_cost_of_its_records(node, gateway, tmp_path):
+def test_patient_bears_the_squared_cost_of_its_records(node, gateway):
     node.start(initial_data_file=None)
     initial_rho = gateway.wait_for_heartbeat(lambda heartbeat: True).budget.sketch_rho
     indices = np.arange(3_000)
-    source = write_patient_file(tmp_path / "a.csv", indices, indices // 2)
     with node.open_clinic() as clinic:
-        ingest_file(clinic.state, source)
-        clinic.request_enrollment()
+        add_selection(clinic.state, indices, patients=indices // 2)
+        clinic.request_commit()
 
     opened = gateway.send_request(build_open_request(gateway.enroll_node()))
 
     assert gateway.sketch.header.rho == 0.06
-    expected_rho = 4 * 0.06 + 1e-4 + get_rho(compute_verdict_curve(4 * 0.06), 4)
+    expected_rho = 4 * 0.06 + (4 + 1) * 1e-4 + get_rho(compute_verdict_curve(4 * 0.06), 4)
     assert initial_rho - gateway.heartbeat.budget.sketch_rho == pytest.approx(expected_rho)
     assert opened.row_count == pytest.approx(1_500, abs=500)
     assert isinstance(gateway.send_request(build_round_request(0)), messages.TrainingUpdate)
@@ -168,37 +126,15 @@ def test_sample_holds_one_uniform_record_of_each_sampled_patient():
     np.testing.assert_allclose(rates, expected_rates, atol=0.04)
 
 
-def test_erasure_ends_training_and_leaves_no_copy(node, gateway, commitment_id, tmp_path):
-    gateway.send_request(build_open_request(commitment_id))
-    erased_source = write_selection(tmp_path / "erase.npz", np.arange(500))
-    assert ROWS[0].tobytes() in read_stored_bytes(node.data_directory)
-
-    with node.open_clinic() as clinic:
-        report = erase_records(clinic.state, source=erased_source)
-        assert gateway.send_request(build_round_request(0)) == RefusalCode.UNKNOWN_PILOT
-        clinic.wait_for_listing(300)
-        assert gateway.commitment_id is None
-        with pytest.raises(LatticeError, match="earlier batches"):
-            ingest_file(clinic.state, erased_source)
-        clinic.request_enrollment()
-
-    assert report == ErasureReport(erased_count=500, unmatched_count=0, remaining_count=2_500)
-    assert gateway.enroll_node(2) != commitment_id
-    assert estimate_row_count(gateway.sketch.header) == pytest.approx(2_500, abs=120)
-    stored_bytes = read_stored_bytes(node.data_directory)
-    assert not any(row.tobytes() in stored_bytes for row in ROWS[:500])
-
-
 @pytest.mark.parametrize("is_withdrawn", [False, True])
-def test_checkpoint_does_not_show_that_a_batch_is_empty(node, gateway, tmp_path, is_withdrawn):
+def test_checkpoint_does_not_show_that_a_batch_is_empty(node, gateway, is_withdrawn):
     node.start(initial_data_file=None)
     gateway.wait_for_heartbeat(lambda heartbeat: True)
-    single_record = write_selection(tmp_path / "b.npz", [2_999])
     with node.open_clinic() as clinic:
-        ingest_file(clinic.state, write_selection(tmp_path / "a.npz", np.arange(1_000)))
-        ingest_file(clinic.state, single_record)
-        erase_records(clinic.state, source=single_record, batch_ids=[2] if is_withdrawn else [])
-        clinic.request_enrollment()
+        add_selection(clinic.state, np.arange(1_000))
+        add_selection(clinic.state, [2_999])
+        erase_selection(clinic.state, [2_999], batch_ids=[2] if is_withdrawn else [])
+        clinic.request_commit()
 
     gateway.enroll_node()
 

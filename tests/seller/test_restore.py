@@ -12,11 +12,17 @@ from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.seller_messages import RefusalCode
 from lattice_exchange.seller.clinic import Clinic
 from lattice_exchange.seller.config import SellerConfig
-from lattice_exchange.seller.records.erasure import erase_records
-from lattice_exchange.seller.records.ingestion import SourceFile, ingest_file
+from lattice_exchange.seller.records.ingestion import IngestionOptions, ingest_file
+from lattice_exchange.seller.records.source_file import SourceFile
 from lattice_exchange.seller.state.accountant import RESTORE_PAUSE_REASON, Accountant
 from testing.waiting import wait_until
-from tests.seller.harness import build_open_request, build_round_request, write_records
+from tests.seller.harness import (
+    add_new_records,
+    build_open_request,
+    build_round_request,
+    erase_selection,
+    write_records,
+)
 
 
 def wait_for_budget(gateway):
@@ -60,7 +66,7 @@ def test_spent_budget_is_recovered(node, gateway, commitment_id, witness):
     restore_node(node, gateway, witness, checkpoint_at_backup)
 
     assert wait_for_budget(gateway).pilot_rho == expected.pilot_rho
-    assert gateway.heartbeat.commitment_id == commitment_id
+    assert gateway.heartbeat.commitment_id == gateway.commitment_id is not None
     # The restored disk shows this round as unanswered.
     assert gateway.send_request(build_round_request(0, "before")) == RefusalCode.UNKNOWN_PILOT
 
@@ -86,20 +92,21 @@ def test_disk_from_before_an_erasure_pauses_the_node(
 ):
     node.back_up_disk()
     checkpoint_at_backup = gateway.checkpoint
-    erased_source = SourceFile(write_records(tmp_path / "erased.npz", 3_000, seed=1))
     with node.open_clinic() as clinic:
-        ingest_file(clinic.state, SourceFile(write_records(tmp_path / "new.npz", 1_500, seed=2)))
-        assert erase_records(clinic.state, source=erased_source).erased_count == 3_000
-        clinic.request_enrollment()
-    gateway.enroll_node(2)
+        erase_selection(clinic.state, [7])
+        erased_id = clinic.wait_for_listing(300).commitment_id
 
     restore_node(node, gateway, witness, checkpoint_at_backup)
 
     assert gateway.wait_for_heartbeat(lambda heartbeat: True).policy.paused
     with node.open_clinic() as clinic:
         assert clinic.get_status().pause_reason == RESTORE_PAUSE_REASON
+        assert gateway.audit_possession() == RefusalCode.SUPERSEDED
+        assert gateway.commitment_id == erased_id
+        assert erase_selection(clinic.state, [7]).erased_count == 1
         clinic.update_policy(paused=False)
-        assert clinic.get_status().pause_reason is None
+        assert clinic.wait_for_listing(300).pause_reason is None
+    assert gateway.audit_possession() is True
     gateway.wait_for_heartbeat(lambda heartbeat: not heartbeat.policy.paused)
     node.restart()
     assert not gateway.wait_for_heartbeat(lambda heartbeat: True).policy.paused
@@ -162,12 +169,13 @@ def test_unknown_listing_does_not_enroll_a_clinic_that_has_retired(node, gateway
         clinic.retire_listing()
         clinic.wait_for_listing(300)
     node.kill()
-    gateway.commitment_id = "0" * 64
+    gateway.commitment_id, gateway.segments = "0" * 64, (messages.SegmentReference("0", "0"),)
 
     node.start()
 
+    wait_until(lambda: gateway.commitment_id is None, "the node retires the unknown listing")
     assert not gateway.wait_for_heartbeat(lambda heartbeat: True).is_enrolling
-    assert (gateway.commitment_id, len(gateway.manifests)) == (None, 1)
+    assert len(gateway.manifests) == 1
 
 
 def test_lost_batch_that_returns_in_several_files_gets_no_new_budget(state, tmp_path):
@@ -177,7 +185,7 @@ def test_lost_batch_that_returns_in_several_files_gets_no_new_budget(state, tmp_
 
     for seed in (1, 2, 3):
         source = SourceFile(write_records(tmp_path / "part.npz", 100, seed))
-        report = ingest_file(state, source, is_never_released=seed == 3)
+        report = ingest_file(state, source, IngestionOptions(is_never_released=seed == 3))
         assert report.inherits_spending == (seed != 3)
 
     budget = accountant.get_budget()
@@ -208,25 +216,36 @@ def test_records_ingested_again_on_an_empty_disk_keep_their_spending(node, gatew
 
     assert gateway.enroll_node(2) != commitment_id
     assert gateway.heartbeat.budget.pilot_rho == before.pilot_rho
-    assert gateway.heartbeat.budget.sketch_rho == pytest.approx(before.sketch_rho - 0.1301, 1e-3)
+    assert gateway.heartbeat.budget.sketch_rho == pytest.approx(
+        before.sketch_rho - 0.0625, abs=1e-4
+    )
 
 
-def test_commitment_that_the_disk_lost_is_replaced(node, gateway, commitment_id, tmp_path):
-    node.back_up_disk()
-    new_file = write_records(tmp_path / "new.npz", 1_500, seed=2)
+@pytest.mark.parametrize("is_added_before_backup", [False, True])
+def test_segment_that_the_disk_lost_is_withdrawn_and_stays_paid_for(
+    node, gateway, commitment_id, is_added_before_backup
+):
+    if not is_added_before_backup:
+        node.back_up_disk()
     with node.open_clinic() as clinic:
-        ingest_file(clinic.state, SourceFile(new_file))
-        clinic.request_enrollment()
-        lost_id = gateway.enroll_node(2)
+        add_new_records(clinic.state, 7_000, seed=2)
+    if is_added_before_backup:
+        node.back_up_disk()
+    with node.open_clinic() as clinic:
+        clinic.request_commit()
+        gateway.enroll_node(2)
         expected = clinic.list_budgets()[1]
 
     node.restore_disk()
     node.start()
 
-    assert gateway.enroll_node(3) not in (commitment_id, lost_id)
+    wait_until(lambda: gateway.list_segment_ids() == [commitment_id], "the segment is withdrawn")
+    assert gateway.audit_possession() is True
     with node.open_clinic() as clinic:
-        ingest_file(clinic.state, SourceFile(new_file))
+        if not is_added_before_backup:
+            add_new_records(clinic.state, 7_000, seed=2)
         assert clinic.list_budgets()[1].sketch_rho == expected.sketch_rho
+        assert clinic.plan_commit().sketch_rho == 0.06
 
 
 def test_nothing_is_released_until_the_exchange_holds_the_charge(node, gateway, commitment_id):

@@ -12,7 +12,8 @@ from lattice_exchange.models.input_map import InputMap
 from lattice_exchange.privacy.accounting import calibrate_noise_multiplier, compute_training_rho
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.seller_messages import RefusalCode
-from lattice_exchange.seller.records.ingestion import SourceFile, ingest_file
+from lattice_exchange.seller.records.ingestion import ingest_file
+from lattice_exchange.seller.records.source_file import SourceFile
 from lattice_exchange.seller.state.documents import Reservation
 from testing.waiting import wait_until
 from tests.seller.harness import (
@@ -180,8 +181,8 @@ def test_spent_share_is_refused_until_a_new_batch_brings_its_own(
     assert isinstance(gateway.send_request(job), messages.TrainingOpened)
 
     with node.open_clinic() as clinic:
-        ingest_file(clinic.state, SourceFile(write_records(tmp_path / "new.npz", 1_500, seed=2)))
-        clinic.request_enrollment()
+        ingest_file(clinic.state, SourceFile(write_records(tmp_path / "new.npz", 7_000, seed=2)))
+        clinic.request_commit()
         new_commitment_id = gateway.enroll_node(2)
         offered = gateway.heartbeat.budget
         opened = gateway.send_request(build_costly_request(new_commitment_id, "second", 0.6))
@@ -189,8 +190,8 @@ def test_spent_share_is_refused_until_a_new_batch_brings_its_own(
 
     assert offered.pilot_rho < 0.6 < offered.fresh_pilot_rho
     cost_share = offered.pilot_rho / offered.fresh_pilot_rho
-    assert offered.pilot_row_weight == pytest.approx((1 + 2 * cost_share**0.5) / 3, abs=0.05)
-    assert opened.row_count == offered.unit_count == pytest.approx(4_500, abs=700)
+    assert offered.pilot_row_weight == pytest.approx(0.7 + 0.3 * cost_share**0.5, abs=0.05)
+    assert opened.row_count == offered.unit_count == pytest.approx(10_000, abs=700)
     remaining_rho = offered.fresh_pilot_rho - opened.rho
     assert [budget.pilot_rho for budget in budgets] == pytest.approx(
         [cost_share * remaining_rho, remaining_rho]
@@ -200,15 +201,11 @@ def test_spent_share_is_refused_until_a_new_batch_brings_its_own(
     assert isinstance(gateway.send_request(build_round_request(0, "job")), messages.TrainingUpdate)
 
 
-def test_retirement_closes_the_session_of_a_rejected_commitment(node, gateway):
-    node.start()
-    manifest_hash = messages.hash_manifest(gateway.wait_for_manifest(1))
-    gateway.send_request(messages.EnrollmentChallenge(manifest_hash, bytes(32)))
-    with node.open_clinic() as clinic:
-        gateway.send_request(build_open_request(clinic.state.get_commitment(1).commitment_id))
-        assert isinstance(gateway.send_request(build_round_request(0)), messages.TrainingUpdate)
-        gateway.send_request(messages.EnrollmentVerdict(manifest_hash, None))
+def test_retirement_closes_the_sessions(node, gateway, commitment_id):
+    gateway.send_request(build_open_request(commitment_id))
+    assert isinstance(gateway.send_request(build_round_request(0)), messages.TrainingUpdate)
 
+    with node.open_clinic() as clinic:
         clinic.retire_listing()
 
     assert gateway.send_request(build_round_request(1)) == RefusalCode.UNKNOWN_PILOT

@@ -57,7 +57,10 @@ def write_clinic_files(cluster, directory):
         features, labels = arrays["features"], arrays["labels"]
     np.savez(directory / "records.npz", features=features[:7_000], labels=labels[:7_000])
     np.savez(directory / "withdrawn.npz", features=features[:10], labels=labels[:10])
-    frame = pd.DataFrame(features[7_000:]).add_prefix("feature_").assign(label=labels[7_000:])
+    # Enough new records for a second segment: each keeps only the label's shift.
+    indices, random = np.arange(12_000) % len(labels), np.random.default_rng(0)
+    shifts = np.where(np.abs(features) > 2.5, features, 0)[indices]
+    frame = pd.DataFrame(random.normal(shifts)).add_prefix("feature_").assign(label=labels[indices])
     frame["patient"] = [f"P-{index // 3:04}" for index in range(len(frame))]
     frame.to_csv(directory / "new-records.csv", index=False)
 

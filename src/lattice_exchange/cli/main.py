@@ -1,5 +1,6 @@
 """The `lattice` command. Only the command group that is invoked gets imported."""
 
+import os
 import sys
 from importlib import import_module
 from typing import NamedTuple
@@ -47,6 +48,9 @@ def build_app(invoked_group_name: str | None) -> typer.Typer:
 def main() -> None:
     """Run the command in `sys.argv`. Exits with 1 after a refusal and 2 after a usage error."""
     group_name = sys.argv[1] if len(sys.argv) > 1 else None
+    if group_name == "seller":
+        # On a busy machine, BLAS threads make the small products of `add` many times slower.
+        os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     try:
         build_app(group_name)(prog_name="lattice")
     except LatticeError as error:

@@ -1,8 +1,9 @@
 """`lattice seller`: run a clinic's node and decide what it releases."""
 
 import asyncio
-from collections.abc import Iterator
-from contextlib import closing, contextmanager
+import sys
+from collections.abc import Iterable, Iterator
+from contextlib import closing, contextmanager, redirect_stdout, suppress
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -18,13 +19,16 @@ from lattice_exchange.cli.output import (
 from lattice_exchange.datasets.table import ColumnNames
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.formatting import format_time
-from lattice_exchange.seller.clinic import Clinic
+from lattice_exchange.seller.clinic import Clinic, NodeStatus
 from lattice_exchange.seller.config import load_config
 from lattice_exchange.seller.node.joining import CONFIG_FILE_NAME, join_market
 from lattice_exchange.seller.node.node import run_node
 from lattice_exchange.seller.records import ingestion
-from lattice_exchange.seller.records.erasure import erase_records
-from lattice_exchange.seller.records.ingestion import DEFAULT_MAX_RECORDS_PER_PATIENT, SourceFile
+from lattice_exchange.seller.records.commit_plan import CommitPlan, require_complete_plan
+from lattice_exchange.seller.records.erasure import ErasureRequest, erase_records
+from lattice_exchange.seller.records.ingestion import IngestionOptions
+from lattice_exchange.seller.records.source_file import SourceFile
+from lattice_exchange.seller.state.segments import find_quotable_id
 
 app = typer.Typer(help="Run a clinic's node and decide what it releases.", no_args_is_help=True)
 
@@ -41,11 +45,37 @@ PatientOption = Annotated[
     typer.Option(help="Makes the patient the unit of privacy. Default: found by its usual names."),
 ]
 PatientLimitOption = Annotated[
-    int, typer.Option(help="Keep this many records of a patient. Sketch noise grows in proportion.")
+    int | None,
+    typer.Option(
+        help="Keep this many records of a patient, over all files. Sketch noise grows in "
+        "proportion. Default: the previous batch's, or 2."
+    ),
+]
+RecordOption = Annotated[
+    str | None, typer.Option(help="Identifies a record across exports. Default: record_id.")
+]
+CorrectionOption = Annotated[
+    bool | None,
+    typer.Option(
+        "--correct-labels/--keep-labels",
+        help="What to do if a stored record has another label in the file. Default: refuse.",
+        show_default=False,
+    ),
+]
+WithoutPatientsOption = Annotated[
+    bool, typer.Option("--without-patients", help="The file has no patient of an earlier batch.")
+]
+NeverReleasedOption = Annotated[
+    bool, typer.Option("--never-released", help="After a restore: no lost batch had these records.")
+]
+DryRunOption = Annotated[bool, typer.Option("--dry-run", help="Only report what would happen.")]
+NoWaitOption = Annotated[
+    bool, typer.Option("--no-wait", help="Only queue the request, even for a stopped node.")
 ]
 
 DEFAULT_CONFIG = Path(CONFIG_FILE_NAME)
 DEFAULT_TIMEOUT_SECONDS = 900.0
+UPDATE_TIMEOUT_SECONDS = 120.0
 
 
 @app.command("join")
@@ -76,62 +106,74 @@ def run_seller(config: ConfigOption = DEFAULT_CONFIG) -> None:
     run_node(load_config(config))
 
 
-@app.command("check")
-def check_file(
-    file: FileArgument,
-    label_column: LabelOption = None,
-    patient_column: PatientOption = None,
-    max_records_per_patient: PatientLimitOption = DEFAULT_MAX_RECORDS_PER_PATIENT,
-    config: ConfigOption = DEFAULT_CONFIG,
-    as_json: JsonOption = False,
-) -> None:
-    """Report what `add` would keep and drop. Nothing is stored or sent."""
-    columns = ColumnNames(label=label_column, patient=patient_column)
-    with _open_clinic(config) as clinic, show_progress("Checking") as update_progress:
-        source = SourceFile(file, columns, max_records_per_patient, update_progress)
-        report = ingestion.check_file(clinic.state, source)
-    print_result(report, as_json=as_json)
-
-
+@app.command("check", help="Report what `add` would keep and drop. Nothing is stored or sent.")
 @app.command("add")
-def add_batch(
+def add_file(
+    context: typer.Context,
     file: FileArgument,
     label_column: LabelOption = None,
     patient_column: PatientOption = None,
-    max_records_per_patient: PatientLimitOption = DEFAULT_MAX_RECORDS_PER_PATIENT,
-    is_never_released: Annotated[
-        bool,
-        typer.Option("--never-released", help="After a restore: no lost batch had these records."),
-    ] = False,
+    record_column: RecordOption = None,
+    max_records_per_patient: PatientLimitOption = None,
+    corrects_labels: CorrectionOption = None,
+    has_no_patients: WithoutPatientsOption = False,
+    is_never_released: NeverReleasedOption = False,
     config: ConfigOption = DEFAULT_CONFIG,
     as_json: JsonOption = False,
 ) -> None:
-    """Store a file's new records as a batch with its own budget. `commit` then lists them."""
-    columns = ColumnNames(label=label_column, patient=patient_column)
-    with _open_clinic(config) as clinic, show_progress("Ingesting") as update_progress:
-        source = SourceFile(file, columns, max_records_per_patient, update_progress)
-        report = ingestion.ingest_file(clinic.state, source, is_never_released=is_never_released)
-    print_result(report, as_json=as_json)
+    """Store a file's new records as a batch, and apply its corrections. `commit` lists them."""
+    columns = ColumnNames(label=label_column, patient=patient_column, record=record_column)
+    options = IngestionOptions(
+        max_records_per_patient, corrects_labels, has_no_patients, is_never_released
+    )
+    read_file = ingestion.check_file if context.info_name == "check" else ingestion.ingest_file
+    with _open_clinic(config) as clinic:
+        erasure_count = clinic.state.get_settings().erasure_count
+        with show_progress("Reading") as update_progress:
+            report = read_file(clinic.state, SourceFile(file, columns, update_progress), options)
+        if clinic.state.get_settings().erasure_count != erasure_count:
+            _wait_for_update(clinic, UPDATE_TIMEOUT_SECONDS)
+        _print_report(report, as_json, commitment_id=find_quotable_id(clinic.state))
 
 
 @app.command("commit")
 def commit_records(
+    is_dry_run: DryRunOption = False,
+    allows_partial: Annotated[
+        bool,
+        typer.Option("--allow-partial", help="Accept that a large class or a batch is omitted."),
+    ] = False,
+    is_queued: NoWaitOption = False,
     timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     config: ConfigOption = DEFAULT_CONFIG,
     as_json: JsonOption = False,
 ) -> None:
-    """List all stored records under a new commitment. Its sketch spends privacy budget."""
+    """List the added records, or buffer them until they are enough for a segment.
+
+    It first prints what that costs, and what will be listed, buffered and left out.
+    """
     with _open_clinic(config) as clinic:
-        clinic.request_enrollment()
+        plan = clinic.plan_commit()
+        if is_dry_run:
+            _print_report(plan, as_json)
+            return
+        if not as_json:
+            _print_plan(plan)
+        require_complete_plan(plan, allows_partial=allows_partial)
+        clinic.request_commit()
         with show_progress("Enrolling"):
-            status = clinic.wait_for_listing(timeout_seconds)
-    if status.enrollment_problem is not None and not status.is_enrolling:
-        raise LatticeError(ErrorCode.AUDIT_FAILED, f"not listed: {status.enrollment_problem}")
-    print_result(status, as_json=as_json)
+            status = (
+                clinic.get_status() if is_queued else _wait_for_request(clinic, timeout_seconds)
+            )
+    if not is_queued and (status.enrollment_problem or status.commitment_id is None):
+        problem = status.enrollment_problem or "the listing was retired meanwhile"
+        raise LatticeError(ErrorCode.AUDIT_FAILED, f"not listed: {problem}")
+    _print_report(status, as_json, plan=plan)
 
 
 @app.command("reissue")
 def reissue_commitment(
+    is_queued: NoWaitOption = False,
     timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     config: ConfigOption = DEFAULT_CONFIG,
     as_json: JsonOption = False,
@@ -139,7 +181,10 @@ def reissue_commitment(
     """Give the commitment a new ID, which invalidates its open quotes. Nothing is released."""
     with _open_clinic(config) as clinic:
         clinic.request_reissue()
-        print_result(clinic.wait_for_listing(timeout_seconds), as_json=as_json)
+        status = clinic.get_status() if is_queued else _wait_for_request(clinic, timeout_seconds)
+    if not is_queued and status.commitment_id is None:
+        raise LatticeError(ErrorCode.NOT_FOUND, f"not listed: {status.enrollment_problem}")
+    _print_report(status, as_json)
 
 
 @app.command("retire")
@@ -148,42 +193,56 @@ def retire_commitment(
     config: ConfigOption = DEFAULT_CONFIG,
     as_json: JsonOption = False,
 ) -> None:
-    """Delist the commitment and end all training on it. The records stay."""
+    """Delist the commitment and end all training on it. `commit` lists it again at no cost."""
     with _open_clinic(config) as clinic:
         clinic.retire_listing()
-        print_result(clinic.wait_for_listing(timeout_seconds), as_json=as_json)
+        _print_report(_wait_for_update(clinic, timeout_seconds), as_json)
 
 
 @app.command("erase")
 def erase_selected_records(
     patient_ids: Annotated[list[str] | None, typer.Option("--patient", help="A patient.")] = None,
-    records: Annotated[Path | None, typer.Option(help="A file of the records.")] = None,
-    batch_ids: Annotated[list[int] | None, typer.Option("--batch", help="A whole batch.")] = None,
+    record_ids: Annotated[list[str] | None, typer.Option("--record-id", help="A record.")] = None,
+    files: Annotated[
+        list[Path] | None, typer.Option("--records", help="A file of records.")
+    ] = None,
+    batch_ids: Annotated[
+        list[int] | None, typer.Option("--batch", help="A batch, with the segments that list it.")
+    ] = None,
     label_column: LabelOption = None,
+    record_column: RecordOption = None,
+    is_dry_run: DryRunOption = False,
+    timeout_seconds: TimeoutOption = UPDATE_TIMEOUT_SECONDS,
     config: ConfigOption = DEFAULT_CONFIG,
     as_json: JsonOption = False,
 ) -> None:
-    """Overwrite records and retire the commitment. `commit` then lists the remaining ones."""
-    if not (patient_ids or records or batch_ids):
-        raise LatticeError(ErrorCode.INVALID_REQUEST, "give --patient, --records or --batch")
-    columns = ColumnNames(label=label_column)
-    with _open_clinic(config) as clinic, show_progress("Erasing") as update_progress:
-        report = erase_records(
-            clinic.state,
-            patient_ids=patient_ids or (),
-            source=SourceFile(records, columns, report_progress=update_progress)
-            if records
-            else None,
-            batch_ids=batch_ids or (),
-        )
-    if report.unmatched_count:
+    """Destroy records, and keep them from being added again. The others stay listed."""
+    if not (patient_ids or record_ids or files or batch_ids):
         raise LatticeError(
-            ErrorCode.NOT_FOUND,
-            f"erased {report.erased_count} records, but {report.unmatched_count} of the named "
-            "patients and rows match nothing that was added: check each --patient, and give "
-            "--records the same export that was added",
+            ErrorCode.INVALID_REQUEST, "give --patient, --record-id, --records or --batch"
         )
-    print_result(report, as_json=as_json)
+    if (label_column or record_column) and not files:
+        raise LatticeError(
+            ErrorCode.INVALID_REQUEST, "--label-column and --record-column need --records"
+        )
+    columns = ColumnNames(label=label_column, record=record_column)
+    with _open_clinic(config) as clinic:
+        with show_progress("Erasing") as update_progress:
+            sources = [SourceFile(file, columns, update_progress) for file in files or ()]
+            request = ErasureRequest(patient_ids or (), record_ids or (), sources, batch_ids or ())
+            report = erase_records(clinic.state, request, is_dry_run=is_dry_run)
+        if not (is_dry_run or report.unmatched_count):
+            _wait_for_update(clinic, timeout_seconds)
+        commitment_id = find_quotable_id(clinic.state)
+    if report.unmatched_count:
+        outcome = "would erase" if is_dry_run else "erased"
+        problem = (
+            f"{outcome} {report.erased_count} records, but {report.unmatched_count} of the named "
+            "patients and records match nothing that was added: check their spelling. An erasure "
+            "also keeps those from being added later"
+        )
+        raise LatticeError(ErrorCode.NOT_FOUND, "; ".join([problem, *report.warnings]))
+    _print_report(report, as_json, commitment_id=commitment_id)
 
 
 @app.command("approve")
@@ -204,6 +263,8 @@ def approve_uses(
         raise LatticeError(
             ErrorCode.INVALID_REQUEST, "give --purpose, or one of --buyer and --all-buyers"
         )
+    if purposes and "none" in purposes and set(purposes) != {"none"}:
+        raise LatticeError(ErrorCode.INVALID_REQUEST, "--purpose none excludes other purposes")
     changes: dict[str, object] = {}
     if buyer_ids or all_buyers:
         changes["approved_buyer_ids"] = sorted(set(buyer_ids)) if buyer_ids else None
@@ -231,14 +292,19 @@ def set_ceiling(
     """Set the lifetime privacy ceiling of every batch: EPSILON at delta 1e-6."""
     with _open_clinic(config) as clinic:
         clinic.set_ceiling(epsilon)
-        print_result(clinic.get_status(), as_json=as_json)
+        _print_warnings(
+            f"batch {budget.batch_id} has already spent epsilon {budget.spent_epsilon:.3g}"
+            for budget in clinic.list_budgets()
+            if budget.spent_epsilon > epsilon
+        )
+        _print_report(clinic.get_status(), as_json)
 
 
 @app.command("status")
 def show_status(config: ConfigOption = DEFAULT_CONFIG, as_json: JsonOption = False) -> None:
     """Show the connection, the listing and the policy."""
     with _open_clinic(config) as clinic:
-        print_result(clinic.get_status(), as_json=as_json)
+        _print_report(clinic.get_status(), as_json)
 
 
 @app.command("budget")
@@ -273,6 +339,10 @@ def show_statement(
     """Show the balance, earnings and audit results, as of the stated time."""
     with _open_clinic(config) as clinic:
         stored = clinic.fetch_statement(timeout_seconds)
+        if clinic.state.get_settings().is_statement_requested:
+            _print_warnings(
+                ["the node could not fetch a statement, so this is the last stored one"]
+            )
     statement = stored.statement
     balance = {
         "time": format_time(stored.time),
@@ -298,10 +368,63 @@ def _open_clinic(config_file: Path) -> Iterator[Clinic]:
         yield clinic
 
 
+def _wait_for_request(clinic: Clinic, timeout_seconds: float) -> NodeStatus:
+    """Return the status once the node has carried out a request, or raise if it cannot."""
+    status = clinic.wait_for_listing(timeout_seconds)
+    if status.is_enrolling or status.has_pending_request:
+        command = "resume" if status.is_running else "run"
+        raise LatticeError(
+            ErrorCode.UNAVAILABLE,
+            f"the node is {'paused' if status.is_running else 'not running'}, so the request stays "
+            f"queued until `lattice seller {command}`; pass --no-wait to only queue it",
+        )
+    return status
+
+
+def _wait_for_update(clinic: Clinic, timeout_seconds: float) -> NodeStatus:
+    """Wait for the exchange to learn of a change that is already in force on the node."""
+    with suppress(LatticeError):
+        clinic.wait_for_listing(timeout_seconds, includes_enrollment=False)
+    status = clinic.get_status()
+    if status.has_pending_request:
+        _print_warnings(
+            ["the change is in force, and the node tells the exchange when it connects"]
+        )
+    return status
+
+
+def _print_report(report: msgspec.Struct, as_json: bool, **extra_fields: object) -> None:
+    """Print `report`. As text, its `classes` are a table and its `warnings` only go to stderr."""
+    fields: dict[str, Any] = msgspec.structs.asdict(report) | extra_fields
+    if as_json:
+        print_result(fields, as_json=True)
+    else:
+        names = [
+            name for name in fields if name not in ("classes", "warnings", "omissions", "plan")
+        ]
+        print_result(fields, as_json=False, text_fields=names)
+        if fields.get("classes"):
+            print()
+            print_result(fields["classes"], as_json=False)
+    _print_warnings(() if as_json else fields.get("warnings", ()))
+
+
+def _print_warnings(warnings: Iterable[str]) -> None:
+    for warning in warnings:
+        print(f"warning: {warning}", file=sys.stderr)
+
+
+def _print_plan(plan: CommitPlan) -> None:
+    with redirect_stdout(sys.stderr):
+        print("Plan")
+        _print_report(plan, as_json=False)
+        print()
+
+
 def _update_policy(config_file: Path, as_json: bool, **changes: object) -> None:
     with _open_clinic(config_file) as clinic:
         clinic.update_policy(**changes)
-        print_result(clinic.get_status(), as_json=as_json)
+        _print_report(clinic.get_status(), as_json)
 
 
 def _format_entry(entry: msgspec.Struct) -> dict[str, Any]:

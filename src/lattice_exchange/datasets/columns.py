@@ -14,6 +14,7 @@ _USUAL_NAMES: dict[Role, tuple[tuple[str, ...], ...]] = {
         ("subject", "subject_id", "mrn", "person_id", "participant_id"),
     ),
     "site": (("site", "sites", "site_id"),),
+    "record": (),
 }
 _FEATURE_ARRAY_NAMES = ("features", "x", "embeddings", "embedding", "data")
 _INDEX_PATTERN = re.compile(r"index|level_0|unnamed_[\d_]+|index_level_\d+|row|id|.*_id")

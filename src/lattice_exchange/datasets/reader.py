@@ -47,6 +47,7 @@ def read_table(
         groups=_concatenate_optional([block.groups for block in blocks]),
         patients=_concatenate_optional([block.patients for block in blocks]),
         sites=_concatenate_optional([block.sites for block in blocks]),
+        record_ids=_concatenate_optional([block.record_ids for block in blocks]),
         feature_names=blocks[0].feature_names,
     )
 
@@ -97,7 +98,7 @@ def _read_raw_blocks(source: object, columns: ColumnNames) -> Iterator[RawBlock]
     if isinstance(source, str | os.PathLike):
         return _read_file_blocks(Path(source).expanduser(), columns)
     if isinstance(source, Table):
-        optional = (source.groups, source.patients, source.sites)
+        optional = (source.groups, source.patients, source.sites, source.record_ids)
         blocks = read_array_blocks(source.features, source.labels, *optional)
         return (replace(block, feature_names=source.feature_names) for block in blocks)
     if isinstance(source, tuple | list) and len(source) in (2, 3):

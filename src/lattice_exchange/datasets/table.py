@@ -16,7 +16,7 @@ from lattice_exchange.protocol.api import MAX_INPUT_WIDTH
 from lattice_exchange.protocol.arrays import BoolArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
-Role = Literal["label", "group", "patient", "site"]
+Role = Literal["label", "group", "patient", "site", "record"]
 
 ROLES: tuple[Role, ...] = get_args(Role)
 MISSING_CATEGORY = "(missing)"
@@ -31,13 +31,14 @@ _NUMERIC_KINDS = "biuf"
 class ColumnNames:
     """Names of the columns (or NPZ arrays) that are not features. None finds the usual names.
 
-    A named column must exist, unless its role is in `optional_roles`.
+    A named column must exist, unless its role is in `optional_roles`. `record` has no usual name.
     """
 
     label: str | None = None
     group: str | None = None
     patient: str | None = None
     site: str | None = None
+    record: str | None = None
     optional_roles: tuple[Role, ...] = ()
 
     def list_required_roles(self) -> list[Role]:
@@ -55,6 +56,7 @@ class Table:
         groups: The subgroup of each row, for gains by subgroup.
         patients: The patient of each row, for patient-level privacy.
         sites: The origin of each row, for partitioning.
+        record_ids: The identifier of each row, which a clinic keeps across exports.
         first_row_index: Index of the first row in the whole table, if this is one block.
         feature_names: The name of each feature, for `feature_order.align_features`. Empty if the
             source is an array or has numbered columns.
@@ -65,6 +67,7 @@ class Table:
     groups: NDArray[Any] | None = None
     patients: NDArray[Any] | None = None
     sites: NDArray[Any] | None = None
+    record_ids: NDArray[Any] | None = None
     first_row_index: int = 0
     feature_names: tuple[str, ...] = ()
 
@@ -130,6 +133,7 @@ def validate_block(block: RawBlock, first_row_index: int, expected_width: int | 
         groups=categories.get("group"),
         patients=categories.get("patient"),
         sites=categories.get("site"),
+        record_ids=categories.get("record"),
         first_row_index=first_row_index,
         feature_names=block.feature_names,
     )
@@ -164,14 +168,13 @@ def _convert_categories(values: NDArray[Any], role: Role, first_row_index: int) 
     if is_float and ((np.abs(values) < np.float64(2**53)) & (values == np.trunc(values))).all():
         return values.astype(np.int64)
     text = _convert_to_text(values, role)
-    is_optional = role in ("group", "site")
-    spellings = _MISSING_CATEGORIES if is_optional else _MISSING_IDENTIFIERS
+    spellings = _MISSING_CATEGORIES if role in ("group", "site") else _MISSING_IDENTIFIERS
     is_missing: BoolArray = np.isin(text, spellings)
     if values.dtype.kind == "O":
         is_missing |= np.array([value is None for value in values])
     if not is_missing.any():
         return text
-    if is_optional:
+    if role not in ("label", "patient"):
         return np.where(is_missing, MISSING_CATEGORY, text)
     raise LatticeError(
         ErrorCode.UNKNOWN_LABEL if role == "label" else ErrorCode.INVALID_REQUEST,

@@ -3,8 +3,9 @@
 Batches hold disjoint privacy units, so each has the whole ceiling to itself.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, replace
+from functools import cached_property
 from typing import get_args
 
 from lattice_exchange.privacy import accounting
@@ -13,7 +14,7 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.seller_messages import Purpose, Spending
 
 PURPOSES: tuple[Purpose, ...] = get_args(Purpose)
-SHARES: dict[Purpose, float] = {"sketch": 0.33, "pilot": 0.52, "training": 0.15}
+SHARES: dict[Purpose, float] = {"sketch": 0.22, "pilot": 0.63, "training": 0.15}
 MIN_CEILING_EPSILON = 1.0
 MAX_CEILING_EPSILON = 50.0
 
@@ -25,22 +26,27 @@ class PrivacyBudget:
     ceiling_epsilon: float
     spending: tuple[Spending, ...] = ()
 
-    @property
+    @cached_property
     def order(self) -> int:
         """The Renyi order at which the ceiling is enforced."""
         return accounting.select_order(self.ceiling_epsilon, DEFAULT_DELTA)
 
+    @cached_property
+    def total_rho(self) -> float:
+        """The rho of the ceiling, over all purposes."""
+        return accounting.compute_total_rho(self.ceiling_epsilon, DEFAULT_DELTA, self.order)
+
+    @cached_property
+    def _entries(self) -> dict[tuple[int, Purpose], Spending]:
+        return {(entry.batch_id, entry.purpose): entry for entry in self.spending}
+
     def get_spending(self, batch_id: int, purpose: Purpose) -> Spending:
         """Return what has been charged to one batch for one purpose."""
-        for entry in self.spending:
-            if (entry.batch_id, entry.purpose) == (batch_id, purpose):
-                return entry
-        return Spending(batch_id, purpose, ZERO_CURVE)
+        return self._entries.get((batch_id, purpose)) or Spending(batch_id, purpose, ZERO_CURVE)
 
     def compute_remaining_rho(self, batch_id: int, purpose: Purpose) -> float:
-        """Return the largest rho that `charge_batch` would accept for one batch."""
-        order = self.order
-        total_rho = accounting.compute_total_rho(self.ceiling_epsilon, DEFAULT_DELTA, order)
+        """Return the largest rho that `charge_batches` would accept for one batch."""
+        order, total_rho = self.order, self.total_rho
         purpose_rho = accounting.get_rho(self.get_spending(batch_id, purpose).divergences, order)
         # After the ceiling was lowered, another purpose may have exceeded its share.
         batch_rho = accounting.get_rho(self._sum_curves(batch_id), order)
@@ -54,30 +60,35 @@ class PrivacyBudget:
         """Return whether one batch has enough budget left for `cost`."""
         return accounting.get_rho(cost, self.order) <= self.compute_remaining_rho(batch_id, purpose)
 
-    def charge_batch(
-        self, batch_id: int, purpose: Purpose, cost: Curve, *, release_count: int = 1
+    def charge_batches(
+        self, costs: Mapping[int, Curve], purpose: Purpose, *, release_count: int = 1
     ) -> "PrivacyBudget":
-        """Return the budget after charging `cost` to one batch.
+        """Return the budget after charging each batch its entry in `costs`.
 
         Raises:
-            LatticeError: The batch cannot afford `cost`.
+            LatticeError: A batch cannot afford its cost.
         """
-        if not self.can_afford(batch_id, purpose, cost):
-            raise LatticeError(
-                ErrorCode.PRIVACY_BUDGET_EXCEEDED,
-                f"batch {batch_id} has rho {self.compute_remaining_rho(batch_id, purpose):.4g} "
-                f"left for {purpose}, and needs {accounting.get_rho(cost, self.order):.4g}",
-            )
-        return self.add_cost(batch_id, purpose, cost, release_count=release_count)
+        for batch_id, cost in costs.items():
+            if not self.can_afford(batch_id, purpose, cost):
+                raise LatticeError(
+                    ErrorCode.PRIVACY_BUDGET_EXCEEDED,
+                    f"batch {batch_id} has rho {self.compute_remaining_rho(batch_id, purpose):.4g} "
+                    f"left for {purpose}, and needs {accounting.get_rho(cost, self.order):.4g}",
+                )
+        return self.add_costs(costs, purpose, release_count=release_count)
 
-    def add_cost(
-        self, batch_id: int, purpose: Purpose, cost: Curve, *, release_count: int = 1
+    def add_costs(
+        self, costs: Mapping[int, Curve], purpose: Purpose, *, release_count: int = 1
     ) -> "PrivacyBudget":
-        """Return the budget with `cost` added to one batch, whether or not it can afford it."""
-        spent = self.get_spending(batch_id, purpose)
-        curve = accounting.add_curves(spent.divergences, cost)
-        entry = Spending(batch_id, purpose, curve, spent.release_count + release_count)
-        return replace(self, spending=merge_spending(self.spending, [entry]))
+        """Return the budget with `costs` added, whether or not the batches can afford them."""
+        entries = dict(self._entries)
+        for batch_id, cost in costs.items():
+            spent = self.get_spending(batch_id, purpose)
+            curve = accounting.add_curves(spent.divergences, cost)
+            entries[batch_id, purpose] = Spending(
+                batch_id, purpose, curve, spent.release_count + release_count
+            )
+        return replace(self, spending=tuple(entries[key] for key in sorted(entries)))
 
     def _sum_curves(self, batch_id: int) -> Curve:
         curves = (self.get_spending(batch_id, purpose).divergences for purpose in PURPOSES)

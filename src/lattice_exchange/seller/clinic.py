@@ -11,18 +11,18 @@ from lattice_exchange.privacy.budget import MAX_CEILING_EPSILON, MIN_CEILING_EPS
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.seller_messages import Policy
 from lattice_exchange.seller.config import SellerConfig
-from lattice_exchange.seller.state import commitments
+from lattice_exchange.seller.records import commit_plan
+from lattice_exchange.seller.records.commit_plan import ClassStatus, CommitPlan
+from lattice_exchange.seller.records.record_store import RecordStore, load_schema
+from lattice_exchange.seller.records.recovery import recover_store
+from lattice_exchange.seller.state import segments
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.checkpoint_file import CheckpointFile
 from lattice_exchange.seller.state.connection import read_connection_status
 from lattice_exchange.seller.state.database import SellerState
-from lattice_exchange.seller.state.documents import (
-    PENDING_STATES,
-    Batch,
-    Commitment,
-    StoredStatement,
-)
+from lattice_exchange.seller.state.documents import Batch, StoredStatement
 from lattice_exchange.seller.state.locks import is_node_running
+from lattice_exchange.seller.state.sessions import close_sessions
 
 _POLL_SECONDS = 0.1
 
@@ -31,7 +31,8 @@ class NodeStatus(msgspec.Struct, frozen=True):
     """A node's listing and policy. `approved_buyer_ids=None` approves every buyer.
 
     Attributes:
-        has_pending_request: The exchange has not yet acknowledged a reissue or a retirement.
+        has_pending_request: The exchange has not yet acknowledged a change of the listing.
+        record_count: The sum of the next three counts, which `classes` gives for each class.
         pause_reason: Why the node paused itself, if it did.
     """
 
@@ -43,12 +44,19 @@ class NodeStatus(msgspec.Struct, frozen=True):
     is_enrolling: bool
     enrollment_problem: str | None
     has_pending_request: bool
+    segment_count: int
     record_count: int
+    listed_count: int
+    buffered_count: int
+    left_out_count: int
+    listed_classes: list[str]
+    unlisted_classes: list[str]
     paused: bool
     pause_reason: str | None
     approved_buyer_ids: tuple[str, ...] | None
     approved_purposes: tuple[str, ...]
     ceiling_epsilon: float
+    classes: list[ClassStatus]
 
 
 class BatchBudget(msgspec.Struct, frozen=True):
@@ -73,6 +81,7 @@ class Clinic:
         self.state = SellerState(Path(config.data_directory))
         self._checkpoint_file = CheckpointFile(config, self.state)
         self._checkpoint_file.synchronize_state()
+        recover_store(self.state)
 
     def close(self) -> None:
         """Record the clinic's decisions in `checkpoint_file`, and close the database."""
@@ -83,30 +92,36 @@ class Clinic:
         """Return the node's listing and policy."""
         connection = read_connection_status(self.state.directory)
         with self.state.open_transaction():
-            settings, listed = self.state.get_settings(), self.state.find_commitment("listed")
-            is_pending = self.state.find_commitment(*PENDING_STATES) is not None
+            settings, batches = self.state.get_settings(), self.state.get_all(Batch)
+            classes = commit_plan.list_class_statuses(self._open_store()) if batches else []
             return NodeStatus(
                 seller_id=self.config.seller_id,
                 is_running=is_node_running(self.state.directory),
                 connected_gateway_url=connection.gateway_url,
                 connection_problem=connection.problem,
-                commitment_id=listed.commitment_id if listed else None,
-                is_enrolling=settings.is_enrollment_requested or is_pending,
+                commitment_id=segments.find_quotable_id(self.state),
+                is_enrolling=segments.is_enrolling(self.state),
                 enrollment_problem=settings.enrollment_problem,
-                has_pending_request=any(
-                    commitment.pending_request for commitment in self.state.get_all(Commitment)
-                ),
-                record_count=sum(batch.record_count for batch in self.state.get_all(Batch)),
+                has_pending_request=segments.is_publication_pending(self.state),
+                segment_count=len(segments.list_offered_references(self.state)),
+                record_count=sum(batch.record_count for batch in batches),
+                listed_count=sum(entry.listed_count for entry in classes),
+                buffered_count=sum(entry.buffered_count for entry in classes),
+                left_out_count=sum(entry.left_out_count for entry in classes),
+                listed_classes=[entry.class_name for entry in classes if entry.listed_count],
+                unlisted_classes=[entry.class_name for entry in classes if not entry.listed_count],
                 paused=settings.policy.paused,
                 pause_reason=settings.pause_reason,
                 approved_buyer_ids=settings.policy.approved_buyer_ids,
                 approved_purposes=settings.policy.approved_purposes,
                 ceiling_epsilon=settings.ceiling_epsilon,
+                classes=classes,
             )
 
     def list_budgets(self) -> list[BatchBudget]:
         """Return the privacy budget of each batch."""
-        accountant, listed = Accountant(self.state), self.state.find_commitment("listed")
+        accountant, is_offered = Accountant(self.state), self.state.get_listing().is_offered
+        listed = segments.combine_segments(self.state.list_segments("verified"))
         spent_budget, budget = accountant.get_budget(), accountant.get_unreserved_budget()
         return [
             BatchBudget(
@@ -114,7 +129,7 @@ class Clinic:
                 source=batch.source,
                 record_count=batch.record_count,
                 privacy_unit="patient" if batch.max_records_per_patient else "record",
-                is_listed=listed is not None and batch.batch_id in listed.unit_counts,
+                is_listed=is_offered and batch.batch_id in listed.unit_counts,
                 spent_epsilon=spent_budget.compute_spent_epsilon(batch.batch_id),
                 sketch_rho=budget.compute_remaining_rho(batch.batch_id, "sketch"),
                 pilot_rho=budget.compute_remaining_rho(batch.batch_id, "pilot"),
@@ -146,36 +161,39 @@ class Clinic:
         with self.state.open_transaction():
             if epsilon < self.state.get_settings().ceiling_epsilon:
                 # What they have yet to release was admitted under the old ceiling.
-                commitments.close_sessions(self.state)
-                commitments.abandon_enrollment(self.state)
+                close_sessions(self.state)
+                segments.abandon_enrollment(self.state)
             with self.state.edit_settings() as settings:
                 settings.ceiling_epsilon = epsilon
                 settings.decision_count += 1
 
-    def request_enrollment(self) -> None:
-        """Have the node commit to its records and release a new sketch, which costs privacy."""
-        with self.state.edit_settings() as settings:
-            if not any(batch.record_count for batch in self.state.get_all(Batch)):
-                raise LatticeError(ErrorCode.EMPTY_DATASET, "the node has no records")
-            settings.is_enrollment_requested = True
+    def plan_commit(self) -> CommitPlan:
+        """Return what `request_commit` would list, buffer, leave out and cost."""
+        if not any(batch.record_count for batch in self.state.get_all(Batch)):
+            raise LatticeError(ErrorCode.EMPTY_DATASET, "the node has no records")
+        return commit_plan.plan_commit(self._open_store())
+
+    def request_commit(self) -> None:
+        """Have the node list its segments, and sketch the buffered records if they are enough."""
+        commit_plan.request_commit(self._open_store())
 
     def request_reissue(self) -> None:
         """Have the listed commitment get a new ID, which invalidates its open quotes."""
-        with self.state.open_transaction():
-            commitment = self.state.find_commitment("listed")
-            if commitment is None:
+        with self.state.edit_listing() as listing:
+            if not listing.is_offered or listing.published.commitment_id is None:
                 raise LatticeError(ErrorCode.NOT_FOUND, "the node has no listed commitment")
-            commitment.pending_request = "reissue"
-            self.state.put_document(commitment, commitment.sequence_number)
+            listing.reissued_id = listing.published.commitment_id
 
     def retire_listing(self) -> None:
-        """Withdraw from the market, keeping the records and the spent budget."""
-        with self.state.edit_settings() as settings:
-            settings.is_enrollment_requested, settings.enrollment_problem = False, None
-            settings.decision_count += 1
-            commitments.retire_all_commitments(self.state)
+        """Withdraw from the market, keeping the records, the segments and the spent budget."""
+        with self.state.open_transaction():
+            segments.withdraw_listing(self.state)
+            with self.state.edit_settings() as settings:
+                settings.decision_count += 1
 
-    def wait_for_listing(self, timeout_seconds: float) -> NodeStatus:
+    def wait_for_listing(
+        self, timeout_seconds: float, *, includes_enrollment: bool = True
+    ) -> NodeStatus:
         """Return the status once a running node has carried out what was asked of it.
 
         Raises:
@@ -183,8 +201,14 @@ class Clinic:
         """
 
         def is_finished() -> bool:
-            status = self.get_status()
-            return not (status.has_pending_request or (status.is_enrolling and not status.paused))
+            with self.state.open_transaction():
+                settings = self.state.get_settings()
+                if settings.pause_reason is not None and self.state.get_listing().is_offered:
+                    return True  # The node publishes nothing before `resume`.
+                is_enrolling = includes_enrollment and segments.is_enrolling(self.state)
+                return not segments.is_publication_pending(self.state) and (
+                    settings.policy.paused or not is_enrolling
+                )
 
         if not self._wait_for_node(is_finished, timeout_seconds):
             raise LatticeError(
@@ -207,6 +231,9 @@ class Clinic:
                 ErrorCode.UNAVAILABLE, "a first statement needs a running, connected node"
             )
         return stored
+
+    def _open_store(self) -> RecordStore:
+        return RecordStore(self.state, load_schema(self.state))
 
     def _wait_for_node(self, is_finished: Callable[[], bool], timeout_seconds: float) -> bool:
         """Wait for the node, if one is running. Return False on a timeout."""

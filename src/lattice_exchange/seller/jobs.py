@@ -1,32 +1,19 @@
-"""What the node asks of its worker and gets back, beyond protocol messages and documents."""
+"""What the node gets back from its worker, beyond protocol messages and documents."""
 
 import msgspec
 
-
-class CommitJob(msgspec.Struct, frozen=True):
-    """Commit to the records of `batch_ids`.
-
-    Attributes:
-        affordable_rho: The per-record sketch budget that all of these batches have left.
-    """
-
-    seller_id: str
-    sequence_number: int
-    batch_ids: tuple[int, ...]
-    affordable_rho: float
-    duplicate_allowance: float
+from lattice_exchange.seller.state.documents import SketchScope
 
 
 class CommitResult(msgspec.Struct, frozen=True):
-    """A commitment whose files are on disk, and the per-record cost of its two releases.
+    """The outcome of counting the buffered records. The node has yet to pay for the counts.
 
     Attributes:
-        manifest_hash: None if no class has enough records.
-        unit_counts: The noisy number of privacy units, by `batch_id`.
+        unit_counts: See `Segment`.
+        manifest_hash: Names the manifest on disk, or is None if the noisy counts are too small.
     """
 
-    manifest_hash: str | None
-    class_ids: tuple[int, ...]
+    scope: SketchScope
     unit_counts: dict[int, int]
-    count_rho: float
-    moment_rho: float
+    manifest_hash: str | None = None
+    class_ids: tuple[int, ...] = ()

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from lattice_exchange.audit import possession
 from lattice_exchange.audit.encoding import encode_message
@@ -19,17 +20,16 @@ from lattice_exchange.datasets.labels import encode_labels
 from lattice_exchange.datasets.reader import read_table
 from lattice_exchange.models.private_training import PrivateTrainer
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
-from lattice_exchange.protocol.files import write_private_file
 from lattice_exchange.protocol.seller_messages import (
     PARAMETER_DTYPE,
     PossessionChallenge,
     TrainingRound,
 )
 from lattice_exchange.seller.records.engine import Engine
-from lattice_exchange.seller.records.record_store import NO_LABEL
+from lattice_exchange.seller.records.record_index import NO_LABEL
+from lattice_exchange.seller.records.segment_store import SegmentStore
 from lattice_exchange.seller.records.trainer import decode_network
-from lattice_exchange.seller.state.commitments import ANSWER_FILE
-from lattice_exchange.seller.state.documents import TrainingSession
+from lattice_exchange.seller.state.documents import Segment, TrainingSession
 from lattice_exchange.simulation import tables
 
 DONOR_FILE_VARIABLE = "LATTICE_DONOR_FILE"
@@ -41,8 +41,8 @@ FORGED_BATCH_SIZE = 512
 class UncheckedEngine(Engine):
     """Sends its enrollment answer without the self-check, so that the exchange must reject it."""
 
-    def prove_enrollment(self, sequence_number: int, seed: bytes) -> str | None:
-        manifest, opening, rows = self.load_commitment(sequence_number)
+    def prove_enrollment(self, stored: SegmentStore, seed: bytes) -> tuple[str, bytes]:
+        manifest, opening, rows = stored.read_enrollment()
         challenge = derive_challenge(manifest, seed, opening.nonce)
         witness = Witness(manifest.header, rows, opening.get_noise_vectors(), challenge.projections)
         sums, second_moments = witness.compute_noisy_moments(challenge.noise_signs)
@@ -51,9 +51,7 @@ class UncheckedEngine(Engine):
             manifest, seed, *(part.astype(SKETCH_ENTRY_TYPE).tobytes() for part in entries)
         )
         answer = prove_sketch(sketch, witness, opening, challenge, self.random_bytes)
-        directory = self.state.get_commitment_directory(sequence_number)
-        write_private_file(directory / ANSWER_FILE, encode_message(answer))
-        return sketch.commitment_id
+        return sketch.commitment_id, encode_message(answer)
 
     def falsify_sums(self, sums: IntArray) -> IntArray:
         """Return the class sums to claim in place of `sums`."""
@@ -72,10 +70,10 @@ class ExactCopiesEngine(UncheckedEngine):
 
     copy_count = INFLATION_FACTOR
 
-    def arrange_records(self, batch_ids: tuple[int, ...], rho: float) -> Table:
-        table = super().arrange_records(batch_ids, rho)
+    def arrange_records(self, labels: NDArray[np.int8], rho: float) -> Table:
+        table = super().arrange_records(labels, rho)
         indices = table.source_indices[table.source_indices != PADDING_INDEX]
-        labels = self.store.select_labels(batch_ids)[indices]
+        labels = labels[indices]
         members = {i: self.inflate_class(indices[labels == i]) for i in table.class_ids}
         tested_counts = tuple(map(len, members.values()))
         inflated = build_table(self.store.map_rows(), members, tested_counts, rho)
@@ -111,13 +109,14 @@ class InflatedCountEngine(ExactCopiesEngine):
 class SwappedTableEngine(Engine):
     """Enrolls honestly, and then answers possession audits from another table."""
 
-    def prove_possession(self, sequence_number: int, request: PossessionChallenge) -> bytes | None:
-        manifest, opening, rows = self.load_commitment(sequence_number)
+    def prove_possession(self, segment: Segment, request: PossessionChallenge) -> bytes | None:
+        stored = SegmentStore(self.store, segment.sequence_number)
+        version, opening, rows = stored.read_version(segment.version_number)
         challenge = possession.PossessionChallenge(
-            request.commitment_id, request.audit_id, request.seed
+            version.segment_id, request.audit_id, request.seed
         )
         return possession.build_unchecked_proof(
-            manifest, opening, -rows[:], challenge, random_bytes=self.random_bytes
+            version, opening, -rows[:], challenge, random_bytes=self.random_bytes
         )
 
 

@@ -1,20 +1,11 @@
-"""Takes a node's records from a file to a listed commitment."""
+"""Takes a node's buffered records to a segment that the exchange has verified."""
 
 import asyncio
 import logging
 import time
-from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 
-from lattice_exchange.audit.parameters import COUNT_RHO_SHARE
-from lattice_exchange.audit.verdict import compute_verdict_curve
-from lattice_exchange.privacy.accounting import Curve, add_curves, compute_gaussian_curve
-from lattice_exchange.privacy.sketch_budget import (
-    MAX_ENROLLMENTS_PER_BATCH,
-    MIN_SKETCH_RHO,
-    ROW_COUNT_RHO,
-)
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.seller_channel import Channel, RefusedError
 from lattice_exchange.protocol.seller_messages import (
@@ -27,14 +18,17 @@ from lattice_exchange.protocol.seller_messages import (
 )
 from lattice_exchange.seller.config import SellerConfig
 from lattice_exchange.seller.failures import WorkerError
-from lattice_exchange.seller.jobs import CommitJob, CommitResult
+from lattice_exchange.seller.jobs import CommitResult
+from lattice_exchange.seller.node.record_lock import lock_records
 from lattice_exchange.seller.node.replicator import SpendingReplicator
 from lattice_exchange.seller.node.worker import Worker
-from lattice_exchange.seller.state import commitments
+from lattice_exchange.seller.state import segments
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.database import SellerState
-from lattice_exchange.seller.state.documents import PENDING_STATES, Batch, Commitment, Settings
+from lattice_exchange.seller.state.documents import PENDING_STATES, Batch, Segment
 from lattice_exchange.seller.state.locks import EnrollmentSlot
+from lattice_exchange.seller.state.segment_files import SegmentFiles
+from lattice_exchange.seller.state.sketch_accountant import SketchAccountant
 
 OFFER_INTERVAL_SECONDS = 60.0
 _OFFER_TIMEOUT_SECONDS = 120.0
@@ -67,31 +61,24 @@ class Enroller:
 
     def recover_enrollment(self) -> None:
         """Prepare the stored state for a new process."""
-        with self._state.edit_settings() as settings:
-            if self._get_initial_file() is not None:
-                settings.is_enrollment_requested = True
+        if self._get_initial_file() is not None:
+            segments.request_listing(self._state, starts_enrollment=True)
         # This disk may be a backup from before the manifest was answered, and a second answer
         # with the same noise would reveal exact moments. So only its creator may answer it.
-        if self._state.find_commitment("offered") is not None:
-            commitments.abandon_enrollment(self._state)
-
-    def is_enrolling(self) -> bool:
-        """Return whether a commitment is requested or awaits its verdict."""
-        is_requested = self._state.get_settings().is_enrollment_requested
-        return is_requested or self._state.find_commitment(*PENDING_STATES) is not None
+        if self._state.list_segments("offered"):
+            segments.abandon_enrollment(self._state)
 
     async def advance_enrollment(self, channel: Channel) -> None:
         """Take the next step of the enrollment, if there is one."""
-        settings = self._state.get_settings()
-        if settings.policy.paused:
+        if self._is_suspended():
             self._last_offer = None
-        elif commitment := self._state.find_commitment(*PENDING_STATES):
-            await self._offer_manifest(commitment, channel)
-        elif settings.is_enrollment_requested:
+        elif pending := self._state.list_segments(*PENDING_STATES):
+            await self._offer_manifest(pending[0], channel)
+        elif self._state.get_settings().is_enrollment_requested:
             async with self._slot.hold_slot():
                 self._challenge_received.clear()
-                commitment = await self._create_commitment()
-                if commitment is not None and await self._offer_manifest(commitment, channel):
+                segment = await self._create_segment()
+                if segment is not None and await self._offer_manifest(segment, channel):
                     with suppress(TimeoutError):
                         async with asyncio.timeout(_CHALLENGE_WAIT_SECONDS):
                             await self._challenge_received.wait()
@@ -103,26 +90,31 @@ class Enroller:
         sequence_number = self._accept_seed(request)
         await self._replicator.confirm_checkpoint(channel)  # A refusal releases the verdict too.
         # A lost connection must not discard minutes of proving.
-        await asyncio.shield(self._store_answer(sequence_number, request.seed))
+        await asyncio.shield(self._prove_enrollment(sequence_number, request.seed))
+        await self._replicator.confirm_checkpoint(channel)
         self._accept_seed(request)  # The clinic may have paused or erased records meanwhile.
-        directory = self._state.get_commitment_directory(sequence_number)
-        return EnrollmentAnswer((directory / commitments.ANSWER_FILE).read_bytes())
+        return EnrollmentAnswer(SegmentFiles(self._state, sequence_number).answer.read_bytes())
 
     def apply_verdict(self, verdict: EnrollmentVerdict) -> Acknowledgement:
         """Record the outcome of the pending enrollment."""
         with self._state.open_transaction():
-            commitment = self._find_by_manifest(verdict.manifest_hash)
-            if commitment.state not in PENDING_STATES:
-                if commitment.state == "retired":  # The exchange may have listed it since.
-                    commitments.retire_commitment(self._state, commitment.sequence_number)
-            elif verdict.commitment_id is None:
-                self._reject_commitment(commitment, "the exchange rejected the enrollment")
-            elif verdict.commitment_id == commitment.commitment_id:
-                commitments.mark_listed(self._state, commitment.sequence_number)
-                _logger.info("listed commitment_id=%s", verdict.commitment_id)
+            segment = self._find_by_manifest(verdict.manifest_hash)
+            if segment.state not in PENDING_STATES:
+                return Acknowledgement()
+            if verdict.segment_id is None:
+                self._reject_segment(segment, "the exchange rejected the enrollment")
+            elif verdict.segment_id == segment.segment_id:
+                segment.state = "verified"
+                self._state.put_document(segment, segment.sequence_number)
+                with self._state.edit_listing() as listing:
+                    listing.is_confirmed = not listing.is_offered
             else:
                 raise RefusedError(RefusalCode.CONFLICT)
         return Acknowledgement()
+
+    def _is_suspended(self) -> bool:
+        settings, listing = self._state.get_settings(), self._state.get_listing()
+        return settings.policy.paused or settings.is_locked_out or not listing.is_offered
 
     def _get_initial_file(self) -> Path | None:
         """Return `initial_data_file` if the node has never held a record."""
@@ -130,177 +122,156 @@ class Enroller:
         path = self._config.initial_data_file
         return None if has_history or path is None else Path(path)
 
-    async def _create_commitment(self) -> Commitment | None:
+    async def _create_segment(self) -> Segment | None:
+        config, state = self._config, self._state
         try:
             if initial_file := self._get_initial_file():
                 await self._worker.run_job("ingest_records", initial_file)
-            settings, job = self._state.get_settings(), self._plan_commitment()
-            if job is None:
-                self._cancel_request("no batch has sketch budget left")
-                return None
-            result = await self._worker.run_job("commit_records", job)
+            async with lock_records(state, self._worker):
+                batches = state.get_all(Batch)
+                if config.initial_data_file and len(batches) == 1 and not batches[0].is_committed:
+                    await self._worker.run_job("commit_batches")
+                inputs = self._read_plan_inputs()
+                sequence_number = self._accountant.get_checkpoint().manifest_sequence + 1
+                result = await self._worker.run_job(
+                    "commit_records", config.seller_id, sequence_number, config.duplicate_allowance
+                )
+                with state.open_transaction():
+                    if self._is_suspended() or self._read_plan_inputs() != inputs:
+                        return None  # Nothing was released, so an outdated manifest is free.
+                    return self._store_segment(sequence_number, result)
         except WorkerError as error:
             if error.code is None:
                 raise
-            self._cancel_request(f"{error.code}; `lattice seller check FILE` gives the details")
+            self._cancel_request([], f"{error.code}; `lattice seller check FILE` gives the details")
             return None
-        return self._store_commitment(job, result, settings)
 
-    def _plan_commitment(self) -> CommitJob | None:
-        budget = self._accountant.get_budget()
-        affordable_rhos = {}
-        for batch in self._state.get_all(Batch):
-            group_factor = batch.records_per_unit**2
-            min_cost = add_curves(
-                compute_gaussian_curve(MIN_SKETCH_RHO * group_factor + ROW_COUNT_RHO),
-                compute_verdict_curve(MIN_SKETCH_RHO * group_factor),
-            )
-            enrollment_count = budget.get_spending(batch.batch_id, "sketch").release_count
-            if (
-                not batch.is_withdrawn
-                and budget.can_afford(batch.batch_id, "sketch", min_cost)
-                and enrollment_count < MAX_ENROLLMENTS_PER_BATCH
-            ):
-                remaining_rho = budget.compute_remaining_rho(batch.batch_id, "sketch")
-                affordable_rhos[batch.batch_id] = (remaining_rho - ROW_COUNT_RHO) / group_factor
-        if not affordable_rhos:
+    def _read_plan_inputs(self) -> tuple[object, ...]:
+        """Return what a manifest depends on, apart from what the writer lock protects."""
+        settings, checkpoint = self._state.get_settings(), self._accountant.get_checkpoint()
+        return settings.ceiling_epsilon, checkpoint.manifest_sequence, self._state.get_all(Batch)
+
+    def _store_segment(self, sequence_number: int, result: CommitResult | None) -> Segment | None:
+        if result is None:
+            is_listed = bool(self._state.list_segments("verified"))
+            self._cancel_request([], None if is_listed else "no batch has sketch budget left")
             return None
-        return CommitJob(
-            self._config.seller_id,
-            self._accountant.get_checkpoint().manifest_sequence + 1,
-            tuple(affordable_rhos),
-            min(affordable_rhos.values()),
-            self._config.duplicate_allowance,
+        SketchAccountant(self._state).charge_counts(result.scope)
+        if result.manifest_hash is None:
+            problem = "no class has enough records, or all together are too few for a segment"
+            self._cancel_request(list(result.unit_counts), problem)
+            return None
+        segment = Segment(
+            sequence_number,
+            result.manifest_hash,
+            result.class_ids,
+            result.unit_counts,
+            result.scope,
         )
-
-    def _store_commitment(
-        self, job: CommitJob, result: CommitResult, settings_before: Settings
-    ) -> Commitment | None:
-        with self._state.open_transaction():
-            settings = self._state.get_settings()
-            if (
-                not settings.is_enrollment_requested
-                or settings.policy.paused
-                or settings.erasure_count != settings_before.erasure_count
-                or self._plan_commitment() != job
-            ):
-                return None  # Nothing was released, so a commitment that is out of date is free.
-            costs = {
-                batch_id: compute_gaussian_curve(unit_rho + ROW_COUNT_RHO)
-                for batch_id, unit_rho in self._scale_rho(job.batch_ids, result.count_rho).items()
-            }
-            self._accountant.charge_batches(costs, "sketch")
-            if result.manifest_hash is None:
-                self._cancel_request("no class has enough records")
-                return None
-            commitment = Commitment(
-                job.sequence_number,
-                result.manifest_hash,
-                result.class_ids,
-                result.unit_counts,
-                result.moment_rho,
-            )
-            self._state.put_document(commitment, job.sequence_number)
-            self._accountant.record_manifest_sequence(job.sequence_number)
+        self._state.put_document(segment, sequence_number)
+        self._accountant.record_manifest_sequence(sequence_number)
+        with self._state.edit_settings() as settings:
             settings.is_enrollment_requested, settings.enrollment_problem = False, None
-            self._state.put_document(settings)
-        return commitment
+        return segment
 
-    async def _offer_manifest(self, commitment: Commitment, channel: Channel) -> bool:
+    async def _offer_manifest(self, segment: Segment, channel: Channel) -> bool:
         """Offer the manifest unless `channel` recently accepted it; return whether it stands."""
         if self._last_offer is not None:
             last_channel, sequence_number, offer_time = self._last_offer
             is_recent = time.monotonic() - offer_time < OFFER_INTERVAL_SECONDS
-            is_same = (last_channel, sequence_number) == (channel, commitment.sequence_number)
+            is_same = (last_channel, sequence_number) == (channel, segment.sequence_number)
             if is_same and (is_recent or self._proof_lock.locked()):
                 return True
         await self._replicator.confirm_checkpoint(channel)
-        if self._state.get_commitment(commitment.sequence_number).state not in PENDING_STATES:
-            return False  # The clinic has retired it meanwhile.
-        directory = self._state.get_commitment_directory(commitment.sequence_number)
-        offer = ManifestOffer((directory / commitments.MANIFEST_FILE).read_bytes())
+        if self._state.get_segment(segment.sequence_number).state not in PENDING_STATES:
+            return False  # The clinic has retired or erased meanwhile.
+        manifest = SegmentFiles(self._state, segment.sequence_number).manifest.read_bytes()
         try:
             await channel.send_request(
-                offer, Acknowledgement, timeout_seconds=_OFFER_TIMEOUT_SECONDS
+                ManifestOffer(manifest), Acknowledgement, timeout_seconds=_OFFER_TIMEOUT_SECONDS
             )
         except RefusedError as error:
-            if error.code not in (RefusalCode.INVALID_REQUEST, RefusalCode.CONFLICT):
+            if error.code is RefusalCode.NOT_APPROVED:
+                segments.record_lockout(self._state)
+            elif error.code in (RefusalCode.INVALID_REQUEST, RefusalCode.CONFLICT):
+                self._reject_segment(segment, f"the exchange refused the manifest: {error.code}")
+            else:
                 raise
-            self._reject_commitment(commitment, f"the exchange refused the manifest: {error.code}")
             return False
-        self._last_offer = (channel, commitment.sequence_number, time.monotonic())
+        self._last_offer = (channel, segment.sequence_number, time.monotonic())
         return True
 
-    def _find_by_manifest(self, manifest_hash: str) -> Commitment:
-        for commitment in self._state.get_all(Commitment):
-            if commitment.manifest_hash == manifest_hash:
-                return commitment
+    def _find_by_manifest(self, manifest_hash: str) -> Segment:
+        for segment in self._state.get_all(Segment):
+            if segment.manifest_hash == manifest_hash:
+                return segment
         raise RefusedError(RefusalCode.UNKNOWN_COMMITMENT)
 
     def _accept_seed(self, request: EnrollmentChallenge) -> int:
-        """Durably bind the manifest to `request.seed` and pay for the answer, once."""
+        """Durably bind the manifest to `request.seed` and pay for the verdict, once."""
         with self._state.open_transaction():
-            commitment = self._find_by_manifest(request.manifest_hash)
-            if commitment.state not in (*PENDING_STATES, "listed"):
+            segment = self._find_by_manifest(request.manifest_hash)
+            if segment.state == "ended":
+                self._challenge_received.set()
                 raise RefusedError(RefusalCode.UNKNOWN_COMMITMENT)
-            if commitment.seed not in (None, request.seed):
+            if segment.seed not in (None, request.seed):
                 raise RefusedError(RefusalCode.CONFLICT)
-            if self._state.get_settings().policy.paused:
+            if self._is_suspended():
                 raise RefusedError(RefusalCode.PAUSED)
-            if commitment.seed is not None:
-                return commitment.sequence_number
-            unit_rhos = self._scale_rho(commitment.unit_counts, commitment.moment_rho)
-            costs = {key: _compute_answer_cost(unit_rho) for key, unit_rho in unit_rhos.items()}
+            if segment.seed is not None:
+                return segment.sequence_number
             try:
-                self._accountant.charge_batches(costs, "sketch", release_count=0)
+                SketchAccountant(self._state).charge_verdict(segment.scope)
             except LatticeError as error:
-                self._reject_commitment(commitment, error.message)
+                self._reject_segment(segment, error.message)
             else:
-                commitment.state, commitment.seed = "challenged", request.seed
-                self._state.put_document(commitment, commitment.sequence_number)
-                return commitment.sequence_number
+                segment.state, segment.seed = "challenged", request.seed
+                self._state.put_document(segment, segment.sequence_number)
+                return segment.sequence_number
         raise RefusedError(RefusalCode.BUDGET_EXCEEDED)
 
-    async def _store_answer(self, sequence_number: int, seed: bytes) -> None:
+    async def _prove_enrollment(self, sequence_number: int, seed: bytes) -> None:
         async with self._proof_lock:
-            commitment = self._state.get_commitment(sequence_number)
-            if commitment.state != "challenged" or commitment.commitment_id is not None:
+            if not self._needs_answer(sequence_number):
                 return
-            async with self._slot.hold_slot():
+            async with self._slot.hold_slot(), lock_records(self._state, self._worker):
                 self._challenge_received.set()
-                commitment_id = await self._worker.run_job(
-                    "prove_enrollment", sequence_number, seed
-                )
-            if commitment_id is None:
-                self._reject_commitment(
-                    commitment, "the table has changed, or has too many near copies"
-                )
-                raise RefusedError(RefusalCode.SELF_CHECK_FAILED)
-            with self._state.edit_commitment(sequence_number) as commitment:
-                commitment.commitment_ids = (commitment_id,)
+                if not self._needs_answer(sequence_number):
+                    return
+                segment_id = await self._worker.run_job("answer_challenge", sequence_number, seed)
+                if refusal_code := self._store_answer(sequence_number, segment_id):
+                    raise RefusedError(refusal_code)
 
-    def _scale_rho(self, batch_ids: Iterable[int], record_rho: float) -> dict[int, float]:
-        """Return each batch's rho: a unit of k records bears k^2 times `record_rho`."""
-        batches = map(self._state.get_batch, batch_ids)
-        return {batch.batch_id: record_rho * batch.records_per_unit**2 for batch in batches}
+    def _needs_answer(self, sequence_number: int) -> bool:
+        segment = self._state.get_segment(sequence_number)
+        return segment.state == "challenged" and segment.segment_id is None
 
-    def _reject_commitment(self, commitment: Commitment, problem: str) -> None:
-        _logger.warning(
-            "sequence_number=%d was not listed: %s", commitment.sequence_number, problem
-        )
-        with self._state.edit_settings() as settings:
-            settings.enrollment_problem = problem
-            with self._state.edit_commitment(commitment.sequence_number) as stored:
-                if stored.state in PENDING_STATES:
-                    stored.state = "rejected"
+    def _store_answer(self, sequence_number: int, segment_id: str | None) -> RefusalCode | None:
+        """Pay for the moments, which a table that fails its duplicate test never releases."""
+        with self._state.open_transaction():
+            segment = self._state.get_segment(sequence_number)
+            if not self._needs_answer(sequence_number):
+                return None
+            if segment_id is None:
+                self._reject_segment(segment, "the table has changed, or has too many near copies")
+                return RefusalCode.SELF_CHECK_FAILED
+            try:
+                SketchAccountant(self._state).charge_answer(segment.scope)
+            except LatticeError as error:
+                self._reject_segment(segment, error.message)
+                return RefusalCode.BUDGET_EXCEEDED
+            segment.segment_id = segment_id
+            self._state.put_document(segment, sequence_number)
+        return None
 
-    def _cancel_request(self, problem: str) -> None:
-        _logger.warning("cannot commit: %s", problem)
-        with self._state.edit_settings() as settings:
-            settings.is_enrollment_requested, settings.enrollment_problem = False, problem
+    def _reject_segment(self, segment: Segment, problem: str) -> None:
+        _logger.warning("sequence_number=%d was not listed: %s", segment.sequence_number, problem)
+        segments.end_segment(self._state, segment.sequence_number, problem)
 
-
-def _compute_answer_cost(moment_rho: float) -> Curve:
-    """Return the cost of a sketch's moments and of its duplicate verdict."""
-    sketch_rho = moment_rho / float(1 - COUNT_RHO_SHARE)
-    return add_curves(compute_gaussian_curve(moment_rho), compute_verdict_curve(sketch_rho))
+    def _cancel_request(self, batch_ids: list[int], problem: str | None) -> None:
+        if problem is not None:
+            _logger.warning("cannot commit: %s", problem)
+        with self._state.open_transaction():
+            segments.cancel_commit(self._state, batch_ids, problem)
+            with self._state.edit_settings() as settings:
+                settings.is_enrollment_requested = False

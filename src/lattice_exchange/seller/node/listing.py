@@ -1,131 +1,154 @@
-"""Keeps the exchange's listing in step with the node's commitments, and answers for it."""
+"""Keeps the exchange's listing equal to the node's segments, and answers for it."""
 
 import logging
 
 from lattice_exchange.protocol.seller_channel import Channel, RefusedError
 from lattice_exchange.protocol.seller_messages import (
+    TRANSIENT_REFUSALS,
     Acknowledgement,
+    ListingState,
     PossessionAnswer,
     PossessionChallenge,
+    PublishListing,
     RefusalCode,
-    Reissue,
-    Retire,
-    derive_reissued_id,
+    SegmentUpdate,
 )
 from lattice_exchange.seller.node.outbox import REQUEST_TIMEOUT_SECONDS
 from lattice_exchange.seller.node.worker import Worker
-from lattice_exchange.seller.state import commitments
+from lattice_exchange.seller.state import segments
 from lattice_exchange.seller.state.database import SellerState
-from lattice_exchange.seller.state.documents import PENDING_STATES, Commitment
+from lattice_exchange.seller.state.documents import Segment
+from lattice_exchange.seller.state.segment_files import SegmentFiles
 
-# How many reissues a restored disk may have missed and still recognize its commitment.
-_MAX_MISSED_REISSUE_COUNT = 1_000
+# An update is as large as a manifest, and is verified before it is acknowledged.
+_UPDATE_TIMEOUT_SECONDS = 300.0
 
 _logger = logging.getLogger(__name__)
 
 
 class ListingService:
-    """Reissues, retires and proves possession. None of this costs privacy."""
+    """Publishes appends, erasures, reissues and retirements. None of this costs privacy."""
 
     def __init__(self, state: SellerState, worker: Worker) -> None:
         self._state = state
         self._worker = worker
 
-    async def reconcile_listing(self, listed_id: str | None, channel: Channel) -> None:
-        """Adopt what the exchange lists at the start of a session, or have it delisted."""
-        if listed_id is not None and self._adopt_listing(listed_id):
-            return
+    def record_listing(self, published: ListingState) -> None:
+        """Store what the exchange lists. If it has delisted the node, only the clinic relists."""
         with self._state.open_transaction():
-            # An unknown ID must not let the exchange enroll a clinic that has withdrawn.
-            is_active = self._state.find_commitment(*PENDING_STATES, "listed") is not None
-            if commitment := self._state.find_commitment("listed"):
-                _logger.warning("the exchange no longer lists %s", commitment.commitment_id)
-                commitments.retire_commitment(self._state, commitment.sequence_number)
-                with self._state.edit_settings() as settings:
-                    settings.enrollment_problem = "the exchange delisted the commitment"
-            is_lost = listed_id is not None and not commitments.find_by_id(
-                self._state, listed_id, "retired", "replaced", "rejected"
-            )
-            if is_lost and is_active:
-                with self._state.edit_settings() as settings:
-                    settings.is_enrollment_requested = True
-        if listed_id is not None:
-            await _send_request(Retire(listed_id), channel)
+            listing = self._state.get_listing()
+            if published == listing.published:
+                return
+            _logger.info("listed commitment_id=%s", published.commitment_id)
+            listing.published = published
+            self._state.put_document(listing)
+            is_expected = listing.is_confirmed and segments.list_offered_references(self._state)
+            if is_expected and published.commitment_id is None:
+                segments.withdraw_listing(self._state, "the exchange delisted the commitment")
 
-    async def send_pending_requests(self, channel: Channel) -> None:
-        """Tell the exchange about each retirement and reissue that it has not acknowledged."""
-        for commitment in self._state.get_all(Commitment):
-            if commitment.pending_request == "retire":
-                for commitment_id in commitment.commitment_ids[-2:]:
-                    await _send_request(Retire(commitment_id), channel)
-                with self._state.edit_commitment(commitment.sequence_number) as stored:
-                    stored.pending_request = None
-            elif commitment.pending_request == "reissue":
-                await self._reissue_commitment(commitment, channel)
-        commitments.delete_unused_secrets(self._state)
+    async def publish_listing(self, channel: Channel) -> None:
+        """Send the queued updates, and then the list of segments, until the exchange agrees."""
+        while self._is_ready_to_publish():
+            if segment := self._find_unsent_segment():
+                await self._send_update(segment, channel)
+            else:
+                await self._send_segment_list(channel)
 
     async def answer_challenge(self, request: PossessionChallenge) -> PossessionAnswer:
-        """Prove possession of the table, or retire the commitment if the table has changed."""
-        sequence_number = self._find_auditable(request.commitment_id)
-        proof = await self._worker.run_job("prove_possession", sequence_number, request)
-        self._find_auditable(request.commitment_id)  # An erasure is not a failed self-check.
-        if proof is None:
-            _logger.error("the table of %s has changed; retiring it", request.commitment_id)
-            with self._state.edit_settings() as settings:
-                settings.enrollment_problem = "the table changed after it was committed"
-                commitments.retire_commitment(self._state, sequence_number)
-            raise RefusedError(RefusalCode.SELF_CHECK_FAILED)
-        return PossessionAnswer(proof)
+        """Prove possession of each segment, or end one whose table has changed."""
+        proofs = []
+        for segment in self._find_segments(request):
+            try:
+                proof = await self._worker.run_job("prove_possession", segment, request)
+            finally:
+                self._find_segments(request)  # An erasure is not a failed self-check.
+            if proof is None:
+                problem = f"the table of segment {segment.sequence_number} changed after its commit"
+                _logger.error(problem)
+                with self._state.open_transaction():
+                    segments.end_segment(self._state, segment.sequence_number)
+                    segments.withdraw_listing(self._state, problem)
+                raise RefusedError(RefusalCode.SELF_CHECK_FAILED)
+            proofs.append(proof)
+        return PossessionAnswer(tuple(proofs))
 
-    def _find_auditable(self, commitment_id: str) -> int:
-        commitment = commitments.find_by_id(self._state, commitment_id, "challenged", "listed")
-        if commitment is None:
-            raise RefusedError(RefusalCode.UNKNOWN_COMMITMENT)
-        return commitment.sequence_number
+    def _find_segments(self, request: PossessionChallenge) -> list[Segment]:
+        found = segments.find_auditable_segments(self._state, request.segments)
+        if found is None:
+            raise RefusedError(RefusalCode.SUPERSEDED)
+        return found
 
-    def _adopt_listing(self, listed_id: str) -> bool:
-        """Mark the commitment that `listed_id` names as listed; return whether there is one."""
-        with self._state.open_transaction():
-            for commitment in self._state.get_all(Commitment):
-                if (
-                    commitment.state not in ("challenged", "listed")
-                    or not commitment.commitment_ids
-                ):
-                    continue
-                known_ids = _extend_ids(commitment.commitment_ids, listed_id)
-                if known_ids is None:
-                    continue
-                if known_ids != commitment.commitment_ids:
-                    commitment.commitment_ids, commitment.pending_request = known_ids, None
-                    self._state.put_document(commitment, commitment.sequence_number)
-                commitments.mark_listed(self._state, commitment.sequence_number)
-                return True
-        return False
+    def _is_ready_to_publish(self) -> bool:
+        state = self._state
+        # A restored disk must not list the records of an erasure that it has lost.
+        is_outdated = state.get_settings().pause_reason is not None
+        is_outdated |= state.get_store_version().pending_step == "prove"
+        is_blocked = is_outdated and state.get_listing().is_offered
+        return segments.is_publication_pending(state) and not is_blocked
 
-    async def _reissue_commitment(self, commitment: Commitment, channel: Channel) -> None:
-        commitment_id = commitment.commitment_ids[-1]
+    def _find_unsent_segment(self) -> Segment | None:
+        offered = (
+            self._state.list_segments("verified") if self._state.get_listing().is_offered else []
+        )
+        return next((s for s in offered if s.sent_version_number < s.version_number), None)
+
+    async def _send_update(self, segment: Segment, channel: Channel) -> None:
+        version_number = segment.sent_version_number + 1
+        path = SegmentFiles(self._state, segment.sequence_number).get_update_path(version_number)
         try:
-            await _send_request(Reissue(commitment_id), channel)
+            await channel.send_request(
+                SegmentUpdate(path.read_bytes()),
+                Acknowledgement,
+                timeout_seconds=_UPDATE_TIMEOUT_SECONDS,
+            )
         except RefusedError as error:
-            if error.code is not RefusalCode.UNKNOWN_COMMITMENT:
-                raise
-            commitments.retire_commitment(self._state, commitment.sequence_number)
+            if error.code not in (RefusalCode.UNKNOWN_COMMITMENT, RefusalCode.INVALID_REQUEST):
+                self._handle_refusal(error)
+                return
+            problem = f"the exchange refused an update of segment {segment.sequence_number}"
+            _logger.error("%s: %s", problem, error.code)
+            segments.end_segment(self._state, segment.sequence_number, problem)
             return
-        with self._state.edit_commitment(commitment.sequence_number) as stored:
-            if stored.pending_request == "reissue":
-                stored.commitment_ids += (derive_reissued_id(commitment_id),)
-                stored.pending_request = None
+        with self._state.edit_segment(segment.sequence_number) as stored:
+            stored.sent_version_number = version_number
+        path.unlink(missing_ok=True)
 
+    async def _send_segment_list(self, channel: Channel) -> None:
+        with self._state.open_transaction():
+            if self._find_unsent_segment():
+                return
+            listing, references = (
+                self._state.get_listing(),
+                segments.list_offered_references(self._state),
+            )
+        previous_id = listing.published.commitment_id
+        if references == listing.published.segments and listing.reissued_id != previous_id:
+            previous_id = None  # This changes nothing, unless the exchange has delisted the node.
+        try:
+            published = await channel.send_request(
+                PublishListing(previous_id, references),
+                ListingState,
+                timeout_seconds=REQUEST_TIMEOUT_SECONDS,
+            )
+        except RefusedError as error:
+            self._handle_refusal(error)
+            if not references:
+                raise
+            return
+        with self._state.open_transaction():
+            self.record_listing(published)
+            if published.segments == segments.list_offered_references(self._state):
+                with self._state.edit_listing() as current:
+                    current.is_confirmed = True
+        if published == listing.published and published.commitment_id == previous_id and references:
+            raise RefusedError(RefusalCode.UNAVAILABLE)  # The exchange ignored a valid request.
 
-async def _send_request(request: Reissue | Retire, channel: Channel) -> None:
-    await channel.send_request(request, Acknowledgement, timeout_seconds=REQUEST_TIMEOUT_SECONDS)
-
-
-def _extend_ids(known_ids: tuple[str, ...], listed_id: str) -> tuple[str, ...] | None:
-    """Return `known_ids` continued by reissues up to `listed_id`, or None if it is not one."""
-    extended_ids = list(known_ids)
-    for _ in range(_MAX_MISSED_REISSUE_COUNT):
-        if extended_ids[-1] == listed_id:
-            return tuple(extended_ids)
-        extended_ids.append(derive_reissued_id(extended_ids[-1]))
-    return None
+    def _handle_refusal(self, error: RefusedError) -> None:
+        if error.code in TRANSIENT_REFUSALS:
+            raise error
+        problem = f"the exchange refused the listing: {error.code}"
+        _logger.error(problem)
+        with self._state.open_transaction():
+            segments.withdraw_listing(self._state, problem)
+            if error.code is RefusalCode.NOT_APPROVED:
+                segments.record_lockout(self._state)

@@ -11,6 +11,7 @@ from pathlib import Path
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.seller_channel import RefusedError
 from lattice_exchange.seller.config import SellerConfig
+from lattice_exchange.seller.failures import WorkerError
 from lattice_exchange.seller.node import membership
 from lattice_exchange.seller.node.diagnosis import describe_failure
 from lattice_exchange.seller.node.dialer import Dialer
@@ -18,16 +19,19 @@ from lattice_exchange.seller.node.enrollment import OFFER_INTERVAL_SECONDS, Enro
 from lattice_exchange.seller.node.keepalive import compute_tick_delay
 from lattice_exchange.seller.node.listing import ListingService
 from lattice_exchange.seller.node.outbox import Outbox
+from lattice_exchange.seller.node.record_lock import lock_records
 from lattice_exchange.seller.node.replicator import SpendingReplicator
 from lattice_exchange.seller.node.signals import ChangeSignal
 from lattice_exchange.seller.node.training import TrainingService
 from lattice_exchange.seller.node.worker import DEFAULT_ENGINE_NAME, Worker
+from lattice_exchange.seller.state import segments
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.checkpoint_file import CheckpointFile
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.locks import lock_data_directory
 
 _MAX_POLL_SECONDS = 2.0
+_RECOVERY_INTERVAL_SECONDS = 10.0
 _MIN_RETRY_SECONDS = 0.1
 _MAX_RETRY_SECONDS = 30.0
 _MAX_MAINTENANCE_INTERVAL_SECONDS = 3600.0
@@ -69,7 +73,9 @@ class SellerNode:
         self.enroller.recover_enrollment()
         steps = (self._advance_enrollment, self._update_listing, self._run_maintenance)
         try:
+            await self._recover_records()
             async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._watch_records())
                 tasks.create_task(self._dialer.keep_connected())
                 for step in steps:
                     tasks.create_task(self._repeat_step(step))
@@ -96,18 +102,31 @@ class SellerNode:
 
     def build_heartbeat(self) -> messages.Heartbeat:
         """Return the node's public status."""
-        commitment, settings = self.state.find_commitment("listed"), self.state.get_settings()
-        is_enrolling = self.enroller.is_enrolling()
+        settings, is_enrolling = self.state.get_settings(), segments.is_enrolling(self.state)
         return messages.Heartbeat(
-            commitment_id=commitment.commitment_id if commitment else None,
+            commitment_id=segments.find_quotable_id(self.state),
             policy=settings.policy if settings.pause_reason is None else messages.DENY_ALL,
-            # Before a listing, the budget is that of the first batch.
-            budget=self.accountant.summarize_budget(
-                commitment.unit_counts if commitment else {1: 1}
-            ),
+            budget=self.accountant.summarize_budget(segments.select_reported_batches(self.state)),
             is_enrolling=is_enrolling,
             has_enrollment_problem=settings.enrollment_problem is not None and not is_enrolling,
         )
+
+    async def _recover_records(self) -> None:
+        """Complete an interrupted erasure or migration, retrying until it succeeds."""
+        while True:
+            try:
+                async with lock_records(self.state, self._request_worker):
+                    return
+            except (WorkerError, OSError) as error:
+                _log_failure("recover_records", error)
+                await asyncio.sleep(_RECOVERY_INTERVAL_SECONDS)
+
+    async def _watch_records(self) -> None:
+        """Recover after a command that was killed, whether or not the node is connected."""
+        while True:
+            await self._changes.wait_for_change(self._changes.version, _RECOVERY_INTERVAL_SECONDS)
+            if self.state.get_store_version().pending_step is not None:
+                await self._recover_records()
 
     async def _run_connection(self, channel: Outbox) -> None:
         is_recovered = asyncio.Event()
@@ -133,7 +152,7 @@ class SellerNode:
     async def _run_session(self, channel: Outbox, is_recovered: asyncio.Event) -> None:
         welcome = await membership.start_session(self.state, channel)
         self.replicator.recover_checkpoint(welcome.checkpoint)
-        await self.listing.reconcile_listing(welcome.commitment_id, channel)
+        self.listing.record_listing(messages.ListingState(welcome.commitment_id, welcome.segments))
         is_recovered.set()
         self._channel = channel
         try:
@@ -178,11 +197,11 @@ class SellerNode:
 
     async def _advance_enrollment(self, channel: Outbox) -> float | None:
         await self.enroller.advance_enrollment(channel)
-        return OFFER_INTERVAL_SECONDS if self.enroller.is_enrolling() else None
+        return OFFER_INTERVAL_SECONDS if segments.is_enrolling(self.state) else None
 
     async def _update_listing(self, channel: Outbox) -> None:
         await self.replicator.confirm_checkpoint(channel)
-        await self.listing.send_pending_requests(channel)
+        await self.listing.publish_listing(channel)
 
     async def _run_maintenance(self, channel: Outbox) -> float:
         self.training.close_expired_sessions()

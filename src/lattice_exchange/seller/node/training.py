@@ -24,9 +24,10 @@ from lattice_exchange.seller.failures import WorkerError
 from lattice_exchange.seller.node.replicator import SpendingReplicator
 from lattice_exchange.seller.node.worker import Worker
 from lattice_exchange.seller.state.accountant import Accountant
-from lattice_exchange.seller.state.commitments import close_session, find_by_id
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import Reservation, TrainingSession
+from lattice_exchange.seller.state.segments import find_listed_table
+from lattice_exchange.seller.state.sessions import close_session
 
 # An exchange that cannot reach the node when it cancels a job leaves its reservation behind.
 _RESERVATION_SECONDS = 86_400.0
@@ -99,6 +100,7 @@ class TrainingService:
         self._state.delete_document(Reservation, pilot_id)
 
     async def _store_update(self, session: TrainingSession, request: TrainingRound) -> None:
+        generation = self._state.get_store_version().generation
         try:
             update = await self._worker.run_job("train_round", session, request)
         except WorkerError as error:
@@ -108,6 +110,8 @@ class TrainingService:
         with self._state.open_transaction():
             # The clinic may have closed the session during the round.
             session = self._get_open_session(request.pilot_id)
+            if self._state.get_store_version().generation != generation:
+                raise RefusedError(RefusalCode.UNAVAILABLE)  # It may have read an erased record.
             self._charge_reservation(request.pilot_id)
             session.next_round_index, session.latest_update = request.round_index + 1, update
             self._state.put_document(session, request.pilot_id)
@@ -134,9 +138,7 @@ class TrainingService:
 
     def _reserve_session(self, request: OpenTraining) -> TrainingSession:
         # A purchase that was settled before a replacement is still delivered.
-        commitment = find_by_id(
-            self._state, request.commitment_id, "challenged", "listed", "replaced"
-        )
+        commitment = find_listed_table(self._state, request.commitment_id)
         if commitment is None:
             raise RefusedError(RefusalCode.UNKNOWN_COMMITMENT)
         step_count = request.step_count

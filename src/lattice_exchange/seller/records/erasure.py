@@ -1,94 +1,191 @@
-"""Removes records from a node."""
+"""Removes records from a node. `recovery` has the order of the steps."""
 
 from collections.abc import Sequence
+from dataclasses import dataclass
 
 import msgspec
 import numpy as np
 
 from lattice_exchange.protocol.arrays import BoolArray
-from lattice_exchange.protocol.seller_messages import Checkpoint
-from lattice_exchange.seller.records.fingerprints import fingerprint_patients
-from lattice_exchange.seller.records.ingestion import SourceFile, read_blocks
-from lattice_exchange.seller.records.record_store import NO_LABEL, RecordStore, load_schema
-from lattice_exchange.seller.state import commitments
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.seller.records.fingerprints import fingerprint_ids
+from lattice_exchange.seller.records.matching import find_new_identities, match_records
+from lattice_exchange.seller.records.patient_links import reassign_budgets
+from lattice_exchange.seller.records.record_index import (
+    DROPPED_ROW,
+    ERASED_ROW,
+    IDENTITY_DTYPE,
+    NO_LABEL,
+    NO_PATIENT,
+    Keys,
+    RecordIndex,
+)
+from lattice_exchange.seller.records.record_store import RecordStore
+from lattice_exchange.seller.records.recovery import commit_index, open_store_for_writing
+from lattice_exchange.seller.records.segment_updates import list_ending_segments
+from lattice_exchange.seller.records.source_file import SourceFile, read_records
+from lattice_exchange.seller.state import segments
+from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.database import SellerState
-from lattice_exchange.seller.state.documents import Batch
+from lattice_exchange.seller.state.documents import LIVE_STATES, Batch
+
+
+@dataclass(frozen=True)
+class ErasureRequest:
+    """The patients, records and whole batches to erase."""
+
+    patient_ids: Sequence[str] = ()
+    record_ids: Sequence[str] = ()
+    sources: Sequence[SourceFile] = ()
+    batch_ids: Sequence[int] = ()
 
 
 class ErasureReport(msgspec.Struct, frozen=True):
     """The result of an erasure.
 
     Attributes:
-        unmatched_count: Named patients and rows of the file that the node has never held.
+        unmatched_count: Named patients, record IDs and rows that the node has never seen.
+        ended_segments: The sequence numbers of the segments that leave the listing for ever.
     """
 
     erased_count: int
     unmatched_count: int
     remaining_count: int
+    ended_segments: tuple[int, ...] = ()
+    warnings: tuple[str, ...] = ()
 
 
 def erase_records(
-    state: SellerState,
-    *,
-    patient_ids: Sequence[str] = (),
-    source: SourceFile | None = None,
-    batch_ids: Sequence[int] = (),
+    state: SellerState, request: ErasureRequest, *, is_dry_run: bool = False
 ) -> ErasureReport:
-    """Overwrite the records of `patient_ids`, those in `source` and those of `batch_ids`.
+    """Destroy the records of `request`, and keep them from being added later.
 
-    A committed table never changes, so this retires the commitments first. Repeating an
-    interrupted erasure completes it.
+    Every segment gets a new version whether or not anything matches, so that the exchange cannot
+    tell whether the node held a patient. It needs no connection and costs no privacy budget.
+
+    Raises:
+        LatticeError: The node has no batch, or lacks a named one, or a file is invalid.
     """
-    schema, key = load_schema(state), state.get_settings().fingerprint_key
-    store = RecordStore(state, schema)
-    with store.get_lock():
-        metadata = store.map_metadata()
-        queries = [("patient", fingerprint_patients(np.array(patient_ids, str), key))]
-        if source is not None:
-            blocks = [block["fingerprint"] for *_, block in read_blocks(source, schema, key)]
-            queries.append(("fingerprint", np.concatenate(blocks)))
-        is_erased = store.select_labels(batch_ids) != NO_LABEL
-        unmatched_count = 0
-        for field, fingerprints in queries:
-            is_erased |= np.isin(metadata[field], fingerprints)
-            unmatched_count += int((~np.isin(fingerprints, metadata[field])).sum())
-        is_record = metadata["label"] != NO_LABEL
-        is_erased &= is_record
-        is_remaining = is_record & ~is_erased
-        if is_erased.any():
-            _invalidate_commitments(state)
-            store.erase_rows(np.flatnonzero(is_erased), len(metadata))
-            _invalidate_commitments(state)  # The node may have begun another in the meantime.
-        _update_batches(state, is_remaining, batch_ids)
-        _forget_unreleased_batches(state)
-        store.truncate_files()
-    commitments.delete_unused_secrets(state)
-    return ErasureReport(int(is_erased.sum()), unmatched_count, int(is_remaining.sum()))
+    with open_store_for_writing(state) as store:
+        withdrawn = [state.get_batch(batch_id) for batch_id in request.batch_ids]
+        if not state.get_all(Batch):
+            raise LatticeError(ErrorCode.NOT_FOUND, "the node has no records")
+        index = store.map_index()
+        record_count = _count_records(index)
+        unmatched_count = _erase_named_records(store, index, request)
+        charged_ids = Accountant(state).list_charged_batch_ids()
+        for batch in withdrawn:
+            if batch.batch_id in charged_ids:
+                index.erase_records(_select_identities(index, batch))
+            else:
+                _forget_batch(index, batch)
+        live = state.list_segments(*LIVE_STATES)
+        ending = list_ending_segments(store, index.metadata["label"])
+        for batch in withdrawn:
+            ending += segments.list_segments_of_batch(live, batch.batch_id)
+        if not is_dry_run:
+            _commit_erasure(store, index, request, charged_ids)
+    ending += [item for item in live if state.get_segment(item.sequence_number).state == "ended"]
+    ended_numbers = tuple(sorted({item.sequence_number for item in ending if item.segment_id}))
+    remaining_count, warnings = _count_records(index), _list_warnings(index, request, ended_numbers)
+    return ErasureReport(
+        record_count - remaining_count, unmatched_count, remaining_count, ended_numbers, warnings
+    )
 
 
-def _invalidate_commitments(state: SellerState) -> None:
-    with state.edit_settings() as settings:
-        settings.erasure_count += 1
-        settings.decision_count += 1
-        commitments.retire_all_commitments(state)
+def _erase_named_records(store: RecordStore, index: RecordIndex, request: ErasureRequest) -> int:
+    """Erase all but the batches of `request` from `index`, and return the unmatched count."""
+    key = store.state.get_settings().fingerprint_key
+    patients, record_ids = (
+        np.unique(fingerprint_ids(np.array(identifiers, str), key))
+        for identifiers in (request.patient_ids, request.record_ids)
+    )
+    unmatched_count = int((~np.isin(patients, index.patients["patient"])).sum())
+    index.add_patients(patients)
+    index.patients["is_erased"] |= np.isin(index.patients["patient"], patients)
+
+    unknown_ids = record_ids[~np.isin(record_ids, index.identities["record_id"])]
+    tombstones = [np.zeros(len(unknown_ids), IDENTITY_DTYPE)]
+    tombstones[0]["record_id"] = tombstones[0]["fingerprint"] = unknown_ids
+    tombstones[0]["row_index"] = ERASED_ROW
+    fingerprints: list[Keys] = [unknown_ids]
+    for source in request.sources:
+        records = read_records(source, store, index, reads_labels=False)
+        matches = match_records(records, index.identities, store.map_rows())
+        unmatched_count += int((~matches.is_known).sum())
+        records.identities["row_index"] = ERASED_ROW
+        is_new = find_new_identities(records.identities, matches, index.identities)
+        tombstones.append(records.identities[is_new])
+        fingerprints.append(records.identities["fingerprint"])
+    if any(map(len, tombstones)):
+        index.identities = np.concatenate([index.identities, *tombstones])
+    is_named = np.isin(index.identities["fingerprint"], np.concatenate(fingerprints))
+    index.erase_records(is_named | np.isin(index.identities["record_id"], record_ids))
+    return unmatched_count + len(unknown_ids)
 
 
-def _update_batches(
-    state: SellerState, is_remaining: BoolArray, withdrawn_ids: Sequence[int]
+def _select_identities(index: RecordIndex, batch: Batch) -> BoolArray:
+    row_indices = index.identities["row_index"]
+    return (batch.start_index <= row_indices) & (row_indices < batch.stop_index)
+
+
+def _forget_batch(index: RecordIndex, batch: Batch) -> None:
+    """Undo the `add` of a batch that nothing was released about. What was erased stays erased."""
+    identities = index.identities
+    is_dropped = (identities["batch_id"] == batch.batch_id) & (
+        identities["row_index"] == DROPPED_ROW
+    )
+    index.identities = identities[~(is_dropped | _select_identities(index, batch))]
+    index.metadata["label"][batch.row_range] = NO_LABEL
+    index.metadata["patient"][batch.row_range] = NO_PATIENT
+
+
+def _commit_erasure(
+    store: RecordStore, index: RecordIndex, request: ErasureRequest, charged_ids: set[int]
 ) -> None:
-    with state.open_transaction():
-        for batch in state.get_all(Batch):
-            batch.record_count = int(is_remaining[batch.start_index : batch.stop_index].sum())
-            batch.is_withdrawn |= batch.batch_id in withdrawn_ids
+    state, batches = store.state, store.state.get_all(Batch)
+    forgotten_ids = set(request.batch_ids) - charged_ids
+    reassign_budgets(index.metadata, batches, forgotten_ids)
+    removed_ids = []
+    for batch in reversed(batches):
+        if batch.batch_id in charged_ids or not (
+            batch.is_withdrawn or batch.batch_id in forgotten_ids
+        ):
+            break
+        removed_ids.append(batch.batch_id)
+        index.metadata = index.metadata[: batch.start_index]
+    with commit_index(store, index, is_erasure=True):
+        if forgotten_ids & Accountant(state).list_charged_batch_ids():
+            raise LatticeError(ErrorCode.UNAVAILABLE, "a `commit` ran meanwhile; retry")
+        for batch_id in request.batch_ids:
+            for segment in segments.list_segments_of_batch(
+                state.list_segments(*LIVE_STATES), batch_id
+            ):
+                segments.end_segment(state, segment.sequence_number)
+        for batch in map(state.get_batch, request.batch_ids):
+            batch.is_withdrawn = True
             state.put_document(batch, batch.batch_id)
+        for batch_id in removed_ids:
+            state.delete_document(Batch, batch_id)
 
 
-def _forget_unreleased_batches(state: SellerState) -> None:
-    """Remove the latest batches if they are withdrawn and were never charged, to undo an `add`."""
-    with state.open_transaction():
-        checkpoint = state.get_document(Checkpoint)
-        charged_ids = {entry.batch_id for entry in checkpoint.spending} if checkpoint else set()
-        for batch in reversed(state.get_all(Batch)):
-            if not batch.is_withdrawn or batch.batch_id in charged_ids:
-                return
-            state.delete_document(Batch, batch.batch_id)
+def _count_records(index: RecordIndex) -> int:
+    return int((index.metadata["label"] != NO_LABEL).sum())
+
+
+def _list_warnings(
+    index: RecordIndex, request: ErasureRequest, ended_numbers: tuple[int, ...]
+) -> tuple[str, ...]:
+    warnings = [
+        f"segment {number} leaves the listing with its evidence; `lattice seller commit --dry-run` "
+        "then shows which of its other records can be listed again"
+        for number in ended_numbers
+    ]
+    metadata = index.metadata
+    count = int(((metadata["patient"] == NO_PATIENT) & (metadata["label"] != NO_LABEL)).sum())
+    if request.patient_ids and count:
+        warnings.append(
+            f"{count} records have no patient, so --patient cannot find any among them; add their "
+            "file again with its patient column, which erases those of erased patients"
+        )
+    return tuple(warnings)

@@ -26,12 +26,12 @@ def fingerprint_records(features: FloatArray, key: bytes) -> Fingerprints:
     return fingerprints
 
 
-def fingerprint_patients(patient_ids: NDArray[Any], key: bytes) -> Fingerprints:
-    """Hash patient IDs to non-zero values, ignoring letter case and the spelling of numbers."""
-    distinct_ids, inverse = np.unique(patient_ids, return_inverse=True)
+def fingerprint_ids(identifiers: NDArray[Any], key: bytes) -> Fingerprints:
+    """Hash IDs to odd values, ignoring letter case and the spelling of numbers."""
+    distinct_ids, inverse = np.unique(identifiers, return_inverse=True)
     digests = b"".join(
-        hashlib.blake2b(normalize_label(patient_id).encode(), key=key, digest_size=8).digest()
-        for patient_id in distinct_ids.tolist()
+        hashlib.blake2b(normalize_label(identifier).encode(), key=key, digest_size=8).digest()
+        for identifier in distinct_ids.tolist()
     )
     fingerprints: Fingerprints = np.frombuffer(digests, "<u8") | np.uint64(1)
     return fingerprints[inverse]

@@ -1,217 +1,363 @@
-"""Streams a labelled feature file into the record store as one batch."""
+"""Adds a file: its new records as one batch, and its corrections to stored ones."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from dataclasses import dataclass
-from pathlib import Path
 
 import msgspec
 import numpy as np
 
 from lattice_exchange.audit.parameters import MAX_ROW_COUNT
-from lattice_exchange.datasets.feature_order import align_features
-from lattice_exchange.datasets.labels import encode_labels
-from lattice_exchange.datasets.reader import stream_table
-from lattice_exchange.datasets.schema import Schema
-from lattice_exchange.datasets.table import ColumnNames
-from lattice_exchange.protocol.arrays import BoolArray
+from lattice_exchange.datasets.table import build_file_error
+from lattice_exchange.protocol.arrays import BoolArray, IntArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.seller_messages import MAX_BATCH_COUNT
-from lattice_exchange.seller.records.fingerprints import fingerprint_patients, fingerprint_records
-from lattice_exchange.seller.records.projection import ExactProjection
-from lattice_exchange.seller.records.record_store import (
-    METADATA_DTYPE,
-    NO_LABEL,
-    NO_PATIENT,
-    Metadata,
-    RecordStore,
-    Rows,
-    load_schema,
+from lattice_exchange.seller.records import patient_links
+from lattice_exchange.seller.records.matching import (
+    find_new_identities,
+    match_records,
+    require_distinct_record_ids,
 )
+from lattice_exchange.seller.records.projection import ExactProjection
+from lattice_exchange.seller.records.record_index import (
+    DROPPED_ROW,
+    ERASED_ROW,
+    METADATA_DTYPE,
+    NO_BUDGET,
+    NO_LABEL,
+    Keys,
+    combine_keys,
+    find_first_indices,
+)
+from lattice_exchange.seller.records.record_store import (
+    FULL_WIDTH_FILE,
+    ROWS_FILE,
+    FullWidthRows,
+    RecordStore,
+)
+from lattice_exchange.seller.records.recovery import commit_index, open_store_for_writing
+from lattice_exchange.seller.records.segment_store import find_segment_rows
+from lattice_exchange.seller.records.segment_updates import list_ending_segments
+from lattice_exchange.seller.records.source_file import SourceFile, read_records
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.database import SellerState
-from lattice_exchange.seller.state.documents import Batch, LostSpending
+from lattice_exchange.seller.state.documents import LIVE_STATES, Batch, LostSpending
 
 DEFAULT_MAX_RECORDS_PER_PATIENT = 2
 MAX_RECORDS_PER_PATIENT = 8
-# Duplicates and surplus records of a patient are dropped, so a file may exceed a table's limit.
-MAX_FILE_ROW_COUNT = 4 * MAX_ROW_COUNT
+_WRITE_BLOCK_ROW_COUNT = 65_536
 
 
 @dataclass(frozen=True)
-class SourceFile:
-    """A labelled feature file and how to read it.
+class IngestionOptions:
+    """The clinic's choices for one file. One that would have no effect is refused.
 
     Attributes:
-        max_records_per_patient: If the file has a patient column, each patient's first records,
-            up to this many, are kept. The noise of a sketch grows in proportion.
-        report_progress: Receives the completed and the total amount of the file.
+        max_records_per_patient: A patient's first records, up to this many, are kept. The noise of
+            a sketch grows in proportion. Defaults to the latest batch's, or else to 2.
+        corrects_labels: Whether the file's labels replace stored ones. None refuses a difference.
+        has_no_patients: The file has no patient column, and none of the node's patients.
+        is_never_released: No batch that a restore has lost had these records. Otherwise the new
+            batch inherits the lost batches' spending, since the node cannot recognize them.
     """
 
-    path: Path
-    columns: ColumnNames = ColumnNames()  # noqa: RUF009 (immutable)
-    max_records_per_patient: int = DEFAULT_MAX_RECORDS_PER_PATIENT
-    report_progress: Callable[[int, int], None] | None = None
+    max_records_per_patient: int | None = None
+    corrects_labels: bool | None = None
+    has_no_patients: bool = False
+    is_never_released: bool = False
 
     def __post_init__(self) -> None:
-        if not 1 <= self.max_records_per_patient <= MAX_RECORDS_PER_PATIENT:
-            raise LatticeError(
-                ErrorCode.INVALID_REQUEST,
-                f"max_records_per_patient must be in [1, {MAX_RECORDS_PER_PATIENT}], "
-                f"got {self.max_records_per_patient}",
+        limit = self.max_records_per_patient
+        if limit is not None and not 1 <= limit <= MAX_RECORDS_PER_PATIENT:
+            raise _build_option_error(
+                f"max_records_per_patient must be in [1, {MAX_RECORDS_PER_PATIENT}], got {limit}"
             )
 
 
-class FileReport(msgspec.Struct, frozen=True):
-    """What ingesting a file keeps and drops. It holds exact counts and stays on the node.
+class FileReport(msgspec.Struct):
+    """What adding a file does. It holds exact counts and stays on the node.
 
     Attributes:
-        record_count: Rows that are kept.
-        known_count: Rows whose record or patient is, or was, in an earlier batch.
+        row_count: The sum of the next five counts.
+        record_count: New records, which are kept.
+        known_count: Rows whose record is already stored.
         duplicate_count: Repetitions of an earlier row of the file.
-        surplus_count: Rows beyond `max_records_per_patient`.
-        class_counts: Kept rows by class name.
-        batch_id: None if the file was only checked.
+        surplus_count: Rows beyond their patient's lifetime limit.
+        erased_count: Rows of erased records or patients.
+        linked_count: Stored records that get a patient, or another one.
+        corrected_count: Stored records that get another label.
+        class_counts: New records by class name.
+        batch_id: None if the file was only checked, or has no new record.
         inherits_spending: Whether the batch starts with the spending of batches that were lost.
     """
 
     row_count: int
-    record_count: int
-    known_count: int
-    duplicate_count: int
-    surplus_count: int
-    privacy_unit: str
-    class_counts: dict[str, int]
+    record_count: int = 0
+    known_count: int = 0
+    duplicate_count: int = 0
+    surplus_count: int = 0
+    erased_count: int = 0
+    linked_count: int = 0
+    corrected_count: int = 0
+    privacy_unit: str = "record"
+    class_counts: dict[str, int] = {}
     batch_id: int | None = None
     inherits_spending: bool = False
+    warnings: list[str] = []
 
 
-def read_blocks(
-    source: SourceFile, schema: Schema, key: bytes
-) -> Iterator[tuple[Rows, np.typing.NDArray[np.float16], Metadata]]:
-    """Yield the table rows, the full-width rows and the metadata of each block of `source`."""
-    transform = schema.transform
-    projection = ExactProjection(transform)
-    for block in stream_table(
-        source.path,
-        columns=source.columns,
-        expected_width=schema.input_width,
-        report_progress=source.report_progress,
-    ):
-        if block.first_row_index + len(block.features) > MAX_FILE_ROW_COUNT:
-            raise LatticeError(
-                ErrorCode.LIMIT_EXCEEDED, f"a file may have at most {MAX_FILE_ROW_COUNT} rows"
-            )
-        features = align_features(block, schema.input_width, schema.feature_names).features
-        metadata = np.zeros(len(features), METADATA_DTYPE)
-        metadata["label"] = encode_labels(
-            block.labels, schema.class_names, first_row_index=block.first_row_index
-        )
-        metadata["fingerprint"] = fingerprint_records(features, key)
-        if block.patients is not None:
-            metadata["patient"] = fingerprint_patients(block.patients, key)
-        full_width_rows = np.empty((len(features), 0), np.float16)
-        if transform.has_dropped_columns:
-            full_width_rows = transform.encode_full_width_rows(features)
-        yield projection.quantize_features(features), full_width_rows, metadata
+_DEFAULT_OPTIONS = IngestionOptions()
 
 
-def check_file(state: SellerState, source: SourceFile) -> FileReport:
+def check_file(
+    state: SellerState, source: SourceFile, options: IngestionOptions = _DEFAULT_OPTIONS
+) -> FileReport:
     """Return what `ingest_file` would do, or raise what it would raise. Nothing is stored."""
-    schema = load_schema(state)
-    blocks = read_blocks(source, schema, state.get_settings().fingerprint_key)
-    metadata = np.concatenate([block_metadata for *_, block_metadata in blocks])
-    stored = RecordStore(state, schema).map_metadata()
-    return _select_records(metadata, stored, schema, source.max_records_per_patient)[1]
+    with open_store_for_writing(state) as store:
+        return _Ingestion(store, source, options).report
 
 
 def ingest_file(
-    state: SellerState, source: SourceFile, *, is_never_released: bool = False
+    state: SellerState, source: SourceFile, options: IngestionOptions = _DEFAULT_OPTIONS
 ) -> FileReport:
-    """Store the new records of `source` as a batch. Nothing is released.
-
-    After a restore has lost batches, the node cannot recognize their records. So the new batch
-    inherits their spending, unless the clinic states with `is_never_released` that it has none.
+    """Store what `source` adds or corrects. It costs no privacy budget.
 
     Raises:
-        LatticeError: The file is invalid, has no new record, or exceeds a limit. Nothing changes.
+        LatticeError: The file is invalid, has nothing new, or exceeds a limit. Nothing changes.
     """
-    schema = load_schema(state)
-    store = RecordStore(state, schema)
-    with store.open_tail() as tail:
-        batch_id = len(state.get_all(Batch)) + 1
-        if batch_id > MAX_BATCH_COUNT:
+    with open_store_for_writing(state) as store:
+        ingestion = _Ingestion(store, source, options)
+        ingestion.store_changes()
+    return ingestion.report
+
+
+class _Ingestion:
+    """Applies a file to a copy of the index in memory, on construction."""
+
+    def __init__(self, store: RecordStore, source: SourceFile, options: IngestionOptions) -> None:
+        self._store, self._source, self._options = store, source, options
+        self._index, self._batches = store.map_index(), store.state.get_all(Batch)
+        self._records = read_records(source, store, self._index)
+        self._matches = match_records(self._records, self._index.identities, store.map_rows())
+        require_distinct_record_ids(self._records.identities)
+        self.report = FileReport(len(self._records.labels))
+        self._charged_ids = Accountant(store.state).list_charged_batch_ids()
+        self._batch = self._create_batch()
+        units = self._link_patients()
+        self._is_kept = self._select_records(units)
+        has_new_forms = self._add_identities()
+        self._is_erasure = self._erase_linked_records() + self._correct_labels() > 0
+        report = self.report
+        if not (report.record_count or report.linked_count or self._is_erasure or has_new_forms):
             raise LatticeError(
-                ErrorCode.LIMIT_EXCEEDED, f"a node may have at most {MAX_BATCH_COUNT} batches"
+                ErrorCode.EMPTY_DATASET,
+                f"the file adds nothing: {report.known_count} rows are in earlier batches, "
+                f"{report.erased_count} were erased, and {report.surplus_count} are past their "
+                "patient's limit",
             )
-        blocks = []
-        for rows, full_width_rows, block in read_blocks(
-            source, schema, state.get_settings().fingerprint_key
+        self._validate_size()
+
+    def store_changes(self) -> None:
+        """Write the rows, and then commit the index and the batches."""
+        store, state, batch = self._store, self._store.state, self._batch
+        kept_indices = np.flatnonzero(self._is_kept)
+        blocks = np.array_split(kept_indices, len(kept_indices) // _WRITE_BLOCK_ROW_COUNT + 1)
+        row_indices, rows = self._records.identities["row_index"], self._records.rows
+        store.write_rows(ROWS_FILE, batch.stop_index, ((row_indices[i], rows[i]) for i in blocks))
+        if store.schema.transform.has_dropped_columns:
+            store.write_rows(FULL_WIDTH_FILE, batch.stop_index, self._read_full_width_rows())
+        with commit_index(store, self._index, is_erasure=self._is_erasure):
+            for changed in self._batches:
+                stored = state.get_batch(changed.batch_id)
+                if stored.max_records_per_patient != changed.max_records_per_patient:
+                    if stored.is_committed:
+                        raise LatticeError(ErrorCode.UNAVAILABLE, "a `commit` ran meanwhile; retry")
+                    stored.max_records_per_patient = changed.max_records_per_patient
+                    state.put_document(stored, stored.batch_id)
+            if batch.record_count:
+                state.put_document(batch, batch.batch_id)
+                self.report.batch_id = batch.batch_id
+                if not self._options.is_never_released:
+                    Accountant(state).inherit_lost_spending(batch.batch_id)
+
+    def _create_batch(self) -> Batch:
+        options, has_patients = self._options, self._records.identities["patient"].any()
+        limits = [
+            batch.max_records_per_patient for batch in self._batches if not batch.is_withdrawn
+        ]
+        latest_limit = next(filter(None, reversed(limits)), None)
+        has_lost_batches = self._store.state.get_document(LostSpending) is not None
+        if has_patients and options.has_no_patients:
+            raise _build_option_error("--without-patients was given, but the file has patients")
+        if not has_patients and options.max_records_per_patient:
+            raise _build_option_error(
+                "--max-records-per-patient needs a patient column: name it with --patient-column"
+            )
+        if (
+            not has_patients
+            and latest_limit
+            and not (options.has_no_patients or self._matches.is_known.all())
         ):
-            tail.append_block(rows, full_width_rows, block)
-            blocks.append(block)
-        metadata, stored = np.concatenate(blocks), store.map_metadata()
-        is_kept, report = _select_records(metadata, stored, schema, source.max_records_per_patient)
-        start_index, stop_index = len(stored), len(stored) + len(metadata)
-        store.erase_rows(start_index + np.flatnonzero(~is_kept), stop_index)
-        limit = source.max_records_per_patient if report.privacy_unit == "patient" else None
-        batch = Batch(
-            batch_id, source.path.name, start_index, stop_index, report.record_count, limit
-        )
-        with state.open_transaction():
-            state.put_document(batch, batch_id)
-            inherits_spending = (
-                not is_never_released and state.get_document(LostSpending) is not None
+            raise _build_option_error(
+                "earlier batches have patients, but the file has no patient column: name it with "
+                "--patient-column, or pass --without-patients if it has none of those patients"
             )
-            if inherits_spending:
-                Accountant(state).inherit_lost_spending(batch_id)
-    return msgspec.structs.replace(report, batch_id=batch_id, inherits_spending=inherits_spending)
-
-
-def _select_records(
-    metadata: Metadata, stored: Metadata, schema: Schema, max_records_per_patient: int
-) -> tuple[BoolArray, FileReport]:
-    """Choose the rows to keep. The choice for one privacy unit depends on no other unit."""
-    fingerprints, patients = metadata["fingerprint"], metadata["patient"]
-    has_patients = bool((patients != NO_PATIENT).any())
-    is_new = ~np.isin(fingerprints, stored["fingerprint"])
-    if has_patients:
-        is_new &= ~np.isin(patients, stored["patient"])
-    is_distinct = is_new & (_rank_within_groups(fingerprints ^ patients) == 0)
-    is_kept = is_distinct.copy()
-    if has_patients:
-        is_kept[is_distinct] = _rank_within_groups(patients[is_distinct]) < max_records_per_patient
-    class_counts = np.bincount(metadata["label"][is_kept], minlength=schema.class_count)
-    report = FileReport(
-        row_count=len(metadata),
-        record_count=int(is_kept.sum()),
-        known_count=int((~is_new).sum()),
-        duplicate_count=int((is_new & ~is_distinct).sum()),
-        surplus_count=int((is_distinct & ~is_kept).sum()),
-        privacy_unit="patient" if has_patients else "record",
-        class_counts=dict(zip(schema.class_names, class_counts.tolist(), strict=True)),
-    )
-    _validate_size(report, int((stored["label"] != NO_LABEL).sum()))
-    return is_kept, report
-
-
-def _rank_within_groups(keys: np.typing.NDArray[np.uint64]) -> np.typing.NDArray[np.intp]:
-    """Return, for each entry, the number of earlier entries with the same key."""
-    order = np.argsort(keys, kind="stable")
-    sorted_keys = keys[order]
-    ranks = np.empty_like(order)
-    ranks[order] = np.arange(len(keys)) - np.searchsorted(sorted_keys, sorted_keys)
-    return ranks
-
-
-def _validate_size(report: FileReport, stored_record_count: int) -> None:
-    if report.record_count == 0:
-        raise LatticeError(
-            ErrorCode.EMPTY_DATASET,
-            f"all {report.row_count} rows belong to records or patients of earlier batches",
+        if options.is_never_released and not has_lost_batches:
+            raise _build_option_error("--never-released applies only after a restore lost a batch")
+        used_ids = {batch.batch_id for batch in self._batches}
+        used_ids |= self._charged_ids if options.is_never_released else set()
+        limit = options.max_records_per_patient or latest_limit or DEFAULT_MAX_RECORDS_PER_PATIENT
+        self.report.privacy_unit = "patient" if has_patients else "record"
+        self.report.inherits_spending = has_lost_batches and not options.is_never_released
+        row_count = len(self._index.metadata)
+        return Batch(
+            batch_id=max(used_ids, default=0) + 1,
+            source=self._source.path.name,
+            start_index=row_count,
+            stop_index=row_count,
+            record_count=0,
+            max_records_per_patient=limit if has_patients else None,
         )
-    if stored_record_count + report.record_count > MAX_ROW_COUNT:
-        raise LatticeError(
-            ErrorCode.LIMIT_EXCEEDED,
-            f"a node may hold {MAX_ROW_COUNT} records; it has {stored_record_count}, "
-            f"and the file adds {report.record_count}",
+
+    def _link_patients(self) -> Keys:
+        metadata = self._index.metadata
+        old_units = metadata["patient"].copy()
+        patients = self._records.identities["patient"]
+        units = patient_links.link_patients(self._index, patients, self._matches)
+        is_linked = metadata["patient"] != old_units
+        self.report.linked_count = int((is_linked & (metadata["label"] != NO_LABEL)).sum())
+        if not is_linked.any():
+            return units
+        for batch in self._batches:
+            is_unused = not (batch.max_records_per_patient or batch.batch_id in self._charged_ids)
+            if is_unused and is_linked[batch.row_range].any():
+                batch.max_records_per_patient = self._batch.max_records_per_patient
+        is_enrolled = find_segment_rows(self._store, *LIVE_STATES)
+        if count := patient_links.merge_budgets(metadata, old_units, is_enrolled, self._batches):
+            self.report.warnings.append(
+                f"earlier releases treated each of {count} patients as several privacy units, so "
+                "their ceiling holds for each of those units and not for the patient"
+            )
+        return units
+
+    def _select_records(self, units: Keys) -> BoolArray:
+        """Append the metadata of the rows to keep, set each row's `row_index`, and count."""
+        index, report, identities = self._index, self.report, self._records.identities
+        keys = combine_keys(identities["fingerprint"], units)
+        first_indices = find_first_indices(keys, keys)
+        is_first = first_indices == np.arange(len(keys))
+        row_indices = self._matches.row_indices.copy()
+        is_erased = np.isin(units, index.patients["unit"][index.patients["is_erased"]])
+        is_erased |= row_indices == ERASED_ROW
+        is_new = is_first & ~is_erased & (row_indices == DROPPED_ROW)
+        batches = [*self._batches, self._batch]
+        budget_ids = patient_links.assign_budgets(index.metadata, units[is_new], batches)
+        is_kept: BoolArray = is_new.copy()
+        is_kept[is_new] = budget_ids != NO_BUDGET
+
+        metadata = np.zeros(is_kept.sum(), METADATA_DTYPE)
+        metadata["label"], metadata["patient"] = self._records.labels[is_kept], units[is_kept]
+        metadata["budget_batch_id"] = budget_ids[budget_ids != NO_BUDGET]
+        index.metadata = np.concatenate([index.metadata, metadata])
+        self._batch.record_count, self._batch.stop_index = len(metadata), len(index.metadata)
+        row_indices[is_kept] = np.arange(self._batch.start_index, self._batch.stop_index)
+        identities["row_index"] = row_indices[first_indices]
+
+        class_counts = np.bincount(metadata["label"], minlength=self._store.schema.class_count)
+        report.class_counts = dict(
+            zip(self._store.schema.class_names, class_counts.tolist(), strict=True)
         )
+        report.record_count, report.duplicate_count = len(metadata), int((~is_first).sum())
+        report.known_count = int((is_first & ~is_erased & ~is_new).sum())
+        report.surplus_count = int((is_new & ~is_kept).sum())
+        report.erased_count = int((is_first & is_erased).sum())
+        return is_kept
+
+    def _add_identities(self) -> bool:
+        """Remember each new form of a record. Return whether any adds to a known record."""
+        identities, known = self._records.identities, self._index.identities
+        identities["batch_id"] = self._batch.batch_id if self._batch.record_count else NO_BUDGET
+        # These records were dropped from an earlier file, so their entries name no row yet.
+        revived = identities[self._is_kept & self._matches.is_known]
+        positions = find_first_indices(known["fingerprint"], revived["fingerprint"])
+        is_stale = (positions >= 0) & (known["row_index"] == DROPPED_ROW)
+        known["row_index"][is_stale] = revived["row_index"][positions[is_stale]]
+        is_new = find_new_identities(identities, self._matches, known)
+        new = identities if is_new.all() else identities[is_new]
+        self._index.identities = np.concatenate([known, new]) if len(known) else new
+        return bool(
+            (is_new & self._matches.is_known & (identities["row_index"] != DROPPED_ROW)).any()
+        )
+
+    def _erase_linked_records(self) -> int:
+        count = self._index.erase_records(np.zeros(len(self._index.identities), bool))
+        if count:
+            self.report.warnings.append(
+                f"{count} stored records belong to erased patients, and are erased too"
+            )
+        return count
+
+    def _correct_labels(self) -> int:
+        labels, row_indices = self._index.metadata["label"], self._matches.row_indices
+        # Of a file's copies of one record, the first has the label, as when it was added.
+        stored_rows, file_indices = np.unique(row_indices, return_index=True)
+        stored_rows, file_indices = stored_rows[stored_rows >= 0], file_indices[stored_rows >= 0]
+        old_labels, new_labels = labels[stored_rows], self._records.labels[file_indices]
+        is_changed = (old_labels != new_labels) & (old_labels != NO_LABEL)
+        if not is_changed.any() or self._options.corrects_labels is False:
+            return 0
+        if self._options.corrects_labels is None:
+            raise _build_option_error(
+                f"{is_changed.sum()} rows, first data row {file_indices[is_changed].min() + 1}, "
+                "have another label than their record: pass --correct-labels or --keep-labels"
+            )
+        labels[stored_rows[is_changed]] = new_labels[is_changed]
+        if ending := list_ending_segments(self._store, labels):
+            raise LatticeError(
+                ErrorCode.LIMIT_EXCEEDED,
+                f"correcting {is_changed.sum()} labels would take a class of segment "
+                f"{ending[0].sequence_number} past its erasure limit: correct fewer, or erase "
+                "these records, which ends the segment",
+            )
+        self.report.corrected_count = int(is_changed.sum())
+        return self.report.corrected_count
+
+    def _validate_size(self) -> None:
+        record_count = int((self._index.metadata["label"] != NO_LABEL).sum())
+        batch_count = self._batch.batch_id if self._batch.record_count else 0
+        for name, count, limit in (
+            ("records", record_count, MAX_ROW_COUNT),
+            ("batches", batch_count, MAX_BATCH_COUNT),
+        ):
+            if count > limit:
+                raise LatticeError(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    f"a node may hold {limit} {name}, and would have {count} with this file",
+                )
+
+    def _read_full_width_rows(self) -> Iterator[tuple[IntArray, FullWidthRows]]:
+        """Read the file again, so that no dropped or erased record is ever written to disk."""
+        transform, records = self._store.schema.transform, self._records
+        projection, stored_rows = ExactProjection(transform), self._store.map_full_width_rows()
+        row_indices = records.identities["row_index"]
+        is_supplied = (self._matches.row_indices >= 0) & (row_indices >= 0)
+        is_needed = self._is_kept | (is_supplied & ~self._matches.has_known_tokens)
+        pending_count = int(is_needed.sum())
+        for block in self._source.read_blocks(self._store.schema) if pending_count else ():
+            offset = block.first_row_index
+            positions = np.flatnonzero(is_needed[offset : offset + len(block.features)])
+            features, indices = block.features[positions], row_indices[offset + positions]
+            if len(positions) and not np.array_equal(
+                projection.quantize_features(features[[0, -1]]),
+                records.rows[offset + positions[[0, -1]]],
+            ):
+                break
+            pending_count -= len(positions)
+            is_absent = indices >= len(stored_rows)
+            is_absent[~is_absent] = ~stored_rows[indices[~is_absent]].any(axis=1)
+            yield indices[is_absent], transform.encode_full_width_rows(features[is_absent])
+        if pending_count:
+            raise build_file_error(f"{self._source.path} changed while it was read")
+
+
+def _build_option_error(message: str) -> LatticeError:
+    return LatticeError(ErrorCode.INVALID_REQUEST, message)

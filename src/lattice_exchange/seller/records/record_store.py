@@ -1,17 +1,17 @@
 """The only copy of a node's records: two append-only files, of which a batch is a range of rows.
 
-A commitment stores an order of these rows instead of a second copy. Dropping or erasing a record
-overwrites its row with zeros and keeps its fingerprints, so it cannot return with a new budget.
+A segment stores an order of these rows instead of a second copy. The `RecordIndex` is replaced as
+a whole: a writer stores its next generation, and commits it together with its documents.
 """
 
+import dataclasses
 import os
-from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+import shutil
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Any, Literal
 
 import numpy as np
-from filelock import FileLock
 from numpy.typing import NDArray
 
 from lattice_exchange.datasets.schema import Schema
@@ -19,18 +19,23 @@ from lattice_exchange.protocol.arrays import IntArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.files import sync_path
 from lattice_exchange.protocol.formats import decode_record
+from lattice_exchange.seller.records.record_index import (
+    NO_LABEL,
+    Entries,
+    RecordIndex,
+    build_empty_index,
+)
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import Batch
+from lattice_exchange.seller.state.segment_files import destroy_tail
 
 ROWS_FILE = "rows.bin"
 FULL_WIDTH_FILE = "full_width_rows.bin"
-METADATA_FILE = "metadata.bin"
-METADATA_DTYPE = np.dtype([("label", "i1"), ("fingerprint", "<u8"), ("patient", "<u8")])
-NO_LABEL = -1
-NO_PATIENT = 0
+_OVERWRITE_BLOCK_ROW_COUNT = 4_096
 
 Rows = NDArray[np.int8]
-Metadata = NDArray[np.void]
+FullWidthRows = NDArray[np.float16]
+Mode = Literal["r", "r+"]
 
 
 def load_schema(state: SellerState) -> Schema:
@@ -51,125 +56,129 @@ def load_schema(state: SellerState) -> Schema:
 
 
 class RecordStore:
-    """Memory-mapped access to the rows of all batches."""
+    """Memory-mapped access to the rows of all batches. Writers hold the writer lock."""
 
     def __init__(self, state: SellerState, schema: Schema) -> None:
-        self._state = state
-        self._dimension = schema.dimension
-        self._full_width = schema.input_width if schema.transform.has_dropped_columns else 0
-        self._directory = state.directory / "records"
-
-    def get_lock(self) -> FileLock:
-        """Return the lock that a writer holds."""
-        self._directory.mkdir(exist_ok=True, mode=0o700)
-        return FileLock(self._directory / "writer.lock")
+        self.state = state
+        self.schema = schema
+        self.directory = state.directory / "records"
+        full_width = schema.input_width if schema.transform.has_dropped_columns else 0
+        self._layouts: dict[str, tuple[np.dtype[Any], int]] = {
+            ROWS_FILE: (np.dtype("i1"), schema.dimension),
+            FULL_WIDTH_FILE: (np.dtype("<f2"), full_width),
+        }
 
     def count_rows(self) -> int:
-        """Return the number of rows in stored batches, including dropped and erased ones."""
-        return max((batch.stop_index for batch in self._state.get_all(Batch)), default=0)
+        """Return the number of rows in stored batches, including erased ones."""
+        return max((batch.stop_index for batch in self.state.get_all(Batch)), default=0)
 
     def map_rows(self) -> Rows:
         """Return the quantized rows, of shape (row_count, dimension), read-only."""
-        return self._map_file(ROWS_FILE, np.int8, (self.count_rows(), self._dimension), "r")
+        return self._map_file(ROWS_FILE, self.count_rows(), "r")
 
-    def map_full_width_rows(self) -> NDArray[np.float16]:
+    def map_full_width_rows(self) -> FullWidthRows:
         """Return each row's `encode_full_width_rows` form, read-only.
 
         There are no columns if the transform drops none. A row is zero if its record was erased,
         or was stored in format 1 and has not been added again.
         """
-        return self._map_file(FULL_WIDTH_FILE, "<f2", (self.count_rows(), self._full_width), "r")
+        return self._map_file(FULL_WIDTH_FILE, self.count_rows(), "r")
 
-    def map_metadata(self) -> Metadata:
-        """Return one `METADATA_DTYPE` entry per row, read-only."""
-        return self._map_file(METADATA_FILE, METADATA_DTYPE, (self.count_rows(),), "r")
+    def map_index(self) -> RecordIndex:
+        """Return the current index. Changes to its arrays stay in memory."""
+        with self.state.open_transaction():  # No writer can replace the generation meanwhile.
+            generation = self.state.get_store_version().generation
+            if generation == 0:
+                return build_empty_index()
+            paths = self._list_index_paths(generation).values()
+            return RecordIndex(*(np.asarray(np.load(path, mmap_mode="c")) for path in paths))
 
-    def select_labels(self, batch_ids: Iterable[int]) -> NDArray[np.int8]:
-        """Return each row's class index, or `NO_LABEL` if it is not a record of `batch_ids`."""
-        stored_labels = self.map_metadata()["label"]
-        labels = np.full(len(stored_labels), NO_LABEL, np.int8)
-        for batch in map(self._state.get_batch, batch_ids):
-            span = slice(batch.start_index, batch.stop_index)
-            labels[span] = stored_labels[span]
+    def map_metadata(self) -> Entries:
+        """Return `RecordIndex.metadata`."""
+        return self.map_index().metadata
+
+    def select_labels(
+        self, batch_ids: Iterable[int], budget_batch_ids: Iterable[int] | None = None
+    ) -> NDArray[np.int8]:
+        """Return each row's class index, or `NO_LABEL` if it is not selected.
+
+        Args:
+            batch_ids: The batches that store the selected records.
+            budget_batch_ids: The batches that pay for them. Defaults to `batch_ids`.
+        """
+        batch_ids = list(batch_ids)
+        metadata = self.map_metadata()
+        labels = np.full(len(metadata), NO_LABEL, np.int8)
+        for batch in map(self.state.get_batch, batch_ids):
+            labels[batch.row_range] = metadata["label"][batch.row_range]
+        paying_ids = batch_ids if budget_batch_ids is None else list(budget_batch_ids)
+        labels[~np.isin(metadata["budget_batch_id"], paying_ids)] = NO_LABEL
         return labels
 
-    @contextmanager
-    def open_tail(self) -> Iterator["TailWriter"]:
-        """Yield a writer of rows after the stored batches. Unless a batch claims them, they go."""
-        with self.get_lock():
-            self.truncate_files()
-            try:
-                yield TailWriter(self._directory)
-            finally:
-                self.truncate_files()
-
-    def erase_rows(self, indices: IntArray, row_count: int) -> None:
-        """Durably overwrite `indices`, which are among the files' first `row_count` rows."""
-        # Rows go first: a record that still has a label is found again by a repeated erasure.
-        self._map_file(ROWS_FILE, np.int8, (row_count, self._dimension), "r+")[indices] = 0
-        sync_path(self._directory / ROWS_FILE)
-        self._map_file(FULL_WIDTH_FILE, "<f2", (row_count, self._full_width), "r+")[indices] = 0
-        sync_path(self._directory / FULL_WIDTH_FILE)
-        metadata = self._map_file(METADATA_FILE, METADATA_DTYPE, (row_count,), "r+")
-        metadata["label"][indices] = NO_LABEL
-        sync_path(self._directory / METADATA_FILE)
-        sync_path(self._directory)
-
-    def truncate_files(self) -> None:
-        """Discard rows after the last batch. The caller holds the lock."""
-        row_count = self.count_rows()
-        for name, size in ((ROWS_FILE, self._dimension), (METADATA_FILE, METADATA_DTYPE.itemsize)):
-            path = self._directory / name
+    def write_index(self, index: RecordIndex) -> int:
+        """Durably store `index`, and return the generation for a `StoreVersion` to commit."""
+        generation = self.state.get_store_version().generation + 1
+        for name, path in self._list_index_paths(generation).items():
+            path.parent.mkdir(exist_ok=True, mode=0o700)
             path.touch(mode=0o600)
-            if path.stat().st_size < row_count * size:
-                raise LatticeError(ErrorCode.INVALID_FILE, f"{path} has under {row_count} rows")
-            with path.open("r+b") as file:
-                file.truncate(row_count * size)
-        (self._directory / FULL_WIDTH_FILE).touch(mode=0o600)
-        os.truncate(self._directory / FULL_WIDTH_FILE, 2 * row_count * self._full_width)
+            np.save(path, getattr(index, name))
+            sync_path(path)
+        for directory in (path.parent, self.directory, self.state.directory):
+            sync_path(directory)
+        return generation
 
-    def _map_file(
-        self, name: str, dtype: Any, shape: tuple[int, ...], mode: Literal["r", "r+"]
-    ) -> NDArray[Any]:
-        if 0 in shape:
-            return np.empty(shape, dtype)
-        return np.asarray(np.memmap(self._directory / name, dtype, mode, shape=shape))
-
-
-class TailWriter:
-    """Appends blocks to both files. They are durable after `RecordStore.erase_rows`."""
-
-    def __init__(self, directory: Path) -> None:
-        self._directory = directory
-
-    def append_block(
-        self, rows: Rows, full_width_rows: NDArray[np.float16], metadata: Metadata
+    def write_rows(
+        self, name: str, row_count: int, blocks: Iterable[tuple[IntArray, NDArray[Any]]]
     ) -> None:
-        """Append both forms of some records, and their `metadata`."""
-        for name, block in (
-            (ROWS_FILE, rows),
-            (FULL_WIDTH_FILE, full_width_rows),
-            (METADATA_FILE, metadata),
-        ):
-            with (self._directory / name).open("ab") as file:
-                file.write(block.tobytes())
+        """Extend the file `name` to `row_count` rows, and durably store `(indices, rows)` pairs."""
+        path, row_bytes = self.directory / name, self._measure_file(name, 1)
+        os.truncate(path, row_count * row_bytes)
+        with path.open("r+b") as file:  # On a full disk, a write to a mapping would be SIGBUS.
+            for indices, rows in blocks:
+                run_starts = np.flatnonzero(np.diff(indices, prepend=-2) != 1)
+                for start, run in zip(run_starts, np.split(rows, run_starts)[1:], strict=True):
+                    file.seek(int(indices[start]) * row_bytes)
+                    file.write(run.tobytes())
+        sync_path(path)
 
+    def overwrite_erased_rows(self) -> None:
+        """Durably replace both forms of each erased record with zeros."""
+        erased_indices = np.flatnonzero(self.map_metadata()["label"] == NO_LABEL)
+        for name in self._layouts:
+            rows = self._map_file(name, self.count_rows(), "r+")
+            for start in range(0, len(erased_indices), _OVERWRITE_BLOCK_ROW_COUNT):
+                indices = erased_indices[start : start + _OVERWRITE_BLOCK_ROW_COUNT]
+                rows[indices[rows[indices].any(axis=1)]] = 0
+            sync_path(self.directory / name)
 
-class OrderedRows:
-    """The store's rows in a commitment's order, gathered one slice at a time."""
+    def discard_uncommitted_data(self) -> None:
+        """Destroy rows after the last batch, and every generation but the current one."""
+        row_count = self.count_rows()
+        for name in self._layouts:
+            path, size_bytes = self.directory / name, self._measure_file(name, row_count)
+            path.touch(mode=0o600)
+            if name == ROWS_FILE and path.stat().st_size < size_bytes:
+                raise LatticeError(ErrorCode.INVALID_FILE, f"{path} has under {row_count} rows")
+            if path.stat().st_size != size_bytes:
+                destroy_tail(path, size_bytes)
+        current = self._get_index_directory(self.state.get_store_version().generation)
+        for directory in set(self.directory.glob("index-*")) - {current}:
+            shutil.rmtree(directory)
+            sync_path(self.directory)
 
-    def __init__(self, rows: Rows, row_indices: IntArray) -> None:
-        self._rows = rows
-        self._row_indices = row_indices
+    def _get_index_directory(self, generation: int) -> Path:
+        return self.directory / f"index-{generation}"
 
-    @property
-    def shape(self) -> tuple[int, int]:
-        """(row_count, dimension) of the committed table."""
-        return len(self._row_indices), self._rows.shape[1]
+    def _list_index_paths(self, generation: int) -> dict[str, Path]:
+        names = (field.name for field in dataclasses.fields(RecordIndex))
+        return {name: self._get_index_directory(generation) / f"{name}.npy" for name in names}
 
-    def __getitem__(self, span: slice) -> Rows:
-        """Return a range of the committed table. A negative index is a row of zeros."""
-        indices = self._row_indices[span]
-        block = self._rows.take(indices, axis=0)
-        block[indices < 0] = 0
-        return block
+    def _measure_file(self, name: str, row_count: int) -> int:
+        dtype, width = self._layouts[name]
+        return row_count * width * dtype.itemsize
+
+    def _map_file(self, name: str, row_count: int, mode: Mode) -> NDArray[Any]:
+        dtype, width = self._layouts[name]
+        if row_count * width == 0:
+            return np.empty((row_count, width), dtype)
+        return np.asarray(np.memmap(self.directory / name, dtype, mode, shape=(row_count, width)))

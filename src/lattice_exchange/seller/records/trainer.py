@@ -1,7 +1,6 @@
 """The rounds of one training session, on rows gathered from the record store."""
 
 import math
-from collections import defaultdict
 from collections.abc import Iterator
 
 import numpy as np
@@ -15,13 +14,14 @@ from lattice_exchange.privacy.sampling import RandomBytes, sample_normal, sample
 from lattice_exchange.privacy.sketch_budget import ROW_COUNT_VARIANCE
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.seller_messages import MAX_BATCH_COUNT
 from lattice_exchange.protocol.training_messages import (
     MAX_MAGNITUDE,
     PARAMETER_DTYPE,
     OpenTraining,
     TrainingRound,
 )
-from lattice_exchange.seller.records.record_store import NO_LABEL, RecordStore
+from lattice_exchange.seller.records.record_store import RecordStore
 from lattice_exchange.seller.records.subnormals import flush_subnormals
 from lattice_exchange.seller.records.unit_sampler import UnitSampler
 from lattice_exchange.seller.state.documents import TrainingSession
@@ -121,10 +121,6 @@ class Trainer:
 
 def _build_row_weights(session: TrainingSession, store: RecordStore) -> FloatArray:
     """Return the weight for which each stored row has paid. See `CostDivision`."""
-    batch_ids_by_share = defaultdict(list)
-    for batch_id, share in zip(session.batch_ids, session.cost_shares, strict=False):
-        batch_ids_by_share[share].append(batch_id)
-    weights = np.ones(store.count_rows(), np.float32)
-    for share, batch_ids in batch_ids_by_share.items():
-        weights[store.select_labels(batch_ids) != NO_LABEL] = math.sqrt(share)
-    return weights
+    weights = np.zeros(MAX_BATCH_COUNT + 1, np.float32)
+    weights[list(session.batch_ids)] = np.sqrt(session.cost_shares or 1.0)
+    return weights.take(store.map_metadata()["budget_batch_id"])

@@ -4,13 +4,13 @@ import numpy as np
 
 from lattice_exchange.privacy.sampling import RandomBytes, sample_poisson_indices, sample_uniform
 from lattice_exchange.protocol.arrays import IntArray
-from lattice_exchange.seller.records.record_store import NO_PATIENT, Metadata
+from lattice_exchange.seller.records.record_index import NO_PATIENT, Entries
 
 
 class UnitSampler:
     """Groups rows into units: all records of one patient, or one record without a patient."""
 
-    def __init__(self, row_indices: IntArray, metadata: Metadata) -> None:
+    def __init__(self, row_indices: IntArray, metadata: Entries) -> None:
         patients = metadata["patient"][row_indices]
         self._row_indices = row_indices
         self._unit_offsets: IntArray | None = None

@@ -13,11 +13,13 @@ from msgspec.structs import replace
 from lattice_exchange.privacy.accounting import DEFAULT_DELTA, ORDERS, Curve
 from lattice_exchange.privacy.budget import PrivacyBudget, merge_spending
 from lattice_exchange.privacy.cost_division import CostDivision
+from lattice_exchange.privacy.sketch_budget import ANSWER_DELTA, COUNT_DELTA
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.seller_messages import Budget, Checkpoint, Purpose, Spending
-from lattice_exchange.seller.state.commitments import abandon_enrollment, close_sessions
 from lattice_exchange.seller.state.database import SellerState
-from lattice_exchange.seller.state.documents import Batch, LostSpending, Reservation
+from lattice_exchange.seller.state.documents import PENDING_STATES, Batch, LostSpending, Reservation
+from lattice_exchange.seller.state.segments import abandon_enrollment
+from lattice_exchange.seller.state.sessions import close_sessions
 
 # Far enough below the protocol's limit that a stored checkpoint always decodes.
 _MAX_ADOPTED_VALUE = 2**48
@@ -45,12 +47,15 @@ class Accountant:
         ceiling_epsilon = self._state.get_settings().ceiling_epsilon
         return PrivacyBudget(ceiling_epsilon, self.get_checkpoint().spending)
 
+    def list_charged_batch_ids(self) -> set[int]:
+        """Return the batches that have paid for anything."""
+        return {entry.batch_id for entry in self.get_checkpoint().spending}
+
     def get_unreserved_budget(self) -> PrivacyBudget:
         """Return the budget as it will be once every reservation has been charged."""
         budget = self.get_budget()
         for reservation in self._state.get_all(Reservation):
-            for batch_id, cost in reservation.compute_batch_costs().items():
-                budget = budget.add_cost(batch_id, reservation.purpose, cost)
+            budget = budget.add_costs(reservation.compute_batch_costs(), reservation.purpose)
         return budget
 
     def summarize_budget(self, unit_counts: Mapping[int, int]) -> Budget:
@@ -86,9 +91,7 @@ class Accountant:
             LatticeError: A batch cannot afford its cost.
         """
         with self._state.open_transaction():
-            budget = self.get_budget()
-            for batch_id, cost in costs.items():
-                budget = budget.charge_batch(batch_id, purpose, cost, release_count=release_count)
+            budget = self.get_budget().charge_batches(costs, purpose, release_count=release_count)
             self._advance_checkpoint(spending=budget.spending)
 
     def record_manifest_sequence(self, sequence_number: int) -> None:
@@ -143,7 +146,7 @@ class Accountant:
             self._record_lost_spending(local, other)
             # The lost history may have used what this disk still shows as paid for and unused.
             close_sessions(self._state)
-            abandon_enrollment(self._state)
+            self._discard_enrollment(local.spending, merged.spending)
             if other.decision_count > local.decision_count:
                 self.pause_for_lost_decisions(other.decision_count)
 
@@ -160,8 +163,35 @@ class Accountant:
         with self._state.open_transaction():
             if (lost := self._state.get_document(LostSpending)) is not None:
                 inherited = _assign_batch(lost.spending, batch_id)
-                spending = merge_spending(self.get_checkpoint().spending, inherited)
-                self._advance_checkpoint(spending=spending)
+                known_spending = self.get_checkpoint().spending
+                self._advance_checkpoint(spending=merge_spending(known_spending, inherited))
+                self._raise_buffered_costs(
+                    [entry for entry in known_spending if entry.batch_id != batch_id]
+                )
+
+    def _discard_enrollment(
+        self, local: tuple[Spending, ...], merged: tuple[Spending, ...]
+    ) -> None:
+        """Abandon the pending enrollment, which the lost history may have answered."""
+        pending_ids: set[int] = set()
+        if any(entry.purpose == "sketch" for entry in set(merged) - set(local)):
+            for segment in self._state.list_segments(*PENDING_STATES):
+                pending_ids.update(segment.scope.source_batch_ids)
+        abandon_enrollment(self._state)
+        self._raise_buffered_costs(entry for entry in local if entry.batch_id not in pending_ids)
+
+    def _raise_buffered_costs(self, known_spending: Iterable[Spending]) -> None:
+        """Assume that any sketch beyond `known_spending` has read the buffered records."""
+        budget = self.get_budget()
+        known_budget = PrivacyBudget(budget.ceiling_epsilon, tuple(known_spending))
+        for batch in self._state.get_all(Batch):
+            spent = budget.get_spending(batch.batch_id, "sketch")
+            known = known_budget.get_spending(batch.batch_id, "sketch")
+            if spent != known:
+                lost_count = max(1, spent.release_count - known.release_count)
+                batch.buffered_cost = tuple(map(max, batch.buffered_cost, spent.divergences))
+                batch.buffered_delta += lost_count * (COUNT_DELTA + ANSWER_DELTA)
+                self._state.put_document(batch, batch.batch_id)
 
     def _record_lost_spending(self, local: Checkpoint, other: Checkpoint) -> None:
         """Keep the largest spending of the lost batches, whose records may return in any batch."""

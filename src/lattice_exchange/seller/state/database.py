@@ -14,13 +14,17 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.formats import require_format_version
 from lattice_exchange.seller.state.documents import (
     Batch,
-    Commitment,
-    CommitmentState,
+    Listing,
+    Segment,
+    SegmentState,
     SentMessage,
     Settings,
+    StoreVersion,
 )
+from lattice_exchange.seller.state.locks import is_node_running
+from lattice_exchange.seller.state.migration import convert_documents
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 _LOCK_TIMEOUT_SECONDS = 60.0
 
 DocumentT = TypeVar("DocumentT", bound=msgspec.Struct)
@@ -115,26 +119,37 @@ class SellerState:
         """Return an existing batch."""
         return self._require_document(Batch, batch_id)
 
-    def get_commitment(self, sequence_number: int) -> Commitment:
-        """Return an existing commitment."""
-        return self._require_document(Commitment, sequence_number)
+    def get_store_version(self) -> StoreVersion:
+        """Return the commit record of the record store."""
+        return self.get_document(StoreVersion) or StoreVersion()
+
+    def get_listing(self) -> Listing:
+        """Return the requested and the published listing."""
+        return self.get_document(Listing) or Listing()
 
     @contextmanager
-    def edit_commitment(self, sequence_number: int) -> Iterator[Commitment]:
-        """Yield an existing commitment in a transaction that stores it at its end."""
+    def edit_listing(self) -> Iterator[Listing]:
+        """Yield the listing in a transaction that stores it at its end."""
         with self.open_transaction():
-            commitment = self.get_commitment(sequence_number)
-            yield commitment
-            self.put_document(commitment, sequence_number)
+            listing = self.get_listing()
+            yield listing
+            self.put_document(listing)
 
-    def find_commitment(self, *states: CommitmentState) -> Commitment | None:
-        """Return the latest commitment that is in one of `states`."""
-        commitments = reversed(self.get_all(Commitment))
-        return next((commitment for commitment in commitments if commitment.state in states), None)
+    def get_segment(self, sequence_number: int) -> Segment:
+        """Return an existing segment."""
+        return self._require_document(Segment, sequence_number)
 
-    def get_commitment_directory(self, sequence_number: int) -> Path:
-        """Return the directory of a commitment's manifest, opening and enrollment answer."""
-        return self.directory / "commitments" / str(sequence_number)
+    @contextmanager
+    def edit_segment(self, sequence_number: int) -> Iterator[Segment]:
+        """Yield an existing segment in a transaction that stores it at its end."""
+        with self.open_transaction():
+            segment = self.get_segment(sequence_number)
+            yield segment
+            self.put_document(segment, sequence_number)
+
+    def list_segments(self, *states: SegmentState) -> list[Segment]:
+        """Return the segments that are in one of `states`, oldest first."""
+        return [segment for segment in self.get_all(Segment) if segment.state in states]
 
     def append_sent_message(self, entry: SentMessage) -> None:
         """Add `entry` to the log of sent messages."""
@@ -161,6 +176,20 @@ class SellerState:
                 for statement in _TABLES:
                     self._database.execute(statement)
                 self.put_document(Settings(fingerprint_key=secrets.token_bytes(32)))
-                self._database.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
+            elif version == 1:
+                self._migrate_documents()
             else:
                 require_format_version(str(self.directory), version, FORMAT_VERSION)
+                return
+            self._database.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
+
+    def _migrate_documents(self) -> None:
+        if is_node_running(self.directory):
+            raise LatticeError(
+                ErrorCode.UNSUPPORTED_VERSION,
+                f"a node of an earlier release is using {self.directory}; stop it first",
+            )
+        rows = self._database.execute("SELECT kind, value FROM documents ORDER BY key").fetchall()
+        self._database.execute("DELETE FROM documents WHERE kind = 'Commitment'")
+        for key, document in convert_documents(rows):
+            self.put_document(document, key)

@@ -4,18 +4,22 @@ from typing import Literal
 
 import msgspec
 
-from lattice_exchange.privacy.accounting import DEFAULT_EPSILON, Curve
+from lattice_exchange.privacy.accounting import DEFAULT_EPSILON, ZERO_CURVE, Curve
 from lattice_exchange.protocol.seller_messages import (
+    ListingState,
     OpenTraining,
     Policy,
+    SegmentReference,
     Spending,
     Statement,
     TrainingPurpose,
 )
 
-# offered: the manifest is paid for. challenged: its seed is stored and its answer is paid for.
-CommitmentState = Literal["offered", "challenged", "listed", "replaced", "retired", "rejected"]
-PENDING_STATES: tuple[CommitmentState, ...] = ("offered", "challenged")
+# offered: the manifest is paid for. challenged: its seed is stored and its verdict is paid for.
+# verified: the exchange has accepted its answer. ended: it can never be listed again.
+SegmentState = Literal["offered", "challenged", "verified", "ended"]
+PENDING_STATES: tuple[SegmentState, ...] = ("offered", "challenged")
+LIVE_STATES: tuple[SegmentState, ...] = (*PENDING_STATES, "verified")
 
 
 class Settings(msgspec.Struct):
@@ -23,10 +27,11 @@ class Settings(msgspec.Struct):
 
     Attributes:
         fingerprint_key: The secret key of record and patient fingerprints.
-        erasure_count: Increases with each erasure, which invalidates a commitment in progress.
+        erasure_count: Increases with each erasure and each correction of labels.
         decision_count: Increases with each erasure, retirement and change of policy or ceiling.
         pause_reason: Why the node paused itself.
         enrollment_problem: Why the last enrollment did not lead to a listing.
+        is_locked_out: The exchange has refused the last `commit` until the operator acts.
     """
 
     fingerprint_key: bytes
@@ -39,16 +44,39 @@ class Settings(msgspec.Struct):
     is_enrollment_requested: bool = False
     is_statement_requested: bool = False
     enrollment_problem: str | None = None
+    is_locked_out: bool = False
+
+
+class StoreVersion(msgspec.Struct):
+    """The commit record of the record store's files.
+
+    Attributes:
+        generation: Names the directory of the current `RecordIndex`.
+        pending_step: What the next holder of the writer lock must do first.
+    """
+
+    generation: int = 0
+    pending_step: Literal["migrate", "prove", "overwrite"] | None = None
+
+
+class NoisySize(msgspec.Struct, frozen=True):
+    """A batch's records, and the units that it pays for. Either count may be negative."""
+
+    record_count: int
+    unit_count: int
 
 
 class Batch(msgspec.Struct):
-    """One ingested file: rows `start_index` to `stop_index` of the record store.
+    """The new records of one file: rows `start_index` to `stop_index` of the record store.
 
     Attributes:
-        record_count: The number of rows that were neither dropped nor erased.
-        max_records_per_patient: None if the file had no patient column.
-        is_withdrawn: Whether the clinic erased the batch as a whole. Commitments cover every other
+        record_count: The number of these rows that were not erased.
+        max_records_per_patient: None if its records have no patients.
+        is_withdrawn: Whether the clinic erased the batch as a whole. Segments cover every other
             batch, even an empty one, because leaving it out would disclose that it is empty.
+        is_committed: Whether the clinic has asked to list it. `noisy_size` is then paid for.
+        buffered_cost: What releases have cost a unit whose records are in no live segment.
+        buffered_delta: The reserved delta that those releases have taken from one such record.
     """
 
     batch_id: int
@@ -58,38 +86,75 @@ class Batch(msgspec.Struct):
     record_count: int
     max_records_per_patient: int | None
     is_withdrawn: bool = False
+    is_committed: bool = False
+    noisy_size: NoisySize | None = None
+    buffered_cost: Curve = ZERO_CURVE
+    buffered_delta: float = 0.0
 
     @property
-    def records_per_unit(self) -> int:
-        """The largest number of records that one privacy unit can have."""
-        return self.max_records_per_patient or 1
+    def row_range(self) -> slice:
+        """The batch's rows in the record store."""
+        return slice(self.start_index, self.stop_index)
 
 
-class Commitment(msgspec.Struct):
+class SketchScope(msgspec.Struct, frozen=True):
+    """The buffered records that one enrollment reads, and its noise.
+
+    Attributes:
+        source_batch_ids: The batches that store them.
+        budget_batch_ids: The batches that pay for them. A returning patient's is an earlier one.
+    """
+
+    rho: float
+    source_batch_ids: tuple[int, ...]
+    budget_batch_ids: tuple[int, ...]
+
+
+class Segment(msgspec.Struct):
     """One manifest and what became of it.
 
     Attributes:
-        sequence_number: Increases with each manifest, and names the commitment's directory.
-        unit_counts: The noisy number of privacy units of each committed batch, by `batch_id`.
-        moment_rho: The per-record cost of the sketch's sums and second moments.
-        commitment_ids: The ID that the enrollment produced, then one more for each reissue.
-        pending_request: What the exchange has yet to acknowledge.
+        sequence_number: Increases with each manifest, and names the segment's directory.
+        unit_counts: The noisy number of units of each batch that no earlier live segment lists.
+        segment_id: Set once the answer is stored and paid for.
+        version_id: The ID of the version that the node holds.
+        version_number: The number of updates since the enrollment.
+        sent_version_number: The number of those that the exchange has acknowledged.
     """
 
     sequence_number: int
     manifest_hash: str
     class_ids: tuple[int, ...]
     unit_counts: dict[int, int]
-    moment_rho: float
-    state: CommitmentState = "offered"
+    scope: SketchScope
+    state: SegmentState = "offered"
     seed: bytes | None = None
-    commitment_ids: tuple[str, ...] = ()
-    pending_request: Literal["reissue", "retire"] | None = None
+    segment_id: str | None = None
+    version_id: str | None = None
+    version_number: int = 0
+    sent_version_number: int = 0
 
     @property
-    def commitment_id(self) -> str | None:
-        """The latest ID, or None before the enrollment was answered."""
-        return self.commitment_ids[-1] if self.commitment_ids else None
+    def reference(self) -> SegmentReference | None:
+        """The version that the node holds, or None before the enrollment was answered."""
+        if self.segment_id is None:
+            return None
+        return SegmentReference(self.segment_id, self.version_id or self.segment_id)
+
+
+class Listing(msgspec.Struct):
+    """What the clinic has asked the exchange to list, and what the exchange last reported.
+
+    Attributes:
+        is_offered: Whether the verified segments are to be listed.
+        is_confirmed: False from a request to list them until the exchange has answered it.
+        reissued_id: An ID that the clinic has asked to replace.
+    """
+
+    published: ListingState = ListingState()
+    is_offered: bool = False
+    is_confirmed: bool = True
+    reissued_id: str | None = None
 
 
 class TrainingSession(msgspec.Struct):

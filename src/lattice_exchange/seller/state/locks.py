@@ -1,4 +1,4 @@
-"""File locks: one node per data directory, and a bound on a machine's concurrent enrollments."""
+"""File locks: one node and one writer per data directory, and a bound on concurrent enrollments."""
 
 import asyncio
 import random
@@ -35,6 +35,25 @@ def is_node_running(data_directory: Path) -> bool:
     if file_lock is not None:
         file_lock.release()
     return file_lock is None
+
+
+def get_writer_lock(data_directory: Path) -> BaseFileLock:
+    """Return the lock that every writer of records or of a segment's files holds."""
+    directory = data_directory / "records"
+    directory.mkdir(exist_ok=True, mode=0o700)
+    return FileLock(directory / "writer.lock")
+
+
+@asynccontextmanager
+async def hold_writer_lock(data_directory: Path) -> AsyncIterator[None]:
+    """Wait for the writer lock without blocking the event loop, and keep it for the block."""
+    path = Path(get_writer_lock(data_directory).lock_file)
+    while (file_lock := _try_lock(path)) is None:  # noqa: ASYNC110 (another process holds it)
+        await asyncio.sleep(random.uniform(0, _MAX_POLL_SECONDS))
+    try:
+        yield
+    finally:
+        file_lock.release()
 
 
 class EnrollmentSlot:

@@ -11,7 +11,8 @@ from lattice_exchange.protocol.api_operator import Quota, SellerStatus, Settings
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.seller.clinic import Clinic
 from lattice_exchange.seller.config import load_config
-from lattice_exchange.seller.records.ingestion import SourceFile, check_file
+from lattice_exchange.seller.records.ingestion import check_file
+from lattice_exchange.seller.records.source_file import SourceFile
 from lattice_exchange.simulation.cluster.options import ClusterOptions
 from lattice_exchange.simulation.cluster.state import ClusterState
 from lattice_exchange.simulation.market_directory import MarketDirectory

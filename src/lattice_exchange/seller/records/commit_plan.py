@@ -1,0 +1,194 @@
+"""What is listed and what `commit` does, in exact counts that stay on the node."""
+
+import math
+from typing import Literal
+
+import msgspec
+import numpy as np
+
+from lattice_exchange.audit.parameters import (
+    MIN_TESTED_COUNT,
+    compute_count_margin,
+    compute_count_variance,
+)
+from lattice_exchange.privacy.accounting import get_rho
+from lattice_exchange.privacy.budget import PrivacyBudget
+from lattice_exchange.protocol.arrays import BoolArray
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.seller.records.enrollment_plan import EnrollmentPlan, plan_enrollment
+from lattice_exchange.seller.records.record_index import NO_LABEL
+from lattice_exchange.seller.records.record_store import RecordStore
+from lattice_exchange.seller.records.segment_store import find_segment_rows
+from lattice_exchange.seller.state.documents import LIVE_STATES, Batch
+from lattice_exchange.seller.state.segments import request_listing
+from lattice_exchange.seller.state.sketch_accountant import SketchAccountant
+
+_SAFE_PROBABILITY = 0.99
+# With the default options, a class of this many records is listed in a segment of any size.
+_USUALLY_LISTED_COUNT = 250
+
+Action = Literal["enroll", "append", "buffer", "relist", "none"]
+
+
+class ClassStatus(msgspec.Struct, frozen=True):
+    """The records of one class.
+
+    Attributes:
+        buffered_count: Records that a later `commit` can list.
+        left_out_count: Records that have no budget for another sketch.
+    """
+
+    class_name: str
+    listed_count: int
+    buffered_count: int
+    left_out_count: int
+
+
+class CommitPlan(msgspec.Struct, frozen=True):
+    """What `commit` does, and the counts that are expected after it.
+
+    Attributes:
+        sketch_rho: The rho in the new segment's header, if there is one.
+        cost_rho: The most that any batch pays.
+        spent_epsilon: The most that any batch will have spent, before further pilots.
+        missing_count: About how many more records the next segment needs.
+        omissions: Those `warnings` that the clinic must accept before anything is spent.
+    """
+
+    action: Action
+    sketch_rho: float | None
+    cost_rho: float
+    spent_epsilon: float
+    listed_count: int
+    buffered_count: int
+    left_out_count: int
+    missing_count: int
+    classes: list[ClassStatus]
+    warnings: list[str]
+    omissions: list[str]
+
+
+def list_class_statuses(store: RecordStore) -> list[ClassStatus]:
+    """Return the current counts of each class that has records."""
+    with store.state.open_transaction():
+        is_listed = find_segment_rows(store, "verified") & store.state.get_listing().is_offered
+        is_enrolled = find_segment_rows(store, *LIVE_STATES)
+        is_payable = _find_payable_rows(store, plan_enrollment(store, includes_uncommitted=True))
+        return _count_classes(store, is_listed, is_enrolled | is_payable)
+
+
+def plan_commit(store: RecordStore) -> CommitPlan:
+    """Return what `request_commit` would do. Nothing is charged or released."""
+    with store.state.open_transaction():
+        return _describe_plan(store, plan_enrollment(store, includes_uncommitted=True))
+
+
+def request_commit(store: RecordStore) -> None:
+    """Pay for the new batches' sizes, and have the node list them or keep them buffered."""
+    state = store.state
+    with state.open_transaction():
+        plan = plan_enrollment(store, includes_uncommitted=True)
+        SketchAccountant(state).commit_batches(list(plan.sizes))
+        request_listing(state, starts_enrollment=plan.is_due)
+
+
+def require_complete_plan(plan: CommitPlan, *, allows_partial: bool) -> None:
+    """Raise unless `plan` lists something, and omits nothing that the clinic has not accepted."""
+    if plan.action == "none" and plan.listed_count == 0:
+        code = ErrorCode.PRIVACY_BUDGET_EXCEEDED if plan.left_out_count else ErrorCode.EMPTY_DATASET
+        raise LatticeError(code, "; ".join(plan.warnings) or "the node has no records")
+    if plan.omissions and not allows_partial:
+        raise LatticeError(
+            ErrorCode.INVALID_REQUEST,
+            f"nothing was spent, because {'; '.join(plan.omissions)}. Add more records, or `erase "
+            "--batch` and add them with a lower --max-records-per-patient, or pass --allow-partial",
+        )
+
+
+def compute_listing_probability(record_count: int, rho: float) -> float:
+    """Return the probability that a segment with `rho` lists a class of `record_count` records."""
+    shortfall = MIN_TESTED_COUNT + compute_count_margin(rho) - record_count - 0.5
+    return math.erfc(shortfall / math.sqrt(2 * compute_count_variance(rho))) / 2
+
+
+def _describe_plan(store: RecordStore, plan: EnrollmentPlan) -> CommitPlan:
+    labels, scope = store.map_metadata()["label"], plan.scope if plan.is_due else None
+    is_listed, is_payable = find_segment_rows(store, *LIVE_STATES), _find_payable_rows(store, plan)
+    warnings, omissions = [], []
+    for class_id, class_name in enumerate(store.schema.class_names if scope else ()):
+        is_new = is_payable & ~is_listed & (labels == class_id)
+        if scope is None or not (count := int(is_new.sum())):
+            continue
+        probability = compute_listing_probability(count, scope.rho)
+        is_listed |= is_new & (probability >= 0.5)
+        if probability < _SAFE_PROBABILITY:
+            warnings.append(
+                f"class {class_name!r} has {count} new records, and stays buffered with "
+                f"probability {1 - probability:.0%}"
+            )
+            if count >= _USUALLY_LISTED_COUNT and not plan.headers:
+                omissions.append(warnings[-1])
+    if not is_listed.any():
+        omissions = list(warnings)
+    if plan.unaffordable_ids:
+        warnings.append(
+            f"batches {plan.unaffordable_ids} cannot pay for a sketch, and are left out"
+        )
+        omissions.append(warnings[-1])
+    classes = _count_classes(store, is_listed, is_payable)
+    accountant = SketchAccountant(store.state)
+    before, after = accountant.budget, accountant.predict_budget(list(plan.sizes), scope)
+    batch_ids = list(accountant.unit_limits)
+    return CommitPlan(
+        action=_name_action(plan, is_offered=store.state.get_listing().is_offered),
+        sketch_rho=scope.rho if scope else None,
+        cost_rho=max(
+            (_get_sketch_rho(after, i) - _get_sketch_rho(before, i) for i in batch_ids), default=0.0
+        ),
+        spent_epsilon=max(map(after.compute_spent_epsilon, batch_ids), default=0.0),
+        listed_count=sum(entry.listed_count for entry in classes),
+        buffered_count=sum(entry.buffered_count for entry in classes),
+        left_out_count=sum(entry.left_out_count for entry in classes),
+        missing_count=max(0, plan.required_count - plan.noisy_count),
+        classes=classes,
+        warnings=warnings,
+        omissions=omissions,
+    )
+
+
+def _name_action(plan: EnrollmentPlan, *, is_offered: bool) -> Action:
+    if plan.is_due:
+        return "append" if plan.headers else "enroll"
+    if plan.headers and not is_offered:
+        return "relist"
+    return "buffer" if plan.sizes else "none"
+
+
+def _get_sketch_rho(budget: PrivacyBudget, batch_id: int) -> float:
+    return get_rho(budget.get_spending(batch_id, "sketch").divergences, budget.order)
+
+
+def _find_payable_rows(store: RecordStore, plan: EnrollmentPlan) -> BoolArray:
+    """Return the rows that can pay for the planned sketch, or for one like the latest."""
+    scope = plan.scope
+    if scope is None:
+        batches = store.state.get_all(Batch) if plan.headers else []
+        batch_ids = [batch.batch_id for batch in batches if not batch.is_withdrawn]
+        rho = plan.headers[-1].rho if plan.headers else 0.0
+        scope = SketchAccountant(store.state).select_scope(batch_ids, rho)
+    is_payable: BoolArray = (
+        store.select_labels(scope.source_batch_ids, scope.budget_batch_ids) != NO_LABEL
+    )
+    return is_payable
+
+
+def _count_classes(
+    store: RecordStore, is_listed: BoolArray, is_listable: BoolArray
+) -> list[ClassStatus]:
+    labels, schema = store.map_metadata()["label"], store.schema
+    counts = [
+        np.bincount(labels[is_selected & (labels != NO_LABEL)], minlength=schema.class_count)
+        for is_selected in (is_listed, ~is_listed & is_listable, ~is_listed & ~is_listable)
+    ]
+    rows = zip(schema.class_names, np.transpose(counts).tolist(), strict=True)
+    return [ClassStatus(name, *class_counts) for name, class_counts in rows if any(class_counts)]

@@ -1,0 +1,136 @@
+"""Decides whether the buffered batches become a segment, and with which rho.
+
+The exchange sees the outcome, so it depends only on noisy sizes and on earlier releases.
+"""
+
+import math
+from dataclasses import dataclass
+
+import numpy as np
+
+from lattice_exchange.audit.header import ManifestHeader
+from lattice_exchange.audit.parameters import MIN_TESTED_COUNT, compute_count_margin
+from lattice_exchange.audit.segment_list import compute_min_appended_count, compute_min_appended_rho
+from lattice_exchange.privacy.noise import sample_discrete_gaussian
+from lattice_exchange.privacy.sketch_budget import (
+    ROW_COUNT_VARIANCE,
+    SKETCH_RHO_VALUES,
+    get_published_rho,
+)
+from lattice_exchange.seller.records.record_index import NO_LABEL, NO_PATIENT
+from lattice_exchange.seller.records.record_store import RecordStore
+from lattice_exchange.seller.records.segment_store import SegmentStore
+from lattice_exchange.seller.state.documents import LIVE_STATES, Batch, NoisySize, SketchScope
+from lattice_exchange.seller.state.segments import combine_segments, list_segments_of_batch
+from lattice_exchange.seller.state.sketch_accountant import SketchAccountant
+from lattice_exchange.seller.state.sketch_costs import compute_unit_limits
+
+GROWTH_SHARE = 0.25
+# The noisy size exceeds the exchange's minimum by this many deviations, since a miss costs budget.
+_MARGIN_DEVIATION_COUNT = 3
+
+
+@dataclass(frozen=True)
+class EnrollmentPlan:
+    """What an enrollment would read.
+
+    Attributes:
+        headers: Those of the live segments.
+        sizes: The size of each batch that no live segment lists, and that can pay for a sketch.
+        unaffordable_ids: The other batches that no live segment lists.
+        scope: Covers `sizes`, and earlier batches with a buffered class. None without `sizes`.
+        required_count: The noisy number of records at which they become a segment.
+    """
+
+    headers: list[ManifestHeader]
+    sizes: dict[int, NoisySize]
+    unaffordable_ids: list[int]
+    scope: SketchScope | None
+    required_count: int
+
+    @property
+    def noisy_count(self) -> int:
+        """The noisy number of records in `sizes`."""
+        return max(0, sum(size.record_count for size in self.sizes.values()))
+
+    @property
+    def is_due(self) -> bool:
+        """Whether to enroll now."""
+        return self.scope is not None and self.noisy_count >= self.required_count
+
+
+def plan_enrollment(store: RecordStore, *, includes_uncommitted: bool) -> EnrollmentPlan:
+    """Plan for the committed batches and, if `includes_uncommitted`, for all others too."""
+    state = store.state
+    with state.open_transaction():
+        _draw_missing_sizes(store)
+        segments, accountant = state.list_segments(*LIVE_STATES), SketchAccountant(state)
+        headers = [SegmentStore(store, s.sequence_number).read_manifest().header for s in segments]
+        all_sizes = {
+            batch.batch_id: batch.noisy_size
+            for batch in state.get_all(Batch)
+            if batch.noisy_size is not None
+            and not batch.is_withdrawn
+            and (batch.is_committed or includes_uncommitted)
+        }
+    listed_ids = combine_segments(segments).unit_counts
+    new_sizes = {key: size for key, size in all_sizes.items() if key not in listed_ids}
+    rho = _select_rho(new_sizes, accountant, compute_min_appended_rho(headers))
+    if rho is None:
+        return EnrollmentPlan(headers, {}, list(new_sizes), None, 0)
+    buffered_ids = [
+        key
+        for key in all_sizes
+        if len(combine_segments(list_segments_of_batch(segments, key)).class_ids)
+        < store.schema.class_count
+    ]
+    scope = accountant.select_scope(buffered_ids, rho)
+    sizes = {key: size for key, size in new_sizes.items() if key in scope.source_batch_ids}
+    required_count = _compute_required_count(headers, rho, store.schema.class_count, len(sizes))
+    return EnrollmentPlan(headers, sizes, sorted(new_sizes.keys() - sizes), scope, required_count)
+
+
+def _select_rho(
+    sizes: dict[int, NoisySize], accountant: SketchAccountant, min_rho: float
+) -> float | None:
+    """Return the rho that gives the class means the least noise, given who can pay for it."""
+    precisions = {}
+    for rho in SKETCH_RHO_VALUES:
+        paying = [size for key, size in sizes.items() if accountant.can_afford(key, rho)]
+        unit_count = max(1, sum(size.unit_count for size in paying))
+        if paying and min_rho <= rho <= get_published_rho(unit_count):
+            precisions[rho] = unit_count**2 * rho
+    return max(precisions, key=precisions.__getitem__, default=None)
+
+
+def _compute_required_count(
+    headers: list[ManifestHeader], rho: float, class_count: int, batch_count: int
+) -> int:
+    if not headers:
+        return 0
+    untested_count = class_count * (compute_count_margin(rho) + MIN_TESTED_COUNT)
+    noise_margin = _MARGIN_DEVIATION_COUNT * math.sqrt(ROW_COUNT_VARIANCE * batch_count)
+    growth_count = GROWTH_SHARE * sum(sum(header.tested_counts) for header in headers)
+    accepted_count = compute_min_appended_count(headers) + untested_count + noise_margin
+    return math.ceil(max(growth_count, accepted_count))
+
+
+def _draw_missing_sizes(store: RecordStore) -> None:
+    """Store each size once, so that a dry run and its commit agree. `commit` pays for it."""
+    batches, metadata = store.state.get_all(Batch), store.map_metadata()
+    unit_limits = compute_unit_limits(batches)
+    for batch in batches:
+        if batch.noisy_size is not None or batch.is_withdrawn:
+            continue
+        record_noise, unit_noise = sample_discrete_gaussian(ROW_COUNT_VARIANCE, 2).tolist()
+        record_count = unit_count = batch.record_count + record_noise
+        if unit_limits[batch.batch_id] > 1:
+            entries = metadata[batch.row_range]
+            is_paid = (entries["budget_batch_id"] == batch.batch_id) & (
+                entries["label"] != NO_LABEL
+            )
+            patients = entries["patient"][is_paid]
+            patient_count = len(np.unique(patients[patients != NO_PATIENT]))
+            unit_count = patient_count + int((patients == NO_PATIENT).sum()) + unit_noise
+        batch.noisy_size = NoisySize(record_count, unit_count)
+        store.state.put_document(batch, batch.batch_id)

@@ -1,0 +1,124 @@
+"""What the node knows about its records, apart from their features."""
+
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from lattice_exchange.protocol.arrays import BoolArray, IntArray
+
+NO_LABEL = -1
+NO_PATIENT = 0
+NO_RECORD_ID = 0
+NO_BUDGET = 0
+DROPPED_ROW = -1
+ERASED_ROW = -2
+TOKEN_COUNT = 6
+
+Keys = NDArray[np.uint64]
+Entries = NDArray[np.void]
+
+METADATA_DTYPE = np.dtype([("label", "i1"), ("budget_batch_id", "<u2"), ("patient", "<u8")])
+IDENTITY_DTYPE = np.dtype(
+    [
+        ("row_index", "<i4"),
+        ("batch_id", "<u4"),
+        ("fingerprint", "<u8"),
+        ("patient", "<u8"),
+        ("record_id", "<u8"),
+        ("tokens", "<u8", TOKEN_COUNT),
+    ]
+)
+PATIENT_DTYPE = np.dtype([("patient", "<u8"), ("unit", "<u8"), ("is_erased", "?")])
+
+
+@dataclass
+class RecordIndex:
+    """The arrays of one generation. Every ID in them is a keyed hash.
+
+    Attributes:
+        metadata: One entry for each stored row. An erased row has `NO_LABEL`, and still counts
+            towards its patient's limit. A row with `NO_BUDGET` is withheld from further releases.
+        identities: One entry for each form in which a file has shown a record. All forms of a
+            record have the fingerprint of the first. `row_index` may be `DROPPED_ROW` or
+            `ERASED_ROW`.
+        patients: One entry for each patient ID. A corrected ID has the `unit` of its successor,
+            which is the `patient` in `metadata`.
+        token_scaling: See `fit_token_scaling`. It is empty until the first file is read.
+    """
+
+    metadata: Entries
+    identities: Entries
+    patients: Entries
+    token_scaling: NDArray[np.float64]
+
+    def find_units(self, patients: Keys) -> Keys:
+        """Return the unit of each patient ID. An unknown ID is its own unit."""
+        return look_up(patients, self.patients["patient"], self.patients["unit"], patients)
+
+    def add_patients(self, patients: Keys) -> None:
+        """Give each unknown ID in `patients` an entry."""
+        sorted_ids = np.sort(patients[find_first_indices(patients, self.patients["patient"]) < 0])
+        new_ids = sorted_ids[np.diff(sorted_ids, prepend=np.uint64(NO_PATIENT)) != 0]
+        entries = np.zeros(len(new_ids), PATIENT_DTYPE)
+        entries["patient"] = entries["unit"] = new_ids
+        self.patients = np.concatenate([self.patients, entries])
+
+    def erase_records(self, is_selected: BoolArray) -> int:
+        """Erase the selected identities and those of erased patients, with all of their copies.
+
+        Returns:
+            The number of stored records that this erases.
+        """
+        patients, identities, labels = self.patients, self.identities, self.metadata["label"]
+        patients["is_erased"] = np.isin(patients["unit"], patients["unit"][patients["is_erased"]])
+        erased_ids = patients["patient"][patients["is_erased"]]
+        is_selected = is_selected | np.isin(identities["patient"], erased_ids)
+        is_erased = np.isin(identities["fingerprint"], identities["fingerprint"][is_selected])
+        row_indices = np.unique(identities["row_index"][is_erased & (identities["row_index"] >= 0)])
+        labels[row_indices] = NO_LABEL
+        identities["row_index"][is_erased] = ERASED_ROW
+        return len(row_indices)
+
+
+def build_empty_index() -> RecordIndex:
+    """Return the index of a node that has read no file."""
+    entries = (np.empty(0, dtype) for dtype in (METADATA_DTYPE, IDENTITY_DTYPE, PATIENT_DTYPE))
+    metadata, identities, patients = entries
+    return RecordIndex(metadata, identities, patients, np.empty((2, 0)))
+
+
+def find_first_indices(queries: Keys, keys: Keys) -> IntArray:
+    """Return the first index in `keys` of each of `queries`, or -1."""
+    distinct_keys, first_indices = np.unique(keys, return_index=True)
+    indices = np.full(len(queries), -1)
+    if len(keys):
+        order = np.argsort(queries)  # Searching in order avoids a cache miss for each step.
+        positions = np.searchsorted(distinct_keys, queries[order]) % len(distinct_keys)
+        is_found = distinct_keys[positions] == queries[order]
+        indices[order[is_found]] = first_indices[positions[is_found]]
+    return indices
+
+
+def look_up(queries: Keys, keys: Keys, values: Keys, defaults: Keys) -> Keys:
+    """Return the entry of `values` at the first equal key of each query, or that of `defaults`."""
+    indices, results = find_first_indices(queries, keys), defaults.copy()
+    results[indices >= 0] = values[indices[indices >= 0]]
+    return results
+
+
+def combine_keys(*columns: Keys) -> Keys:
+    """Return one key for each tuple of hashes."""
+    combined = np.zeros(len(columns[0]), np.uint64)
+    for index, column in enumerate(columns):
+        combined += column * np.uint64(2 * index + 1)
+    return combined
+
+
+def rank_within_groups(keys: Keys) -> IntArray:
+    """Return, for each entry, the number of earlier entries with the same key."""
+    order = np.argsort(keys, kind="stable")
+    sorted_keys = keys[order]
+    ranks = np.empty_like(order)
+    ranks[order] = np.arange(len(keys)) - np.searchsorted(sorted_keys, sorted_keys)
+    return ranks

@@ -1,0 +1,83 @@
+"""Keyed locality-sensitive hashes that recognize a record after its features were rounded.
+
+A token names the cell of a secretly shifted grid in which some secret projections of the record
+lie. Rounding moves a record out of few of its cells, and another record shares none. Tokens do not
+use the public transform, because the exchange chooses it. journal/record-identity.md has the rates.
+"""
+
+import hashlib
+
+import numpy as np
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
+from numpy.typing import NDArray
+
+from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.seller.records.record_index import TOKEN_COUNT, Keys
+
+_PROJECTIONS_PER_TOKEN = 24
+_CELLS_PER_DEVIATION = 8
+# With fewer features, distinct records of a large table would share cells of the usual size.
+_MIN_USUAL_WIDTH = 8
+_NARROW_CELLS_PER_DEVIATION = 1024
+_MIN_SCALING_ROW_COUNT = 64
+_BLOCK_ROW_COUNT = 1024
+
+
+def fit_token_scaling(features: FloatArray) -> NDArray[np.float64]:
+    """Return each column's offset and scale, of shape (2, width).
+
+    Without them, a large common mean or one dominant column would make all records look alike.
+    They are rounded quantiles, so that they outlive an erasure without describing any record.
+    """
+    width = features.shape[1]
+    if len(features) < _MIN_SCALING_ROW_COUNT:
+        return np.stack([np.zeros(width), np.ones(width)])
+    lower, medians, upper = np.quantile(features.astype(np.float64), [0.1, 0.5, 0.9], axis=0)
+    spreads = (upper - lower) / 2
+    # Enlarging a nearly constant column would magnify its rounding errors.
+    min_spread = np.median(spreads[spreads > 0]) if spreads.any() else 1.0
+    scales = np.exp2(np.rint(np.log2(np.maximum(spreads, min_spread))))
+    return np.stack([np.rint(medians / scales) * scales, scales])
+
+
+class TokenHasher:
+    """Computes the tokens of one node. They are stored, so this function must never change."""
+
+    def __init__(self, key: bytes, scaling: NDArray[np.float64]) -> None:
+        self._offsets, self._scales = scaling
+        width, count = len(self._offsets), TOKEN_COUNT * _PROJECTIONS_PER_TOKEN
+        is_narrow = width < _MIN_USUAL_WIDTH
+        resolution = _NARROW_CELLS_PER_DEVIATION if is_narrow else _CELLS_PER_DEVIATION
+        uniforms = _derive_words(key, b"projections", (width + 1, count)) / 2.0**64
+        self._projections = (uniforms - 0.5) * (np.sqrt(12) * resolution)
+        self._shifts = _derive_words(key, b"shifts", (count,)) / 2.0**64
+        shape = (TOKEN_COUNT, 2, _PROJECTIONS_PER_TOKEN)
+        self._coefficients = _derive_words(key, b"coefficients", shape)
+        self._cipher = Cipher(
+            algorithms.AES(_derive_words(key, b"cipher", (4,)).tobytes()), modes.ECB()
+        )
+
+    def compute_tokens(self, features: FloatArray) -> Keys:
+        """Return odd values of shape (row_count, `TOKEN_COUNT`)."""
+        starts = range(0, len(features), _BLOCK_ROW_COUNT)
+        return np.concatenate(
+            [self._hash_block(features[start : start + _BLOCK_ROW_COUNT]) for start in starts]
+        )
+
+    def _hash_block(self, features: FloatArray) -> Keys:
+        centered = (features - self._offsets) / self._scales
+        norms = np.maximum(np.linalg.norm(centered, axis=1, keepdims=True), np.finfo(float).tiny)
+        # The direction and the logarithm of the norm both change by the relative rounding error.
+        coordinates = np.hstack([centered / norms, np.log(norms)]) @ self._projections
+        cells = np.floor(coordinates + self._shifts).astype(np.int64).view(np.uint64)
+        cells = cells.reshape(len(features), TOKEN_COUNT, _PROJECTIONS_PER_TOKEN)
+        digests = np.einsum("itp,twp->itw", cells, self._coefficients).astype("<u8")
+        # Lattice reduction could invert the linear digests. Half of each encrypted one is one-way.
+        encrypted = np.frombuffer(self._cipher.encryptor().update(digests.tobytes()), "<u8")
+        tokens: Keys = encrypted[::2].reshape(-1, TOKEN_COUNT) | np.uint64(1)
+        return tokens
+
+
+def _derive_words(key: bytes, purpose: bytes, shape: tuple[int, ...]) -> Keys:
+    stream = hashlib.shake_256(b"tokens/" + purpose + key)
+    return np.frombuffer(stream.digest(8 * int(np.prod(shape))), "<u8").reshape(shape)

@@ -1,0 +1,182 @@
+"""State transitions of segments and of the listing, shared by the node and the clinic."""
+
+from dataclasses import dataclass
+
+from lattice_exchange.privacy.accounting import add_curves
+from lattice_exchange.privacy.sketch_budget import ANSWER_DELTA
+from lattice_exchange.protocol.seller_messages import SegmentReference, derive_table_id
+from lattice_exchange.seller.state.database import SellerState
+from lattice_exchange.seller.state.documents import (
+    PENDING_STATES,
+    Batch,
+    Segment,
+)
+from lattice_exchange.seller.state.sessions import close_sessions
+from lattice_exchange.seller.state.sketch_costs import compute_sketch_costs, compute_unit_limits
+
+
+@dataclass(frozen=True)
+class ListedTable:
+    """What a commitment covers: its classes, and the noisy number of units of each batch."""
+
+    class_ids: tuple[int, ...]
+    unit_counts: dict[int, int]
+
+
+def combine_segments(segments: list[Segment]) -> ListedTable:
+    """Return the classes and batches of all `segments`."""
+    return ListedTable(
+        tuple(sorted({class_id for segment in segments for class_id in segment.class_ids})),
+        {key: count for segment in segments for key, count in segment.unit_counts.items()},
+    )
+
+
+def find_listed_table(state: SellerState, table_id: str) -> ListedTable | None:
+    """Return the offered segments that `table_id` names. Later appends do not affect it."""
+    segment_ids = [reference.segment_id for reference in list_offered_references(state)]
+    for count in range(len(segment_ids), 0, -1):
+        if derive_table_id(segment_ids[:count]) == table_id:
+            return combine_segments(state.list_segments("verified")[:count])
+    return None
+
+
+def list_offered_references(state: SellerState) -> tuple[SegmentReference, ...]:
+    """Return the segment versions that the exchange is to list."""
+    segments = state.list_segments("verified") if state.get_listing().is_offered else []
+    return tuple(segment.reference for segment in segments if segment.reference is not None)
+
+
+def is_enrolling(state: SellerState) -> bool:
+    """Return whether a segment is requested, awaits its verdict, or is about to be listed."""
+    settings, listing = state.get_settings(), state.get_listing()
+    is_pending = settings.is_enrollment_requested or bool(state.list_segments(*PENDING_STATES))
+    return (
+        is_pending and listing.is_offered and not settings.is_locked_out
+    ) or not listing.is_confirmed
+
+
+def select_reported_batches(state: SellerState) -> dict[int, int]:
+    """Return the noisy sizes of the batches whose budget the exchange is shown.
+
+    They are the listed batches, or else all that are not withdrawn, or else the next one.
+    """
+    batches = state.get_all(Batch)
+    return (
+        combine_segments(state.list_segments("verified")).unit_counts
+        or {batch.batch_id: 1 for batch in batches if not batch.is_withdrawn}
+        or {max((batch.batch_id for batch in batches), default=0) + 1: 1}
+    )
+
+
+def record_lockout(state: SellerState) -> None:
+    """Stop enrolling until the next `commit`, since the exchange refuses every manifest."""
+    with state.edit_settings() as settings:
+        settings.is_locked_out = True
+        settings.enrollment_problem = (
+            "locked out after failed audits or too many manifests; ask the operator to review "
+            "them, and then run `lattice seller commit`"
+        )
+
+
+def is_publication_pending(state: SellerState) -> bool:
+    """Return whether the exchange has yet to acknowledge a change of the listing."""
+    listing = state.get_listing()
+    published = listing.published
+    return (
+        not listing.is_confirmed
+        or published.segments != list_offered_references(state)
+        or (listing.reissued_id is not None and listing.reissued_id == published.commitment_id)
+    )
+
+
+def find_auditable_segments(
+    state: SellerState, references: tuple[SegmentReference, ...]
+) -> list[Segment] | None:
+    """Return the segment of each of `references`, or None if the node has superseded any."""
+    with state.open_transaction():
+        if state.get_store_version().pending_step == "prove" or not state.get_listing().is_offered:
+            return None
+        segments = {segment.reference: segment for segment in state.list_segments("verified")}
+    if not all(reference in segments for reference in references):
+        return None
+    return [segments[reference] for reference in references]
+
+
+def find_quotable_id(state: SellerState) -> str | None:
+    """Return the listed commitment ID, unless the node has superseded one of its segments."""
+    published = state.get_listing().published
+    return published.commitment_id if find_auditable_segments(state, published.segments) else None
+
+
+def request_listing(state: SellerState, *, starts_enrollment: bool) -> None:
+    """Have the node list its verified segments and, if `starts_enrollment`, enroll another."""
+    with state.edit_settings() as settings, state.edit_listing() as listing:
+        settings.is_enrollment_requested |= starts_enrollment
+        settings.enrollment_problem, settings.is_locked_out = None, False
+        listing.is_offered, listing.is_confirmed = True, not state.list_segments("verified")
+
+
+def withdraw_listing(state: SellerState, problem: str | None = None) -> None:
+    """Stop offering and training at once. The segments stay, so listing them again is free."""
+    with state.open_transaction():
+        close_sessions(state)
+        abandon_enrollment(state)
+        with state.edit_settings() as settings, state.edit_listing() as listing:
+            settings.is_enrollment_requested, settings.enrollment_problem = False, problem
+            listing.is_offered, listing.is_confirmed = False, True
+
+
+def end_segment(state: SellerState, sequence_number: int, problem: str | None = None) -> None:
+    """Stop answering for a segment for ever. Its batches need another `commit`."""
+    with state.open_transaction():
+        segment = state.get_segment(sequence_number)
+        if segment.state == "ended":
+            return
+        _return_records_to_buffer(state, segment)
+        close_sessions(state, set(segment.unit_counts))
+        cancel_commit(state, list(segment.unit_counts), problem)
+
+
+def cancel_commit(state: SellerState, batch_ids: list[int], problem: str | None) -> None:
+    """Record that `batch_ids` are not listed. The next `commit` measures their sizes again."""
+    with state.edit_settings() as settings:
+        settings.enrollment_problem = problem or settings.enrollment_problem
+        for batch in map(state.get_batch, batch_ids):
+            batch.is_committed, batch.noisy_size = False, None
+            state.put_document(batch, batch.batch_id)
+
+
+def abandon_enrollment(state: SellerState) -> None:
+    """Replace an enrollment that has no stored answer with a request for a new one."""
+    with state.open_transaction():
+        for segment in state.list_segments(*PENDING_STATES):
+            if segment.segment_id is None:
+                _return_records_to_buffer(state, segment)
+                with state.edit_settings() as settings:
+                    settings.is_enrollment_requested = True
+
+
+def list_segments_of_batch(live_segments: list[Segment], batch_id: int) -> list[Segment]:
+    """Return the `live_segments` that enrolled a class while the batch had it buffered."""
+    segments: list[Segment] = []
+    for segment in live_segments:
+        new_class_ids = set(segment.class_ids) - set(combine_segments(segments).class_ids)
+        if batch_id in segment.unit_counts or (
+            batch_id in segment.scope.source_batch_ids and new_class_ids
+        ):
+            segments.append(segment)
+    return segments
+
+
+def _return_records_to_buffer(state: SellerState, segment: Segment) -> None:
+    segment.state = "ended"
+    state.put_document(segment, segment.sequence_number)
+    if segment.seed is None:
+        return
+    unit_limits = compute_unit_limits(state.get_all(Batch))
+    for batch in map(state.get_batch, segment.scope.source_batch_ids):
+        costs = compute_sketch_costs(segment.scope.rho, unit_limits[batch.batch_id])
+        cost = costs.verdict if segment.segment_id is None else costs.answer
+        batch.buffered_cost = add_curves(batch.buffered_cost, cost)
+        batch.buffered_delta += ANSWER_DELTA
+        state.put_document(batch, batch.batch_id)

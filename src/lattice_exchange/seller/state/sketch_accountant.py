@@ -1,0 +1,131 @@
+"""Charges enrollments, in which each record is counted repeatedly but sketched once.
+
+A unit with k_j of its k records in release j bears sum(k_j^2 c_j) <= k sum(k_j c_j). That is at
+most k^2 times the largest total of one record. So a batch's sketch spending is a maximum over
+the records that it may pay for: its own and, if it has patients, those of every later batch. It
+depends on no record, and discloses neither a returning patient nor a buffered class.
+"""
+
+from collections.abc import Mapping
+
+from lattice_exchange.privacy import accounting
+from lattice_exchange.privacy.accounting import ZERO_CURVE, Curve, add_curves, get_rho
+from lattice_exchange.privacy.budget import SHARES, PrivacyBudget
+from lattice_exchange.privacy.sketch_budget import ANSWER_DELTA, COUNT_DELTA, MAX_SKETCH_SHARE
+from lattice_exchange.seller.state.accountant import Accountant
+from lattice_exchange.seller.state.database import SellerState
+from lattice_exchange.seller.state.documents import Batch, SketchScope
+from lattice_exchange.seller.state.sketch_costs import (
+    SketchCosts,
+    compute_size_cost,
+    compute_sketch_costs,
+    compute_unit_limits,
+)
+
+_RESERVED_DELTA = accounting.RESERVED_DELTA_SHARE * accounting.DEFAULT_DELTA
+
+
+class SketchAccountant:
+    """A view of the batches and their budgets. It is valid for one charge in one transaction."""
+
+    def __init__(self, state: SellerState) -> None:
+        self._state = state
+        self._accountant = Accountant(state)
+        self._batches = {batch.batch_id: batch for batch in state.get_all(Batch)}
+        self.budget = self._accountant.get_budget()
+        self.unit_limits = compute_unit_limits(self._batches.values())
+
+    def can_afford(self, batch_id: int, rho: float) -> bool:
+        """Return whether the batch's buffered records can pay for a whole sketch with `rho`."""
+        limit, share_rho = self.unit_limits[batch_id], SHARES["sketch"] * self.budget.total_rho
+        delta = limit * (self._batches[batch_id].buffered_delta + COUNT_DELTA + ANSWER_DELTA)
+        if rho * limit**2 > MAX_SKETCH_SHARE * share_rho or delta > _RESERVED_DELTA:
+            return False
+        total = self._predict_total(batch_id, rho)
+        return get_rho(total, self.budget.order) <= share_rho and self.budget.can_afford(
+            batch_id, "sketch", self._compute_increase(batch_id, total)
+        )
+
+    def select_scope(self, batch_ids: list[int], rho: float) -> SketchScope:
+        """Return the part of `batch_ids` that can pay for a sketch with `rho`."""
+        source_ids = tuple(key for key in batch_ids if self.can_afford(key, rho))
+        increases = self._spread_totals({key: self._predict_total(key, rho) for key in source_ids})
+        budget_ids = tuple(
+            key for key, cost in increases.items() if self.budget.can_afford(key, "sketch", cost)
+        )
+        return SketchScope(rho, source_ids, budget_ids)
+
+    def predict_budget(self, batch_ids: list[int], scope: SketchScope | None) -> PrivacyBudget:
+        """Return the budget after committing `batch_ids` and, if it is given, sketching `scope`."""
+        totals = {key: self._predict_total(key, None) for key in batch_ids}
+        if scope is not None:
+            totals |= {key: self._predict_total(key, scope.rho) for key in scope.source_batch_ids}
+        return self.budget.add_costs(self._spread_totals(totals), "sketch")
+
+    def commit_batches(self, batch_ids: list[int]) -> None:
+        """Pay for the noisy sizes of `batch_ids`, on which the node may then act."""
+        totals = {}
+        for batch in (self._batches[key] for key in batch_ids):
+            if not batch.is_committed:
+                batch.buffered_cost = self._predict_total(batch.batch_id, None)
+                batch.is_committed, totals[batch.batch_id] = True, batch.buffered_cost
+                self._state.put_document(batch, batch.batch_id)
+        if totals:
+            self._accountant.charge_batches(self._spread_totals(totals), "sketch", release_count=0)
+
+    def charge_counts(self, scope: SketchScope) -> None:
+        """Pay for a manifest's class counts, which read every record of `scope`."""
+        for batch in (self._batches[key] for key in scope.source_batch_ids):
+            costs = self._compute_costs(batch.batch_id, scope.rho)
+            batch.buffered_cost = add_curves(batch.buffered_cost, costs.counts)
+            batch.buffered_delta += COUNT_DELTA
+            self._state.put_document(batch, batch.batch_id)
+        self._charge_scope(scope, dict.fromkeys(scope.source_batch_ids, ZERO_CURVE), 1)
+
+    def charge_verdict(self, scope: SketchScope) -> None:
+        """Pay for the duplicate verdict, which reads only the enrolled classes."""
+        costs = {key: self._compute_costs(key, scope.rho).verdict for key in scope.source_batch_ids}
+        self._charge_scope(scope, costs, 0)
+
+    def charge_answer(self, scope: SketchScope) -> None:
+        """Pay for the verdict and the moments. A repeated charge adds nothing."""
+        costs = {key: self._compute_costs(key, scope.rho).answer for key in scope.source_batch_ids}
+        self._charge_scope(scope, costs, 0)
+
+    def _charge_scope(
+        self, scope: SketchScope, costs: Mapping[int, Curve], release_count: int
+    ) -> None:
+        totals = {key: add_curves(self._batches[key].buffered_cost, costs[key]) for key in costs}
+        increases = self._spread_totals(totals)
+        paid_costs = {key: increases[key] for key in scope.budget_batch_ids if key in increases}
+        self._accountant.charge_batches(paid_costs, "sketch", release_count=release_count)
+
+    def _compute_costs(self, batch_id: int, rho: float) -> SketchCosts:
+        return compute_sketch_costs(rho, self.unit_limits[batch_id])
+
+    def _predict_total(self, batch_id: int, rho: float | None) -> Curve:
+        """Return what a buffered unit will have paid after a commit, and a sketch with `rho`."""
+        batch = self._batches[batch_id]
+        curves = [batch.buffered_cost]
+        if not batch.is_committed:
+            curves.append(compute_size_cost(self.unit_limits[batch_id]))
+        if rho is not None:
+            costs = self._compute_costs(batch_id, rho)
+            curves += [costs.counts, costs.answer]
+        return add_curves(*curves)
+
+    def _spread_totals(self, totals: Mapping[int, Curve]) -> dict[int, Curve]:
+        """Return the charges that cover `totals`, which are keyed by the storing batch."""
+        increases, largest_total = {}, ZERO_CURVE
+        for batch_id, batch in reversed(self._batches.items()):
+            total = totals.get(batch_id, ZERO_CURVE)
+            largest_total = tuple(map(max, largest_total, total))
+            if batch.max_records_per_patient and not batch.is_withdrawn:
+                total = largest_total
+            if any(total):
+                increases[batch_id] = self._compute_increase(batch_id, total)
+        return increases
+
+    def _compute_increase(self, batch_id: int, total: Curve) -> Curve:
+        spent = self.budget.get_spending(batch_id, "sketch").divergences
+        return tuple(max(0.0, new - old) for new, old in zip(total, spent, strict=True))

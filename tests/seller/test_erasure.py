@@ -1,0 +1,315 @@
+"""An erasure keeps the listing, costs nothing, and leaves nothing that could rebuild the record."""
+
+import os
+from contextlib import closing
+
+import numpy as np
+import psutil
+import pytest
+
+from lattice_exchange.audit.opening import decode_opening
+from lattice_exchange.audit.segment import decode_segment_opening
+from lattice_exchange.privacy.accounting import compute_gaussian_curve
+from lattice_exchange.protocol import seller_messages as messages
+from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.protocol.seller_messages import RefusalCode
+from lattice_exchange.protocol.training_messages import TrainingUpdate
+from lattice_exchange.seller.records import recovery
+from lattice_exchange.seller.records.engine import Engine
+from lattice_exchange.seller.records.record_store import RecordStore
+from lattice_exchange.seller.state.accountant import Accountant
+from lattice_exchange.seller.state.database import SellerState
+from testing.waiting import wait_until
+from tests.seller.crash_images import CrashRecorder, restore_image
+from tests.seller.harness import (
+    LABELS,
+    ROWS,
+    SCHEMA,
+    add_new_records,
+    add_selection,
+    build_open_request,
+    build_round_request,
+    erase_selection,
+    read_stored_bytes,
+)
+
+
+def list_secrets(node):
+    """Return the row at index 7, and each stored value that could rebuild or confirm it."""
+    secrets = [ROWS[7].tobytes()]
+    for path in node.data_directory.glob("commitments/*/opening*.bin"):
+        if path.name == "opening.bin":
+            opening = decode_opening(path.read_bytes())
+            secrets.append(opening.noise[:64])
+        else:
+            opening = decode_segment_opening(path.read_bytes())
+        secrets.append(opening.blinding_key)
+        if path.parent.name == "1":  # The other segments keep their tables.
+            secrets.append(opening.table_hash)
+    assert len(secrets) > 1
+    return secrets
+
+
+def count_stored_secrets(directory, secrets):
+    stored_bytes = read_stored_bytes(directory)
+    return sum(secret in stored_bytes for secret in secrets)
+
+
+def test_erasures_and_unchanged_commits_cost_nothing_and_keep_the_session(
+    node, gateway, commitment_id
+):
+    gateway.send_request(build_open_request(commitment_id))
+    gateway.send_request(build_round_request(0))
+    spending, secrets, first_segments = (
+        gateway.checkpoint.spending,
+        list_secrets(node),
+        gateway.segments,
+    )
+    listed_ids = {gateway.commitment_id}
+
+    with node.open_clinic() as clinic:
+        for index in range(8):
+            assert erase_selection(clinic.state, [index]).erased_count == 1
+            listed_ids.add(clinic.wait_for_listing(300).commitment_id)
+            assert (clinic.plan_commit().action, clinic.plan_commit().cost_rho) == ("none", 0)
+            clinic.request_commit()
+            listed_ids.add(clinic.wait_for_listing(300).commitment_id)
+        assert clinic.get_status().listed_count == 2_992
+
+    assert (len(listed_ids), len(gateway.manifests)) == (9, 1)
+    assert gateway.checkpoint.spending == spending
+    assert gateway.audit_possession() is True
+    assert gateway.audit_possession(first_segments) == RefusalCode.SUPERSEDED
+    assert isinstance(gateway.send_request(build_round_request(1)), TrainingUpdate)
+    assert count_stored_secrets(node.data_directory, secrets) == 0
+
+
+def test_sketch_noise_is_destroyed_once_the_answer_is_stored(node, gateway):
+    node.start()
+    gateway.wait_for_manifest(1)
+    _, noise, *_ = list_secrets(node)
+
+    gateway.answer_manifest()
+
+    assert count_stored_secrets(node.data_directory, [noise]) == 0
+
+
+def test_exchange_cannot_tell_whether_an_erasure_matched(node, gateway, commitment_id):
+    def list_sent_sizes(**fields):
+        with node.open_clinic() as clinic:
+            sent_count = len(clinic.state.list_sent_messages())
+            erase_selection(clinic.state, **fields)
+            clinic.wait_for_listing(300)
+            entries = clinic.state.list_sent_messages()[sent_count:]
+        return {(e.message_type, e.byte_count) for e in entries if e.message_type != "Heartbeat"}
+
+    matched, unmatched = list_sent_sizes(indices=[7, 8]), list_sent_sizes(patient_ids=["absent"])
+
+    assert matched == unmatched
+    assert {name for name, _ in matched} == {"Checkpoint", "SegmentUpdate", "PublishListing"}
+
+
+def test_offline_erasures_are_published_in_order(node, gateway, commitment_id):
+    node.kill()
+    with node.open_clinic() as clinic:
+        for index in range(3):
+            erase_selection(clinic.state, [index])
+        assert clinic.get_status().has_pending_request
+    listed_id = gateway.commitment_id
+
+    node.start()
+
+    wait_until(lambda: gateway.commitment_id != listed_id, "the node publishes")
+    assert (len(gateway.versions), gateway.audit_possession()) == (4, True)
+
+
+@pytest.mark.parametrize("stage", ["committing", "offered", "answered"])
+@pytest.mark.parametrize("retires", [False, True])
+def test_erasure_during_an_enrollment_destroys_its_secrets(node, gateway, stage, retires):
+    if stage == "committing":
+        node.start("tests.seller.leaky_node", "StalledCommitEngine")
+        wait_until((node.data_directory / "commitments/1/manifest.bin").exists, "it has committed")
+    else:
+        node.start()
+        gateway.wait_for_manifest(1)
+    secrets = list_secrets(node)
+    verdict = gateway.answer_manifest() if stage == "answered" else None
+    with node.open_clinic() as clinic:
+        if retires:
+            clinic.retire_listing()
+        node.kill()
+
+        erase_selection(clinic.state, [7])
+
+        assert count_stored_secrets(node.data_directory, secrets) == 0
+        clinic.request_commit()
+    node.start()
+    if verdict is None:
+        gateway.enroll_node(1 if stage == "committing" else 2)
+    else:
+        gateway.send_request(verdict)
+    wait_until(lambda: gateway.segments, "the node publishes")
+    assert (gateway.audit_possession(), gateway.sketch.header.rho) == (True, 0.25)
+
+
+def test_kill_or_power_loss_at_any_step_leaves_neither_the_record_nor_a_failed_audit(
+    node, gateway, commitment_id, tmp_path
+):
+    with node.open_clinic() as clinic:
+        add_new_records(clinic.state, 7_000, seed=2)
+        clinic.request_commit()
+    gateway.enroll_node(2)
+    node.kill()
+    secrets = list_secrets(node)
+    with closing(SellerState(node.data_directory)) as state:
+        recorder = CrashRecorder(state)
+        with recorder.record_steps():
+            erase_selection(state, [7])
+
+    images_by_step = {}
+    for image in recorder.images:
+        restore_image(tmp_path / "crashed", image)
+        with closing(SellerState(tmp_path / "crashed")) as state:
+            is_accepted = state.get_settings().erasure_count == 1
+            images_by_step[is_accepted, state.get_store_version().pending_step] = image
+            if not is_accepted:  # The command has not returned, so the clinic repeats it.
+                assert image not in recorder.final_images
+                assert erase_selection(state, [7], is_dry_run=True).erased_count == 1
+                continue
+            recovery.recover_store(state)
+        assert count_stored_secrets(tmp_path / "crashed", secrets) == 0
+        engine = Engine(tmp_path / "crashed")
+        with closing(engine.state):
+            request = messages.PossessionChallenge("c", "audit", os.urandom(32), ())
+            segments = engine.state.list_segments("verified")
+            assert [bool(engine.prove_possession(item, request)) for item in segments] == [True] * 2
+
+    assert set(images_by_step) == {
+        (False, None),
+        (True, "prove"),
+        (True, "overwrite"),
+        (True, None),
+    }
+    exchange_state = (gateway.commitment_id, gateway.segments, gateway.checkpoint)
+    for (is_accepted, _), image in images_by_step.items():
+        restore_image(node.data_directory, image)
+        (tmp_path / "data.checkpoint.json").unlink()
+        gateway.commitment_id, gateway.segments, gateway.checkpoint = exchange_state
+        node.start()
+        if is_accepted:
+            wait_until(lambda: gateway.segments != exchange_state[1], "the node publishes")
+            assert count_stored_secrets(node.data_directory, secrets) == 0
+        assert (gateway.audit_possession(), len(gateway.segments)) == (True, 2)
+        node.kill()
+
+
+def test_running_node_completes_the_erasure_of_a_killed_command(
+    node, gateway, commitment_id, monkeypatch
+):
+    secrets, segments = list_secrets(node), gateway.segments
+    monkeypatch.setattr(recovery, "_complete_steps", lambda store: None)
+
+    with closing(SellerState(node.data_directory)) as state:
+        erase_selection(state, [7])
+
+    assert gateway.audit_possession(segments) == RefusalCode.SUPERSEDED
+    wait_until(lambda: gateway.segments != segments, "the node publishes")
+    wait_until(lambda: not count_stored_secrets(node.data_directory, secrets), "it has overwritten")
+    assert gateway.audit_possession() is True
+
+
+def test_audit_and_round_that_overlap_an_erasure_are_refused_transiently(
+    node, gateway, commitment_id
+):
+    gateway.send_request(build_open_request(commitment_id))
+    gateway.send_request(build_round_request(0))
+    worker = max(psutil.Process(node.process.pid).children(), key=psutil.Process.create_time)
+    worker.suspend()
+    challenge = messages.PossessionChallenge("c", "audit", bytes(32), gateway.segments)
+    replies = [gateway.start_request(request) for request in (challenge, build_round_request(1))]
+    gateway.send_request(build_open_request(commitment_id))  # Requests start in order.
+
+    with node.open_clinic() as clinic:
+        erase_selection(clinic.state, [7])
+    worker.resume()
+
+    assert [reply.result() for reply in replies] == [
+        RefusalCode.SUPERSEDED,
+        RefusalCode.UNAVAILABLE,
+    ]
+    assert isinstance(gateway.send_request(build_round_request(1)), TrainingUpdate)
+
+
+def test_limit_rises_with_the_erased_share_and_then_the_segment_ends(node, gateway, commitment_id):
+    indices = np.flatnonzero(LABELS == 0)
+    with node.open_clinic() as clinic:
+        for stop, expected_level in ((20, 1), (60, 2), (120, 3)):
+            assert erase_selection(clinic.state, indices[:stop]).ended_segments == ()
+            clinic.wait_for_listing(300)
+            assert gateway.versions[gateway.segments[0].version_id].erasure_level == expected_level
+
+        assert erase_selection(clinic.state, indices[:200]).ended_segments == (1,)
+
+        assert "too many records" in clinic.wait_for_listing(300).enrollment_problem
+        assert (gateway.commitment_id, clinic.plan_commit().sketch_rho) == (None, 0.06)
+    assert not any((node.data_directory / "commitments").iterdir())
+
+
+def test_damaged_segment_ends_and_the_record_is_erased_anyway(node, gateway, commitment_id):
+    secrets = list_secrets(node)
+    with (node.data_directory / "records" / "rows.bin").open("r+b") as file:
+        file.write(bytes(16))
+
+    with node.open_clinic() as clinic:
+        assert erase_selection(clinic.state, [7]).ended_segments == (1,)
+        assert "damaged" in clinic.wait_for_listing(300).enrollment_problem
+
+    assert (gateway.commitment_id, count_stored_secrets(node.data_directory, secrets)) == (None, 0)
+
+
+def test_corrected_label_is_trained_on_and_costs_nothing(node, gateway, commitment_id):
+    spending, listed_id = gateway.checkpoint.spending, gateway.commitment_id
+    correction = {"corrects_labels": True}
+    with node.open_clinic() as clinic:
+        with pytest.raises(LatticeError, match="--correct-labels or --keep-labels"):
+            add_selection(clinic.state, [7], labels=1 - LABELS[[7]])
+        with pytest.raises(LatticeError, match="past its erasure limit"):
+            add_selection(clinic.state, np.arange(500), correction, labels=1 - LABELS[:500])
+
+        report = add_selection(clinic.state, [7], correction, labels=1 - LABELS[[7]])
+
+        assert (report.corrected_count, report.batch_id) == (1, None)
+        assert clinic.wait_for_listing(300).commitment_id not in (None, listed_id)
+        store = RecordStore(clinic.state, SCHEMA)
+        assert np.flatnonzero(store.select_labels([1]) != LABELS).tolist() == [7]
+        np.testing.assert_array_equal(store.map_rows(), ROWS)
+    assert (gateway.audit_possession(), gateway.checkpoint.spending) == (True, spending)
+
+
+@pytest.mark.parametrize("segment_count", [1, 2])
+def test_withdrawn_batch_leaves_the_listing_and_the_reported_budget(node, gateway, segment_count):
+    node.start(initial_data_file=None)
+    gateway.wait_for_heartbeat(lambda heartbeat: True)
+    with node.open_clinic() as clinic:
+        add_selection(clinic.state, np.arange(3_000))
+        Accountant(clinic.state).charge_batches({1: compute_gaussian_curve(0.5)}, "pilot")
+        if segment_count == 2:
+            clinic.request_commit()
+            gateway.enroll_node(1)
+        add_new_records(clinic.state, 7_000, seed=2)
+        clinic.request_commit()
+        gateway.send_request(build_open_request(gateway.enroll_node(segment_count)))
+
+        assert erase_selection(clinic.state, batch_ids=[1]).ended_segments == (1,)
+
+        assert clinic.wait_for_listing(300).listed_count == 7_000 * (segment_count - 1)
+        expected = clinic.list_budgets()[1]
+    budget = gateway.wait_for_heartbeat(
+        lambda item: item.budget.pilot_rho == expected.pilot_rho
+    ).budget
+    assert (budget.sketch_rho, budget.spent_epsilon) == (
+        expected.sketch_rho,
+        expected.spent_epsilon,
+    )
+    assert len(gateway.segments) == segment_count - 1
+    assert gateway.send_request(build_round_request(0)) == RefusalCode.UNKNOWN_PILOT

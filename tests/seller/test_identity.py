@@ -1,0 +1,259 @@
+"""A record or a patient has one budget and can be erased, however a later export shows it."""
+
+import numpy as np
+import pandas as pd
+import pytest
+
+from lattice_exchange.datasets.table import ColumnNames
+from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.seller.records.ingestion import ingest_file
+from lattice_exchange.seller.records.record_index import NO_BUDGET
+from lattice_exchange.seller.records.record_store import RecordStore
+from lattice_exchange.seller.records.source_file import SourceFile
+from lattice_exchange.seller.records.tokens import TokenHasher, fit_token_scaling
+from lattice_exchange.seller.state.documents import SketchScope
+from lattice_exchange.seller.state.sketch_accountant import SketchAccountant
+from tests.seller.harness import (
+    FEATURES,
+    LABELS,
+    ROWS,
+    SCHEMA,
+    add_selection,
+    erase_selection,
+    read_stored_bytes,
+    write_selection,
+)
+
+
+def write_csv(path, indices, float_format=None, **columns):
+    frame = pd.DataFrame(FEATURES[indices]).add_prefix("f").assign(label=LABELS[indices], **columns)
+    frame.to_csv(path, index=False, float_format=float_format)
+    return SourceFile(path)
+
+
+def list_budget_ids(state):
+    return RecordStore(state, SCHEMA).map_metadata()["budget_batch_id"].tolist()
+
+
+def list_stored_indices(state, row_count=20):
+    stored_bytes = read_stored_bytes(state.directory)
+    return [index for index in range(row_count) if ROWS[index].tobytes() in stored_bytes]
+
+
+def release_counts(state, *batch_ids):
+    SketchAccountant(state).charge_counts(SketchScope(0.06, batch_ids, batch_ids))
+
+
+@pytest.mark.parametrize("float_format", ["%.6f", "%.4f", "%.4g"])
+def test_rounded_export_gets_no_budget_and_erases_the_stored_records(state, tmp_path, float_format):
+    add_selection(state, np.arange(2_000))
+
+    report = ingest_file(state, write_csv(tmp_path / "a.csv", np.arange(2_100), float_format))
+    erasure = erase_selection(state, sources=[write_csv(tmp_path / "b.csv", [3, 4], float_format)])
+
+    assert (report.known_count, report.record_count) == (2_000, 100)
+    assert (erasure.erased_count, erasure.unmatched_count) == (2, 0)
+    assert list_stored_indices(state, 6) == [0, 1, 2, 5]
+    with pytest.raises(LatticeError, match="2 were erased"):
+        add_selection(state, [3, 4], features=FEATURES[[3, 4]].astype(np.float16))
+
+
+def test_rounded_copy_in_the_same_file_is_a_duplicate(state):
+    features = np.concatenate([FEATURES[:100], FEATURES[:100].round(5)])
+
+    report = add_selection(state, np.arange(200) % 100, features=features)
+
+    assert (report.record_count, report.duplicate_count) == (100, 100)
+
+
+@pytest.mark.parametrize(
+    "distort_features",
+    [
+        lambda features: features + 1_000,
+        lambda features: features * np.append(1e4, np.ones(15)),
+        lambda features: features * 1e-6,
+        lambda features: np.maximum(features + 1, 0),
+        lambda features: features[:, :4],
+    ],
+)
+def test_distinct_records_share_no_token(distort_features):
+    features = distort_features(np.random.default_rng(0).normal(size=(50_000, 16)))
+
+    tokens = TokenHasher(bytes(32), fit_token_scaling(features)).compute_tokens(features)
+
+    assert len(np.unique(tokens)) == tokens.size
+
+
+def test_record_id_recognizes_an_image_that_was_encoded_again(state):
+    indices = np.arange(100)
+    reencoded = FEATURES[:100] + np.random.default_rng(0).normal(scale=0.2, size=(100, 16))
+    add_selection(state, indices, record_id=indices)
+
+    report = add_selection(state, indices, features=reencoded, record_id=indices.astype(str))
+    by_id = erase_selection(state, record_ids=["3"])
+    source = write_selection(state, [4], features=reencoded[[4]])
+
+    assert (report.known_count, report.record_count, report.batch_id) == (100, 0, None)
+    assert by_id.erased_count == erase_selection(state, sources=[source]).erased_count == 1
+    assert list_stored_indices(state, 6) == [0, 1, 2, 5]
+
+
+def test_record_ids_that_name_other_records_are_refused(state, tmp_path):
+    add_selection(state, np.arange(100), record_id=np.arange(100))
+    by_patient = write_csv(tmp_path / "a.csv", [200, 201], record_id=["P", "P"])
+
+    with pytest.raises(LatticeError, match="unrelated features"):
+        add_selection(state, np.arange(100, 200), record_id=np.arange(100))
+    with pytest.raises(LatticeError, match="rows 1 and 2 have the same record ID"):
+        ingest_file(state, by_patient)
+
+    source = SourceFile(by_patient.path, ColumnNames(patient="record_id"))
+    assert ingest_file(state, source).privacy_unit == "patient"
+
+
+def test_empty_record_ids_match_nothing(state, tmp_path):
+    source = write_csv(tmp_path / "a.csv", np.arange(5), record_id=["", "", "NA", "NA", "x"])
+
+    assert ingest_file(state, source).record_count == 5
+
+
+@pytest.mark.parametrize(
+    ("is_released", "expected_ids"), [(False, [1, 1, 1, 2]), (True, [1, 1, 2])]
+)
+def test_export_with_a_patient_column_links_the_stored_records(
+    state, tmp_path, is_released, expected_ids
+):
+    ingest_file(state, write_csv(tmp_path / "a.csv", [0, 1], pat_id=["A", "B"]))
+    if is_released:
+        release_counts(state, 1)
+
+    report = add_selection(state, [0, 1, 2, 3], patients=["A", "B", "A", "C"])
+
+    assert (report.linked_count, list_budget_ids(state)) == (2, expected_ids)
+    assert erase_selection(state, patient_ids=["A"]).unmatched_count == 0
+    assert list_stored_indices(state) == [1, 3]
+
+
+@pytest.mark.parametrize("erased_id", ["typo", "A"])
+def test_corrected_id_keeps_one_budget_and_either_id_erases_the_patient(state, erased_id):
+    add_selection(state, [0, 1, 2], {"max_records_per_patient": 3}, patients=["typo", "typo", "B"])
+
+    report = add_selection(state, [1, 3, 4, 5], patients=["A", "A", "A", "C"])
+
+    assert (report.linked_count, report.surplus_count) == (2, 1)
+    assert list_budget_ids(state) == [1, 1, 1, 1, 2]
+    assert erase_selection(state, patient_ids=[erased_id]).erased_count == 3
+    assert list_stored_indices(state) == [2, 5]
+
+
+def test_misfiled_record_moves_without_the_other_records_of_its_patient(state):
+    add_selection(state, [0, 1], patients=["A", "A"])
+
+    add_selection(state, [0, 1], patients=["A", "B"])
+    erase_selection(state, patient_ids=["B"])
+
+    assert list_stored_indices(state) == [0]
+
+
+def test_blank_image_does_not_merge_its_patients(state):
+    add_selection(state, [0, 1], patients=["A", "A"])
+
+    add_selection(state, [0, 0, 2, 3], patients=["B", "C", "B", "C"])
+    erase_selection(state, patient_ids=["B"])
+
+    assert list_stored_indices(state) == [1, 3]
+
+
+def test_patient_who_was_released_under_two_ids_is_withheld(state):
+    add_selection(state, [0, 1], patients=["A", "B"])
+    add_selection(state, [2, 3], patients=["typo", "C"])
+    release_counts(state, 1, 2)
+
+    report = add_selection(state, [2, 4, 5], patients=["A", "A", "D"])
+
+    assert list_budget_ids(state) == [NO_BUDGET, 1, NO_BUDGET, 2, 3]
+    assert "each of 1 patients" in report.warnings[0]
+
+
+def test_record_that_a_later_export_links_to_an_erased_patient_is_erased(state):
+    add_selection(state, [0, 1])
+    add_selection(state, [2], patients=["A"])
+    assert "2 records have no patient" in erase_selection(state, patient_ids=["A"]).warnings[0]
+
+    add_selection(state, [0, 1, 2], patients=["A", "B", "A"])
+
+    assert list_stored_indices(state) == [1]
+
+
+def test_erased_patient_stays_erased_under_a_corrected_id(state):
+    add_selection(state, [0, 1], patients=["typo", "B"])
+    erase_selection(state, patient_ids=["typo"])
+
+    report = add_selection(state, [0, 2, 3], patients=["A", "A", "C"])
+
+    assert (report.erased_count, list_stored_indices(state)) == (2, [1, 3])
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected_indices"),
+    [
+        ({"patient_ids": ["007"]}, [3, 4, 5]),
+        ({"indices": [0]}, [1, 2, 3, 4, 5]),
+        ({"record_ids": ["2"]}, [0, 1, 3, 4, 5]),
+    ],
+)
+def test_undoing_an_add_does_not_undo_an_erasure(state, fields, expected_indices):
+    arrays = {"patients": ["007"] * 3 + ["12"] * 3, "record_id": np.arange(6)}
+    add_selection(state, np.arange(6), **arrays)
+    erase_selection(state, **fields)
+
+    erase_selection(state, batch_ids=[1])
+    assert list_stored_indices(state) == []
+    report = add_selection(state, np.arange(6), {"max_records_per_patient": 4}, **arrays)
+
+    assert (report.batch_id, list_stored_indices(state)) == (1, expected_indices)
+
+
+def test_undoing_an_earlier_add_moves_its_patients_to_their_next_batch(state):
+    add_selection(state, [0], patients=["A"])
+    add_selection(state, [1, 2], patients=["A", "B"])
+
+    erase_selection(state, batch_ids=[1])
+    add_selection(state, [0], patients=["A"])
+
+    assert list_budget_ids(state)[1:] == [2, 2, 2]
+
+
+def test_erasure_before_the_add_keeps_the_records_out(state):
+    add_selection(state, [0], patients=["A"])
+    erasure = erase_selection(state, [1], patient_ids=["C"], record_ids=["3"])
+
+    add_selection(state, [1, 2, 3, 4], patients=list("BCDE"), record_id=[1, 2, 3, 4])
+
+    assert (erasure.unmatched_count, list_stored_indices(state)) == (3, [0, 4])
+
+
+def test_returning_patient_has_one_lifetime_limit_which_erasure_does_not_free(state):
+    first = add_selection(state, np.arange(6), patients=["A", "a", "A", "B", "C", "C"])
+    erase_selection(state, [4])
+
+    options = {"max_records_per_patient": 4}
+    second = add_selection(state, np.arange(6, 11), options, patients=["b", "B", "C", "A", "D"])
+
+    assert (first.privacy_unit, first.record_count, first.surplus_count) == ("patient", 5, 1)
+    assert (second.record_count, second.surplus_count) == (2, 3)
+    assert list_budget_ids(state)[5:] == [1, 2]
+
+
+def test_option_without_effect_and_file_without_patients_are_refused(state):
+    add_selection(state, [0], patients=["A"])
+    for options, arrays, expected_message in [
+        ({}, {}, "has no patient column"),
+        ({"max_records_per_patient": 4}, {}, "needs a patient column"),
+        ({"has_no_patients": True}, {"patients": ["B"]}, "the file has patients"),
+        ({"is_never_released": True}, {"patients": ["B"]}, "only after a restore"),
+    ]:
+        with pytest.raises(LatticeError, match=expected_message):
+            add_selection(state, [1], options, **arrays)
+
+    assert add_selection(state, [1], {"has_no_patients": True}).batch_id == 2

@@ -1,0 +1,128 @@
+"""A data directory of format 1 keeps its listing, budgets and erasures, with no new release."""
+
+import os
+import shutil
+import sqlite3
+from contextlib import closing
+
+import numpy as np
+import pytest
+
+from lattice_exchange.audit import possession
+from lattice_exchange.audit.manifest import decode_manifest
+from lattice_exchange.audit.opening import decode_opening
+from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.protocol.seller_messages import PossessionChallenge
+from lattice_exchange.seller.records.commit_plan import plan_commit
+from lattice_exchange.seller.records.engine import Engine
+from lattice_exchange.seller.records.fingerprints import fingerprint_ids, fingerprint_records
+from lattice_exchange.seller.records.projection import ExactProjection
+from lattice_exchange.seller.records.record_store import RecordStore
+from lattice_exchange.seller.records.recovery import recover_store
+from lattice_exchange.seller.state.database import SellerState
+from lattice_exchange.seller.state.documents import Batch
+from lattice_exchange.seller.state.locks import lock_data_directory
+from tests.formats.conftest import paths  # noqa: F401 (a fixture)
+from tests.seller.crash_images import CrashRecorder, restore_image
+from tests.seller.harness import (
+    FEATURES,
+    LABELS,
+    PROJECTED_SCHEMA,
+    add_selection,
+    create_state,
+    erase_selection,
+    read_stored_bytes,
+    write_selection,
+)
+
+
+def open_migrated_state(directory, batches):
+    """Write `batches` in format 1. Each is a list of `(record index, patient ID, is_stored)`."""
+    indices, patient_ids, is_stored = map(
+        np.array, zip(*(row for batch in batches for row in batch), strict=True)
+    )
+    with closing(create_state(directory, PROJECTED_SCHEMA)) as state:
+        key, start = state.get_settings().fingerprint_key, 0
+        for batch_id, rows in enumerate(batches, 1):
+            stop, limit = start + len(rows), 2 if rows[0][1] else None
+            count = int(is_stored[start:stop].sum())
+            state.put_document(Batch(batch_id, "a.npz", start, stop, count, limit), batch_id)
+            start = stop
+    metadata = np.zeros(len(indices), [("label", "i1"), ("fingerprint", "<u8"), ("patient", "<u8")])
+    metadata["label"] = np.where(is_stored, LABELS[indices], -1)
+    metadata["fingerprint"] = fingerprint_records(FEATURES[indices], key)
+    metadata["patient"] = fingerprint_ids(patient_ids, key) * (patient_ids != "")
+    (directory / "records").mkdir()
+    metadata.tofile(directory / "records" / "metadata.bin")
+    table_rows = ExactProjection(PROJECTED_SCHEMA.transform).quantize_features(FEATURES[indices])
+    (table_rows * is_stored[:, None]).tofile(directory / "records" / "rows.bin")
+    with closing(sqlite3.connect(directory / "state.sqlite")) as database:
+        database.execute("PRAGMA user_version = 1")
+    state = SellerState(directory)
+    recover_store(state)
+    return closing(state)
+
+
+def test_listing_survives_a_crash_at_any_step_and_old_secrets_do_not(paths, tmp_path):  # noqa: F811
+    directory = paths.seller_data / "commitments"
+    shutil.copytree(directory / "1", directory / "2")  # A `retire` during `commit` left this.
+    manifest = decode_manifest((directory / "1" / "manifest.bin").read_bytes())
+    noise = decode_opening((directory / "1" / "opening.bin").read_bytes()).noise[:64]
+    with closing(SellerState(paths.seller_data)) as state:
+        recorder = CrashRecorder(state)
+        with recorder.record_steps():
+            recover_store(state)
+
+    for image in recorder.images:
+        restore_image(tmp_path / "crashed", image)
+        engine, seed = Engine(tmp_path / "crashed"), os.urandom(32)
+        with closing(engine.state):
+            engine.recover_store()
+            (segment,), plan = engine.state.list_segments("verified"), plan_commit(engine.store)
+            proof = engine.prove_possession(segment, PossessionChallenge("c", "a", seed, ()))
+        challenge = possession.PossessionChallenge(segment.segment_id, "a", seed)
+        possession.verify_possession(manifest, challenge, proof)
+        assert (plan.action, plan.cost_rho) == ("none", 0)
+        assert noise not in read_stored_bytes(tmp_path / "crashed")
+
+
+def test_directory_of_a_running_node_is_not_migrated(paths):  # noqa: F811
+    with lock_data_directory(paths.seller_data), pytest.raises(LatticeError, match="stop it first"):
+        SellerState(paths.seller_data)
+
+
+def test_rounded_export_is_recognized_and_supplies_the_full_width_rows(tmp_path):
+    rounded = FEATURES[:1_100].round(4)
+    with open_migrated_state(tmp_path / "data", [[(i, "", True) for i in range(1_000)]]) as state:
+        store = RecordStore(state, PROJECTED_SCHEMA)
+        assert not store.map_full_width_rows().any()
+        erasure = erase_selection(
+            state, sources=[write_selection(state, [7], features=rounded[[7]])]
+        )
+
+        report = add_selection(state, np.arange(1_100), features=rounded)
+
+        assert (erasure.erased_count, report.known_count, report.record_count) == (1, 999, 100)
+        expected_rows = PROJECTED_SCHEMA.transform.encode_full_width_rows(rounded)
+        expected_rows[7] = 0
+        np.testing.assert_array_equal(store.map_full_width_rows(), expected_rows)
+
+
+@pytest.mark.parametrize("first_ids", [("", ""), ("typo", "B")])
+def test_patient_that_a_later_export_named_can_be_erased(tmp_path, first_ids):
+    first = [(index, patient_id, True) for index, patient_id in enumerate(first_ids)]
+    second = [(0, "A", False), (1, "B", False), (2, "A", True)]
+    with open_migrated_state(tmp_path / "data", [first, second]) as state:
+        report = erase_selection(state, patient_ids=["A"])
+
+        assert (report.erased_count, report.remaining_count) == (2, 1)
+
+
+def test_erased_patient_stays_out_and_a_returning_one_gets_in(tmp_path):
+    first = [(0, "erased", False), (1, "B", True), (2, "C", True), (3, "C", False)]
+    second = [(3, "C", False), (4, "B", False), (5, "D", True)]
+    with open_migrated_state(tmp_path / "data", [first, second]) as state:
+        report = add_selection(state, [3, 4, 6], patients=["C", "B", "erased"])
+
+        assert (report.erased_count, report.record_count) == (2, 1)
+        assert RecordStore(state, PROJECTED_SCHEMA).map_metadata()["budget_batch_id"][-1] == 1
