@@ -1,153 +1,159 @@
-"""Sends the benchmark's requests to a running cluster, through the SDK only."""
+"""Sends the benchmark's requests to a cluster, through the SDK only.
+
+Usage: python -m benchmarks.accuracy.collection MARKET_DIRECTORY TASKS.json OUTPUT.json WORKER_COUNT
+
+It imports nothing of the corpus, so that an earlier release's interpreter can run it.
+"""
 
 import statistics
+import sys
+import tempfile
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
-from typing import get_args
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
 
 import msgspec
 import numpy as np
+from sklearn.metrics import recall_score
 
-from benchmarks.accuracy.records import QuoteRecord, RunRecord
-from benchmarks.accuracy.workload import SEARCH_SELLER_LIMIT, BenchmarkTask, list_subsets
-from lattice_exchange import Client, LatticeError
-from lattice_exchange.protocol.specs import Metric
-from lattice_exchange.simulation.cluster import LocalCluster
-from lattice_exchange.simulation.truth_cache import TruthCache
+from benchmarks.accuracy.records import BenchmarkTask, Mix, PurchaseRecord, QuoteRecord, TaskRecord
+from lattice_exchange import Client, LatticeError, ModelSpec
+from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
 
-METRICS: tuple[Metric, ...] = get_args(Metric)
-_OPTIMIZED_MIX_COUNT = 2
-_PILOT_TIMEOUT_SECONDS = 1_800
+_TIMEOUT_SECONDS = 1_800
 _PILOT_POLL_SECONDS = 3
 
 
 class TaskSession:
-    """One `BenchmarkTask`, as a task on the exchange for each metric and weighting."""
+    """Sends one task's requests, and fills `record`."""
 
-    def __init__(self, index: int, task: BenchmarkTask, client: Client, truth: TruthCache) -> None:
-        self.index, self.task, self.client, self.truth = index, task, client, truth
-        self.failures: list[str] = []
-        train, validation = truth.list_paths(task.buyer_id, ())
-        arguments = {"train": train, "validation": validation, "model": task.model}
-        self._tasks = {metric: client.create_task(**arguments, metric=metric) for metric in METRICS}
-        self._optimized_task = client.create_task(**arguments, weighting="optimized")
+    def __init__(self, task: BenchmarkTask, client: Client, train_path: Path) -> None:
+        self.record = TaskRecord(task)
+        self.task_id: str | None = None
+        self._task, self._client, self._train_path = task, client, train_path
 
-    def collect_quotes(self) -> list[QuoteRecord]:
-        """Quote every mix and search for each metric, and some mixes with optimized weighting."""
-        records = []
-        subsets = set(list_subsets(self.task.candidate_ids))
-        for metric in METRICS:
-            mixes = self._request_records(metric, "mix", self.task.mixes)
-            prices = [record.price_cents for record in mixes if record.seller_ids in subsets]
-            records += mixes
-            # Half of the subsets that have a price are affordable within this budget.
-            budget_cents = int(statistics.median([price for price in prices if price] or [0]))
-            for budget in (None, budget_cents):
-                limits = {"max_seller_count": SEARCH_SELLER_LIMIT, "budget_cents": budget}
-                records += self._request_records(
-                    metric, "search", [self.task.candidate_ids], **limits
-                )
-        pairs = [mix for mix in self.task.mixes if len(mix) == 2 and mix in subsets]
-        optimized_mixes = pairs[:: max(1, len(pairs) - 1)][:_OPTIMIZED_MIX_COUNT]
-        return records + self._request_records("accuracy", "optimized", optimized_mixes)
+    def create_task(self) -> None:
+        """Upload the task, and set `task_id` unless it is refused."""
+        with self._record_failure("create_task"):
+            self.task_id = self._client.create_task(
+                train=self._train_path,
+                validation=self._train_path.with_stem(self._task.split),
+                model=ModelSpec(**self._task.model),
+                metric=self._task.metric,
+                **self._task.options,
+            ).task_id
 
-    def get_distances(self) -> dict[str, float]:
-        """Return the distance to each candidate."""
-        ranking = self.client.rank_sellers(self._tasks["accuracy"], self.task.candidate_ids)
-        return {seller.seller_id: seller.distance for seller in ranking.sellers}
+    def collect_quotes(self) -> None:
+        """Quote every mix, and search without and with a budget."""
+        for mix in self._task.mixes:
+            with self._record_failure("request_quote"):
+                self.record.quotes.append(self._request_quote(mix))
+        if self._task.candidate_ids:
+            with self._record_failure("search"):
+                self._search_candidates(self._task.candidate_ids, self._task.max_seller_count)
 
-    def buy_best_mix(self) -> QuoteRecord | None:
-        """Pay for the mix that a search chooses, and score the model that is delivered."""
-        try:
-            return self._buy_best_mix()
-        except LatticeError as error:
-            self.failures.append(f"task {self.index} purchase: {error}")
-            return None
+    def buy_mix(self) -> None:
+        """Pay for `purchased_mix` if it is sold, and score the delivered model on the test rows."""
+        with self._record_failure("purchase"):
+            quote = self._client.request_quote(self.task_id, self._task.purchased_mix)
+            if not quote.lines:
+                return
+            payment = self._client.settle_quote(quote, timeout_seconds=_TIMEOUT_SECONDS)
+            if payment.status != "settled":
+                self.record.failures.append(f"purchase: voided: {payment.void_reason}")
+                return
+            estimator = self._client.fetch_estimator(payment)
+            with np.load(self._train_path.with_stem("test")) as table:
+                labels = table["labels"].astype(str)
+                predictions = estimator.predict(table["features"].astype(np.float32)).astype(str)
+            average = {"accuracy": "weighted", "balanced_accuracy": "macro"}[self._task.metric]
+            score = recall_score(labels, predictions, labels=np.unique(labels), average=average)
+            interval = getattr(quote, "deliverable_interval", None)  # Release 0.1.0 has none.
+            self.record.purchase = PurchaseRecord(interval, 100 * float(score))
 
-    def _buy_best_mix(self) -> QuoteRecord | None:
-        quote = self.client.request_quote(
-            self._tasks["accuracy"], self.task.candidate_ids, max_seller_count=SEARCH_SELLER_LIMIT
-        )
-        record = self._build_record(quote, "accuracy", "search", self.task.candidate_ids, None)
-        if not quote.lines:
-            return None
-        payment = self.client.settle_quote(quote)
-        if payment.status != "settled":
-            self.failures.append(f"task {self.index}: payment voided: {payment.void_reason}")
-            return None
-        estimator = self.client.fetch_estimator(payment)
-        with np.load(self.truth.market.get_buyer_path(self.task.buyer_id, "validation")) as table:
-            predictions = estimator.predict(table["features"].astype(np.float32))
-            accuracy = 100 * float(np.mean(predictions.astype(str) == table["labels"].astype(str)))
-        baseline = self.truth.get_scores(self.task.buyer_id, (), self.task.model)
-        return msgspec.structs.replace(record, delivered_gain=accuracy - baseline.accuracy)
+    def _search_candidates(self, candidate_ids: Mix, max_seller_count: int) -> None:
+        prices = [
+            quote.price_cents
+            for quote in self.record.quotes
+            if quote.price_cents and set(quote.seller_ids) <= set(candidate_ids)
+        ]
+        for budget_cents in (None, int(statistics.median(prices or [0]))):
+            limits = {"max_seller_count": max_seller_count, "budget_cents": budget_cents}
+            self.record.searches.append(self._request_quote(candidate_ids, **limits))
+        ranking = self._client.rank_sellers(self.task_id, candidate_ids)
+        self.record.distances = {seller.seller_id: seller.distance for seller in ranking.sellers}
 
-    def _request_records(self, metric, request, mixes, **limits) -> list[QuoteRecord]:
-        task = self._optimized_task if request == "optimized" else self._tasks[metric]
-        records = []
-        for seller_ids in mixes:
-            try:
-                quote = self.client.request_quote(task, seller_ids, require_all=True, **limits)
-            except LatticeError as error:
-                self.failures.append(f"task {self.index} {metric} {seller_ids}: {error}")
-                continue
-            budget_cents = limits.get("budget_cents")
-            records.append(self._build_record(quote, metric, request, seller_ids, budget_cents))
-        return records
-
-    def _build_record(self, quote, metric, request, seller_ids, budget_cents) -> QuoteRecord:
+    def _request_quote(self, seller_ids: Mix, **limits: int | None) -> QuoteRecord:
+        quote = self._client.request_quote(self.task_id, seller_ids, require_all=True, **limits)
         sold_weights = {line.seller_id: line.weight for line in quote.lines}
         return QuoteRecord(
-            task_index=self.index,
-            metric=metric,
-            request=request,
-            seller_ids=tuple(sorted(sold_weights)) if request == "search" else seller_ids,
+            seller_ids=tuple(sorted(sold_weights)) if limits else seller_ids,
             sold_weights=sold_weights,
-            baseline_score=quote.baseline_score,
             predicted_gain=quote.predicted_gain,
             gain_interval=quote.gain_interval,
-            surrogate_gain=quote.surrogate_gain,
-            deliverable_gain=quote.deliverable_gain,
-            priced_gain=quote.priced_gain,
-            reference_gain=quote.reference_gain,
             price_cents=quote.price_cents,
-            budget_cents=budget_cents,
+            budget_cents=limits.get("budget_cents"),
         )
+
+    @contextmanager
+    def _record_failure(self, operation: str) -> Iterator[None]:
+        try:
+            yield
+        except LatticeError as error:
+            self.record.failures.append(f"{operation}: {error}")
 
 
 def collect_run(
-    cluster: LocalCluster,
-    tasks: Sequence[BenchmarkTask],
-    truth: TruthCache,
-    *,
-    include_purchases: bool,
-) -> RunRecord:
+    cluster: LocalCluster, tasks: Sequence[BenchmarkTask], concurrency: int
+) -> list[TaskRecord]:
     """Create `tasks`, wait for the pilots that they start, and request their quotes.
 
-    Purchases come last, because their training jobs become evidence for later quotes.
+    Purchases come last, because they change later quotes.
     """
-    run = RunRecord()
-    with ExitStack() as stack, ThreadPoolExecutor(len(tasks)) as executor:
-        clients = [stack.enter_context(cluster.create_client(task.buyer_id)) for task in tasks]
-        indices = range(len(tasks))
-        sessions = list(executor.map(TaskSession, indices, tasks, clients, [truth] * len(tasks)))
+    with ExitStack() as stack, ThreadPoolExecutor(concurrency) as executor:
+        sessions = [
+            TaskSession(
+                task,
+                stack.enter_context(
+                    cluster.create_client(task.buyer_id, retry_seconds=_TIMEOUT_SECONDS)
+                ),
+                cluster.market.get_buyer_path(task.buyer_id, "train"),
+            )
+            for task in tasks
+        ]
+        list(executor.map(TaskSession.create_task, sessions))
+        accepted = [session for session in sessions if session.task_id is not None]
         _wait_for_pilots(cluster)
-        for records in executor.map(TaskSession.collect_quotes, sessions):
-            run.quotes += records
-        run.distances = list(executor.map(TaskSession.get_distances, sessions))
-        if include_purchases:
-            run.purchases = list(filter(None, executor.map(TaskSession.buy_best_mix, sessions)))
-    run.failures = [failure for session in sessions for failure in session.failures]
-    return run
+        list(executor.map(TaskSession.collect_quotes, accepted))
+        buying = [session for session in accepted if session.record.task.purchased_mix]
+        list(executor.map(TaskSession.buy_mix, buying))
+    return [session.record for session in sessions]
 
 
 def _wait_for_pilots(cluster: LocalCluster) -> None:
-    deadline = time.monotonic() + _PILOT_TIMEOUT_SECONDS
+    """Wait for the joint pilots that a task starts in release 0.1.0."""
+    deadline = time.monotonic() + _TIMEOUT_SECONDS
     with cluster.create_operator_client() as operator:
         while time.monotonic() < deadline:
             time.sleep(_PILOT_POLL_SECONDS)
-            if operator.get_cluster_status().pending_joint_pilot_count == 0:
+            if not getattr(operator.get_cluster_status(), "pending_joint_pilot_count", 0):
                 return
-    raise TimeoutError(f"joint pilots are still pending after {_PILOT_TIMEOUT_SECONDS} s")
+    raise TimeoutError(f"joint pilots are still pending after {_TIMEOUT_SECONDS} s")
+
+
+def main() -> None:
+    market_directory, tasks_path, output_path = map(Path, sys.argv[1:4])
+    worker_count = int(sys.argv[4])
+    tasks = msgspec.json.decode(tasks_path.read_bytes(), type=list[BenchmarkTask])
+    options = ClusterOptions(replica_count=1, node_count=1, worker_count=worker_count)
+    with (
+        tempfile.TemporaryDirectory(dir=market_directory) as state_directory,
+        LocalCluster(market_directory, state_directory, options) as cluster,
+    ):
+        output_path.write_bytes(msgspec.json.encode(collect_run(cluster, tasks, worker_count)))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,176 +1,147 @@
-"""Joins quotes with ground truth, and computes the benchmark's statistics."""
+"""Joins a run's quotes with the corpus's ground truth."""
 
-from collections import defaultdict
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
 
-import numpy as np
-from scipy.stats import spearmanr
+from benchmarks.accuracy.error_statistics import Estimate
+from benchmarks.accuracy.records import BenchmarkTask, Mix, QuoteRecord, TaskRecord
+from calibration.corpus.market import LARGE_SELLER_ROW_COUNT, CorpusMarket
+from calibration.corpus.tasks import SEARCH_SELLER_LIMIT, CorpusTask, list_subsets, list_tasks
+from calibration.corpus.truth import TrueScores
 
-from benchmarks.accuracy.records import QuoteRecord, RunRecord
-from benchmarks.accuracy.workload import (
-    LARGE_SELLER_ROW_COUNT,
-    SEARCH_SELLER_LIMIT,
-    BenchmarkTask,
-    list_subsets,
-)
-from lattice_exchange.protocol.specs import Metric, ModelKind
-from lattice_exchange.simulation.truth_cache import TruthCache
-
-HARMFUL_GAIN = -1.0
-Mix = tuple[str, ...]
-
-
-@dataclass(frozen=True)
-class Estimate:
-    """One prediction beside its true value, in points."""
-
-    task_index: int
-    kind: ModelKind
-    metric: Metric
-    seller_ids: Mix
-    has_large_seller: bool
-    true_gain: float
-    predicted_gain: float
-    gain_interval: tuple[float, float] | None = None
-
-
-@dataclass(frozen=True)
-class ErrorSummary:
-    """Statistics of a set of estimates. A statistic that does not apply is None."""
-
-    count: int
-    mean_absolute_error: float
-    bias: float
-    rank_correlation: float | None
-    coverage: float | None
-    mean_width: float | None
+MAIN_CONDITION = "Sellers of 20,000 rows or more"
+_MIN_DOZENS_SIZE = 12
 
 
 @dataclass(frozen=True)
 class SearchRegret:
     """Points of true gain lost against exhaustive search, within the same limits."""
 
-    kind: ModelKind
-    has_budget: bool
     search: float
     largest_first: float
     nearest_first: float
 
 
+@dataclass(frozen=True)
+class DeliveredValue:
+    """Test scores over the tuned free alternative's.
+
+    Attributes:
+        delivered_margin: 0 if the exchange sold nothing.
+        is_covered: Whether the quote's interval for new rows held, if it sold one with an interval.
+    """
+
+    is_sold: bool
+    delivered_margin: float
+    pooled_margin: float
+    is_covered: bool | None
+
+
 class MarketEvaluation:
-    """The ground truth of one market's tasks, applied to the quotes of a run."""
+    """The ground truth of one market."""
 
-    def __init__(self, tasks: Sequence[BenchmarkTask], truth: TruthCache) -> None:
-        self.tasks, self.truth = tasks, truth
-        sellers = truth.market.read_manifest().sellers
-        self._row_counts = {key: seller.row_count for key, seller in sellers.items()}
+    def __init__(self, market: CorpusMarket, scores: TrueScores) -> None:
+        self.market, self._scores, self._tasks = market, scores, list_tasks(market)
+        self._row_counts = {key: len(table.labels) for key, table in market.sellers.items()}
 
-    def get_true_gain(self, task_index: int, mix: Mix, metric: Metric, weights=None) -> float:
-        """Return the true gain of `mix` on a task."""
-        task = self.tasks[task_index]
-        return self.truth.get_true_gain(task.buyer_id, mix, task.model, weights).get_gain(metric)
+    def find_corpus_task(self, task: BenchmarkTask, quote: QuoteRecord) -> CorpusTask | None:
+        """Return what `quote` predicts, or None if it omits a seller's optimized weight."""
+        if task.options.get("weighting") != "optimized":
+            return self._tasks[task.corpus_index]
+        if set(quote.sold_weights) != set(quote.seller_ids):
+            return None
+        buyer_share = round(1 - sum(quote.sold_weights.values()), 3)
+        return replace(self._tasks[task.corpus_index], buyer_share=buyer_share)
 
-    def build_estimate(self, task_index: int, metric: Metric, mix: Mix, gain: float) -> Estimate:
-        """Pair the predicted `gain` of a pooled `mix` with its true value."""
-        return Estimate(
-            task_index=task_index,
-            kind=self.tasks[task_index].model.kind,
-            metric=metric,
-            seller_ids=mix,
-            has_large_seller=any(self._row_counts[key] > LARGE_SELLER_ROW_COUNT for key in mix),
-            true_gain=self.get_true_gain(task_index, mix, metric),
-            predicted_gain=gain,
-        )
-
-    def list_estimates(self, run: RunRecord, request: str = "mix") -> list[Estimate]:
-        """Return the estimates of the quotes of one `request` type whose mix is known."""
-        estimates = []
-        for quote in run.quotes:
-            if quote.request != request or not has_known_mix(quote):
-                continue
-            key = (quote.task_index, quote.seller_ids, quote.metric)
-            estimate = self.build_estimate(key[0], quote.metric, key[1], quote.predicted_gain)
-            true_gain = self.get_true_gain(*key, get_weights(quote))
-            estimates.append(
-                replace(estimate, true_gain=true_gain, gain_interval=quote.gain_interval)
-            )
+    def list_estimates(self, record: TaskRecord) -> list[Estimate]:
+        """Return the estimate of each quote of `record` that describes a known training."""
+        task, estimates = record.task, []
+        quotes = [
+            (quote, self._classify_request(task, quote.seller_ids)) for quote in record.quotes
+        ]
+        quotes += [(quote, "Chosen by a search") for quote in record.searches if quote.seller_ids]
+        for quote, condition in quotes:
+            if (corpus_task := self.find_corpus_task(task, quote)) is not None:
+                estimate = Estimate(
+                    market_name=self.market.name,
+                    task_key=(task.corpus_index, task.split),
+                    kind=task.model["kind"],
+                    metric=task.metric,
+                    condition=condition,
+                    true_gain=self._scores.get_gain(
+                        self.market, corpus_task, quote.seller_ids, task.metric, task.split
+                    ),
+                    predicted_gain=quote.predicted_gain,
+                    gain_interval=quote.gain_interval,
+                )
+                estimates.append(estimate)
         return estimates
 
-    def list_sold_gains(self, run: RunRecord, request: str) -> list[float]:
-        """Return the true accuracy gain, alone, of each candidate that has a line in a quote."""
-        return [
-            self.get_true_gain(quote.task_index, (seller_id,), "accuracy")
-            for quote in run.quotes
-            if quote.request == request and quote.metric == "accuracy"
-            for seller_id in quote.sold_weights
-            if seller_id in self.tasks[quote.task_index].candidate_ids
-        ]
+    def list_regrets(self, record: TaskRecord) -> list[SearchRegret]:
+        """Compare each search of `record` with the simple strategies."""
+        task = self._tasks[record.task.corpus_index]
+        gains = {
+            mix: self._scores.get_gain(self.market, task, mix, record.task.metric)
+            for mix in [(), *list_subsets(record.task.candidate_ids)]
+        }
+        return [compute_regret(record, quote, gains, self._row_counts) for quote in record.searches]
 
-    def list_marginal_gains(self, run: RunRecord) -> list[float]:
-        """Return what each line adds to the other, in named mixes that sold one or two sellers."""
-        return [
-            self.get_true_gain(quote.task_index, sold_ids, quote.metric)
-            - self.get_true_gain(quote.task_index, tuple(set(sold_ids) - {key}), quote.metric)
-            for quote in run.quotes
-            if (quote.request, quote.metric) == ("mix", "accuracy")
-            and len(sold_ids := tuple(sorted(quote.sold_weights))) <= SEARCH_SELLER_LIMIT
-            and set(sold_ids) <= set(self.tasks[quote.task_index].candidate_ids)
-            for key in sold_ids
-        ]
-
-    def list_regrets(self, run: RunRecord, metric: Metric) -> list[SearchRegret]:
-        """Compare each search for `metric` with the simple strategies."""
-        quotes = [quote for quote in run.quotes if quote.metric == metric]
-        prices = defaultdict(dict)
-        for quote in quotes:
-            # A quote that leaves a named seller unsold is no price for that mix.
-            if quote.request == "mix" and len(quote.sold_weights) == len(quote.seller_ids):
-                prices[quote.task_index][quote.seller_ids] = quote.price_cents
-        return [
-            self._compute_regret(quote, prices[quote.task_index], run.distances[quote.task_index])
-            for quote in quotes
-            if quote.request == "search"
-        ]
-
-    def _compute_regret(
-        self, search: QuoteRecord, prices: dict[Mix, int], distances: dict[str, float]
-    ) -> SearchRegret:
-        task = self.tasks[search.task_index]
-
-        def is_affordable(mix: Mix) -> bool:
-            return search.budget_cents is None or prices.get(mix, np.inf) <= search.budget_cents
-
-        def get_gain(mix: Mix) -> float:
-            return self.get_true_gain(search.task_index, mix, search.metric)
-
-        affordable = filter(is_affordable, list_subsets(task.candidate_ids))
-        best_gain = max(map(get_gain, [(), search.seller_ids, *affordable]))
-        largest = sorted(task.candidate_ids, key=self._row_counts.get, reverse=True)
-        nearest = sorted(distances, key=distances.get)
-        return SearchRegret(
-            kind=task.model.kind,
-            has_budget=search.budget_cents is not None,
-            search=best_gain - get_gain(search.seller_ids),
-            largest_first=best_gain - get_gain(choose_in_order(largest, is_affordable)),
-            nearest_first=best_gain - get_gain(choose_in_order(nearest, is_affordable)),
+    def measure_value(self, record: TaskRecord) -> DeliveredValue:
+        """Compare the purchase of `record` with tuned pooled training on the same sellers."""
+        task, metric = self._tasks[record.task.corpus_index], record.task.metric
+        free_score, pooled_score = (
+            self._scores.get_tuned_score(self.market, task, mix, metric)
+            for mix in ((), record.task.purchased_mix)
         )
+        if record.purchase is None:
+            return DeliveredValue(False, 0.0, pooled_score - free_score, None)
+        score, interval = record.purchase.test_score, record.purchase.deliverable_interval
+        gain = score - self._scores.get_score(self.market, task.baseline, metric, "test")
+        is_covered = interval and interval[0] <= gain <= interval[1]
+        return DeliveredValue(True, score - free_score, pooled_score - free_score, is_covered)
+
+    def _classify_request(self, task: BenchmarkTask, mix: Mix) -> str:
+        row_counts = [self._row_counts[seller_id] for seller_id in mix]
+        train_row_count = len(self.market.buyers[task.buyer_id].train.labels)
+        conditions = {
+            "Optimized weighting": "weighting" in task.options,
+            "Balanced class weights": "class_weight" in task.model,
+            "Label groups": "label_groups" in task.options,
+            "600 validation rows": task.split == "small_validation",
+            f"Buyer of {train_row_count:,} rows": train_row_count >= 10_000,
+            "Mixes of 12 to 30": len(mix) >= _MIN_DOZENS_SIZE,
+            "One seller of 1,000 rows": sum(row_counts) <= 1_000,
+            "Sellers of 1,000 to 6,000 rows": max(row_counts) < LARGE_SELLER_ROW_COUNT,
+            "Large and small sellers": min(row_counts) < LARGE_SELLER_ROW_COUNT,
+        }
+        return next((name for name, applies in conditions.items() if applies), MAIN_CONDITION)
 
 
-def has_known_mix(quote: QuoteRecord) -> bool:
-    """Return False for an empty mix, and for an optimized mix that omits a seller's weight."""
-    is_weighted = quote.request != "optimized" or set(quote.sold_weights) == set(quote.seller_ids)
-    return bool(quote.seller_ids) and is_weighted
+def compute_regret(
+    record: TaskRecord, search: QuoteRecord, gains: dict[Mix, float], row_counts: dict[str, int]
+) -> SearchRegret:
+    """Return the regrets within the limits of `search`, given each subset's true gain."""
+    # A quote that leaves a named seller unsold is no price for that mix.
+    prices = {
+        quote.seller_ids: quote.price_cents
+        for quote in record.quotes
+        if len(quote.sold_weights) == len(quote.seller_ids)
+    }
+
+    def is_affordable(mix: Mix) -> bool:
+        return search.budget_cents is None or prices.get(mix, float("inf")) <= search.budget_cents
+
+    best_gain = max(gains[mix] for mix in [(), search.seller_ids, *filter(is_affordable, gains)])
+    largest = sorted(record.task.candidate_ids, key=row_counts.__getitem__, reverse=True)
+    nearest = sorted(record.distances, key=record.distances.__getitem__)
+    return SearchRegret(
+        search=best_gain - gains[search.seller_ids],
+        largest_first=best_gain - gains[_choose_in_order(largest, is_affordable)],
+        nearest_first=best_gain - gains[_choose_in_order(nearest, is_affordable)],
+    )
 
 
-def get_weights(quote: QuoteRecord) -> list[float] | None:
-    """Return the sellers' shares of the loss if `quote` has optimized weighting."""
-    if quote.request != "optimized":
-        return None
-    return [quote.sold_weights[seller_id] for seller_id in quote.seller_ids]
-
-
-def choose_in_order(seller_ids: Sequence[str], is_affordable: Callable[[Mix], bool]) -> Mix:
+def _choose_in_order(seller_ids: Sequence[str], is_affordable: Callable[[Mix], bool]) -> Mix:
     """Add each of `seller_ids` that keeps the mix affordable, up to the seller limit."""
     mix: Mix = ()
     for seller_id in seller_ids:
@@ -178,44 +149,3 @@ def choose_in_order(seller_ids: Sequence[str], is_affordable: Callable[[Mix], bo
         if len(extended) <= SEARCH_SELLER_LIMIT and is_affordable(extended):
             mix = extended
     return mix
-
-
-def predict_best_constants(estimates: Sequence[Estimate]) -> list[Estimate]:
-    """Predict each task's median true gain, which is the constant with the least error."""
-    return [
-        replace(estimate, predicted_gain=median, gain_interval=None)
-        for group in _group_by_task(estimates)
-        for median in [float(np.median([estimate.true_gain for estimate in group]))]
-        for estimate in group
-    ]
-
-
-def summarize_errors(estimates: Sequence[Estimate]) -> ErrorSummary:
-    """Summarize non-empty `estimates`. The rank correlation is the mean over tasks."""
-    errors = np.array([estimate.predicted_gain - estimate.true_gain for estimate in estimates])
-    correlations = []
-    for group in _group_by_task(estimates):
-        gains = np.array([(estimate.predicted_gain, estimate.true_gain) for estimate in group])
-        if len(group) >= 5:
-            correlations.append(spearmanr(gains).statistic if np.ptp(gains, axis=0).all() else 0.0)
-    bounded = [(*e.gain_interval, e.true_gain) for e in estimates if e.gain_interval is not None]
-    return ErrorSummary(
-        count=len(estimates),
-        mean_absolute_error=float(np.abs(errors).mean()),
-        bias=float(errors.mean()),
-        rank_correlation=compute_mean(correlations),
-        coverage=compute_mean([low <= gain <= high for low, high, gain in bounded]),
-        mean_width=compute_mean([high - low for low, high, _ in bounded]),
-    )
-
-
-def compute_mean(values: Sequence[float]) -> float | None:
-    """Return the mean of `values`, or None if there are none."""
-    return float(np.mean(values)) if len(values) else None
-
-
-def _group_by_task(estimates: Sequence[Estimate]) -> list[list[Estimate]]:
-    groups = defaultdict(list)
-    for estimate in estimates:
-        groups[estimate.task_index, estimate.metric].append(estimate)
-    return list(groups.values())

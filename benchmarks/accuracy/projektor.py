@@ -7,16 +7,16 @@ distance to the validation set. The two predictions are extended linearly in the
 
 import functools
 import math
+from collections.abc import Mapping, Sequence
 from typing import Literal
 
 import numpy as np
 import ot
 from sklearn.preprocessing import StandardScaler
 
-from benchmarks.accuracy.collection import METRICS
-from benchmarks.accuracy.workload import BenchmarkTask
+from calibration.corpus.truth import METRICS
+from lattice_exchange.protocol.specs import ModelSpec, OperatingPoint
 from lattice_exchange.simulation.ground_truth import LabelledRows, measure_scores
-from lattice_exchange.simulation.truth_cache import TruthCache
 
 Form = Literal["CS", "PQ"]
 FORMS: tuple[Form, ...] = ("CS", "PQ")
@@ -29,14 +29,46 @@ _MIX_CONCENTRATION = 0.3
 _TRANSPORT_ROW_COUNT = 1_000
 
 Predictions = dict[str, dict[str, list[float]]]
-"""Predicted gain by form, metric and index into `BenchmarkTask.mixes`."""
+"""Predicted gain by form, metric and mix index."""
 
 
-def get_projektor_gains(truth: TruthCache, task: BenchmarkTask) -> Predictions:
-    """Return both estimators' predictions for `task`, computing them on a cache miss."""
-    parameters = ("projektor", task, PILOT_ROW_COUNTS, PILOT_MIX_COUNT, _TRANSPORT_ROW_COUNT)
-    paths = truth.list_paths(task.buyer_id, task.seller_ids)
-    return truth.get_or_compute(paths, parameters, Predictions, lambda: _predict_gains(truth, task))
+def predict_projektor_gains(
+    train: LabelledRows,
+    validation: LabelledRows,
+    sellers: Mapping[str, LabelledRows],
+    mixes: Sequence[Sequence[str]],
+    model: ModelSpec,
+    operating_point: OperatingPoint,
+) -> Predictions:
+    """Return both estimators' predictions. Each seller needs max(PILOT_ROW_COUNTS) rows."""
+    random = np.random.default_rng(0)
+    tables = list(sellers.values())
+    measure = functools.partial(
+        measure_scores, train, validation, model=model, operating_point=operating_point
+    )
+    membership = np.array([np.isin(list(sellers), mix) for mix in mixes])
+    row_counts = membership * [len(labels) for _, labels in tables]
+    mix_row_counts = row_counts.sum(axis=1, keepdims=True)
+    pilot_ratios = random.dirichlet([_MIX_CONCENTRATION] * len(tables), PILOT_MIX_COUNT)
+    ratios = np.vstack([pilot_ratios, row_counts / mix_row_counts])
+    scores_by_size = []
+    for row_count in PILOT_ROW_COUNTS:
+        pilots, distances = [], []
+        for index, mix_ratios in enumerate(ratios):
+            sample = _sample_mix(tables, mix_ratios, row_count, random)
+            distances.append(_compute_distance(train, validation, sample))
+            if index < PILOT_MIX_COUNT:
+                pilots.append(measure([sample], seeds=(index,)))
+        scores_by_size.append(_regress_scores(pilots, np.array(distances), ratios))
+    baseline = measure(())
+    predictions = {}
+    for form in FORMS:
+        scores = project_score(*(scores[form] for scores in scores_by_size), mix_row_counts)
+        predictions[form] = {
+            metric: (scores[:, index] - baseline.get_score(metric)).round(2).tolist()
+            for index, metric in enumerate(METRICS)
+        }
+    return predictions
 
 
 def project_score(small_score, large_score, row_count):
@@ -65,50 +97,14 @@ def compute_dataset_distance(first: LabelledRows, second: LabelledRows) -> float
     return float(ot.emd2([], [], ot.dist(*embeddings), numItermax=10_000_000))
 
 
-def _predict_gains(truth: TruthCache, task: BenchmarkTask) -> Predictions:
-    random = np.random.default_rng(0)
-    paths = truth.list_paths(task.buyer_id, task.seller_ids)
-    train, validation, *sellers = map(truth.load_rows, paths)
-    membership = np.array([np.isin(task.seller_ids, mix) for mix in task.mixes])
-    row_counts = membership * [len(labels) for _, labels in sellers]
-    mix_row_counts = row_counts.sum(axis=1, keepdims=True)
-    pilot_ratios = random.dirichlet([_MIX_CONCENTRATION] * len(sellers), PILOT_MIX_COUNT)
-    ratios = np.vstack([pilot_ratios, row_counts / mix_row_counts])
-    scores_by_size = []
-    for row_count in PILOT_ROW_COUNTS:
-        samples = [_sample_mix(sellers, mix_ratios, row_count, random) for mix_ratios in ratios]
-        # A buyer's logistic and MLP tasks have the same samples.
-        distances = truth.get_or_compute(
-            paths,
-            ("projektor distances", task.mixes, row_count, PILOT_MIX_COUNT, _TRANSPORT_ROW_COUNT),
-            list[float],
-            functools.partial(_compute_distances, train, validation, samples),
-        )
-        pilots = [
-            measure_scores(train, validation, [sample], task.model, seeds=(index,))
-            for index, sample in enumerate(samples[:PILOT_MIX_COUNT])
-        ]
-        scores_by_size.append(_regress_scores(pilots, np.array(distances), ratios))
-    baseline = truth.get_scores(task.buyer_id, (), task.model)
-    predictions = {}
-    for form in FORMS:
-        scores = project_score(*(scores[form] for scores in scores_by_size), mix_row_counts)
-        predictions[form] = {
-            metric: (scores[:, index] - baseline.get_score(metric)).tolist()
-            for index, metric in enumerate(METRICS)
-        }
-    return predictions
-
-
-def _compute_distances(train, validation, samples) -> list[float]:
+def _compute_distance(train: LabelledRows, validation: LabelledRows, sample: LabelledRows) -> float:
     scaler = StandardScaler().fit(train[0].astype(np.float32))
 
     def standardize_rows(features, labels):
         step = max(1, round(len(labels) / _TRANSPORT_ROW_COUNT))
         return scaler.transform(features[::step].astype(np.float32)), labels[::step]
 
-    target = standardize_rows(*validation)
-    return [compute_dataset_distance(standardize_rows(*sample), target) for sample in samples]
+    return compute_dataset_distance(standardize_rows(*sample), standardize_rows(*validation))
 
 
 def _regress_scores(pilots, distances, ratios) -> dict[str, np.ndarray]:

@@ -1,93 +1,79 @@
-"""What one run of the benchmark stores, and where."""
+"""The requests of one run and their answers. Any release's interpreter can import this module."""
 
-from dataclasses import dataclass
 from pathlib import Path
-from typing import Literal
+from typing import Any
 
 import msgspec
 
-from lattice_exchange.protocol.specs import Metric
-from lattice_exchange.simulation.market_directory import MarketDirectory
-from lattice_exchange.simulation.truth_cache import TruthCache
+Mix = tuple[str, ...]
 
-CURRENT_LABEL = "current"
+
+class BenchmarkTask(msgspec.Struct, frozen=True, kw_only=True):
+    """One task on the exchange, and its requests.
+
+    Attributes:
+        corpus_index: Index into the corpus market's tasks.
+        split: The stem of the buyer's validation file.
+        model: The arguments of `ModelSpec`.
+        options: Further arguments of `create_task`.
+        candidate_ids: The sellers that searches choose from, if there are searches.
+        max_seller_count: The seller limit of those searches.
+        purchased_mix: The mix to buy, if any.
+    """
+
+    corpus_index: int
+    buyer_id: str
+    split: str
+    metric: str
+    model: dict[str, Any]
+    options: dict[str, Any]
+    mixes: tuple[Mix, ...]
+    candidate_ids: Mix = ()
+    max_seller_count: int = 0
+    purchased_mix: Mix = ()
 
 
 class QuoteRecord(msgspec.Struct, frozen=True, kw_only=True):
-    """One request and its quote.
+    """One quote.
 
     Attributes:
-        task_index: Index into the market's `BenchmarkTask` list.
-        request: A pooled named mix, a search, or a named mix with optimized weighting.
         seller_ids: The mix that `predicted_gain` describes.
-        sold_weights: Share of the loss, by the id of each seller that has a line.
+        sold_weights: Share of the loss, by the ID of each seller that has a line.
         budget_cents: The budget of a search.
-        delivered_gain: If the quote was bought, the delivered model's score minus the true
-            baseline score.
     """
 
-    task_index: int
-    metric: Metric
-    request: Literal["mix", "search", "optimized"]
-    seller_ids: tuple[str, ...]
-    sold_weights: dict[str, float]
-    baseline_score: float
+    seller_ids: Mix
+    sold_weights: dict[str, float] = {}
     predicted_gain: float
     gain_interval: tuple[float, float]
-    surrogate_gain: float
-    deliverable_gain: float
-    priced_gain: float
-    reference_gain: float = 0.0
-    price_cents: int
+    price_cents: int = 0
     budget_cents: int | None = None
-    delivered_gain: float | None = None
 
 
-class RunRecord(msgspec.Struct, kw_only=True):
-    """Everything that one cluster answered.
+class PurchaseRecord(msgspec.Struct, frozen=True):
+    """A quote's promise for new rows, and the delivered model's score on the test rows."""
+
+    deliverable_interval: tuple[float, float] | None
+    test_score: float
+
+
+class TaskRecord(msgspec.Struct):
+    """Everything that a cluster answered for one task.
 
     Attributes:
-        distances: For each task, the quoted distance by seller id.
-        purchases: Quotes that were paid for, after all other quotes.
-        failures: Each refused request, partial quote and voided payment.
+        distances: The quoted distance to each candidate.
+        purchase: None if nothing was sold.
+        failures: Each refused request and voided payment.
     """
 
-    format_version: int = 1
+    task: BenchmarkTask
     quotes: list[QuoteRecord] = []
-    distances: list[dict[str, float]] = []
-    purchases: list[QuoteRecord] = []
+    searches: list[QuoteRecord] = []
+    distances: dict[str, float] = {}
+    purchase: PurchaseRecord | None = None
     failures: list[str] = []
 
 
-@dataclass(frozen=True)
-class Workspace:
-    """The files of one market inside the benchmark's work directory."""
-
-    work_directory: Path
-    name: str
-
-    @property
-    def market(self) -> MarketDirectory:
-        """The market's tables and requests."""
-        return MarketDirectory(self.work_directory / self.name / "market")
-
-    @property
-    def truth(self) -> TruthCache:
-        """The ground truth, in a cache that all markets share."""
-        return TruthCache(self.market, self.work_directory / "truth")
-
-    def get_state_directory(self, label: str) -> Path:
-        """Return the state directory of the cluster that the run `label` starts."""
-        return self.work_directory / self.name / f"state-{label}"
-
-    def write_run(self, label: str, run: RunRecord) -> None:
-        """Store `run` under `label`."""
-        self._get_run_path(label).write_bytes(msgspec.json.encode(run))
-
-    def read_run(self, label: str) -> RunRecord | None:
-        """Load the run stored under `label`, if there is one."""
-        path = self._get_run_path(label)
-        return msgspec.json.decode(path.read_bytes(), type=RunRecord) if path.exists() else None
-
-    def _get_run_path(self, label: str) -> Path:
-        return self.work_directory / self.name / f"run-{label}.json"
+def read_run(path: Path) -> list[TaskRecord]:
+    """Load the records of one market's run, or none if it has not been run."""
+    return msgspec.json.decode(path.read_bytes(), type=list[TaskRecord]) if path.exists() else []

@@ -1,176 +1,153 @@
 """Markdown tables and the plot of the accuracy benchmark."""
 
 import itertools
-import statistics
-from collections.abc import Iterable, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import astuple
 from pathlib import Path
 
+import numpy as np
 from matplotlib.figure import Figure
 
-from benchmarks.accuracy.collection import METRICS
-from benchmarks.accuracy.evaluation import (
-    HARMFUL_GAIN,
-    Estimate,
-    MarketEvaluation,
-    compute_mean,
-    predict_best_constants,
-    summarize_errors,
-)
-from benchmarks.accuracy.projektor import FORMS, get_projektor_gains
-from benchmarks.accuracy.records import RunRecord, Workspace
-from benchmarks.accuracy.workload import LARGE_SELLER_ROW_COUNT, read_tasks
+from benchmarks.accuracy.error_statistics import Estimate, summarize_errors
+from benchmarks.accuracy.evaluation import MAIN_CONDITION, MarketEvaluation
+from benchmarks.accuracy.projektor import FORMS
+from benchmarks.accuracy.records import TaskRecord, read_run
+from benchmarks.accuracy.runs import ResultDirectory
+from calibration.corpus.catalogue import get_source, is_real, load_market
+from calibration.corpus.truth import METRICS
 
-KIND_NAMES = {"logistic_regression": "Logistic regression", "mlp": "MLP"}
-METRIC_NAMES = {"accuracy": "accuracy", "balanced_accuracy": "balanced accuracy", "auroc": "AUROC"}
-_ERROR_COLUMNS = ("Quotes", "MAE", "Bias", "Rank", "Coverage", "Width")
-_MIN_DELIVERED_GAIN = 2.0
+KIND_NAMES = {"logistic_regression": "Logistic", "mlp": "MLP"}
+_ERROR_COLUMNS = ("Quotes", "MAE", "Bias", "Rank", "Coverage", "Width", "Constant")
+_PLOT_COLUMN_COUNT = 5
 
 
 class MarketResult:
-    """One market's run, with the estimates of each method that it is compared with."""
+    """One market's run, and the estimates of each method that it is compared with."""
 
-    def __init__(self, workspace: Workspace, run: RunRecord, other_labels: Sequence[str]) -> None:
-        self.name, self.run = workspace.name, run
-        self.evaluation = MarketEvaluation(read_tasks(workspace.market), workspace.truth)
-        self.estimates = self.evaluation.list_estimates(run)
-        self.comparisons = {"Constant": predict_best_constants(self.estimates)}
-        for form in FORMS:
-            self.comparisons[f"projektor {form}"] = self._list_projektor_estimates(form)
-        for label in other_labels:
-            other_run = workspace.read_run(label) or RunRecord()
-            self.comparisons[f"`{label}`"] = self.evaluation.list_estimates(other_run)
+    def __init__(
+        self, results: ResultDirectory, label: str, other_labels: Sequence[str], name: str
+    ) -> None:
+        market = load_market(results.corpus_directory, name)
+        evaluation = MarketEvaluation(market, results.read_scores())
 
-    def _list_projektor_estimates(self, form: str) -> list[Estimate]:
-        return [
-            self.evaluation.build_estimate(index, metric, mix, gain)
-            for index, task in enumerate(self.evaluation.tasks)
-            for metric, gains in get_projektor_gains(self.evaluation.truth, task)[form].items()
-            for mix, gain in zip(task.mixes, gains, strict=True)
+        def list_estimates(records: list[TaskRecord]) -> list[Estimate]:
+            return [each for record in records for each in evaluation.list_estimates(record)]
+
+        run = read_run(results.get_run_path(label, name))
+        self.name = name
+        self.estimates = list_estimates(run)
+        self.comparisons = {
+            f"`{other}`": list_estimates(read_run(results.get_run_path(other, name)))
+            for other in other_labels
+        } | {form: list_estimates(results.read_projektor_run(name, form, run)) for form in FORMS}
+        self.regrets = [each for record in run for each in evaluation.list_regrets(record)]
+        self.values = [
+            evaluation.measure_value(record) for record in run if record.task.purchased_mix
         ]
+        self.failures = Counter(failure for record in run for failure in record.failures)
 
 
-def format_report(results: Sequence[MarketResult]) -> str:
-    """Return every table as Markdown."""
+Groups = dict[str, list[MarketResult]]
+
+
+def format_report(results: Sequence[MarketResult], *, by_market: bool) -> str:
+    """Return every table, with a row for each source or, if `by_market`, for each market."""
+    totals = _group_results(results, lambda name: "Real" if is_real(name) else "Synthetic")
+    groups = _group_results(results, str if by_market else get_source) | totals
     sections = {
-        f"{KIND_NAMES[kind]}, {METRIC_NAMES[metric]}": _format_errors(results, kind, metric)
-        for metric, kind in itertools.product(METRICS, KIND_NAMES)
+        f"{MAIN_CONDITION}: {metric}": _format_errors(
+            groups, "kind", KIND_NAMES, metric=metric, condition=MAIN_CONDITION
+        )
+        for metric in METRICS
     }
-    sections |= {
-        f"Mixes with a seller above {LARGE_SELLER_ROW_COUNT:,} rows": _format_accuracy_subset(
-            results, lambda result: [e for e in result.estimates if e.has_large_seller]
-        ),
-        "Mixes that a search chose": _format_accuracy_subset(
-            results, lambda result: result.evaluation.list_estimates(result.run, "search")
-        ),
-        "Optimized weighting": _format_accuracy_subset(
-            results, lambda result: result.evaluation.list_estimates(result.run, "optimized")
-        ),
-        "Search regret": _format_regrets(results),
-        "Lines that sell a harmful seller": _format_harmful_sales(results),
-        "Priced over delivered gain": _format_purchases(results),
-    }
-    failures = [f"- {result.name}: {text}" for result in results for text in result.run.failures]
+    conditions = sorted({each.condition for result in results for each in result.estimates})
+    for kind, name in KIND_NAMES.items():
+        sections[f"{name}: all requests"] = _format_errors(totals, "metric", METRICS, kind=kind)
+    for metric in METRICS:
+        sections[f"By request: {metric}"] = _format_errors(
+            totals, "condition", conditions, metric=metric
+        )
+    sections["Searches and purchases"] = _format_decisions(groups)
+    failures = [
+        f"- {result.name}, {count} times: {text}"
+        for result in results
+        for text, count in result.failures.items()
+    ]
     sections["Failed requests"] = "\n".join(failures) or "None."
     return "\n".join(f"### {title}\n\n{body}\n" for title, body in sections.items())
 
 
 def write_plot(results: Sequence[MarketResult], path: Path) -> None:
-    """Plot the predicted against the true accuracy gain, by model kind and market."""
-    figure = Figure(figsize=(2.7 * len(results) + 0.4, 5.6), layout="constrained")
-    grid = figure.subplots(len(KIND_NAMES), len(results), squeeze=False)
-    for kind, row in zip(KIND_NAMES, grid, strict=True):
-        for result, axes in zip(results, row, strict=True):
-            estimates = _select_estimates(result.estimates, kind, "accuracy")
-            for is_large, color in ((False, "tab:blue"), (True, "tab:orange")):
-                points = [e for e in estimates if e.has_large_seller == is_large]
-                gains = [e.true_gain for e in points], [e.predicted_gain for e in points]
-                axes.scatter(*gains, s=9, color=color, alpha=0.7, linewidths=0)
-            axes.axline((0, 0), slope=1, color="gray", linewidth=0.7)
-            axes.set_title(f"{result.name}: {KIND_NAMES[kind]}", fontsize=9)
-    figure.supxlabel(
-        f"True accuracy gain in points (orange: a seller above {LARGE_SELLER_ROW_COUNT:,} rows)"
-    )
+    """Plot the predicted against the true accuracy gain of large sellers, for each source."""
+    groups = _group_results(results, get_source)
+    row_count = -(-len(groups) // _PLOT_COLUMN_COUNT)
+    figure = Figure(figsize=(2.3 * _PLOT_COLUMN_COUNT, 2.2 * row_count + 0.4), layout="constrained")
+    for index, (name, group) in enumerate(groups.items(), 1):
+        axes = figure.add_subplot(row_count, _PLOT_COLUMN_COUNT, index, title=name)
+        for kind in KIND_NAMES:
+            points = _select_estimates(
+                (result.estimates for result in group),
+                {"kind": kind, "metric": "accuracy", "condition": MAIN_CONDITION},
+            )
+            gains = [each.true_gain for each in points], [each.predicted_gain for each in points]
+            axes.scatter(*gains, s=9, alpha=0.7, linewidths=0)
+        axes.axline((0, 0), slope=1, color="gray", linewidth=0.7)
+    figure.supxlabel("True accuracy gain in points (blue: logistic regression, orange: MLP)")
     figure.supylabel("Predicted gain")
-    figure.savefig(path, dpi=110)
+    figure.savefig(path, dpi=90)
 
 
-def _format_errors(results: Sequence[MarketResult], kind: str, metric: str) -> str:
-    rows = []
+def _group_results(results: Sequence[MarketResult], get_group: Callable[[str], str]) -> Groups:
+    groups = defaultdict(list)
     for result in results:
-        others = (_select_estimates(each, kind, metric) for each in result.comparisons.values())
-        errors = [summarize_errors(each).mean_absolute_error if each else None for each in others]
-        estimates = _select_estimates(result.estimates, kind, metric)
-        rows.append([result.name, *_format_summary(estimates), *errors])
-    return _format_table(["Market", *_ERROR_COLUMNS, *results[0].comparisons], rows)
+        groups[get_group(result.name)].append(result)
+    return groups
 
 
-def _format_accuracy_subset(results, list_estimates) -> str:
-    rows = [
-        [result.name, KIND_NAMES[kind], *_format_summary(estimates)]
-        for result, kind in itertools.product(results, KIND_NAMES)
-        if (estimates := _select_estimates(list_estimates(result), kind, "accuracy"))
-    ]
-    return _format_table(["Market", "Model", *_ERROR_COLUMNS], rows)
-
-
-def _format_regrets(results: Sequence[MarketResult]) -> str:
-    rows = []
-    for result, kind in itertools.product(results, KIND_NAMES):
-        regrets = result.evaluation.list_regrets(result.run, "accuracy")
-        row = [result.name, KIND_NAMES[kind]]
-        for has_budget in (False, True):
-            selected = [r for r in regrets if r.kind == kind and r.has_budget == has_budget]
-            strategies = ("search", "largest_first", "nearest_first")
-            row += [compute_mean([getattr(r, name) for r in selected]) for name in strategies]
-        rows.append(row)
-    names = ["Search", "Largest first", "Nearest first"]
-    return _format_table(["Market", "Model", *names, *(f"{name}, budget" for name in names)], rows)
-
-
-def _format_harmful_sales(results: Sequence[MarketResult]) -> str:
-    rows = []
-    for result in results:
-        columns = [result.evaluation.list_sold_gains(result.run, x) for x in ("search", "mix")]
-        columns.append(result.evaluation.list_marginal_gains(result.run))
-        counts = [f"{sum(gain < HARMFUL_GAIN for gain in x)} of {len(x)}" for x in columns]
-        rows.append([result.name, *counts])
-    names = ["In searches", "In named mixes", "In named mixes, by marginal gain"]
-    return _format_table(["Market", *names], rows)
-
-
-def _format_purchases(results: Sequence[MarketResult]) -> str:
-    def format_median_ratio(pairs: list[tuple[float, float]]) -> str | None:
-        ratios = [priced / gain for priced, gain in pairs if gain >= _MIN_DELIVERED_GAIN]
-        return f"{statistics.median(ratios):.2f} ({len(ratios)})" if ratios else None
-
-    rows = []
-    for result, kind in itertools.product(results, KIND_NAMES):
-        tasks = result.evaluation.tasks
-        purchases = [p for p in result.run.purchases if tasks[p.task_index].model.kind == kind]
-        gross = [(p.priced_gain, p.delivered_gain) for p in purchases]
-        net = [(p.priced_gain, p.delivered_gain - max(p.reference_gain, 0)) for p in purchases]
-        ratios = map(format_median_ratio, (gross, net))
-        rows.append([result.name, KIND_NAMES[kind], len(purchases), *ratios])
-    columns = ["Market", "Model", "Purchases", "Median ratio", "Net of the reference set's gain"]
-    return _format_table(columns, rows)
-
-
-def _select_estimates(estimates: Iterable[Estimate], kind: str, metric: str) -> list[Estimate]:
-    return [e for e in estimates if e.kind == kind and e.metric == metric]
-
-
-def _format_summary(estimates: Sequence[Estimate]) -> list[object]:
-    if not estimates:
-        return [None] * len(_ERROR_COLUMNS)
-    summary = summarize_errors(estimates)
+def _select_estimates(lists: Iterable[list[Estimate]], fields: dict[str, str]) -> list[Estimate]:
     return [
-        summary.count,
-        summary.mean_absolute_error,
-        f"{summary.bias:+.2f}",
-        summary.rank_correlation,
-        f"{summary.coverage:.0%}",
-        summary.mean_width,
+        estimate
+        for estimate in itertools.chain(*lists)
+        if all(getattr(estimate, name) == value for name, value in fields.items())
     ]
+
+
+def _format_errors(groups: Groups, field: str, values: Iterable[str], **fields: str) -> str:
+    """Tabulate each group by `field`. An asterisk marks a method that answered fewer requests."""
+    methods = list(next(iter(groups.values()))[0].comparisons)
+    rows = []
+    for (name, group), value in itertools.product(groups.items(), values):
+        selection = fields | {field: value}
+        if not (estimates := _select_estimates((each.estimates for each in group), selection)):
+            continue
+        summary = summarize_errors(estimates)
+        row = [name, KIND_NAMES.get(value, value), summary.count, summary.mean_absolute_error]
+        row += [f"{summary.bias:+.2f}", summary.rank_correlation, f"{summary.coverage:.0%}"]
+        row += [summary.mean_width, summary.constant_error]
+        for method in methods:
+            others = _select_estimates((each.comparisons[method] for each in group), selection)
+            mark = "*" * (len(others) < len(estimates))
+            error = others and f"{summarize_errors(others).mean_absolute_error:.2f}{mark}"
+            row.append(error or None)
+        rows.append(row)
+    return _format_table(["Source", field.capitalize(), *_ERROR_COLUMNS, *methods], rows)
+
+
+def _format_decisions(groups: Groups) -> str:
+    rows = []
+    for name, group in groups.items():
+        regrets = [astuple(regret) for result in group for regret in result.regrets]
+        values = [value for result in group for value in result.values]
+        margins = np.mean([(each.delivered_margin, each.pooled_margin) for each in values], axis=0)
+        covered = [value.is_covered for value in values if value.is_covered is not None]
+        row = [name, *(np.mean(regrets, axis=0) if regrets else [None] * 3)]
+        row += [f"{sum(value.is_sold for value in values)} of {len(values)}", *margins]
+        row.append(margins[0] / margins[1] if margins[1] > 0 else None)
+        rows.append([*row, f"{sum(covered)} of {len(covered)}"])
+    columns = ["Source", "Search regret", "Largest first", "Nearest first", "Sold"]
+    columns += ["Delivered margin", "Pooled margin", "Ratio", "Intervals held"]
+    return _format_table(columns, rows)
 
 
 def _format_table(columns: Sequence[str], rows: Iterable[Sequence[object]]) -> str:

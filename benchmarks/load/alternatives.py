@@ -16,10 +16,10 @@ from pathlib import Path
 import numpy as np
 import ot
 
-from benchmarks.accuracy.projektor import get_projektor_gains
-from benchmarks.accuracy.workload import BenchmarkTask
+from benchmarks.accuracy.projektor import predict_projektor_gains
 from benchmarks.load.workload import MODELS
 from lattice_exchange.datasets.transform import fit_transform, quantize_rows
+from lattice_exchange.protocol.specs import OperatingPoint
 from lattice_exchange.simulation.evidence import build_simulated_market, simulate_evidence
 from lattice_exchange.simulation.market_directory import MarketDirectory
 from lattice_exchange.simulation.truth_cache import TruthCache
@@ -166,8 +166,10 @@ def compare_quotes(truth: TruthCache, context: MarketContext, market: Market, mo
         return [truth.get_true_gain(buyer_id, mix, model).get_gain("accuracy") for mix in mixes]
 
     def run_projektor() -> list[float]:
-        task = BenchmarkTask(buyer_id, model, seller_ids, mixes)
-        return get_projektor_gains(truth, task)["CS"]["accuracy"]
+        sellers = {key: truth.load_rows(truth.market.get_seller_path(key)) for key in seller_ids}
+        point = OperatingPoint(int(validation[1][0]), specificity=0.9)
+        gains = predict_projektor_gains(train, validation, sellers, mixes, model, point)
+        return gains["CS"]["accuracy"]
 
     true_gains, training_seconds = measure_call(train_mixes)
     result = {"mix_count": len(mixes), "training_seconds": round(training_seconds, 1)}

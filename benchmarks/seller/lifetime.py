@@ -1,6 +1,6 @@
 """Privacy spending and estimate errors after many skewed valuations and their purchases.
 
-It runs on a market that `python -m benchmarks.accuracy prepare WORK_DIRECTORY` has written.
+It runs on a market of calibration/corpus.
 """
 
 import argparse
@@ -13,11 +13,16 @@ from contextlib import ExitStack, closing
 from dataclasses import dataclass
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from benchmarks.accuracy.collection import collect_run
-from benchmarks.accuracy.evaluation import MarketEvaluation, summarize_errors
-from benchmarks.accuracy.records import RunRecord, Workspace
-from benchmarks.accuracy.workload import read_tasks
-from lattice_exchange import Client, LatticeError
+from benchmarks.accuracy.error_statistics import summarize_errors
+from benchmarks.accuracy.evaluation import MarketEvaluation
+from benchmarks.accuracy.records import BenchmarkTask, TaskRecord
+from benchmarks.accuracy.workload import build_tasks
+from calibration.corpus.catalogue import load_market
+from calibration.corpus.truth import TrueScores
+from lattice_exchange import Client, LatticeError, ModelSpec
 from lattice_exchange.seller.clinic import BatchBudget, Clinic
 from lattice_exchange.seller.config import load_config
 from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
@@ -68,15 +73,17 @@ def send_request(client: Client, task, request: Request) -> str:
         return f"refused: {error.code}"
 
 
-def run_workload(cluster: LocalCluster, arguments: argparse.Namespace) -> list[Request]:
+def run_workload(
+    cluster: LocalCluster, tasks: Sequence[BenchmarkTask], arguments: argparse.Namespace
+) -> list[Request]:
     """Send the requests, print their outcomes, and check that every seller is still quoted."""
     market, seller_ids = cluster.market, cluster.market.list_seller_ids()
     with ExitStack() as stack, ThreadPoolExecutor(arguments.concurrency) as executor:
         sessions = []
-        for task in read_tasks(market):
+        for task in tasks:
             client = stack.enter_context(cluster.create_client(task.buyer_id))
             files = {name: market.get_buyer_path(task.buyer_id, name) for name in SPLITS}
-            sessions.append((client, client.create_task(**files, model=task.model)))
+            sessions.append((client, client.create_task(**files, model=ModelSpec(**task.model))))
         requests = draw_requests(len(sessions), seller_ids, arguments)
 
         def count_outcomes(requests: list[Request]) -> dict[str, int]:
@@ -124,14 +131,12 @@ def print_spending(
             print(f"| {' | '.join(cells)} |")
 
 
-def print_errors(evaluation: MarketEvaluation, runs: dict[str, RunRecord]) -> None:
+def print_errors(evaluation: MarketEvaluation, runs: dict[str, list[TaskRecord]]) -> None:
     print("| Model | When | Quotes | MAE | Rank | Coverage |\n" + "| --- " * 6 + "|")
     for kind in ("logistic_regression", "mlp"):
         for name, run in runs.items():
-            estimates = evaluation.list_estimates(run)
-            summary = summarize_errors(
-                [entry for entry in estimates if (entry.kind, entry.metric) == (kind, "accuracy")]
-            )
+            estimates = [each for record in run for each in evaluation.list_estimates(record)]
+            summary = summarize_errors([entry for entry in estimates if entry.kind == kind])
             print(
                 f"| {kind} | {name} | {summary.count} | {summary.mean_absolute_error:.2f} "
                 f"| {summary.rank_correlation:.2f} | {summary.coverage:.0%} |"
@@ -140,27 +145,30 @@ def print_errors(evaluation: MarketEvaluation, runs: dict[str, RunRecord]) -> No
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("work_directory", type=Path)
-    parser.add_argument("--market", default="dermatology")
+    parser.add_argument("--corpus", type=Path, default=Path(), help="needed for a real market")
+    parser.add_argument("--market", default="dermatology-plain")
     parser.add_argument("--valuation-count", type=int, default=100_000)
     parser.add_argument("--purchase-share", type=float, default=0.01)
     parser.add_argument("--worker-count", type=int, default=3)
     parser.add_argument("--concurrency", type=int, default=8)
     parser.add_argument("--seed", type=int, default=301)
     arguments = parser.parse_args()
-    workspace = Workspace(arguments.work_directory.resolve(), arguments.market)
-    tasks, truth = read_tasks(workspace.market), workspace.truth
+    market = load_market(arguments.corpus, arguments.market)
+    tasks = [
+        replace(task, purchased_mix=(), candidate_ids=())
+        for task in build_tasks(market)
+        if (task.metric, task.split, task.options) == ("accuracy", "validation", {})
+    ]
     options = ClusterOptions(replica_count=1, node_count=1, worker_count=arguments.worker_count)
-    with (
-        tempfile.TemporaryDirectory() as directory,
-        LocalCluster(workspace.market.root, Path(directory), options) as cluster,
-    ):
-        runs = {"before": collect_run(cluster, tasks, truth, include_purchases=False)}
-        initial_budgets = read_budgets(cluster)
-        requests = run_workload(cluster, arguments)
-        runs["after"] = collect_run(cluster, tasks, truth, include_purchases=False)
-        print_spending(initial_budgets, read_budgets(cluster), requests)
-    print_errors(MarketEvaluation(tasks, truth), runs)
+    with tempfile.TemporaryDirectory() as directory:
+        market.write_directory(Path(directory))
+        with LocalCluster(directory, Path(directory) / "state", options) as cluster:
+            runs = {"before": collect_run(cluster, tasks, arguments.concurrency)}
+            initial_budgets = read_budgets(cluster)
+            requests = run_workload(cluster, tasks, arguments)
+            runs["after"] = collect_run(cluster, tasks, arguments.concurrency)
+            print_spending(initial_budgets, read_budgets(cluster), requests)
+    print_errors(MarketEvaluation(market, TrueScores()), runs)
 
 
 if __name__ == "__main__":

@@ -80,10 +80,11 @@ def append_scores(path: Path, key: str, scores: list[float]) -> None:
 
 
 class TrueScores:
-    """The score table, in points. A look-up raises KeyError if its training has not been run."""
+    """Score tables in points, by default the committed one. A missing training raises KeyError."""
 
-    def __init__(self, path: Path = SCORES_PATH) -> None:
-        lines = path.read_text().splitlines()[1:] if path.exists() else []
+    def __init__(self, *paths: Path) -> None:
+        texts = [path.read_text() for path in paths or [SCORES_PATH] if path.exists()]
+        lines = [line for text in texts for line in text.splitlines()[1:]]
         self._rows = {key: list(map(float, values)) for key, *values in csv.reader(lines)}
 
     def has_scores(self, market: CorpusMarket, training: Training) -> bool:

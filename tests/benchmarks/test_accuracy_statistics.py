@@ -1,76 +1,76 @@
 """The accuracy benchmark's statistics, on cases with known answers."""
 
-from types import SimpleNamespace
+from dataclasses import astuple
 
 import numpy as np
 import pytest
 
-from benchmarks.accuracy import evaluation, projektor
-from benchmarks.accuracy.records import QuoteRecord, RunRecord
-from benchmarks.accuracy.workload import BenchmarkTask, list_subsets
-from lattice_exchange.protocol.specs import ModelSpec
+from benchmarks.accuracy import projektor
+from benchmarks.accuracy.error_statistics import Estimate, summarize_errors
+from benchmarks.accuracy.evaluation import compute_regret
+from benchmarks.accuracy.records import BenchmarkTask, QuoteRecord, TaskRecord
+from calibration.corpus.tasks import list_subsets
 
-SELLER_GAINS = {"large": -2.0, "near": 1.0, "best": 5.0}
+SELLER_GAINS = {"best": 5.0, "large": -2.0, "near": 1.0}
 ROW_COUNTS = {"large": 900, "near": 200, "best": 100}
 
 
-class AdditiveTruth:
-    """Ground truth in which a mix gains the sum of SELLER_GAINS."""
-
-    market = SimpleNamespace(
-        read_manifest=lambda: SimpleNamespace(
-            sellers={key: SimpleNamespace(row_count=count) for key, count in ROW_COUNTS.items()}
-        )
-    )
-
-    def get_true_gain(self, buyer_id, mix, model, weights):
-        return SimpleNamespace(get_gain=lambda metric: sum(map(SELLER_GAINS.get, mix)))
-
-
-def build_quote(request, mix, budget_cents=None):
-    gain_names = ("predicted_gain", "surrogate_gain", "deliverable_gain", "priced_gain")
+def build_quote(mix, budget_cents=None):
     return QuoteRecord(
-        task_index=0,
-        metric="accuracy",
-        request=request,
         seller_ids=mix,
         sold_weights=dict.fromkeys(mix, 0.4),
-        baseline_score=50.0,
+        predicted_gain=0.0,
         gain_interval=(-1.0, 1.0),
         price_cents=100 * len(mix),
         budget_cents=budget_cents,
-        **dict.fromkeys(gain_names, 0.0),
     )
 
 
-def test_regret_is_measured_against_the_best_affordable_mix():
-    seller_ids = tuple(sorted(SELLER_GAINS))
-    task = BenchmarkTask("buyer", ModelSpec(), seller_ids, tuple(list_subsets(seller_ids)))
-    quotes = [build_quote("mix", mix) for mix in task.mixes]
-    quotes += [build_quote("search", ("best",)), build_quote("search", ("large",), 150)]
-    run = RunRecord(quotes=quotes, distances=[{"near": 1.0, "large": 2.0, "best": 3.0}])
-    market = evaluation.MarketEvaluation([task], AdditiveTruth())
+@pytest.mark.parametrize(
+    ("search", "expected"),
+    [(build_quote(("best",)), (1, 7, 7)), (build_quote(("large",), 150), (7, 7, 4))],
+)
+def test_regret_is_measured_against_the_best_affordable_mix(search, expected):
+    mixes = tuple(list_subsets(tuple(SELLER_GAINS)))
+    task = BenchmarkTask(
+        corpus_index=0,
+        buyer_id="buyer",
+        split="validation",
+        metric="accuracy",
+        model={},
+        options={},
+        mixes=mixes,
+        candidate_ids=tuple(SELLER_GAINS),
+    )
+    distances = {"near": 1.0, "large": 2.0, "best": 3.0}
+    record = TaskRecord(task, list(map(build_quote, mixes)), distances=distances)
+    gains = {mix: sum(map(SELLER_GAINS.get, mix)) for mix in ((), *mixes)}
 
-    regrets = market.list_regrets(run, "accuracy")
-
-    assert [(r.search, r.largest_first, r.nearest_first) for r in regrets] == [(1, 7, 7), (7, 7, 4)]
-    assert market.list_sold_gains(run, "search") == [5, -2]
+    assert astuple(compute_regret(record, search, gains, ROW_COUNTS)) == expected
 
 
 def test_error_summary_of_known_estimates():
     estimates = [
-        evaluation.Estimate(0, "mlp", "accuracy", ("s",), False, true, gain, (gain - 1, gain + 1))
-        for true, gain in [(0, 0.5), (1, 1.5), (2, 2.5), (3, 3.5), (14, 11)]
+        Estimate(
+            market_name="market",
+            task_key=(0, "validation"),
+            kind="mlp",
+            metric="accuracy",
+            condition="any",
+            true_gain=true_gain,
+            predicted_gain=gain,
+            gain_interval=(gain - 1, gain + 1),
+        )
+        for true_gain, gain in [(0, 0.5), (1, 1.5), (2, 2.5), (3, 3.5), (14, 11)]
     ]
 
-    summary = evaluation.summarize_errors(estimates)
+    summary = summarize_errors(estimates)
 
     assert (summary.mean_absolute_error, summary.bias) == pytest.approx((1.0, -0.2))
     assert (summary.rank_correlation, summary.coverage, summary.mean_width) == pytest.approx(
         (1.0, 0.8, 2.0)
     )
-    constants = evaluation.predict_best_constants(estimates)
-    assert evaluation.summarize_errors(constants).mean_absolute_error == pytest.approx(3.2)
+    assert summary.constant_error == pytest.approx(3.2)
 
 
 def test_projektor_extends_scores_linearly_in_log_size():

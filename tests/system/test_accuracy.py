@@ -1,55 +1,56 @@
-"""A seeded, reduced run of the accuracy benchmark through real processes.
+"""A reduced run of the accuracy benchmark through real processes, against the committed truth.
 
 Privacy noise is never seeded, so the bounds leave room for its variation between runs.
 """
 
+import sys
+from pathlib import Path
+
 import pytest
+from msgspec.structs import replace
 
-from benchmarks.accuracy.collection import collect_run
-from benchmarks.accuracy.evaluation import (
-    MarketEvaluation,
-    predict_best_constants,
-    summarize_errors,
-)
-from benchmarks.accuracy.records import Workspace
-from benchmarks.accuracy.workload import build_tasks
-from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
-from lattice_exchange.simulation.generation import MarketSpec, generate_market
-
-MARKET = MarketSpec(seed=110, seller_count=4, max_seller_rows=30_000, buyer_count=1)
+from benchmarks.accuracy.error_statistics import summarize_errors
+from benchmarks.accuracy.evaluation import MarketEvaluation
+from benchmarks.accuracy.records import read_run
+from benchmarks.accuracy.runs import run_cluster
+from benchmarks.accuracy.workload import build_tasks, is_supported_by_first_release
+from calibration.corpus.catalogue import load_market
+from calibration.corpus.tasks import list_subsets, list_tasks
+from calibration.corpus.truth import TrueScores
 
 
 @pytest.fixture(scope="module")
 def benchmark(tmp_path_factory):
-    workspace = Workspace(tmp_path_factory.mktemp("accuracy"), "dermatology")
-    generate_market(workspace.market.root, MARKET)
-    tasks = build_tasks(workspace.market, candidate_count=4, max_candidate_rows=30_000)
-    options = ClusterOptions(replica_count=1, node_count=1, worker_count=2)
-    with LocalCluster(
-        workspace.market.root, workspace.get_state_directory("ci"), options
-    ) as cluster:
-        run = collect_run(cluster, tasks, workspace.truth, include_purchases=False)
-    return MarketEvaluation(tasks, workspace.truth), run
+    directory = tmp_path_factory.mktemp("accuracy")
+    market = load_market(directory, "dermatology-crowded")
+    mixes = tuple(list_subsets(list_tasks(market)[0].candidate_ids))
+    tasks = [
+        replace(task, mixes=mixes, purchased_mix=())
+        for task in filter(is_supported_by_first_release, build_tasks(market))
+        if task.corpus_index < 2 and task.split == "validation" and "weighting" not in task.options
+    ]
+    run_cluster(market, tasks, directory / "run.json", Path(sys.executable), worker_count=2)
+    run, evaluation = read_run(directory / "run.json"), MarketEvaluation(market, TrueScores())
+    return run, [estimate for record in run for estimate in evaluation.list_estimates(record)]
 
 
 def test_every_request_is_quoted(benchmark):
-    evaluation, run = benchmark
+    run, _ = benchmark
 
-    assert run.failures == []
-    assert len(evaluation.list_estimates(run)) == 2 * 3 * 12
+    assert [(record.failures, len(record.quotes)) for record in run] == [([], 15)] * 2 * 3
 
 
 @pytest.mark.parametrize(("kind", "max_error"), [("logistic_regression", 1.5), ("mlp", 3.0)])
 def test_quotes_track_true_accuracy_gains(benchmark, kind, max_error):
-    evaluation, run = benchmark
-    estimates = [
-        estimate
-        for estimate in evaluation.list_estimates(run)
-        if (estimate.kind, estimate.metric) == (kind, "accuracy")
-    ]
+    _, estimates = benchmark
 
-    summary = summarize_errors(estimates)
+    summary = summarize_errors(
+        [
+            estimate
+            for estimate in estimates
+            if (estimate.kind, estimate.metric) == (kind, "accuracy")
+        ]
+    )
 
-    constant = summarize_errors(predict_best_constants(estimates))
-    assert summary.mean_absolute_error < min(max_error, constant.mean_absolute_error)
+    assert summary.mean_absolute_error < min(max_error, summary.constant_error)
     assert summary.rank_correlation > 0.7

@@ -1,0 +1,126 @@
+"""Runs one corpus market on a cluster or through projektor, and stores the results."""
+
+import subprocess
+import tempfile
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+
+from benchmarks.accuracy.evaluation import MarketEvaluation
+from benchmarks.accuracy.projektor import Form, Predictions, predict_projektor_gains
+from benchmarks.accuracy.records import BenchmarkTask, Mix, QuoteRecord, TaskRecord
+from calibration.corpus.catalogue import load_market
+from calibration.corpus.market import LARGE_SELLER_ROW_COUNT, CorpusMarket
+from calibration.corpus.tasks import list_tasks
+from calibration.corpus.truth import SCORES_PATH, TrueScores, append_scores, run_training
+
+_REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
+# Its quadratic form has four coefficients a seller, which 66 pilots must determine.
+_PROJEKTOR_SELLER_COUNT = 6
+
+
+class ProjektorRecord(msgspec.Struct, frozen=True):
+    """Projektor's `gains` for `mixes`."""
+
+    mixes: list[Mix]
+    gains: Predictions
+
+
+@dataclass(frozen=True)
+class ResultDirectory:
+    """The benchmark's files inside a corpus directory."""
+
+    corpus_directory: Path
+
+    def get_run_path(self, label: str, market_name: str) -> Path:
+        """Return the file of a cluster's answers."""
+        return self.corpus_directory / "runs" / label / f"{market_name}.json"
+
+    def get_projektor_path(self, market_name: str, task_index: int) -> Path:
+        """Return the file of a `ProjektorRecord`."""
+        return self.get_run_path("projektor", f"{market_name}.{task_index}")
+
+    @property
+    def _weighted_scores_path(self) -> Path:
+        return self.corpus_directory / "runs" / "weighted_scores.csv"
+
+    def read_scores(self) -> TrueScores:
+        """Return the committed ground truth, and that of `train_weighted_mixes`."""
+        return TrueScores(SCORES_PATH, self._weighted_scores_path)
+
+    def train_weighted_mixes(self, market: CorpusMarket, run: list[TaskRecord]) -> None:
+        """Compute the ground truth that depends on the weights in a run's quotes."""
+        scores = self.read_scores()
+        evaluation = MarketEvaluation(market, scores)
+        trainings = {
+            task.get_training(quote.seller_ids)
+            for record in run
+            for quote in record.quotes
+            if (task := evaluation.find_corpus_task(record.task, quote))
+        }
+        for training in trainings:
+            if not scores.has_scores(market, training):
+                row = run_training(market, training)[0]
+                append_scores(self._weighted_scores_path, training.compute_key(market), row)
+
+    def read_projektor_run(
+        self, market_name: str, form: Form, run: list[TaskRecord]
+    ) -> list[TaskRecord]:
+        """Return projektor's predictions for the tasks of `run`, as quotes that sell nothing."""
+        records = []
+        for task in (record.task for record in run):
+            path = self.get_projektor_path(market_name, task.corpus_index)
+            if path.exists() and task.split == "validation" and "weighting" not in task.options:
+                stored = msgspec.json.decode(path.read_bytes(), type=ProjektorRecord)
+                quotes = [
+                    QuoteRecord(seller_ids=mix, predicted_gain=gain, gain_interval=(gain, gain))
+                    for mix, gain in zip(stored.mixes, stored.gains[form][task.metric], strict=True)
+                ]
+                records.append(TaskRecord(task, quotes))
+        return records
+
+
+def run_cluster(
+    market: CorpusMarket,
+    tasks: list[BenchmarkTask],
+    output_path: Path,
+    interpreter: Path,
+    worker_count: int,
+) -> None:
+    """Send `tasks` to a fresh cluster, whose SDK and servers are those of `interpreter`."""
+    output_path.parent.mkdir(parents=True, exist_ok=True)
+    with tempfile.TemporaryDirectory() as directory:
+        seller_ids = {seller_id for task in tasks for mix in task.mixes for seller_id in mix}
+        market.write_directory(Path(directory), seller_ids)
+        tasks_path = Path(directory) / "tasks.json"
+        tasks_path.write_bytes(msgspec.json.encode(tasks))
+        arguments = [directory, tasks_path, output_path.resolve(), str(worker_count)]
+        command = [interpreter, "-m", "benchmarks.accuracy.collection", *arguments]
+        subprocess.run(command, cwd=_REPOSITORY_DIRECTORY, check=True)
+
+
+def run_projektor(results: ResultDirectory, market_name: str, task_index: int) -> None:
+    """Predict a task's mixes of large sellers, unless the result is stored."""
+    path = results.get_projektor_path(market_name, task_index)
+    if path.exists():
+        return
+    market = load_market(results.corpus_directory, market_name)
+    task = list_tasks(market)[task_index]
+    buyer = market.buyers[task.baseline.buyer_id]
+    sellers = {
+        seller_id: table.load_rows()
+        for seller_id, table in list(market.sellers.items())[:_PROJEKTOR_SELLER_COUNT]
+        if len(table.labels) >= LARGE_SELLER_ROW_COUNT
+    }
+    mixes = [mix for mix in task.mixes if set(mix) <= set(sellers)]
+    gains = predict_projektor_gains(
+        buyer.train.load_rows(),
+        buyer.validation.load_rows(),
+        sellers,
+        mixes,
+        task.baseline.model,
+        task.baseline.operating_point,
+    )
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.write_bytes(msgspec.json.encode(ProjektorRecord(mixes, gains)))
