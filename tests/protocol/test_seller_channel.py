@@ -89,7 +89,7 @@ def test_failures_become_fixed_codes():
 
     assert crash.args == RefusedError(messages.RefusalCode.INTERNAL_ERROR).args
     assert invalid.code == messages.RefusalCode.INVALID_REQUEST
-    assert "expected a Retire reply" in wrong_type.message
+    assert "expected a ListingState reply" in wrong_type.message
     assert [error.args for error in errors] == [("secret",)]
 
 
@@ -106,7 +106,7 @@ def test_closure_fails_the_pending_request():
 
 
 def test_other_protocol_version_is_refused():
-    frame = msgspec.msgpack.decode(VALID_FRAMES[0]) | {"version": 2}
+    frame = msgspec.msgpack.decode(VALID_FRAMES[0]) | {"version": 1}
 
     with pytest.raises(LatticeError, match="unsupported_version"):
         decode_frame(msgspec.msgpack.encode(frame))
