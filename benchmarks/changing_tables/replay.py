@@ -1,0 +1,87 @@
+"""Replays one clinic's timeline through `lattice seller`, and records its quotes."""
+
+from collections import Counter
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from benchmarks.changing_tables.quoting import Estimate, QuotingMarket
+from benchmarks.changing_tables.scenario import write_export
+from benchmarks.changing_tables.timeline import Timeline
+from testing.cli import run_lattice_json
+
+
+class Snapshot(msgspec.Struct, frozen=True):
+    """A listing and its quotes at the end of a week."""
+
+    credited_row_count: int
+    segment_count: int
+    pilot_count: int
+    estimates: list[Estimate]
+
+
+class ClinicRun(msgspec.Struct, frozen=True):
+    """The result of a replay. `snapshots` has one entry for each week, from week 0.
+
+    Attributes:
+        purchase_counts: The number of purchases with each outcome.
+        spent_epsilon: The highest of any ingestion batch, at the end.
+    """
+
+    snapshots: list[Snapshot]
+    purchase_counts: dict[str, int]
+    record_count: int
+    spent_epsilon: float
+    ceiling_epsilon: float
+
+
+def replay_timeline(
+    market: QuotingMarket,
+    timeline: Timeline,
+    purchase_indices: dict[int, int],
+    report_progress: Callable[[str], None],
+) -> ClinicRun:
+    """Run each week's commands. `purchase_indices` selects the purchaser, by week."""
+    spec, seller_id = timeline.spec, timeline.spec.seller_id
+    config_file = Path(market.cluster.state.get_process(seller_id).config_file)
+    export_file = config_file.with_name("export.npz")
+
+    def run_command(*arguments: object) -> Any:
+        return run_lattice_json("seller", *arguments, "--config", config_file)
+
+    def change_records(week: int) -> None:
+        if week in timeline.erasures:
+            run_command("erase", "--patient", f"p{timeline.erasures[week]}")
+        if week in timeline.corrections:
+            write_export(export_file, timeline, week, timeline.corrections[week])
+            run_command("add", export_file, "--correct-labels")
+        new_indices = np.arange(spec.count_rows(week - 1), spec.count_rows(week))
+        run_command("add", write_export(export_file, timeline, week, new_indices))
+
+    snapshots, purchase_counts, quoted_id = [], Counter[str](), None
+    for week in range(spec.week_count + 1):
+        if week > 0:
+            change_records(week)
+        node_status = run_command("commit")
+        if node_status["commitment_id"] != quoted_id:
+            quoted_id = node_status["commitment_id"]
+            status = market.wait_until_quotable(seller_id, quoted_id)
+            estimates = market.request_estimates(seller_id)
+            report_progress(f"{seller_id}: {week=}, {status.row_count=}, {status.segment_count=}")
+        snapshots.append(
+            Snapshot(
+                status.row_count, status.segment_count, status.completed_pilot_count, estimates
+            )
+        )
+        if week in purchase_indices:
+            purchase_counts[market.buy_model(seller_id, purchase_indices[week])] += 1
+    return ClinicRun(
+        snapshots,
+        dict(purchase_counts),
+        node_status["record_count"],
+        max(batch["spent_epsilon"] for batch in run_command("budget")),
+        status.remaining_budget["ceiling_epsilon"],
+    )
