@@ -106,3 +106,25 @@ def test_only_the_validation_set_needs_the_group_column(train):
 def test_validation_set_without_the_group_column_is_refused():
     with pytest.raises(LatticeError, match="validation: found no group column named 'skin'"):
         read_datasets(FRAME, FRAME, group_column="skin")
+
+
+@pytest.mark.parametrize("names", [["area", "hue", "Edge length"], ["f0", "f1", "f2"]])
+@pytest.mark.parametrize(
+    "save", [pd.DataFrame.to_csv, pd.DataFrame.to_parquet, save_structured_array]
+)
+def test_extra_columns_are_named_and_can_be_excluded(tmp_path, names, save):
+    frame, path = pd.DataFrame(FEATURES, columns=names).assign(label=[0, 1]), tmp_path / "export"
+    save(frame.assign(Age=[61, 47], fitzpatrick=[2, 5]), path)
+
+    with pytest.raises(LatticeError, match="got 5: remove 'Age', 'fitzpatrick'"):
+        read_datasets(path, frame, frame)
+    train, _ = read_datasets(path, frame, frame, excluded_columns=["age", " Fitzpatrick"])
+
+    assert np.array_equal(decode_features(train, "train"), FEATURES)
+
+
+def test_streamed_table_names_its_extra_columns():
+    frame = pd.DataFrame(FEATURES).add_prefix("f").assign(label=[0, 1], age=[61, 47])
+
+    with pytest.raises(LatticeError, match="got 4: remove 'age'"):
+        read_table(frame, expected_width=3)

@@ -14,6 +14,7 @@ from lattice_exchange.cli.connection import (
     connect_client,
     store_connection_options,
 )
+from lattice_exchange.cli.file_options import ExcludedColumnsOption
 from lattice_exchange.cli.output import JsonOption, print_result, print_statement, show_progress
 from lattice_exchange.client import Client, Quote, verify_quote, verify_receipt
 from lattice_exchange.protocol.api_quotes import Ranking
@@ -72,6 +73,7 @@ def create_task(
     name: str = "",
     label_column: Annotated[str | None, typer.Option(help="Default: inferred.")] = None,
     group_column: Annotated[str | None, typer.Option(help="Report gains by this column.")] = None,
+    excluded_columns: ExcludedColumnsOption = None,
     builds_on: Annotated[
         str | None, typer.Option(help="ID of an earlier task whose purchases this one shares.")
     ] = None,
@@ -89,6 +91,7 @@ def create_task(
             name=name,
             label_column=label_column,
             group_column=group_column,
+            excluded_columns=excluded_columns or (),
             builds_on=builds_on,
         )
     if id_only:

@@ -13,6 +13,7 @@ from lattice_exchange.cli.connection import (
     connect_client,
     store_connection_options,
 )
+from lattice_exchange.cli.file_options import ExcludedColumnsOption
 from lattice_exchange.cli.output import JsonOption, print_result, print_statement, show_progress
 from lattice_exchange.client import OperatorClient
 from lattice_exchange.protocol.api_operator import PartyStatus, SettingsUpdate
@@ -35,7 +36,10 @@ def publish_schema(
     class_names: Annotated[
         list[str] | None, typer.Option("--class", help="Repeat. Default: the reference's labels.")
     ] = None,
-    max_dimension: Annotated[int | None, typer.Option(help="Columns after projection.")] = None,
+    max_dimension: Annotated[
+        int | None, typer.Option(help="Columns of the sketch, up to 256.")
+    ] = None,
+    excluded_columns: ExcludedColumnsOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Fit the market's public transform on a reference set. A market has one schema."""
@@ -46,6 +50,7 @@ def publish_schema(
             encoder=encoder,
             encoder_version=encoder_version,
             max_dimension=max_dimension,
+            excluded_columns=excluded_columns or (),
         )
     print_result(schema, as_json=as_json)
 

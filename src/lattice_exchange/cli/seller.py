@@ -10,6 +10,7 @@ from typing import Annotated, Any
 import msgspec
 import typer
 
+from lattice_exchange.cli.file_options import ExcludedColumnsOption
 from lattice_exchange.cli.output import (
     JsonOption,
     print_fields,
@@ -114,6 +115,7 @@ def add_file(
     label_column: LabelOption = None,
     patient_column: PatientOption = None,
     record_column: RecordOption = None,
+    excluded_columns: ExcludedColumnsOption = None,
     max_records_per_patient: PatientLimitOption = None,
     corrects_labels: CorrectionOption = None,
     has_no_patients: WithoutPatientsOption = False,
@@ -122,7 +124,12 @@ def add_file(
     as_json: JsonOption = False,
 ) -> None:
     """Store a file's new records as a batch, and apply its corrections. `commit` lists them."""
-    columns = ColumnNames(label=label_column, patient=patient_column, record=record_column)
+    columns = ColumnNames(
+        label=label_column,
+        patient=patient_column,
+        record=record_column,
+        excluded=tuple(excluded_columns or ()),
+    )
     options = IngestionOptions(
         max_records_per_patient, corrects_labels, has_no_patients, is_never_released
     )
@@ -211,6 +218,7 @@ def erase_selected_records(
     ] = None,
     label_column: LabelOption = None,
     record_column: RecordOption = None,
+    excluded_columns: ExcludedColumnsOption = None,
     is_dry_run: DryRunOption = False,
     timeout_seconds: TimeoutOption = UPDATE_TIMEOUT_SECONDS,
     config: ConfigOption = DEFAULT_CONFIG,
@@ -221,11 +229,14 @@ def erase_selected_records(
         raise LatticeError(
             ErrorCode.INVALID_REQUEST, "give --patient, --record-id, --records or --batch"
         )
-    if (label_column or record_column) and not files:
+    if (label_column or record_column or excluded_columns) and not files:
         raise LatticeError(
-            ErrorCode.INVALID_REQUEST, "--label-column and --record-column need --records"
+            ErrorCode.INVALID_REQUEST,
+            "--label-column, --record-column and --exclude-column need --records",
         )
-    columns = ColumnNames(label=label_column, record=record_column)
+    columns = ColumnNames(
+        label=label_column, record=record_column, excluded=tuple(excluded_columns or ())
+    )
     with _open_clinic(config) as clinic:
         with show_progress("Erasing") as update_progress:
             sources = [SourceFile(file, columns, update_progress) for file in files or ()]

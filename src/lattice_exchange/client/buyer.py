@@ -65,6 +65,7 @@ class Client(AccountHolderClient):
         name: str = "",
         label_column: str | None = None,
         group_column: str | None = None,
+        excluded_columns: Iterable[str] = (),
         builds_on: Task | str | None = None,
     ) -> Task:
         """Upload a task. The same arguments always give the same task.
@@ -78,12 +79,13 @@ class Client(AccountHolderClient):
             name: A label for the buyer's own use.
             label_column: The label column of a data frame or file, if it cannot be inferred.
             group_column: The subgroup column of the validation set.
+            excluded_columns: Numeric columns that are not features, such as an age.
             builds_on: An earlier task whose purchases this one shares. Tasks with the same training
                 features and model kind share theirs without it.
         """
         with classify_errors():
             train_set, validation_set = read_task_datasets(
-                train, validation, self.get_schema, label_column, group_column
+                train, validation, self.get_schema, label_column, group_column, excluded_columns
             )
         if model is None:
             model = ModelSpec()

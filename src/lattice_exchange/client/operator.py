@@ -1,6 +1,6 @@
 """The operator's SDK: the schema, parties, funds, settings and audits."""
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Literal
 
 import numpy as np
@@ -43,10 +43,11 @@ class OperatorClient(BaseClient):
         encoder: str = "unspecified",
         encoder_version: str = "1",
         max_dimension: int | None = None,
+        excluded_columns: Iterable[str] = (),
     ) -> SchemaInfo:
         """Fit the public transform on `reference`, whose labels are the default classes."""
         with classify_errors():
-            dataset, feature_names = read_reference_dataset(reference)
+            dataset, feature_names = read_reference_dataset(reference, excluded_columns)
         class_names = class_names or infer_class_names(np.asarray(dataset.labels))
         request = SchemaRequest(
             dataset, list(class_names), encoder, encoder_version, max_dimension, feature_names

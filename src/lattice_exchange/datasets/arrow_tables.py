@@ -44,6 +44,7 @@ class BatchConverter:
     ) -> None:
         limits.require_at_most("the column count", len(names), MAX_COLUMN_COUNT)
         self._names = names
+        self._columns = columns
         self._decimal_separator = decimal_separator
         self._role_indices = find_role_indices(names, columns)
         self._feature_indices: list[int] = []
@@ -76,7 +77,7 @@ class BatchConverter:
         return RawBlock(features, categories, progress, self._feature_names)
 
     def _select_features(self, arrays: Sequence[pa.Array]) -> list[int]:
-        candidates = list_feature_indices(self._names, self._role_indices)
+        candidates = list_feature_indices(self._names, self._role_indices, self._columns)
         # Beside a column of vectors, scalar columns are metadata.
         indices = [index for index in candidates if _is_vector(arrays[index].type)]
         if not indices:

@@ -70,12 +70,17 @@ def describe_missing_column(role: Role, columns: ColumnNames) -> str:
     return f"found no {role} column: name it one of {usual_names}, or set the {role} column"
 
 
-def list_feature_indices(names: Sequence[str], role_indices: dict[Role, int]) -> list[int]:
+def list_feature_indices(
+    names: Sequence[str], role_indices: dict[Role, int], columns: ColumnNames
+) -> list[int]:
     """Return the indices of the named columns that have no role and are no index or identifier."""
+    ignored_keys = {"", *map(normalize_name, columns.excluded)}
     return [
         index
         for index, key in enumerate(map(normalize_name, names))
-        if key and index not in role_indices.values() and not _INDEX_PATTERN.fullmatch(key)
+        if key not in ignored_keys
+        and index not in role_indices.values()
+        and not _INDEX_PATTERN.fullmatch(key)
     ]
 
 

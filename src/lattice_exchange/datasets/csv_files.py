@@ -197,7 +197,7 @@ def _align_names(names: list[str], cells: list[str]) -> list[str]:
 def _find_decimal_separator(
     names: list[str], rows: list[list[str]], columns: ColumnNames, delimiter: str
 ) -> DecimalSeparator:
-    indices = list_feature_indices(names, find_role_indices(names, columns))
+    indices = list_feature_indices(names, find_role_indices(names, columns), columns)
     cells = [row[index] for row in rows if len(row) == len(names) for index in indices]
     with_comma = [cell for cell in cells if "," in cell and _NUMBER_PATTERN.fullmatch(cell)]
     with_point = [cell for cell in cells if "." in cell]

@@ -5,11 +5,14 @@ Arrays and numbered columns state their own order. Other columns are matched to 
 
 import dataclasses
 import re
+from collections import Counter
 from collections.abc import Sequence
 
 from lattice_exchange.datasets.columns import normalize_name
 from lattice_exchange.datasets.table import Table, build_file_error
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+
+_MAX_NAMED_COLUMN_COUNT = 20
 
 
 def sort_feature_indices(names: Sequence[str], indices: Sequence[int]) -> list[int]:
@@ -57,10 +60,7 @@ def find_feature_order(
     Raises:
         LatticeError: `names` are not numbered, and the schema does not have the same names.
     """
-    if len(names) != input_width:
-        raise LatticeError(
-            ErrorCode.WRONG_WIDTH, f"expected {input_width} features, got {len(names)}"
-        )
+    require_feature_count(names, input_width, schema_names)
     if _parse_column_numbers(names):
         return sort_feature_indices(names, range(len(names)))
     indices = index_feature_names(names)
@@ -78,6 +78,32 @@ def find_feature_order(
             )
         order.append(index)
     return order
+
+
+def require_feature_count(
+    names: Sequence[str], input_width: int, schema_names: Sequence[str] = ()
+) -> None:
+    """Raise `wrong_width` unless there are `input_width` names, and name the extra columns."""
+    if len(names) == input_width:
+        return
+    message = f"expected {input_width} features, got {len(names)}"
+    if len(names) > input_width:
+        extra_names = _list_extra_names(names, input_width, schema_names)[:_MAX_NAMED_COLUMN_COUNT]
+        subject = ", ".join(map(repr, extra_names)) or "any other numeric column"
+        message += f": remove {subject}, or use --exclude-column (excluded_columns)"
+    raise LatticeError(ErrorCode.WRONG_WIDTH, message)
+
+
+def _list_extra_names(
+    names: Sequence[str], input_width: int, schema_names: Sequence[str]
+) -> list[str]:
+    """Return the `names` outside the schema, or outside a numbered series of `input_width`."""
+    if schema_keys := set(map(normalize_name, schema_names)):
+        return [name for name in names if normalize_name(name) not in schema_keys]
+    patterns = [re.sub(r"\d+", "0", normalize_name(name)) for name in names]
+    ((series, count),) = Counter(patterns).most_common(1)
+    others = [name for name, pattern in zip(names, patterns, strict=True) if pattern != series]
+    return others if count == input_width else []
 
 
 def _parse_column_numbers(names: Sequence[str]) -> list[int]:

@@ -159,7 +159,7 @@ def _split_fields(rows: NDArray[Any], columns: ColumnNames, progress: tuple[int,
     categories = {role: rows[names[index]] for role, index in role_indices.items()}
     field_names = [
         names[index]
-        for index in sort_feature_indices(names, list_feature_indices(names, role_indices))
+        for index in sort_feature_indices(names, list_feature_indices(names, role_indices, columns))
         if rows.dtype[index].base.kind in "biuf"
     ]
     fields = [rows[name].reshape(len(rows), -1) for name in field_names]

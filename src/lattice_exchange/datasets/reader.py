@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lattice_exchange.datasets import limits
+from lattice_exchange.datasets.feature_order import require_feature_count
 from lattice_exchange.datasets.memory_arrays import read_array_blocks, read_mapping_blocks
 from lattice_exchange.datasets.numpy_files import read_npy_blocks, read_npz_blocks
 from lattice_exchange.datasets.table import (
@@ -76,6 +77,8 @@ def stream_table(
     row_count = 0
     try:
         for raw_block in _read_raw_blocks(source, columns):
+            if row_count == 0 and raw_block.feature_names and expected_width is not None:
+                require_feature_count(raw_block.feature_names, expected_width)
             block = validate_block(raw_block, row_count, expected_width)
             row_count, expected_width = row_count + len(block.labels), block.features.shape[1]
             yield block

@@ -32,6 +32,7 @@ class ColumnNames:
     """Names of the columns (or NPZ arrays) that are not features. None finds the usual names.
 
     A named column must exist, unless its role is in `optional_roles`. `record` has no usual name.
+    `excluded` names other numeric columns, such as an age, which a table may or may not have.
     """
 
     label: str | None = None
@@ -40,6 +41,7 @@ class ColumnNames:
     site: str | None = None
     record: str | None = None
     optional_roles: tuple[Role, ...] = ()
+    excluded: tuple[str, ...] = ()
 
     def list_required_roles(self) -> list[Role]:
         """Return the roles whose named column must exist."""

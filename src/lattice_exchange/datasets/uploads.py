@@ -1,6 +1,7 @@
 """The wire form of the tables that the SDK and the console upload. No patient ID is included."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
+from dataclasses import replace
 from functools import cache
 from typing import Any, TypeAlias
 
@@ -20,6 +21,7 @@ def read_task_datasets(
     get_schema: Callable[[], SchemaInfo],
     label_column: str | None = None,
     group_column: str | None = None,
+    excluded_columns: Iterable[str] = (),
 ) -> tuple[Dataset, Dataset]:
     """Read a task's two tables. Only `validation` needs `group_column`, and keeps its groups.
 
@@ -34,19 +36,26 @@ def read_task_datasets(
         schema = get_cached_schema()
         return align_features(table, schema.input_width, schema.feature_names)
 
+    columns = ColumnNames(label_column, group_column, excluded=_list_names(excluded_columns))
     with prefix_errors("train"):
-        train_columns = ColumnNames(label_column, group_column, optional_roles=("group",))
+        train_columns = replace(columns, optional_roles=("group",))
         train_table = read_aligned_table(train, train_columns)
     with prefix_errors("validation"):
-        table = read_aligned_table(validation, ColumnNames(label_column, group_column))
+        table = read_aligned_table(validation, columns)
     return (
         encode_dataset(train_table.features, train_table.labels),
         encode_dataset(table.features, table.labels, table.groups),
     )
 
 
-def read_reference_dataset(reference: DataSource) -> tuple[Dataset, tuple[str, ...]]:
+def read_reference_dataset(
+    reference: DataSource, excluded_columns: Iterable[str] = ()
+) -> tuple[Dataset, tuple[str, ...]]:
     """Return a market's reference set, and the names of its features if it has any."""
     with prefix_errors("reference"):
-        table = read_table(reference)
+        table = read_table(reference, columns=ColumnNames(excluded=_list_names(excluded_columns)))
     return encode_dataset(table.features, table.labels), table.feature_names
+
+
+def _list_names(names: Iterable[str]) -> tuple[str, ...]:
+    return (names,) if isinstance(names, str) else tuple(names)

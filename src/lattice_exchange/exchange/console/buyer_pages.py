@@ -257,9 +257,10 @@ async def _submit_task(page: PageContext) -> Task:
     model = page.convert_form(ModelSpec)
     files = await _read_upload(page, "train"), await _read_upload(page, "validation")
     schema = await page.call_api(api_routes.GET_SCHEMA)
+    excluded_columns = str(page.form.get("excluded_columns", "")).split(",")
     async with admit_buyer_request(page.call) as buyer_id:
         train, validation = await page.call.services.workers.run_for_buyer(
-            buyer_id, None, parse_uploads, *files, schema
+            buyer_id, None, parse_uploads, *files, schema, excluded_columns
         )
     request = page.convert_form(TaskRequest, model=model, train=train, validation=validation)
     return await page.call_api(api_routes.CREATE_TASK, data=request)

@@ -8,11 +8,13 @@ from lattice_exchange.protocol.api import Dataset, SchemaInfo
 
 
 def parse_uploads(
-    train_content: bytes, validation_content: bytes, schema: SchemaInfo
+    train_content: bytes, validation_content: bytes, schema: SchemaInfo, excluded_columns: list[str]
 ) -> tuple[Dataset, Dataset]:
     """Read a task's two files. Formats are recognized by content, so their names are not used."""
     with tempfile.TemporaryDirectory() as directory:
         train_path, validation_path = Path(directory, "train"), Path(directory, "validation")
         train_path.write_bytes(train_content)
         validation_path.write_bytes(validation_content)
-        return read_task_datasets(train_path, validation_path, lambda: schema)
+        return read_task_datasets(
+            train_path, validation_path, lambda: schema, excluded_columns=excluded_columns
+        )
