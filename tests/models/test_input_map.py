@@ -6,6 +6,7 @@ from lattice_exchange.models.clipping import run_forward_pass
 from lattice_exchange.models.input_map import InputMap, get_input_scale
 from lattice_exchange.models.network import Architecture, InputRows
 from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.protocol.training_messages import MAX_RESIDUAL_SCALE
 
 
 @pytest.mark.parametrize("hidden_units", [0, 16])
@@ -36,6 +37,16 @@ def test_the_product_is_exact_for_the_largest_coefficients():
     product = rows.astype(np.float32) @ input_map.matrix
 
     np.testing.assert_array_equal(product, rows.astype(np.int64) @ input_map.matrix.astype(int))
+
+
+@pytest.mark.parametrize("scale", [0.0, 0.75, MAX_RESIDUAL_SCALE])
+def test_every_finite_stored_residual_is_scaled_exactly(scale):
+    residuals = np.arange(2**16, dtype=np.uint16).view(np.float16)
+    residuals = residuals[np.isfinite(residuals)][None]
+
+    mapped = InputMap.decode(b"", 2, scale).map_rows(np.zeros((1, 2)), residuals)
+
+    np.testing.assert_array_equal(mapped.residual, residuals.astype(np.float32) * scale)
 
 
 def test_a_map_of_another_dimension_is_refused():

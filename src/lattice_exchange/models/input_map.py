@@ -25,6 +25,8 @@ _UNIT = 1024
 # float32 product is then exact, so no row's rounding depends on the other rows of its batch.
 _MAX_COEFFICIENT = 8 * _UNIT
 _DTYPE = np.dtype("<i2")
+# A float16's bits, sign-extended, shifted and masked, are a float32 of 2**-112 times its value.
+_FLOAT16_SHIFT, _FLOAT16_MASK, _FLOAT16_FACTOR = 13, ~0x7000_0000, 2.0**112
 
 
 def get_input_scale(dimension: int) -> float:
@@ -80,7 +82,7 @@ class InputMap:
         inputs: FloatArray = rows.astype(np.float32) @ self.matrix
         inputs += _UNIT * self.offsets
         inputs *= np.float32(get_input_scale(len(self.matrix)) / _UNIT)
-        return InputRows(inputs, np.multiply(residuals, self.residual_scale, dtype=np.float32))
+        return InputRows(inputs, _scale_residuals(residuals, self.residual_scale))
 
     def fold_parameters(self, parameters: FloatArray, architecture: Architecture) -> FloatArray:
         """Return the parameters of the same network on unmapped model inputs."""
@@ -90,3 +92,15 @@ class InputMap:
         weights[:] = self.matrix @ weights / _UNIT
         get_residual_weights(folded, architecture)[:] *= self.residual_scale
         return folded
+
+
+def _scale_residuals(residuals: FloatArray, scale: float) -> FloatArray:
+    """Return the float32 product. NumPy's float16 cast branches, and would be 40% of a step."""
+    if residuals.dtype != np.float16:
+        return np.asarray(np.multiply(residuals, scale, dtype=np.float32))
+    bits = residuals.view(np.int16).astype(np.int32)
+    bits <<= _FLOAT16_SHIFT
+    bits &= _FLOAT16_MASK
+    values = bits.view(np.float32)
+    values *= np.float32(_FLOAT16_FACTOR * scale)
+    return values

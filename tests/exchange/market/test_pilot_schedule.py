@@ -1,0 +1,27 @@
+"""Solo pilots run when a listing starts and when it has doubled."""
+
+from lattice_exchange.protocol.seller_messages import Policy
+from tests.exchange.market.harness import run_with_market, wait_until
+
+
+@run_with_market()
+async def test_pilots_survive_changes_of_the_listing_and_run_again_once_it_has_doubled(market):
+    seller, node = await market.add_seller(policy=Policy()), market.nodes[0]
+    segments = [
+        await seller.enroll_segment(seller.commit_table(rows))
+        for rows in (slice(9_000), slice(9_000, 14_500), slice(14_500, 20_000))
+    ]
+
+    async def publish_and_list_pilots(segment_count):
+        commitment_id = await seller.publish_segments(segments[:segment_count])
+        await wait_until(
+            lambda: node.presence.sellers[seller.seller_id].piloted_commitment_id == commitment_id
+        )
+        return node.evidence.get_solo_pilot_ids(commitment_id)
+
+    first, reissued, appended, doubled, withdrawn = [
+        await publish_and_list_pilots(segment_count) for segment_count in (1, 1, 2, 3, 2)
+    ]
+
+    assert first == reissued == appended == doubled[:2] == withdrawn
+    assert (len(first), len(doubled), len(seller.opened_sessions)) == (2, 4, 4)
