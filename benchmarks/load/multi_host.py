@@ -201,11 +201,9 @@ def wait_for_sellers(state: ClusterState, timeout_seconds: float) -> bool:
                 for seller in status.sellers
             )
             is_ready = counts.keys() <= {"ready", "rejected"}
-            is_ready &= not status.pending_joint_pilot_count
             if is_ready or time.monotonic() > deadline:
                 pilot_count = sum(seller.completed_pilot_count for seller in status.sellers)
-                joint_count = status.pending_joint_pilot_count
-                print(json.dumps({**counts, "solo_pilots": pilot_count, "joint_due": joint_count}))
+                print(json.dumps({**counts, "solo_pilots": pilot_count}))
                 return is_ready
             time.sleep(_POLL_INTERVAL_SECONDS)
 

@@ -111,9 +111,7 @@ def open_market(cluster: LocalCluster) -> None:
 
 
 def _has_finished_pilots(status: ClusterStatus) -> bool:
-    return not status.pending_joint_pilot_count and all(
-        seller.quotable and not seller.pending_pilot_count for seller in status.sellers
-    )
+    return all(seller.quotable and not seller.pending_pilot_count for seller in status.sellers)
 
 
 def _build_record(role: str, config_file: Path) -> ProcessRecord:

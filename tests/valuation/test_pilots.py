@@ -21,14 +21,13 @@ from lattice_exchange.valuation.pilots.coordinator import (
 )
 from lattice_exchange.valuation.pilots.planning import (
     PilotCandidate,
-    plan_joint_pilot,
     plan_solo_pilots,
+    plan_training_job,
 )
 
-SHAPE = {"dimension": 16, "class_count": 3}
 LINEAR = Architecture(16, 0, 3)
 CANDIDATES = [PilotCandidate(f"s{i}", f"c{i}", 100_000, 0.5) for i in range(3)]
-PLAN = plan_joint_pilot(CANDIDATES, hidden_units=16, finished=[], **SHAPE)
+PLAN = plan_training_job("job", CANDIDATES, Architecture(16, 16, 3))
 
 
 @pytest.mark.parametrize("row_count", [100, 20_000, 2_000_000])
@@ -53,7 +52,7 @@ def test_no_pilot_is_planned_without_budget():
     assert plan_solo_pilots(PilotCandidate("s", "c", 50_000, 0.0), LINEAR) == []
 
 
-def test_a_pilot_is_labelled_by_the_mix_that_ran_and_then_covers_its_width():
+def test_a_pilot_is_labelled_by_the_mix_that_ran():
     state = start_pilot(PLAN)
     while state.round_index < PLAN.round_count:
         state = apply_round(PLAN, state, dict.fromkeys(["s0", "s1"], state.parameters))
@@ -62,7 +61,6 @@ def test_a_pilot_is_labelled_by_the_mix_that_ran_and_then_covers_its_width():
 
     assert (result.seller_ids, result.missing_seller_ids) == (("s0", "s1"), ("s2",))
     assert result.is_complete
-    assert plan_joint_pilot(CANDIDATES, hidden_units=16, finished=[result], **SHAPE) is None
 
 
 def test_malformed_updates_do_not_count_towards_the_quorum():
@@ -71,6 +69,22 @@ def test_malformed_updates_do_not_count_towards_the_quorum():
 
     with pytest.raises(LatticeError, match="1 valid updates"):
         apply_round(PLAN, state, {"s0": state.parameters, "s1": not_finite, "s2": b"\0" * 4})
+
+
+@pytest.mark.parametrize(
+    "update",
+    [b"short", *(encode_parameters(np.full(33, x)) for x in (np.nan, 1e20))],
+    ids=["short", "nan", "huge"],
+)
+def test_invalid_label_counts_are_dropped_and_the_model_is_kept(update):
+    plan, _ = plan_solo_pilots(CANDIDATES[0], LINEAR)
+    state = start_pilot(plan)
+    while state.round_index < plan.round_count:
+        state = apply_round(plan, state, {"s0": state.parameters})
+
+    result = finish_pilot(plan, apply_round(plan, state, {"s0": update}))
+
+    assert (result.label_counts, result.is_complete, result.missing_seller_ids) == (None, True, ())
 
 
 def test_an_oversized_update_is_scaled_to_what_training_can_produce():

@@ -22,6 +22,8 @@ from lattice_exchange.protocol.tls import TlsFiles
 def run_node(config: ExchangeConfig) -> None:
     """Run the node in this process. Only one process can use `config.data_directory`."""
     _configure_logging(config.node_id)
+    if config.market.pilot_requests_per_day is not None:
+        structlog.get_logger().warning("obsolete_setting", name="market.pilot_requests_per_day")
     _raise_file_descriptor_limit()
     Path(config.data_directory).mkdir(mode=0o700, parents=True, exist_ok=True)
     try:

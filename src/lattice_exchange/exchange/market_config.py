@@ -29,7 +29,7 @@ class MarketConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
         hold_seconds: Time after which a payment that is still held is voided.
         round_timeout_seconds: Deadline of one round of a pilot or training job.
         max_concurrent_pilots: Solo pilots that this node coordinates at once.
-        pilot_requests_per_day: Joint pilots that the tasks of one buyer may start.
+        pilot_requests_per_day: A setting of release 0.1.0. It only causes a warning.
     """
 
     heartbeat_interval_seconds: Annotated[float, msgspec.Meta(ge=0.05, le=3600)] = 1.0
@@ -45,4 +45,4 @@ class MarketConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     hold_seconds: _Seconds = 600.0
     round_timeout_seconds: _Seconds = 60.0
     max_concurrent_pilots: _Count = 16
-    pilot_requests_per_day: _Count = 4
+    pilot_requests_per_day: _Count | None = None

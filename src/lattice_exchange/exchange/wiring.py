@@ -46,8 +46,7 @@ from lattice_exchange.exchange.settlement.suspensions import SuspensionService
 from lattice_exchange.exchange.settlement.training_jobs import TrainingJobService
 from lattice_exchange.exchange.tasks.prepared_tasks import PreparedTaskStore
 from lattice_exchange.exchange.tasks.task_service import TaskService
-from lattice_exchange.exchange.training import joint_pilots, solo_pilots
-from lattice_exchange.exchange.training.joint_pilots import JointPilotScheduler
+from lattice_exchange.exchange.training import solo_pilots
 from lattice_exchange.exchange.training.runner import PilotRunner
 from lattice_exchange.exchange.training.solo_pilots import SoloPilotScheduler
 from lattice_exchange.exchange.worker_setup import initialize_worker
@@ -156,15 +155,6 @@ class ExchangeNode:
             router=self.router,
             runner=self.runner,
         )
-        self.joint_pilots = JointPilotScheduler(
-            config=self.config.market,
-            store=self.store,
-            ledger=self.ledger,
-            evidence=self.evidence,
-            presence=self.presence,
-            schemas=self.schemas,
-            runner=self.runner,
-        )
 
     def _build_audits(self) -> None:
         self.challenger = Challenger(
@@ -188,7 +178,6 @@ class ExchangeNode:
             evidence=self.evidence,
             presence=self.presence,
             workers=self.workers,
-            schemas=self.schemas,
             market_cache=self.market_cache,
             tasks=self.tasks,
             runner=self.runner,
@@ -320,7 +309,6 @@ class ExchangeNode:
             payments=self.payments,
             suspensions=self.suspensions,
             delivery_reader=self.delivery_reader,
-            joint_pilots=self.joint_pilots,
             seller_statuses=self.seller_statuses,
         )
 
@@ -368,7 +356,7 @@ async def open_node(config: ExchangeConfig) -> AsyncIterator[ExchangeNode]:
 async def run_market_services(node: ExchangeNode) -> AsyncIterator[None]:
     """Listen for sellers and run the background work while the context is open."""
     router, gateway, auditor = node.router, node.gateway, node.possession_auditor
-    solo, joint = node.solo_pilots, node.joint_pilots
+    solo = node.solo_pilots
     deliveries, payments = node.deliveries, node.payments
     Gauge(
         "lattice_connected_sellers",
@@ -378,16 +366,13 @@ async def run_market_services(node: ExchangeNode) -> AsyncIterator[None]:
 
     async with AsyncExitStack() as stack:
         await stack.enter_async_context(gateway.serve_connections())
-        for close in (router.close, auditor.close, joint.close, deliveries.close, payments.close):
+        for close in (router.close, auditor.close, deliveries.close, payments.close):
             stack.push_async_callback(close)
         loops = run_in_background(
             run_periodically(node.presence.publish_roster, presence.POLL_INTERVAL_SECONDS),
             run_periodically(node.presence.poll_rosters, presence.POLL_INTERVAL_SECONDS),
             run_periodically(auditor.schedule_audits, possession.SCHEDULE_INTERVAL_SECONDS),
             run_periodically(solo.schedule_pilots, solo_pilots.SCHEDULE_INTERVAL_SECONDS),
-            _run_on_one_node(
-                node, "joint-pilots", joint.schedule_pilots, joint_pilots.SCHEDULE_INTERVAL_SECONDS
-            ),
             _run_on_one_node(node, "payments", payments.sweep_payments, SWEEP_INTERVAL_SECONDS),
             run_periodically(deliveries.sweep_deliveries, SWEEP_INTERVAL_SECONDS),
             _run_on_one_node(

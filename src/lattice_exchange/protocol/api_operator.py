@@ -204,5 +204,4 @@ class ClusterStatus(msgspec.Struct, frozen=True):
     nodes: list[NodeStatus]
     replicas: list[ReplicaStatus]
     sellers: list[SellerStatus]
-    pending_joint_pilot_count: int
     offline_nodes: list[NodeStatus] = []

@@ -11,7 +11,6 @@ from lattice_exchange.exchange.training import runner as runner_module
 from lattice_exchange.exchange.training.runner import PilotJob
 from lattice_exchange.models.network import Architecture
 from lattice_exchange.protocol import seller_messages as messages
-from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.valuation.pilots.coordinator import Participant, PilotPlan, decode_parameters
 from testing.waiting import await_with_timeout
 from tests.exchange.market.harness import BUDGET, DIMENSION, reply_with, run_with_market, wait_until
@@ -26,14 +25,13 @@ def build_job(sellers, quorum):
     )
     architecture = Architecture(DIMENSION, 0, 2)
     plan = PilotPlan("p", "pilot", architecture, participants, ROUND_COUNT, 1, 1.0, 0.5, 0, quorum)
-    return PilotJob("joint", plan)
+    return PilotJob("training_job", plan)
 
 
 async def run_stored_job(market, job):
-    """Store `job` for the scheduler of joint pilots, and return its result."""
+    """Store and run `job`, and return its result."""
     node = market.nodes[-1]
-    await node.runner.submit_job(job)
-    await wait_until(lambda: node.evidence.get_pilot_entry(job.plan.pilot_id))
+    await node.runner.run_job(await node.runner.submit_job(job))
     (result,) = await node.evidence.get_pilot_results([job.plan.pilot_id])
     return result
 
@@ -73,7 +71,7 @@ async def test_solo_pilots_resume_at_another_node_without_a_second_release(marke
 
 
 @run_with_market(node_count=2)
-async def test_joint_pilot_reaches_the_sellers_of_every_node(market):
+async def test_job_reaches_the_sellers_of_every_node(market):
     sellers = [await market.add_seller(node_index) for node_index in (0, 1)]
     for seller in sellers:
         await market.wait_for_reason(seller, None)
@@ -118,7 +116,7 @@ async def test_pilot_without_a_quorum_is_not_evidence(market):
     result = await run_stored_job(market, build_job([healthy, refusing], quorum=2))
 
     assert result.checkpoints == ()
-    assert market.nodes[0].evidence.get_joint_pilot_ids() == ()
+    assert not market.nodes[0].evidence.get_pilot_entry("p").has_checkpoints
 
 
 @run_with_market(max_concurrent_pilots=1, round_timeout_seconds=1e6)
@@ -152,7 +150,7 @@ def test_slot_is_released_once_whether_or_not_it_expires(monkeypatch):
 
 @run_with_market(round_timeout_seconds=0.5)
 async def test_job_ends_at_its_deadline_if_a_seller_never_answers(market, monkeypatch):
-    monkeypatch.setitem(runner_module._MAX_ROUND_ATTEMPT_COUNTS, "joint", 10**9)
+    monkeypatch.setitem(runner_module._MAX_ROUND_ATTEMPT_COUNTS, "training_job", 10**9)
     seller = await market.add_listed_seller()
     seller.block_requests(messages.TrainingRound)
 
@@ -169,21 +167,12 @@ async def test_stored_plan_wins_over_a_later_plan_with_its_id(market):
     runner, job = node.runner, build_job([seller], quorum=1)
     stored_job = await runner.submit_job(job)
 
-    later_job = PilotJob("joint", msgspec.structs.replace(job.plan, round_count=2 * ROUND_COUNT))
+    later_job = PilotJob(
+        "training_job", msgspec.structs.replace(job.plan, round_count=2 * ROUND_COUNT)
+    )
 
     assert await runner.submit_job(later_job) == stored_job
     assert stored_job.plan.round_count == ROUND_COUNT
-
-
-@run_with_market(pilot_requests_per_day=1)
-async def test_tasks_request_pilots_within_their_buyers_quota(market):
-    scheduler, store = market.nodes[0].joint_pilots, market.nodes[0].store
-
-    for buyer_id, hidden_units in [("a", 128), ("a", 32), ("a", 64), ("b", 32), ("b", 256)]:
-        await scheduler.request_coverage(buyer_id, ModelSpec("mlp", hidden_units))
-
-    documents = await store.scan_documents("pilot/requested-width/")
-    assert {document.key.rpartition("/")[2] for document in documents} == {"32", "256"}
 
 
 @pytest.mark.parametrize("unit_count", [0, 150, 10**9])

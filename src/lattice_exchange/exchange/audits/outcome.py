@@ -17,7 +17,6 @@ from lattice_exchange.exchange.gateway.presence import PresenceView
 from lattice_exchange.exchange.market import worker_state
 from lattice_exchange.exchange.market.evidence import EvidenceStore
 from lattice_exchange.exchange.market.market_cache import MarketCache
-from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.market_config import MarketConfig
 from lattice_exchange.exchange.tasks.task_service import TaskService
 from lattice_exchange.exchange.training.runner import (
@@ -71,7 +70,6 @@ class OutcomeAuditor:
     evidence: EvidenceStore
     presence: PresenceView
     workers: WorkerPool
-    schemas: SchemaRegistry
     market_cache: MarketCache
     tasks: TaskService
     runner: PilotRunner

@@ -30,9 +30,7 @@ from lattice_exchange.protocol.signatures import SignedDocument
 async def create_task(call: ApiCall, data: Upload[TaskRequest]) -> Task:
     """Store a task and train its baseline. The same request returns the same task."""
     async with admit_buyer_request(call) as buyer_id:
-        task = await call.services.tasks.create_task(buyer_id, data)
-    await call.services.joint_pilots.request_coverage(buyer_id, task.model)
-    return task
+        return await call.services.tasks.create_task(buyer_id, data)
 
 
 @implement_route(api_routes.LIST_TASKS)

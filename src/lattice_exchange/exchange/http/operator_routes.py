@@ -167,7 +167,6 @@ async def get_cluster_status(call: ApiCall) -> ClusterStatus:
         sellers=await call.services.seller_statuses.list_seller_statuses(
             [party.party_id for party in sellers]
         ),
-        pending_joint_pilot_count=await call.services.joint_pilots.count_pending(),
     )
 
 

@@ -18,7 +18,6 @@ from lattice_exchange.exchange.settlement.delivery_reader import DeliveryReader
 from lattice_exchange.exchange.settlement.payments import PaymentService
 from lattice_exchange.exchange.settlement.suspensions import SuspensionService
 from lattice_exchange.exchange.tasks.task_service import TaskService
-from lattice_exchange.exchange.training.joint_pilots import JointPilotScheduler
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.protocol.signatures import DocumentSigner
@@ -48,5 +47,4 @@ class ApiServices:
     payments: PaymentService
     suspensions: SuspensionService
     delivery_reader: DeliveryReader
-    joint_pilots: JointPilotScheduler
     seller_statuses: SellerStatusReader

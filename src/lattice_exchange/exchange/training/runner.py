@@ -34,10 +34,9 @@ _RETRY_DELAY_SECONDS = 0.5
 _MAX_PILOT_ATTEMPT_COUNT = 8
 _SOLO_STATE_INTERVAL_ROUNDS = 8
 # Attempts at one round without a quorum, after which a pilot ends with what it has. A buyer waits
-# for an outcome audit or a training job; nobody waits for the other kinds.
+# for an outcome audit or a training job; nobody waits for a solo pilot.
 _MAX_ROUND_ATTEMPT_COUNTS: dict[PilotKind, int] = {
     "solo": 240,
-    "joint": 240,
     "outcome": 40,
     "training_job": 60,
 }

@@ -99,19 +99,18 @@ def _wait_at_node(
             for record in records
             if not (_is_seller_ready(statuses[record.id], options) or processes.is_paused(record))
         ]
-        joint_pilot_count = cluster_status.pending_joint_pilot_count * options.wait_for_pilots
         report_progress(len(records) - len(pending), len(records))
-        if not pending and not joint_pilot_count:
+        if not pending:
             return [statuses[record.id] for record in records]
         require_running(pending)
         progress = [(status.state, status.completed_pilot_count) for status in statuses.values()]
-        if (joint_pilot_count, progress) != previous_progress:
-            previous_progress, progress_time = (joint_pilot_count, progress), time.monotonic()
+        if progress != previous_progress:
+            previous_progress, progress_time = progress, time.monotonic()
         elif time.monotonic() - progress_time > options.stall_timeout_seconds:
             raise LatticeError(
                 ErrorCode.UNAVAILABLE,
                 f"no progress for {options.stall_timeout_seconds} s; waiting for "
-                f"{joint_pilot_count} joint pilots and {len(pending)} sellers, such as "
+                f"{len(pending)} sellers, such as "
                 f"{[statuses[record.id] for record in pending[:3]]}",
             )
         # A status response grows with the market, so a large market is polled less often.

@@ -38,8 +38,6 @@ class _Duration(NamedTuple):
 
 SOLO_WIDTH = 128
 PILOT_WIDTHS = (16, 32, 64, 128, 256, 512, 1024)
-MAX_JOINT_SELLER_COUNT = 4
-MIN_JOINT_ROW_COUNT = 50_000
 MIN_RHO = 1e-3
 # Three appended segments of 25% reach this factor.
 GENERATION_GROWTH = 1.9
@@ -122,33 +120,6 @@ def plan_solo_pilots(candidate: PilotCandidate, linear: Architecture) -> list[Pi
     return [plan for plan in plans if plan is not None]
 
 
-def plan_joint_pilot(
-    candidates: Sequence[PilotCandidate],
-    *,
-    dimension: int,
-    class_count: int,
-    hidden_units: int,
-    finished: Sequence[PilotResult],
-) -> PilotPlan | None:
-    """Plan a pilot across the sellers that give the most effective rows per unit of privacy.
-
-    Returns:
-        None if a pilot in `finished` already covers `hidden_units`, or none is affordable.
-    """
-    if hidden_units == 0 or any(
-        result.checkpoints and result.architecture.hidden_units == hidden_units
-        for result in finished
-    ):
-        return None
-    eligible = [c for c in candidates if c.row_count >= MIN_JOINT_ROW_COUNT]
-    eligible.sort(key=lambda c: (-(c.row_count**2) * c.remaining_rho, c.seller_id))
-    selected = eligible[:MAX_JOINT_SELLER_COUNT]
-    if len(selected) < 2:
-        return None
-    architecture = Architecture(dimension, hidden_units, class_count)
-    return _plan_training(_name_mix("joint", selected), "pilot", architecture, selected, 0.25)
-
-
 def plan_outcome_pilot(candidate: PilotCandidate, solo: PilotResult) -> PilotPlan | None:
     """Plan a smaller repetition of `solo`; None if it is not affordable."""
     return _plan_training(
@@ -176,10 +147,6 @@ def plan_training_job(
     effective_size = plan.round_count * compute_round_size(plan, list(plan.participants))
     row_count = sum(candidate.row_count for candidate in candidates)
     return plan if effective_size >= _MIN_JOB_SIZE_RATIO * row_count else None
-
-
-def _name_mix(scope: str, candidates: Sequence[PilotCandidate]) -> str:
-    return "/".join([scope, *sorted(candidate.commitment_id for candidate in candidates)])
 
 
 def _plan_training(
