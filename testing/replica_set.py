@@ -108,11 +108,11 @@ class ReplicaSet:
                 indexes |= dict.fromkeys(process_ids, index)
         return indexes
 
-    def set_fail_point(self, name: str, mode: str, *indexes: int) -> None:
+    def set_fail_point(self, name: str, mode: object, *indexes: int, **data: object) -> None:
         """Configure a fail point of servers that run under `testing.fail_point_supervisor`."""
         for index in indexes:
             with self._connect_directly(index) as client:
-                client.admin.command("configureFailPoint", name, mode=mode)
+                client.admin.command("configureFailPoint", name, mode=mode, data=data)
 
     def insert_uncommitted_rows(self, leader: int, values: dict[str, bytes]) -> None:
         """Insert `values` by key, without waiting for a secondary."""
@@ -249,13 +249,17 @@ class ReplicaSet:
         with self._connect_directly(self.wait_for_primary()) as client:
             return client.local["oplog.rs"].count_documents({"o.msg": "keepalive"})
 
+    def wait_for_keepalives(self, count: int) -> None:
+        """Wait until an idle primary's supervisor has run at least `count` further steps."""
+        expected_count = self.count_keepalive_entries() + count
+        wait_until(lambda: self.count_keepalive_entries() >= expected_count, "the log advances")
+
     def end_snapshots(self) -> None:
         """Make the primary discard the history that the snapshots taken so far need."""
         with self._connect_directly(self.wait_for_primary()) as client:
             name = "minSnapshotHistoryWindowInSeconds"
             reply = client.admin.command("setParameter", 1, **{name: 0})
-            expected_count = self.count_keepalive_entries() + 8
-            wait_until(lambda: self.count_keepalive_entries() >= expected_count, "the log advances")
+            self.wait_for_keepalives(8)
             client.admin.command("setParameter", 1, **{name: reply["was"]})
 
     def _connect_directly(self, index: int) -> MongoClient:

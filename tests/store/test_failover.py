@@ -4,6 +4,7 @@ import pytest
 from bson import Timestamp
 
 from lattice_exchange.store.replication.maintenance import choose_early_candidate
+from lattice_exchange.store.replication.membership import build_set_settings
 from testing.replica_set import REPLICA_INDEXES
 from testing.waiting import wait_until
 
@@ -21,19 +22,20 @@ def build_voter(index, state):
 
 
 @pytest.mark.parametrize(
-    ("states", "expected_index"),
+    ("states", "silence_seconds", "expected_index"),
     [
-        ((STOPPED, 10, 11), 2),
-        ((STOPPED, 10, 10), 1),
-        ((SILENT, 10, 11), None),
-        ((STOPPED, STOPPED, 10), None),
-        ((10, 10, 10), None),
+        ((STOPPED, 10, 11), 0, 2),
+        ((STOPPED, 10, 10), 0, 1),
+        ((SILENT, 10, 11), 0, None),
+        ((SILENT, 10, 11), 1, 2),
+        ((STOPPED, STOPPED, 10), 1, None),
+        ((10, 10, 10), 0, None),
     ],
 )
-def test_only_the_best_survivor_of_a_stopped_peer_is_an_early_candidate(states, expected_index):
+def test_only_the_best_survivor_is_an_early_candidate(states, silence_seconds, expected_index):
     voters = [build_voter(index, state) for index, state in enumerate(states)]
 
-    assert choose_early_candidate(voters) == expected_index
+    assert choose_early_candidate(voters, silence_seconds) == expected_index
 
 
 def test_killed_primary_is_replaced_without_the_election_timeout(replica_set):
@@ -48,6 +50,26 @@ def test_killed_primary_is_replaced_without_the_election_timeout(replica_set):
     assert replica_set.list_local_keys(successor) >= replica_set.acknowledged_keys
     assert replica_set.get_settings(successor)["electionTimeoutMillis"] < ONE_HOUR_MILLISECONDS
     replica_set.start_replicas(leader)
+
+
+def test_silent_primary_is_replaced_by_one_candidate(replica_set):
+    """With the election timeout, both secondaries can stand at once and split the vote."""
+    replica_set.wait_until_healthy()
+    leader = replica_set.wait_for_primary()
+    usual_settings = build_set_settings(has_silent_voter=False)
+    replica_set.override_settings(leader, electionTimeoutMillis=ONE_HOUR_MILLISECONDS)
+
+    replica_set.pause_replicas(leader)
+
+    def list_primaries():
+        return [index for index, item in replica_set.get_statuses().items() if item.is_primary]
+
+    assert leader not in wait_until(list_primaries, "a secondary is elected")
+    replica_set.resume_replicas(leader)
+    wait_until(
+        lambda: replica_set.get_settings(leader).items() >= usual_settings.items(),
+        "the settings are as before",
+    )
 
 
 def test_successor_of_a_silent_primary_skips_catch_up_and_sends_more_heartbeats(replica_set):

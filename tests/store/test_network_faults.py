@@ -25,6 +25,8 @@ pytestmark = pytest.mark.anyio
 # Below asyncio's TLS handshake timeout of 60 s, which a store call must not wait for.
 STORE_TIMEOUT_SECONDS = 45.0
 REFUSAL_TIMEOUT_SECONDS = 2.0
+INTERRUPTED = 11601
+JOURNAL_FAIL_POINT = "pauseJournalFlusherBeforeFlush"
 
 
 @pytest.fixture(scope="module")
@@ -66,12 +68,12 @@ def disabled_suspicion(monkeypatch):
 
 
 @contextlib.contextmanager
-def stall_journal(replica_set, index):
-    replica_set.set_fail_point("pauseJournalFlusherBeforeFlush", "alwaysOn", index)
+def enable_fail_point(replica_set, name, *indexes):
+    replica_set.set_fail_point(name, "alwaysOn", *indexes)
     try:
         yield
     finally:
-        replica_set.set_fail_point("pauseJournalFlusherBeforeFlush", "off", index)
+        replica_set.set_fail_point(name, "off", *indexes)
 
 
 async def wait_in_thread(predicate, description):
@@ -190,8 +192,21 @@ async def test_spooled_document_is_acknowledged_only_from_two_journals(network, 
     network.cut_links(CLIENTS, leader)
     await store.insert_immutable(Put("quote/journaled", b""))
 
-    with stall_journal(network.replica_set, stalled_index):
+    with enable_fail_point(network.replica_set, JOURNAL_FAIL_POINT, stalled_index):
         await assert_unanswered(store.insert_immutable(Put("quote/unjournaled", b"")))
+
+
+@pytest.mark.usefixtures("disabled_suspicion")
+async def test_replica_error_is_retried_while_the_primary_is_silent(network, roles, open_client):
+    store = await open_client()
+    network.cut_links(CLIENTS, roles[0])
+    network.replica_set.set_fail_point(
+        "failCommand", {"times": 3}, roles[1], failCommands=["insert"], errorCode=INTERRUPTED
+    )
+
+    await store.insert_immutable(Put("quote/retried", b"quote"))
+
+    assert (await store.get_immutable("quote/retried")).value == b"quote"
 
 
 @pytest.mark.usefixtures("disabled_suspicion")
@@ -213,6 +228,23 @@ async def test_lagging_secondary_hides_no_acknowledged_change(network, roles, op
     assert (await ledger.get_catalogue()).listings["lagging"].commitment_id == "new"
     reads = [reader.get_document("lagging"), reader.get_monotonic("lagging")]
     await asyncio.gather(*map(assert_unanswered, reads))
+
+
+@pytest.mark.usefixtures("disabled_suspicion")
+async def test_write_is_never_acknowledged_and_then_missed(network, roles, open_client):
+    """Secondaries that apply nothing must block the write (MongoDB 7.0) or the read (8.0)."""
+    leader, *followers = roles
+    store = await open_client()
+
+    async def write_then_read():
+        await store.put_document("unapplied", b"")
+        network.cut_links(CLIENTS, leader)
+        await store.get_monotonic("unapplied")
+
+    with enable_fail_point(network.replica_set, "rsSyncApplyStop", *followers):
+        # The applier may still finish the batch that it is waiting for.
+        await asyncio.to_thread(network.replica_set.wait_for_keepalives, 4)
+        await assert_unanswered(write_then_read())
 
 
 @pytest.mark.usefixtures("disabled_suspicion")
@@ -276,7 +308,7 @@ async def test_primary_with_a_slow_network_is_replaced(network, roles, open_clie
 async def test_primary_with_a_stalled_disk_is_replaced(network, roles, open_client):
     leader, store = roles[0], await open_client()
 
-    with stall_journal(network.replica_set, leader):
+    with enable_fail_point(network.replica_set, JOURNAL_FAIL_POINT, leader):
         await store.insert_immutable(Put("quote/stalled-disk", b""))
         await wait_for_successor(network, leader)
         await store.put_document("stalled-disk", b"")
@@ -290,11 +322,7 @@ def test_replica_that_only_the_primary_cannot_reach_keeps_its_vote(network, role
         lambda: isolated_index in replica_set.get_statuses()[leader].silent_indexes,
         "the primary's exclusion delay has passed",
     )
-    expected_count = replica_set.count_keepalive_entries() + 8
-    wait_until(
-        lambda: replica_set.count_keepalive_entries() >= expected_count,
-        "the primary's supervisor has run further steps",
-    )
+    replica_set.wait_for_keepalives(8)
     replica_set.write_documents()
     assert replica_set.get_statuses()[leader].excluded_index is None
 

@@ -1,6 +1,7 @@
 """Direct calls on the quickest one or two replicas, and the probes that rank them."""
 
 import asyncio
+import contextlib
 import secrets
 import time
 from collections.abc import Awaitable, Callable
@@ -19,7 +20,7 @@ T = TypeVar("T")
 ReplicaCall = Callable[[ReplicaLink], Awaitable[T]]
 
 _MIN_HEDGE_DELAY_SECONDS = 0.05
-_RETRY_DELAY_SECONDS = 0.05
+_RETRY_DELAY_SECONDS = 0.1
 # The primary also runs the ledger, so it is chosen only if it is quicker by this much.
 _PRIMARY_PENALTY_SECONDS = 0.02
 
@@ -48,7 +49,8 @@ class ReplicaGroup:
 
     async def call_any(self, call: ReplicaCall[T]) -> T:
         """Return the result of `call` on one replica."""
-        return (await self._call_replicas(call, 1, self._single_hedger))[0]
+        timeout_seconds = self._config.timeout_seconds
+        return (await self._call_replicas(call, 1, self._single_hedger, timeout_seconds))[0]
 
     async def call_quorum(self, call: ReplicaCall[T], *, is_hedged: bool = True) -> list[T]:
         """Return the results of `call` on two servers that were both running before either call.
@@ -65,9 +67,11 @@ class ReplicaGroup:
 
         deadline = time.monotonic() + self._config.timeout_seconds
         hedger = self._quorum_hedger if is_hedged else Hedger(min_delay_seconds=0)
-        while time.monotonic() < deadline:
+        while (timeout_seconds := deadline - time.monotonic()) > 0:
             known_processes = {link.process for link in self._links.values()}
-            replies = await self._call_replicas(call_and_identify, QUORUM_SIZE, hedger, deadline)
+            replies = await self._call_replicas(
+                call_and_identify, QUORUM_SIZE, hedger, timeout_seconds
+            )
             if len(known_processes.intersection(dict(replies))) == QUORUM_SIZE:
                 return [result for _, result in replies]
         raise self._build_timeout_error()
@@ -78,25 +82,24 @@ class ReplicaGroup:
         await asyncio.gather(*[link.close() for link in self._links.values()])
 
     async def _call_replicas(
-        self, call: ReplicaCall[T], result_count: int, hedger: Hedger, deadline: float | None = None
+        self, call: ReplicaCall[T], result_count: int, hedger: Hedger, timeout_seconds: float
     ) -> list[T]:
-        async def call_link(link: ReplicaLink) -> T:
-            return await link.run_call(call(link))
+        async def call_until_answered(link: ReplicaLink) -> T:
+            # An error may be brief, as at a change of role, while the other replicas are silent.
+            while True:
+                try:
+                    return await link.run_call(call(link))
+                except StoreError as error:
+                    errors.append(error)
+                await asyncio.sleep(_RETRY_DELAY_SECONDS)
 
-        timeout_seconds = deadline - time.monotonic() if deadline else self._config.timeout_seconds
-        last_error = None
-        try:
+        errors = [self._build_timeout_error()]
+        calls = [partial(call_until_answered, link) for link in self.rank_links().values()]
+        with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout_seconds):
-                while True:
-                    calls = [partial(call_link, link) for link in self.rank_links().values()]
-                    try:
-                        if len(calls) >= result_count:
-                            return await hedger.collect_results(calls, result_count)
-                    except StoreError as error:
-                        last_error = error
-                    await asyncio.sleep(_RETRY_DELAY_SECONDS)
-        except TimeoutError:
-            raise last_error or self._build_timeout_error() from None
+                if len(calls) >= result_count:
+                    return await hedger.collect_results(calls, result_count)
+        raise errors[-1]
 
     def _build_timeout_error(self) -> StoreError:
         timeout_seconds = self._config.timeout_seconds

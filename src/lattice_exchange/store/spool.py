@@ -8,10 +8,12 @@ spools first, and at the collection afterwards, cannot miss it.
 import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable, Coroutine
+from functools import partial
 from typing import Any
 
 from lattice_exchange.store.base import Document, StoreError
 from lattice_exchange.store.batching import Batcher
+from lattice_exchange.store.hedging import Hedger
 from lattice_exchange.store.mongodb_client import (
     BsonDocument,
     delete_local_rows,
@@ -22,7 +24,7 @@ from lattice_exchange.store.replica_group import ReplicaGroup
 from lattice_exchange.store.replica_link import ReplicaLink
 
 _MAX_BATCH_SIZE = 1000
-_REPLICATION_WAIT_SECONDS = 0.2
+_MIN_HEDGE_DELAY_SECONDS = 0.2
 _DELETION_INTERVAL_SECONDS = 0.2
 
 
@@ -34,6 +36,7 @@ class Spool:
     ) -> None:
         self._replicas = replicas
         self._replicate_row = replicate_row
+        self._hedger = Hedger(_MIN_HEDGE_DELAY_SECONDS)
         self._insertions = Batcher(self._insert_rows, max_batch_size=_MAX_BATCH_SIZE)
         self._deletions = Batcher(
             self._delete_keys,
@@ -45,17 +48,13 @@ class Spool:
     async def insert_row(self, row: BsonDocument) -> None:
         """Return once `row` is journaled on two replicas. Its replication outlives this call."""
         replication = self._start_task(_capture_error(self._replicate_row, row))
-        await asyncio.wait([replication], timeout=_REPLICATION_WAIT_SECONDS)
-        if replication.done() and replication.result() is None:
-            return
-        spooling = self._start_task(_capture_error(self._insertions.submit_request, row))
-        self._start_task(self._delete_after_replication(row["_id"], replication, spooling))
-        errors = []
-        for write in asyncio.as_completed([replication, spooling]):
-            if (error := await write) is None:
-                return
-            errors.append(error)
-        raise errors[0]
+
+        async def write_to_spools() -> None:
+            spooling = self._start_task(_capture_error(self._insertions.submit_request, row))
+            self._start_task(self._delete_after_replication(row["_id"], replication, spooling))
+            await _wait_for_write(spooling)
+
+        await self._hedger.get_first_result(partial(_wait_for_write, replication), write_to_spools)
 
     async def find_document(self, key: str) -> Document | None:
         """Return the spooled document at `key`, or None if it is replicated or does not exist."""
@@ -124,6 +123,11 @@ class Spool:
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
         return task
+
+
+async def _wait_for_write(write: asyncio.Task[StoreError | None]) -> None:
+    if (error := await asyncio.shield(write)) is not None:
+        raise error
 
 
 async def _capture_error(

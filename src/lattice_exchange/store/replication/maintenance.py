@@ -27,22 +27,26 @@ from lattice_exchange.store.replication.transport import PeerNotRunningError, Su
 
 # A replica regains its vote once it reaches a barrier that is at most this old.
 _MAX_ADMISSION_LAG_SECONDS = 5.0
+# Follows the heartbeats' timeout of 1 s. A silent primary may be merely slow, unlike a stopped one.
+_ELECTION_DELAY_SECONDS = 0.45
 _MAX_LOG_IDLE_TIME = timedelta(milliseconds=200)
 
 _logger = structlog.get_logger()
 
 
-def choose_early_candidate(voters: list[BsonDocument]) -> int | None:
+def choose_early_candidate(voters: list[BsonDocument], silence_seconds: float) -> int | None:
     """Return the replica that should call an election before the timeout, if there is no primary.
 
-    The timeout protects a primary that is merely slow, which a stopped one is not. One candidate
-    avoids a split vote. The election's own rules still decide whether it wins.
+    The timeout would let both secondaries stand at once, and a split vote costs another timeout.
+    The election's own rules still decide whether the one candidate wins.
 
     Args:
         voters: The voting `members` of `replSetGetStatus`, in order of index.
+        silence_seconds: The time since the heartbeats of a peer failed.
     """
     secondaries = [member for member in voters if member["stateStr"] == "SECONDARY"]
-    if len(secondaries) < QUORUM_SIZE or not any(map(_is_stopped, voters)):
+    has_failed_peer = silence_seconds >= _ELECTION_DELAY_SECONDS or any(map(_is_stopped, voters))
+    if len(secondaries) < QUORUM_SIZE or not has_failed_peer:
         return None
     return int(max(secondaries, key=lambda member: parse_position(member["optime"]))["_id"])
 
@@ -108,7 +112,7 @@ class ReplicaMaintenance:
         self.excluded_index = get_excluded_index(set_config)
         # After a rejoin, the local configuration may be an old one in which this replica votes.
         self.is_voter = self._config.index in voter_indexes and not self._needs_admission
-        self._track_silence(members)
+        silence_seconds = self._track_silence(members)
         self._replacement.observe_term(status["term"])
         self.client_verdict = await self._server.read_client_verdict(status["date"])
         if self.is_primary:
@@ -120,12 +124,13 @@ class ReplicaMaintenance:
             position = parse_position(status["optimes"]["durableOpTime"])
             if not self.is_voter:
                 await self._seek_admission(position)
-            elif not self.has_primary and choose_early_candidate(voters) == self._config.index:
-                await self._server.run_command("replSetStepUp")
-            else:
+            elif self.has_primary:
                 await self._replacement.replace_if_suspected(voters, position, self.client_verdict)
+            elif choose_early_candidate(voters, silence_seconds) == self._config.index:
+                await self._server.run_command("replSetStepUp")
 
-    def _track_silence(self, members: dict[int, BsonDocument]) -> None:
+    def _track_silence(self, members: dict[int, BsonDocument]) -> float:
+        """Update `silent_indexes`, and return the seconds of the longest silence."""
         now = time.monotonic()
         self._silence_start_times = {
             index: self._silence_start_times.get(index, now)
@@ -137,6 +142,7 @@ class ReplicaMaintenance:
             for index, start_time in self._silence_start_times.items()
             if now - start_time >= self._config.exclusion_delay_seconds
         )
+        return now - min(self._silence_start_times.values(), default=now)
 
     async def _append_keepalive_entry(self, status: BsonDocument) -> None:
         """Restart the secondaries' fetch timeouts, which run from the last entry they received.

@@ -57,6 +57,8 @@ _SERVER_PARAMETERS = {
     # of `ReplicaMaintenance` for that. See journal/replica-failover.md.
     "oplogNetworkTimeoutBufferSeconds": 1,
     "oplogFetcherSteadyStateMaxFetcherRestarts": 0,
+    # Spreads the election timeouts over 1 s instead of 0.3, for when no supervisor acts first.
+    "replElectionTimeoutOffsetLimitFraction": 0.5,
     # By default, a copy whose source has died waits a day for it to return.
     "initialSyncTransientErrorRetryPeriodSeconds": 10,
     "shutdownTimeoutMillisForSignaledShutdown": 0,
