@@ -223,6 +223,12 @@ class ReplicaSet:
             oplog = client.local["oplog.rs"]
             return [oplog.find_one(sort=[("$natural", order)])["ts"] for order in (1, -1)]
 
+    def has_truncation_point(self, index: int) -> bool:
+        """Return whether the server would cut its log after a crash, as only a primary may."""
+        with self._connect_directly(index) as client:
+            row = client.local["replset.oplogTruncateAfterPoint"].find_one()
+            return row["oplogTruncateAfterPoint"] != Timestamp(0, 0)
+
     def get_settings(self, index: int) -> dict[str, object]:
         with self._connect_directly(index) as client:
             return client.admin.command("replSetGetConfig")["config"]["settings"]

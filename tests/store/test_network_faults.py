@@ -230,6 +230,22 @@ async def test_lagging_secondary_hides_no_acknowledged_change(network, roles, op
     await asyncio.gather(*map(assert_unanswered, reads))
 
 
+async def test_stale_reads_leave_a_secondary_that_stopped_replicating(network, roles, open_client):
+    store = await open_client()
+    await store.put_document("stale", b"old")
+    await wait_for_replication(network)
+    network.delay_links(CLIENTS, roles[0], roles[2], round_trip_seconds=0.02)
+    network.cut_links(*roles[:2])
+    await store.put_document("stale", b"new")
+
+    async with asyncio.timeout(STORE_TIMEOUT_SECONDS):
+        current_count = 0
+        while current_count < 20:
+            is_current = (await store.get_document("stale", allow_stale=True)).value == b"new"
+            current_count = current_count + 1 if is_current else 0
+            await asyncio.sleep(0.1)
+
+
 @pytest.mark.usefixtures("disabled_suspicion")
 async def test_write_is_never_acknowledged_and_then_missed(network, roles, open_client):
     """Secondaries that apply nothing must block the write (MongoDB 7.0) or the read (8.0)."""
@@ -312,6 +328,11 @@ async def test_primary_with_a_stalled_disk_is_replaced(network, roles, open_clie
         await store.insert_immutable(Put("quote/stalled-disk", b""))
         await wait_for_successor(network, leader)
         await store.put_document("stalled-disk", b"")
+        await asyncio.to_thread(network.replica_set.wait_for_keepalives, 4)
+
+    await wait_in_thread(
+        lambda: not network.replica_set.has_truncation_point(leader), "the step-down has finished"
+    )
 
 
 def test_replica_that_only_the_primary_cannot_reach_keeps_its_vote(network, roles):

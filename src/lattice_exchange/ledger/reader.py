@@ -61,10 +61,10 @@ class LedgerReader:
         return await store.get_object(keys.PAYMENT_PREFIX + payment_id, Payment)
 
     async def get_lineage(self, buyer_id: str, lineage_id: str) -> Lineage:
-        """Return the buyer's purchases for one lineage of tasks."""
+        """Return the buyer's purchases for one lineage of tasks. It needs no primary."""
         store = await self._get_checked_store()
-        key = keys.build_lineage_key(buyer_id, lineage_id)
-        return await store.get_object(key, Lineage) or Lineage()
+        document = await store.get_monotonic(keys.build_lineage_key(buyer_id, lineage_id))
+        return Lineage() if document is None else document.decode(Lineage)
 
     async def list_held_payments(self) -> list[Payment]:
         """Return the payments that await settlement, oldest first."""

@@ -23,6 +23,8 @@ _MIN_HEDGE_DELAY_SECONDS = 0.05
 _RETRY_DELAY_SECONDS = 0.1
 # The primary also runs the ledger, so it is chosen only if it is quicker by this much.
 _PRIMARY_PENALTY_SECONDS = 0.02
+# A replica whose log is further behind is chosen last, because its answers would be inconclusive.
+_MAX_LAG_SECONDS = 1.5
 
 
 class ReplicaGroup:
@@ -40,10 +42,15 @@ class ReplicaGroup:
         """Return the links to the current members by address, in order of preference."""
         now, latencies = time.monotonic(), {}
         servers = self._set_client.topology_description.server_descriptions()
+        last_write_time = max(
+            (item.last_write_date or 0.0 for item in servers.values()), default=0.0
+        )
         for (host, port), server in servers.items():
             if (address := f"{host}:{port}") not in self._links:
                 self._links[address] = ReplicaLink(address, self._config)
             penalty_seconds = _PRIMARY_PENALTY_SECONDS if server.is_writable else 0.0
+            if last_write_time - (server.last_write_date or 0.0) > _MAX_LAG_SECONDS:
+                penalty_seconds += _MAX_LAG_SECONDS
             latencies[address] = self._links[address].estimate_latency(now) + penalty_seconds
         return {key: self._links[key] for key in sorted(latencies, key=latencies.__getitem__)}
 

@@ -33,7 +33,7 @@ async def get_health(call: ApiCall) -> Health:
 @implement_route(api_routes.GET_READINESS)
 async def get_readiness(call: ApiCall) -> Health:
     """Answer if a majority of the store is reachable and the market cache is built, else 503."""
-    await call.services.directory.refresh_state()
+    await call.services.directory.require_majority()
     if await call.services.schemas.find_schema() and call.services.market_cache.snapshot is None:
         raise LatticeError(ErrorCode.UNAVAILABLE, "the node is building its market cache")
     return Health(call.services.config.node_id, __version__)

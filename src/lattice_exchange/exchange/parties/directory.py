@@ -102,6 +102,10 @@ class Directory:
         """Apply every action that was committed before this call."""
         await self._log.apply_all()
 
+    async def require_majority(self) -> None:
+        """Raise `unavailable` unless a majority of the store answers. It needs no primary."""
+        await self._log.apply_committed()
+
     def get_party(self, party_id: str) -> Party | None:
         """Return the party, or None if it was never admitted."""
         record = self._records.get(party_id)

@@ -40,6 +40,7 @@ _MAJORITY = {"w": "majority", "j": True}
 _COMMAND_TIMEOUT_SECONDS = 4.0
 _COMMITMENT_POLL_SECONDS = 0.05
 _PING_INTERVAL_SECONDS = 2.0
+_STEP_DOWN_WAIT_SECONDS = 1.0
 _CATCH_UP_SECONDS = 2
 # A primary that has stepped down does not stand for election in this time.
 _FREEZE_SECONDS = 5
@@ -108,7 +109,7 @@ class Membership:
         addresses = [endpoint.database_address for endpoint in config.endpoints]
         self._client = create_client(addresses, config.tls, replicaSet=REPLICA_SET_NAME)
         self._peer_clients = {
-            address: create_direct_client(address, config.tls)
+            address: create_direct_client(address, config.tls, socketTimeoutMS=60_000)
             for address in addresses
             if address != config.endpoint.database_address
         }
@@ -132,7 +133,9 @@ class Membership:
         call = self._peer_clients[address].admin.command(
             "replSetStepDown", _FREEZE_SECONDS, secondaryCatchUpPeriodSecs=_CATCH_UP_SECONDS
         )
-        await run_driver_call(call, _CATCH_UP_SECONDS)
+        # Its own task keeps the deadline from the server. A step-down that is interrupted while it
+        # waits for the disk leaves the log's truncation point set.
+        await run_driver_call(asyncio.create_task(call), _STEP_DOWN_WAIT_SECONDS)
 
     async def commit_barrier(self) -> Position:
         """Commit a write on two voters, which then hold every write acknowledged before it."""
