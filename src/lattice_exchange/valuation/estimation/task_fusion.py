@@ -39,8 +39,8 @@ class ModelSource:
 
     @classmethod
     def from_profile(cls, profile: SellerProfile) -> Self:
-        """Take a seller's pilots. Its sketch's model stands in for a missing linear pilot."""
-        models = (profile.pilots.linear or profile.sketch_model, profile.pilots.mlp)
+        """Take the model of a seller's sketch, and the pilots that it has."""
+        models = (profile.sketch_model, profile.pilots.linear, profile.pilots.mlp)
         return cls(profile.evidence_id, profile.moments.counts, tuple(filter(None, models)))
 
 
