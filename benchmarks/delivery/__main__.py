@@ -73,7 +73,7 @@ def summarize_group(records: list[PurchaseRecord]) -> dict[str, str]:
     }
     realized = columns["realized_gain"]
     surplus = realized - columns["deliverable_gain"]
-    net_realized = realized - np.maximum(columns["reference_gain"], 0)
+    net_realized = realized - columns["free_gain"]
     return {
         "purchases": str(len(records)),
         "predicted": f"{columns['predicted_gain'].mean():.1f}",
@@ -83,7 +83,7 @@ def summarize_group(records: list[PurchaseRecord]) -> dict[str, str]:
         "realized - deliverable: mean, deviation": f"{surplus.mean():+.1f}, {surplus.std():.1f}",
         "min, max": f"{surplus.min():+.1f}, {surplus.max():+.1f}",
         "priced / realized, median": format_priced_share(columns["priced_gain"], realized),
-        "net of the reference set": format_priced_share(columns["priced_gain"], net_realized),
+        "net of the free alternative": format_priced_share(columns["priced_gain"], net_realized),
         "refunded (share of price)": f"{(columns['refunded_cents'] > 0).sum()} "
         f"({columns['refunded_cents'].sum() / max(columns['price_cents'].sum(), 1):.1%})",
         "from a job": str(columns["is_from_job"].sum()),

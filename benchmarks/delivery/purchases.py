@@ -21,7 +21,7 @@ class PurchaseRecord:
     predicted_gain: float
     deliverable_gain: float
     priced_gain: float
-    reference_gain: float
+    free_gain: float
     void_reason: str | None
     realized_gain: float = 0.0
     measured_gain: float = 0.0
@@ -40,7 +40,7 @@ def make_purchase(
     settled_at = time.monotonic()
     quoted = (
         *(task.model.kind, len(quote.lines), quote.price_cents),
-        *(quote.predicted_gain, quote.deliverable_gain, quote.priced_gain, quote.reference_gain),
+        *(quote.predicted_gain, quote.deliverable_gain, quote.priced_gain, quote.free_gain),
     )
     if payment.status != "settled":
         return PurchaseRecord(*quoted, payment.void_reason)

@@ -1,0 +1,68 @@
+# The delivered model
+
+## Problem
+
+The delivered model imitated pooled training: a surrogate on the sketches, or an MLP distilled at delivery.
+It was often no better than the buyer's tuned model, ignored the metric, and its quoted gain was a guess.
+
+## Choice
+
+Fit a weighted sum of logits on the validation rows. Test points over the tuned free model, as accuracy /
+balanced accuracy, for single sellers of four synthetic families with the old pilots (prototype figures):
+
+| Model | Logistic | MLP |
+| --- | --- | --- |
+| Tuned pooled training, or the free model if better | 0.2 / 0.6 | 1.6 / 1.6 |
+| The old delivery, or the free model if better | 0.4 / 0.2 | 1.2 / 0.1 |
+| The stack without any seller | 0.1 / 0.9 | 0.3 / 1.3 |
+| The stack | 2.2 / 3.9 | 3.9 / 5.5 |
+
+I had taken pooled training for the ceiling. It is one only when all parties have the same distribution.
+Otherwise a seller's rows swamp the buyer's, and the stack takes just the useful part. So the deliverable
+gain is often above the predicted gain. The stack without a seller is free, and prices start from it.
+
+## Options
+
+Accuracy of logistic / MLP tasks with single sellers. Each row is one change, as a difference:
+
+| Change | Real, one distribution | Real, shifted | Synthetic |
+| --- | --- | --- | --- |
+| One weight for all classes, whatever the seller's counts | 0.0 / 0.0 | -0.3 / -0.2 | -0.5 / -0.7 |
+| Only the best free model | 0.0 / 0.0 | 0.0 / 0.0 | 0.0 / -0.4 |
+| Non-negative weights | 0.0 / 0.0 | 0.0 / 0.0 | -0.1 / -0.7 |
+| Separate weights for the table's columns and the residual | 0.0 / 0.0 | 0.0 / 0.0 | 0.0 / 0.0 |
+| Add the MLP pilot's mean Jacobian (kept for logistic tasks) | +0.1 / 0.0 | +0.3 / 0.0 | +0.1 / +0.1 |
+| Drop the surrogate that is shrunk towards the market prior (kept) | +0.1 / +0.1 | +0.1 / +0.1 | -0.3 / -0.3 |
+
+That surrogate had to go in any case: a small useless seller's is nearly the market's own model, and a
+stack would pay it for that. One shrunk towards the reference set instead gains 0.06 on real markets.
+Fitting with balanced row weights was no better than subtracting the log priors afterwards.
+
+I expected much from training on the buyer's rows with the pilots' logits as offsets. On eight corpus
+markets it gained -0.07 to +0.05, with inputs that were the features, whitened features, the logits or the
+pilot's hidden units.
+
+| Weights of a mix's sellers, all markets | Logistic, accuracy / balanced | MLP |
+| --- | --- | --- |
+| By audited size | 4.70 / 6.31 | 6.40 / 7.84 |
+| By how far each seller's own stack moved (the proxy) | 4.75 / 6.51 | 6.36 / 7.88 |
+| Fitted, starting from the sizes | 4.76 / 6.32 | 6.42 / 7.85 |
+| **Fitted, starting from the proxy (kept)** | 4.82 / 6.61 | 6.44 / 8.13 |
+
+## Optimism
+
+The stack is scored on the rows that fitted it. With 600 rows, its score there exceeded that on other rows:
+
+| Sellers | Accuracy | Balanced accuracy | AUROC |
+| --- | --- | --- | --- |
+| None | 0.57 | 0.35 | 0.08 |
+| One / five | 0.61 / 0.91 | 0.51 / 0.69 | 0.09 / 0.19 |
+| One / five with random models | 0.70 / 1.05 | 0.35 / 0.96 | 0.14 / 0.28 |
+
+The quote subtracts 0.6 x one row's deviation x effective parameters / rows. The factor was chosen to cover
+what the random models add.
+
+## Cost
+
+On a loaded core with 2 to 20 classes and about 2,500 rows: 3 to 10 ms for a seller's first use on a task,
+1 to 4 ms for a new mix of three, and 0.05 ms for the proxy.
