@@ -7,14 +7,12 @@ import pytest
 from sklearn.linear_model import LogisticRegression
 
 from lattice_exchange.datasets.transform import fit_transform, quantize_rows
+from lattice_exchange.models.export import ExportedModel
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.simulation.evidence import build_simulated_market, simulate_evidence
 from lattice_exchange.simulation.ground_truth import measure_scores
-from lattice_exchange.valuation.estimation.delivery import (
-    build_deliverable_model,
-    compute_model_gain,
-)
+from lattice_exchange.valuation.estimation.fused_layers import build_fused_layers
 from lattice_exchange.valuation.market.market import build_market
 from lattice_exchange.valuation.pilots.consistency import compute_share_error
 from lattice_exchange.valuation.statistics.context import build_context
@@ -192,14 +190,17 @@ def test_a_search_prefers_near_sellers_and_obeys_its_limits(market, task):
     assert value_sellers(market, task, *market.profiles, budget_cents=0).lines == ()
 
 
-def test_declared_copies_do_not_raise_a_sellers_votes(market, task):
+def test_declared_copies_do_not_raise_a_price(market, task):
     honest = market.profiles["good"]
     moments = dataclasses.replace(honest.moments, counts=8 * honest.moments.counts)
     padded = dataclasses.replace(honest, evidence_id="padded", moments=moments)
 
-    honest_votes, padded_votes = map(Valuator(task).session.panel.get_votes, (honest, padded))
+    honest_cents, padded_cents = (
+        value_sellers(build_market([profile], []), task, "good").price_cents
+        for profile in (honest, padded)
+    )
 
-    np.testing.assert_array_equal(padded_votes, honest_votes)
+    assert padded_cents <= 1.1 * honest_cents
 
 
 def test_an_interval_holds_only_possible_scores(market, task):
@@ -314,10 +315,14 @@ def test_optimized_weighting_limits_the_harm_of_a_bad_seller(market, task):
 def test_the_delivered_model_reaches_the_deliverable_gain(market, task):
     valuation = value_sellers(market, task, "good")
 
-    session = Valuator(task).session
-    gain = compute_model_gain(session, *build_deliverable_model(CONTEXT, session, market, ["good"]))
+    fusion = Valuator(task).session.fusion
+    layers = build_fused_layers(
+        CONTEXT.transform, fusion, fusion.fuse_sellers([market.profiles["good"]])
+    )
 
-    assert gain == pytest.approx(valuation.deliverable_gain, abs=1 if task.model == MLP else 0.05)
+    predictions = ExportedModel((), layers).compute_logits(VALIDATION[0]).argmax(axis=0)
+    gain = 100 * np.mean(predictions == VALIDATION[1]) - task.baseline_score
+    assert gain == pytest.approx(valuation.deliverable_gain, abs=0.1)
 
 
 @pytest.mark.parametrize("model", [LOGISTIC, MLP], ids=["logistic", "mlp"])

@@ -12,7 +12,7 @@ from lattice_exchange.valuation.estimation.nearest import find_later_copies, sel
 from lattice_exchange.valuation.estimation.session import TaskSession
 from lattice_exchange.valuation.market.market import Market
 from lattice_exchange.valuation.market.profile import SellerProfile
-from lattice_exchange.valuation.pricing.deliverable import predict_delivered_interval
+from lattice_exchange.valuation.pricing.delivered_interval import predict_delivered_interval
 from lattice_exchange.valuation.pricing.offers import Offer, OfferBuilder
 from lattice_exchange.valuation.pricing.prices import round_figure
 from lattice_exchange.valuation.pricing.reserve import find_validation_defect, get_repeated_rows

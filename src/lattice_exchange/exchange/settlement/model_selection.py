@@ -2,19 +2,17 @@
 
 from typing import NamedTuple
 
+import numpy as np
+
 from lattice_exchange.exchange.market import worker_state
 from lattice_exchange.exchange.market.worker_state import MarketFiles
 from lattice_exchange.exchange.workers.cache_files import FilePath
-from lattice_exchange.models.export import Layer, fold_transform
-from lattice_exchange.models.input_map import get_input_scale
-from lattice_exchange.models.network import Architecture, split_layers
+from lattice_exchange.models.export import Layer
 from lattice_exchange.protocol.api_payments import ModelSource
-from lattice_exchange.protocol.arrays import FloatArray
-from lattice_exchange.valuation.estimation.delivery import (
-    build_deliverable_model,
-    compute_model_gain,
-)
-from lattice_exchange.valuation.pilots.coordinator import PilotResult, decode_parameters
+from lattice_exchange.valuation.estimation import task_fusion
+from lattice_exchange.valuation.estimation.fused_layers import build_fused_layers
+from lattice_exchange.valuation.pilots.coordinator import PilotResult
+from lattice_exchange.valuation.pilots.models import PilotModel
 
 
 class SelectedModel(NamedTuple):
@@ -28,32 +26,22 @@ class SelectedModel(NamedTuple):
 def select_model(
     files: MarketFiles, task_file: FilePath, seller_ids: list[str], job_results: list[PilotResult]
 ) -> SelectedModel:
-    """Return the best of the free model, the model from stored evidence, and each job's."""
-    session = worker_state.load_valuator(task_file).session
-    context, market = (
-        worker_state.load_shared_object(files.context),
-        worker_state.load_market(files),
-    )
-
-    def score_model(
-        source: ModelSource, architecture: Architecture, parameters: FloatArray
-    ) -> SelectedModel:
-        matrix = get_input_scale(context.dimension) * context.transform.projection
-        layers = fold_transform(
-            split_layers(parameters, architecture), context.transform.mean, matrix
+    """Return the fusion of the sellers and their best job, unless a free model is as good."""
+    fusion = worker_state.load_valuator(task_file).session.fusion
+    task, profiles = fusion.task, worker_state.load_market(files).profiles
+    sources = [task_fusion.ModelSource.from_profile(profiles[key]) for key in seller_ids]
+    candidates: list[tuple[ModelSource, task_fusion.Fusion]]
+    candidates = [("surrogate", fusion.fuse_sources(sources))]
+    for result in job_results:
+        class_counts = np.sum([profiles[key].moments.counts for key in result.seller_ids], axis=0)
+        job = task_fusion.ModelSource(
+            result.pilot_id, class_counts, (PilotModel.from_result(result),)
         )
-        return SelectedModel(
-            source, compute_model_gain(session, architecture, parameters), tuple(layers)
-        )
-
-    candidates = [
-        SelectedModel("free_alternative", session.task.free_gain, session.task.free_model.layers),
-        score_model("surrogate", *build_deliverable_model(context, session, market, seller_ids)),
-        *(
-            score_model(
-                "training_job", x.architecture, decode_parameters(x.checkpoints[-1].parameters)
-            )
-            for x in job_results
-        ),
-    ]
-    return max(candidates, key=lambda candidate: candidate.gain)
+        with_job = fusion.fuse_sources([*sources, job])
+        if with_job.gain > candidates[0][1].gain:
+            candidates.append(("training_job", with_job))
+    source, best = max(candidates, key=lambda item: item[1].gain - item[1].optimism)
+    if best.gain <= task.free_gain:
+        return SelectedModel("free_alternative", task.free_gain, task.free_model.layers)
+    transform = worker_state.load_shared_object(files.context).transform
+    return SelectedModel(source, best.gain, build_fused_layers(transform, fusion, best))

@@ -5,9 +5,9 @@ from dataclasses import dataclass
 
 from lattice_exchange.protocol.api_quotes import FreeAlternative
 from lattice_exchange.valuation.estimation.session import TaskSession
+from lattice_exchange.valuation.estimation.task_fusion import Fusion
 from lattice_exchange.valuation.market.market import Market
 from lattice_exchange.valuation.market.profile import SellerProfile
-from lattice_exchange.valuation.pricing.deliverable import Deliverable, measure_deliverable
 from lattice_exchange.valuation.pricing.prices import round_figure
 from lattice_exchange.valuation.types import EarlierPurchase
 
@@ -30,7 +30,7 @@ class Entitlement:
     free_alternative: FreeAlternative
     payment_ids: dict[str, str]
     profiles: dict[str, SellerProfile]
-    deliverable: Deliverable
+    deliverable: Fusion
     unpriced_gain: float
 
 
@@ -45,7 +45,7 @@ def assess_entitlement(
             free = FreeAlternative(gain, payment_id=purchase.payment_id)
     payment_ids = {key: item.payment_id for item in purchases for key in item.seller_ids}
     profiles = {key: market.profiles[key] for key in sorted(payment_ids) if key in market.profiles}
-    deliverable = measure_deliverable(session, market, list(profiles.values()))
-    if profiles and deliverable.expected_gain >= free.gain + _MIN_RESALE_GAIN:
-        profiles, deliverable = {}, measure_deliverable(session, market, [])
+    deliverable = session.fusion.fuse_sellers(profiles.values())
+    if profiles and deliverable.gain - deliverable.optimism >= free.gain + _MIN_RESALE_GAIN:
+        profiles, deliverable = {}, session.fusion.fuse_sellers([])
     return Entitlement(free, payment_ids, profiles, deliverable, max(free.gain, deliverable.gain))

@@ -3,11 +3,11 @@
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
 
-from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.estimation.session import EstimatedMix, TaskSession
+from lattice_exchange.valuation.estimation.task_fusion import Fusion
 from lattice_exchange.valuation.market.market import Market
 from lattice_exchange.valuation.market.profile import SellerProfile
-from lattice_exchange.valuation.pricing.deliverable import Deliverable, measure_deliverable
+from lattice_exchange.valuation.pilots.models import SellerPilots
 from lattice_exchange.valuation.pricing.entitlement import assess_entitlement
 from lattice_exchange.valuation.pricing.prices import (
     compute_line_amounts,
@@ -26,8 +26,6 @@ _LOWER_BOUND_HALF_WIDTHS = 0.7
 _MIN_COMPLEMENT_GAIN = 1.5
 # A pilot is not priced if the class shares that it predicts differ this much from its sketch's.
 _MAX_SHARE_ERROR = 0.2
-# Above this gain by the proxy, a seller needs no estimate to show that it is not harmful.
-_CLEAR_PROXY_GAINS = {"logistic_regression": 3.0, "mlp": 6.0}
 
 
 @dataclass(frozen=True)
@@ -36,7 +34,7 @@ class Offer:
 
     lines: tuple[ValuationLine, ...]
     entry: EstimatedMix
-    deliverable: Deliverable
+    deliverable: Fusion
     priced_gain: float
 
     @property
@@ -49,7 +47,7 @@ class OfferBuilder:
     """Prices mixes for one task. A price depends on no seller outside the mix and the purchases.
 
     Attributes:
-        base_votes: The proxy's sum over the buyer and the sellers that it has purchased.
+        base_terms: The sum of the purchased sellers' terms. See `TaskFusion`.
     """
 
     def __init__(
@@ -61,12 +59,17 @@ class OfferBuilder:
     ) -> None:
         self.session, self.market, self.tariff = session, market, tariff
         self.entitlement = assess_entitlement(session, market, purchases)
-        purchased_votes = map(self.get_votes, self.entitlement.profiles.values())
-        self.base_votes = sum(purchased_votes, session.buyer_votes)
+        purchased_terms = map(session.fusion.get_terms, self.entitlement.profiles.values())
+        self.base_terms = sum(purchased_terms, session.fusion.free_terms)
+        self._fusions: dict[frozenset[str], Fusion] = {}
 
-    def get_votes(self, profile: SellerProfile) -> FloatArray:
-        """Return the term that `profile` adds to the proxy."""
-        return self.session.panel.get_votes(profile)
+    def get_proxy_gain(self, profile: SellerProfile) -> float:
+        """Return the deliverable gain of `profile`, without fitting the weights of its mix."""
+        fusion, sellers = self.session.fusion, self._add_purchased([profile])
+        return self.session.cache.get_or_compute(
+            ("fused_proxy_gain", *(seller.evidence_id for seller in sellers)),
+            lambda: fusion.score_terms(self.base_terms + fusion.get_terms(profile)),
+        )
 
     def estimate_mix(
         self, profiles: Iterable[SellerProfile], *, is_final: bool = False
@@ -76,19 +79,24 @@ class OfferBuilder:
             self.market, self._add_purchased(profiles), is_final=is_final
         )
 
-    def measure_deliverable(self, profiles: Iterable[SellerProfile]) -> Deliverable:
-        """Score the model from `profiles` and the purchased sellers."""
-        return measure_deliverable(self.session, self.market, self._add_purchased(profiles))
+    def fuse_sellers(self, profiles: Iterable[SellerProfile]) -> Fusion:
+        """Return the model from `profiles` and the purchased sellers."""
+        sellers = self._add_purchased(profiles)
+        if (key := frozenset(seller.evidence_id for seller in sellers)) not in self._fusions:
+            self._fusions[key] = self.session.fusion.fuse_sellers(sellers)
+        return self._fusions[key]
 
     def compute_shares(self, profiles: Sequence[SellerProfile]) -> dict[str, float]:
         """Return the positive Shapley values of those `profiles` that are worth selling, by ID."""
         named = sorted(profiles, key=lambda profile: profile.seller_id)
+        if len(named) == 1 and not self._has_margin(named):
+            return {}  # This saves the estimate, which costs more.
         eligible = list(filter(self._passes_solo_test, named))
         players = named if self._are_complementary(named, eligible) else eligible
         if len(players) < 2:
             return {profile.seller_id: 1.0 for profile in players}
-        votes = [self.get_votes(self._get_priced_profile(profile)) for profile in players]
-        values = compute_shapley_values(self.base_votes, votes, self.session.score_votes)
+        terms = [self.session.fusion.get_terms(_get_priced_profile(profile)) for profile in players]
+        values = compute_shapley_values(self.base_terms, terms, self.session.fusion.score_terms)
         rounded = {p.seller_id: round(float(v), 2) for p, v in zip(players, values, strict=True)}
         positive = {seller_id: value for seller_id, value in rounded.items() if value > 0}
         return positive or {players[int(values.argmax())].seller_id: 1.0}
@@ -105,19 +113,20 @@ class OfferBuilder:
             selection_bias: The points of that margin which a search owes to chance.
         """
         profiles = [self.market.profiles[seller_id] for seller_id in sorted(shares)]
-        if (
-            not profiles
-            or round_figure(margin := self._measure_margin(profiles)) < _MIN_PRICED_GAIN
-        ):
+        if not (profiles and self._has_margin(profiles)):
             return None
         offered_gain = self.estimate_mix(profiles).estimate.predicted_gain
         if round_figure(offered_gain) < _MIN_PRICED_GAIN:
             return None
         entry, deliverable = (
             self.estimate_mix(profiles, is_final=is_final),
-            self.measure_deliverable(profiles),
+            self.fuse_sellers(profiles),
         )
-        gain = min(margin - selection_bias, offered_gain, entry.estimate.predicted_gain)
+        gain = min(
+            self._measure_margin(profiles) - selection_bias,
+            offered_gain,
+            entry.estimate.predicted_gain,
+        )
         priced_gain = max(round_figure(gain), _MIN_PRICED_GAIN)
         reserve_gain = compute_reserve_gain(
             self.session, profiles, deliverable, self.entitlement, self.tariff.reserve_share
@@ -145,26 +154,17 @@ class OfferBuilder:
     def _add_purchased(self, profiles: Iterable[SellerProfile]) -> list[SellerProfile]:
         return [*self.entitlement.profiles.values(), *profiles]
 
-    def _measure_margin(self, profiles: Sequence[SellerProfile]) -> float:
-        """Return the lower gain beyond the entitlement, with and without any unpriced pilot."""
-        gain = min(
-            self.measure_deliverable(sellers).expected_gain
-            for sellers in (profiles, map(self._get_priced_profile, profiles))
-        )
-        return gain + self.entitlement.deliverable.optimism - self.entitlement.unpriced_gain
+    def _has_margin(self, profiles: Sequence[SellerProfile]) -> bool:
+        return round_figure(self._measure_margin(profiles)) >= _MIN_PRICED_GAIN
 
-    def _get_priced_profile(self, profile: SellerProfile) -> SellerProfile:
-        """Return `profile`, without its pilots if they do not fit its audited sketch."""
-        if profile.pilot_share_errors.get(self.session.task.model.kind, 0.0) <= _MAX_SHARE_ERROR:
-            return profile
-        evidence_id = f"{profile.evidence_id}-sketch"
-        return replace(profile, evidence_id=evidence_id, logistic_pilot=None, mlp_pilot=None)
+    def _measure_margin(self, profiles: Sequence[SellerProfile]) -> float:
+        """Return the gain beyond the entitlement that new rows will show, from priced evidence."""
+        fusions = map(self.fuse_sellers, (profiles, map(_get_priced_profile, profiles)))
+        gain = min(fusion.gain - fusion.optimism for fusion in fusions)
+        return gain - (self.entitlement.unpriced_gain - self.entitlement.deliverable.optimism)
 
     def _passes_solo_test(self, profile: SellerProfile) -> bool:
-        session = self.session
-        if session.get_proxy_gain(profile) > _CLEAR_PROXY_GAINS[session.task.model.kind]:
-            return True
-        estimate = session.estimate_mix(self.market, [profile]).estimate
+        estimate = self.session.estimate_mix(self.market, [profile]).estimate
         return (
             estimate.predicted_gain - _LOWER_BOUND_HALF_WIDTHS * estimate.half_width
             > _MIN_SOLO_GAIN
@@ -174,7 +174,8 @@ class OfferBuilder:
         """Return whether all of `named` clearly beat `eligible`, by the proxy and by estimate."""
 
         def compute_proxy_gain(profiles: list[SellerProfile]) -> float:
-            return self.session.score_votes(sum(map(self.get_votes, profiles), self.base_votes))
+            fusion = self.session.fusion
+            return fusion.score_terms(sum(map(fusion.get_terms, profiles), self.base_terms))
 
         def predict_gain(profiles: list[SellerProfile]) -> float:
             has_sellers = bool(self._add_purchased(profiles))
@@ -188,3 +189,10 @@ class OfferBuilder:
                 for get_gain in (compute_proxy_gain, predict_gain)
             )
         )
+
+
+def _get_priced_profile(profile: SellerProfile) -> SellerProfile:
+    """Return `profile`, without its pilots if they do not fit its audited sketch."""
+    if max(profile.pilot_share_errors.values(), default=0.0) <= _MAX_SHARE_ERROR:
+        return profile
+    return replace(profile, evidence_id=f"{profile.evidence_id}-sketch", pilots=SellerPilots())

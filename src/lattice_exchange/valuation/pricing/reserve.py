@@ -12,8 +12,8 @@ import numpy as np
 from lattice_exchange.protocol.arrays import BoolArray
 from lattice_exchange.protocol.specs import ValidationDefect
 from lattice_exchange.valuation.estimation.session import TaskSession
+from lattice_exchange.valuation.estimation.task_fusion import Fusion
 from lattice_exchange.valuation.market.profile import SellerProfile
-from lattice_exchange.valuation.pricing.deliverable import Deliverable
 from lattice_exchange.valuation.pricing.entitlement import Entitlement
 from lattice_exchange.valuation.tasks.repeated_rows import find_repeated_rows
 from lattice_exchange.valuation.tasks.validation_checks import has_few_rows
@@ -44,7 +44,7 @@ def find_validation_defect(session: TaskSession) -> ValidationDefect | None:
 def compute_reserve_gain(
     session: TaskSession,
     profiles: Sequence[SellerProfile],
-    deliverable: Deliverable,
+    deliverable: Fusion,
     entitlement: Entitlement,
     reserve_share: float,
 ) -> float:
@@ -53,7 +53,7 @@ def compute_reserve_gain(
     operator_gain = min(max(sketch_gain, 0.0), _MAX_OPERATOR_GAIN)
     if reserve_share == 0 or find_validation_defect(session) is None:
         return reserve_share * operator_gain
-    before, after = (x.probabilities.argmax(axis=0) for x in (entitlement.deliverable, deliverable))
+    before, after = (x.logits.argmax(axis=0) for x in (entitlement.deliverable, deliverable))
     label_free_gain = _GAIN_PER_CHANGED_PERCENT * 100 * float(np.mean(before != after))
     if session.task.scorer.metric == "auroc":
         label_free_gain *= _AUROC_FACTOR

@@ -18,9 +18,8 @@ from lattice_exchange.valuation.types import ValuationRequest
 NEAREST_COUNT = 96
 _SHORTLIST_COUNT = 8
 _BEAM_WIDTH = 3
-# Finalists of several sellers. Single ones are estimated for the beam search anyway. The proxy
-# imitates an MLP, so it ranks logistic mixes worse; those are also cheaper to estimate.
-_FINALIST_COUNTS = {"logistic_regression": 5, "mlp": 3}
+# Finalists of several sellers. Single ones are estimated for the beam search anyway.
+_FINALIST_COUNT = 3
 _MAX_ATTEMPT_COUNT = 8
 # Under a tight budget the first proposals may all cost too much. The search goes on while the next
 # one is well ahead of every finalist.
@@ -69,7 +68,7 @@ def search_mixes(
     budget_cents = math.inf if request.budget_cents is None else request.budget_cents
     affordable_gain = budget_cents / max(builder.tariff.cents_per_point, 1)
     max_gain = min(affordable_gain + builder.entitlement.unpriced_gain, 100)
-    ranked = sorted(candidates, key=lambda p: abs(max_gain - _compute_proxy_gain(builder, p)))
+    ranked = sorted(candidates, key=lambda p: abs(max_gain - builder.get_proxy_gain(p)))
     shortlist = ranked[: max(_SHORTLIST_COUNT, request.max_seller_count or 0)]
     selection = _FinalistSelection(builder, budget_cents)
     selection.add_proposals(
@@ -110,18 +109,13 @@ def estimate_selection_bias(row_values: FloatArray, row_weights: FloatArray) -> 
     return 100 * max(0.0, float(np.mean(scores[winners] - other_scores[winners]))) / math.sqrt(2)
 
 
-def _compute_proxy_gain(builder: OfferBuilder, profile: SellerProfile) -> float:
-    if not builder.entitlement.profiles:
-        return builder.session.get_proxy_gain(profile)
-    return builder.session.score_votes(builder.base_votes + builder.get_votes(profile))
-
-
 def _compute_gains(builder: OfferBuilder, profiles: Sequence[SellerProfile]) -> tuple[float, float]:
     """Return the gain that a search maximizes, and the deliverable gain.
 
     Half of the former is measured, so a size that only the prediction rewards cannot win alone.
     """
-    deliverable_gain = builder.measure_deliverable(profiles).expected_gain
+    fusion = builder.fuse_sellers(profiles)
+    deliverable_gain = fusion.gain - fusion.optimism
     predicted_gain = builder.estimate_mix(profiles).estimate.predicted_gain
     return (predicted_gain + deliverable_gain) / 2, deliverable_gain
 
@@ -142,7 +136,7 @@ class _FinalistSelection:
 
     def add_proposals(self, proposals: Sequence[tuple[float, list[SellerProfile]]]) -> None:
         """Take `proposals` with their objectives by the proxy, best first."""
-        max_mix_count, attempt_count = _FINALIST_COUNTS[self._builder.session.task.model.kind], 0
+        attempt_count = 0
         for proxy_objective, profiles in proposals:
             best_objective = max((x.objective for x in self.finalists.values()), default=-math.inf)
             if proxy_objective < best_objective - _MAX_PROPOSAL_DEFICIT:
@@ -153,7 +147,7 @@ class _FinalistSelection:
             if len(profiles) == 1 or (
                 attempt_count <= _MAX_PROMISING_ATTEMPT_COUNT
                 if is_promising
-                else mix_count < max_mix_count and attempt_count <= _MAX_ATTEMPT_COUNT
+                else mix_count < _FINALIST_COUNT and attempt_count <= _MAX_ATTEMPT_COUNT
             ):
                 self.add_mix(profiles)
 
@@ -182,14 +176,12 @@ class _BeamSearch:
     ) -> None:
         """Take the largest deliverable gain that the budget pays for."""
         self._builder, self._shortlist, self._max_gain = builder, shortlist, max_gain
-        self._votes = list(map(builder.get_votes, shortlist))
+        self._terms = list(map(builder.session.fusion.get_terms, shortlist))
         self._sizes = np.array([profile.row_count for profile in shortlist])
         # A mix inherits the proxy's errors for its members, in proportion to their sizes.
         self._proxy_errors = np.array(
             [
-                np.subtract(
-                    _compute_gains(builder, [profile]), _compute_proxy_gain(builder, profile)
-                )
+                np.subtract(_compute_gains(builder, [profile]), builder.get_proxy_gain(profile))
                 for profile in shortlist
             ]
         )
@@ -197,13 +189,13 @@ class _BeamSearch:
     def propose_mixes(self, max_seller_count: int) -> list[tuple[float, list[SellerProfile]]]:
         """Return every mix that the search visits with its objective, best first."""
         objectives: dict[_Members, float] = {}
-        beam: dict[_Members, FloatArray] = {(): self._builder.base_votes}
+        beam: dict[_Members, FloatArray] = {(): self._builder.base_terms}
         for size in range(1, min(max_seller_count, len(self._shortlist)) + 1):
             best_objective = max(objectives.values(), default=-math.inf)
             level = {
-                tuple(sorted((*members, index))): mix_votes + votes
-                for members, mix_votes in beam.items()
-                for index, votes in enumerate(self._votes)
+                tuple(sorted((*members, index))): mix_terms + terms
+                for members, mix_terms in beam.items()
+                for index, terms in enumerate(self._terms)
                 if index not in members
             }
             objectives |= {key: self._compute_objective(key, level[key]) for key in level}
@@ -216,10 +208,12 @@ class _BeamSearch:
             for members in sorted(objectives, key=objectives.__getitem__, reverse=True)
         ]
 
-    def _compute_objective(self, members: _Members, mix_votes: FloatArray) -> float:
+    def _compute_objective(self, members: _Members, mix_terms: FloatArray) -> float:
         sizes = self._sizes[list(members)]
         errors = sizes @ self._proxy_errors[list(members)] / sizes.sum()
-        supported_gain, deliverable_gain = self._builder.session.score_votes(mix_votes) + errors
+        supported_gain, deliverable_gain = (
+            self._builder.session.fusion.score_terms(mix_terms) + errors
+        )
         excess_gain = max(deliverable_gain - self._max_gain, 0)
         penalty = (1 + _OVER_BUDGET_PENALTY) * excess_gain + _LINE_COST * len(members)
         return float(supported_gain - penalty)
