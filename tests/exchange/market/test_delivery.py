@@ -43,6 +43,9 @@ from tests.exchange.market.harness import (
 )
 
 FEATURES, LABELS = generate_records(1_000, dimension=DIMENSION)
+# The sketches say nothing about these labels, so only a job can learn them.
+_RESIDUALS = FEATURES[:, 0] - np.array([FEATURES[x == LABELS, 0].mean() for x in (0, 1)])[LABELS]
+JOB_LABELS = (np.median(_RESIDUALS[:4]) < _RESIDUALS).astype(int)
 TRAINING_ONLY = messages.Policy(approved_purposes=("training",))
 NOTHING_AT_RISK = {"deliverable_gain": -100.0, "priced_gain": 0.0}
 NEEDS_A_JOB = NOTHING_AT_RISK | {"predicted_gain": 10.0}
@@ -392,10 +395,9 @@ async def test_hold_reserves_the_job_and_each_void_cancels_it(market, void_reaso
 @pytest.mark.parametrize("expected_source", ["training_job", "surrogate"])
 @run_with_market()
 async def test_buyer_gets_the_better_of_the_job_and_the_surrogate(market, expected_source):
-    # The job learns the swapped labels and the sketch has the original ones.
-    labels = 1 - LABELS if expected_source == "training_job" else LABELS
+    labels = JOB_LABELS if expected_source == "training_job" else LABELS
     seller = await market.add_listed_seller(policy=TRAINING_ONLY)
-    seller.logistic_step = build_step(market, 1 - LABELS)
+    seller.logistic_step = build_step(market, JOB_LABELS)
 
     payment = await market.pay_quote(
         [seller], task_id=await create_task(market, labels), **NEEDS_A_JOB
@@ -415,8 +417,8 @@ async def test_buyer_gets_the_better_of_the_job_and_the_surrogate(market, expect
 @run_with_market()
 async def test_later_purchase_reuses_a_finished_job(market):
     seller = await market.add_listed_seller(policy=TRAINING_ONLY)
-    seller.logistic_step = build_step(market, 1 - LABELS)
-    task_id = await create_task(market, 1 - LABELS)
+    seller.logistic_step = build_step(market, JOB_LABELS)
+    task_id = await create_task(market, JOB_LABELS)
 
     for _ in range(2):
         payment = await market.pay_quote([seller], task_id=task_id, **NEEDS_A_JOB)
@@ -433,9 +435,9 @@ def list_charged_pilot_ids(seller):
 
 async def pay_concurrently(market, sellers, node_indices):
     """Settle one purchase at each node while the sellers withhold every round."""
-    task_id, events = await create_task(market, 1 - LABELS), []
+    task_id, events = await create_task(market, JOB_LABELS), []
     for seller in sellers:
-        seller.logistic_step = build_step(market, 1 - LABELS)
+        seller.logistic_step = build_step(market, JOB_LABELS)
         events.append(seller.block_requests(messages.TrainingRound))
     payments = [
         await market.pay_quote(sellers, node_index, task_id=task_id, **NEEDS_A_JOB)
@@ -480,7 +482,7 @@ async def test_job_that_lost_a_seller_is_not_repeated_while_that_seller_is_offli
 async def test_job_outlives_its_node_and_one_of_its_sellers(market):
     lost = await market.add_listed_seller(0, TRAINING_ONLY)
     remaining = await market.add_listed_seller(1, TRAINING_ONLY)
-    lost.logistic_step = remaining.logistic_step = build_step(market, 1 - LABELS)
+    lost.logistic_step = remaining.logistic_step = build_step(market, JOB_LABELS)
     round_reached = asyncio.Event()
 
     async def stall_third_round(request):
@@ -489,7 +491,7 @@ async def test_job_outlives_its_node_and_one_of_its_sellers(market):
             await asyncio.Future()
 
     lost.overrides[messages.TrainingRound] = stall_third_round
-    task_id = await create_task(market, 1 - LABELS)
+    task_id = await create_task(market, JOB_LABELS)
     payment = await market.pay_quote([lost, remaining], task_id=task_id, **NEEDS_A_JOB)
     await round_reached.wait()
 

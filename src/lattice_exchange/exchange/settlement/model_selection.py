@@ -8,11 +8,16 @@ from lattice_exchange.exchange.market import worker_state
 from lattice_exchange.exchange.market.worker_state import MarketFiles
 from lattice_exchange.exchange.workers.cache_files import FilePath
 from lattice_exchange.models.export import Layer
+from lattice_exchange.models.network import compute_log_softmax
 from lattice_exchange.protocol.api_payments import ModelSource
+from lattice_exchange.protocol.arrays import IntArray
 from lattice_exchange.valuation.estimation import task_fusion
 from lattice_exchange.valuation.estimation.fused_layers import build_fused_layers
 from lattice_exchange.valuation.pilots.coordinator import PilotResult
 from lattice_exchange.valuation.pilots.models import PilotModel
+
+# A job that lowers the summed validation loss by less than this may do so by chance.
+_MIN_JOB_LOSS_REDUCTION = 8.0
 
 
 class SelectedModel(NamedTuple):
@@ -31,17 +36,23 @@ def select_model(
     task, profiles = fusion.task, worker_state.load_market(files).profiles
     sources = [task_fusion.ModelSource.from_profile(profiles[key]) for key in seller_ids]
     candidates: list[tuple[ModelSource, task_fusion.Fusion]]
-    candidates = [("surrogate", fusion.fuse_sources(sources))]
+    stored, labels = fusion.fuse_sources(sources), task.scorer.labels
+    candidates = [("surrogate", stored)]
     for result in job_results:
         class_counts = np.sum([profiles[key].moments.counts for key in result.seller_ids], axis=0)
         job = task_fusion.ModelSource(
             result.pilot_id, class_counts, (PilotModel.from_result(result),)
         )
         with_job = fusion.fuse_sources([*sources, job])
-        if with_job.gain > candidates[0][1].gain:
+        loss_reduction = _compute_loss(stored, labels) - _compute_loss(with_job, labels)
+        if with_job.gain > stored.gain and loss_reduction > _MIN_JOB_LOSS_REDUCTION:
             candidates.append(("training_job", with_job))
     source, best = max(candidates, key=lambda item: item[1].gain - item[1].optimism)
     if best.gain <= task.free_gain:
         return SelectedModel("free_alternative", task.free_gain, task.free_model.layers)
     transform = worker_state.load_shared_object(files.context).transform
     return SelectedModel(source, best.gain, build_fused_layers(transform, fusion, best))
+
+
+def _compute_loss(fusion: task_fusion.Fusion, labels: IntArray) -> float:
+    return -float(compute_log_softmax(fusion.logits)[labels, np.arange(len(labels))].sum())

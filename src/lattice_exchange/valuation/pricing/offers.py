@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
 
+from lattice_exchange.valuation.estimation.estimator import Estimate
 from lattice_exchange.valuation.estimation.session import EstimatedMix, TaskSession
 from lattice_exchange.valuation.estimation.task_fusion import Fusion
 from lattice_exchange.valuation.market.market import Market
@@ -19,7 +20,7 @@ from lattice_exchange.valuation.types import EarlierPurchase, Tariff, ValuationL
 
 # A smaller margin is within the rounding of the gains, and below the default reserve.
 _MIN_PRICED_GAIN = 0.2
-# A seller is sold only if its gain alone exceeds this with a probability of about 87%.
+# A seller is sold only if the lower bound of its gain alone exceeds this.
 _MIN_SOLO_GAIN = -1.0
 _LOWER_BOUND_HALF_WIDTHS = 0.7
 # Sellers that harm alone, such as those with few classes, are sold if together they add this much.
@@ -115,18 +116,13 @@ class OfferBuilder:
         profiles = [self.market.profiles[seller_id] for seller_id in sorted(shares)]
         if not (profiles and self._has_margin(profiles)):
             return None
-        offered_gain = self.estimate_mix(profiles).estimate.predicted_gain
-        if round_figure(offered_gain) < _MIN_PRICED_GAIN:
+        estimate = self.estimate_mix(profiles).estimate
+        if round_figure(estimate.predicted_gain) < _MIN_PRICED_GAIN:
             return None
-        entry, deliverable = (
-            self.estimate_mix(profiles, is_final=is_final),
-            self.fuse_sellers(profiles),
-        )
-        gain = min(
-            self._measure_margin(profiles) - selection_bias,
-            offered_gain,
-            entry.estimate.predicted_gain,
-        )
+        entry = self.estimate_mix(profiles, is_final=is_final)
+        deliverable = self.fuse_sellers(profiles)
+        max_gain = min(map(_compute_lower_bound, (estimate, entry.estimate)))
+        gain = min(self._measure_margin(profiles) - selection_bias, max_gain)
         priced_gain = max(round_figure(gain), _MIN_PRICED_GAIN)
         reserve_gain = compute_reserve_gain(
             self.session, profiles, deliverable, self.entitlement, self.tariff.reserve_share
@@ -165,10 +161,7 @@ class OfferBuilder:
 
     def _passes_solo_test(self, profile: SellerProfile) -> bool:
         estimate = self.session.estimate_mix(self.market, [profile]).estimate
-        return (
-            estimate.predicted_gain - _LOWER_BOUND_HALF_WIDTHS * estimate.half_width
-            > _MIN_SOLO_GAIN
-        )
+        return _compute_lower_bound(estimate) > _MIN_SOLO_GAIN
 
     def _are_complementary(self, named: list[SellerProfile], eligible: list[SellerProfile]) -> bool:
         """Return whether all of `named` clearly beat `eligible`, by the proxy and by estimate."""
@@ -189,6 +182,11 @@ class OfferBuilder:
                 for get_gain in (compute_proxy_gain, predict_gain)
             )
         )
+
+
+def _compute_lower_bound(estimate: Estimate) -> float:
+    """Return the gain that full-scale training exceeds with a probability of about 87%."""
+    return estimate.predicted_gain - _LOWER_BOUND_HALF_WIDTHS * estimate.half_width
 
 
 def _get_priced_profile(profile: SellerProfile) -> SellerProfile:
