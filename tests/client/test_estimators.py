@@ -32,7 +32,7 @@ def test_supported_estimator_keeps_its_architecture_and_penalty(estimator, expec
         (RandomForestClassifier(), "RandomForestClassifier"),
         (make_pipeline(PCA(), LogisticRegression()), "PCA"),
         (LogisticRegression(l1_ratio=1.0), "l1_ratio"),
-        (LogisticRegression(class_weight="balanced"), "class_weight"),
+        (LogisticRegression(class_weight={0: 2.0}), "class_weight"),
         (LogisticRegression(C=float("inf")), "C=inf"),
         (MLPClassifier((64, 64)), "hidden_layer_sizes"),
         (MLPClassifier(activation="tanh"), "tanh"),

@@ -55,10 +55,13 @@ def _build_logistic_spec(parameters: dict[str, Any]) -> ModelSpec:
     penalty = parameters.get("penalty", "l2")
     _require_support(penalty in ("l2", "deprecated"), f"{penalty=}")
     _require_support(not parameters.get("l1_ratio"), f"l1_ratio={parameters.get('l1_ratio')}")
-    _require_support(parameters["class_weight"] is None, "class_weight")
+    class_weight = parameters["class_weight"]
+    _require_support(class_weight in (None, "balanced"), "a class_weight other than 'balanced'")
     _require_support(parameters["fit_intercept"], "fit_intercept=False")
     _require_support(0 < parameters["C"] < math.inf, f"C={parameters['C']}")
-    return ModelSpec(kind="logistic_regression", l2_penalty=float(1 / parameters["C"]))
+    return ModelSpec(
+        kind="logistic_regression", l2_penalty=float(1 / parameters["C"]), class_weight=class_weight
+    )
 
 
 def _build_mlp_spec(parameters: dict[str, Any], train_row_count: int) -> ModelSpec:

@@ -1,12 +1,13 @@
 """Validation metrics in percentage points, averaged over the classes that have rows."""
 
+import math
 from dataclasses import dataclass
 from typing import Self
 
 import numpy as np
 
 from lattice_exchange.protocol.arrays import BoolArray, FloatArray, IntArray
-from lattice_exchange.protocol.specs import Metric
+from lattice_exchange.protocol.specs import Metric, OperatingPoint
 
 
 @dataclass(frozen=True)
@@ -20,25 +21,36 @@ class Scorer:
         labels: Class indices in increasing order.
         class_slices: The rows of each class that occurs.
         row_weights: Each row's share of the metric; they sum to 1.
+        operating_point: Where sensitivity is measured. Its negative rows have no weight.
     """
 
     metric: Metric
     labels: IntArray
     class_slices: dict[int, slice]
     row_weights: FloatArray
+    operating_point: OperatingPoint | None = None
 
     @classmethod
-    def from_sorted_labels(cls, labels: IntArray, metric: Metric) -> Self:
+    def from_sorted_labels(
+        cls, labels: IntArray, metric: Metric, operating_point: OperatingPoint | None = None
+    ) -> Self:
         """Build a scorer for `labels`, which must be in increasing order."""
         if np.any(labels[1:] < labels[:-1]):
             raise ValueError("labels must be in increasing order")
+        if metric != "sensitivity":
+            operating_point = None
+        elif operating_point is None:
+            raise ValueError("the metric 'sensitivity' needs an operating_point")
         classes, starts, counts = np.unique(labels, return_index=True, return_counts=True)
         class_slices = {
             int(label): slice(int(start), int(start + count))
             for label, start, count in zip(classes, starts, counts, strict=True)
         }
         weights = np.ones(len(labels)) if metric == "accuracy" else np.repeat(1 / counts, counts)
-        return cls(metric, labels, class_slices, (weights / weights.sum()).astype(np.float32))
+        if operating_point is not None:
+            weights *= labels == operating_point.positive_class
+        row_weights = (weights / weights.sum()).astype(np.float32)
+        return cls(metric, labels, class_slices, row_weights, operating_point)
 
     def compute_score(self, likelihoods: FloatArray) -> float:
         """Return the metric. AUROC is the mean of the one-against-rest areas."""
@@ -46,6 +58,8 @@ class Scorer:
 
     def score_rows(self, likelihoods: FloatArray) -> FloatArray:
         """Return each row's value in [0, 1]; their mean under `row_weights` is the metric."""
+        if self.operating_point is not None:
+            return self._find_detected_rows(likelihoods, self.operating_point).astype(np.float32)
         if self.metric != "auroc":
             return self.find_correct_rows(likelihoods).astype(np.float32)
         probabilities = likelihoods / likelihoods.sum(axis=0)
@@ -70,3 +84,13 @@ class Scorer:
         return np.concatenate(
             [is_largest[label, rows] for label, rows in self.class_slices.items()]
         )
+
+    def _find_detected_rows(self, likelihoods: FloatArray, point: OperatingPoint) -> BoolArray:
+        """Return whether each row is a true positive at the threshold of `point`."""
+        others = np.delete(likelihoods, point.positive_class, axis=0).sum(axis=0, dtype=np.float64)
+        # Odds keep the order of confident rows, whose float32 probabilities all round to 1.
+        odds = likelihoods[point.positive_class] / np.maximum(others, 1e-100)
+        is_positive = self.labels == point.positive_class
+        negatives = odds[~is_positive]
+        rank = max(math.ceil(point.specificity * len(negatives) - 1e-9), 1) - 1
+        return np.asarray(is_positive & (odds > np.partition(negatives, rank)[rank]))

@@ -1,12 +1,14 @@
 """HTTP wire types for tasks, quotes, rankings and accepted valuations."""
 
 import hashlib
+from collections.abc import Sequence
 from typing import Annotated, ClassVar, Literal
 
 import msgspec
 
 from lattice_exchange.protocol.api import (
     MAX_AMOUNT_CENTS,
+    MAX_CLASS_COUNT,
     Dataset,
     ErrorResponse,
     IdempotencyKey,
@@ -28,6 +30,8 @@ MAX_CANDIDATE_COUNT = 10_000
 
 NoSaleReason = Literal["no_gain", "over_budget", "already_purchased"]
 SellerIds = Annotated[list[Identifier], msgspec.Meta(min_length=1, max_length=MAX_CANDIDATE_COUNT)]
+_CLASS_LIMIT = msgspec.Meta(max_length=MAX_CLASS_COUNT)
+LabelGroups = Annotated[dict[Name, Annotated[list[Name | int], _CLASS_LIMIT]], _CLASS_LIMIT]
 
 
 class TaskRequest(RequestBody, frozen=True):
@@ -36,6 +40,10 @@ class TaskRequest(RequestBody, frozen=True):
     Attributes:
         builds_on: An earlier task, whose purchases this one shares. Tasks with the same training
             features and model kind share theirs without it.
+        label_groups: The task's labels, each with the schema's classes that it stands for. `*`
+            stands for all unlisted classes. A row's label may be a group or a class.
+        positive_label: For the metric `sensitivity`, the label to detect.
+        specificity: For that metric, the share of the other rows that must be rejected.
     """
 
     train: Dataset
@@ -45,6 +53,9 @@ class TaskRequest(RequestBody, frozen=True):
     weighting: Weighting = "pooled"
     name: Name = ""
     builds_on: Identifier | None = None
+    label_groups: LabelGroups | None = None
+    positive_label: Name | int | None = None
+    specificity: Annotated[float, msgspec.Meta(gt=0, lt=1)] | None = None
 
 
 def derive_task_id(encoded_request: bytes) -> str:
@@ -58,6 +69,7 @@ class Task(msgspec.Struct, frozen=True):
     Attributes:
         lineage_id: Tasks of one lineage share their purchases: a quote prices only the gain beyond
             them, and a delivery includes them.
+        label_groups: Sorted by name, with every class listed.
     """
 
     task_id: str
@@ -72,7 +84,14 @@ class Task(msgspec.Struct, frozen=True):
     created_at: float
     expires_at: float | None = None
     lineage_id: str | None = None
+    label_groups: dict[str, list[str]] | None = None
+    positive_label: str | None = None
+    specificity: float | None = None
     format_version: int = 1
+
+    def get_label_names(self, class_names: Sequence[str]) -> tuple[str, ...]:
+        """Return what the task's model predicts: its groups, or the schema's `class_names`."""
+        return tuple(sorted(self.label_groups) if self.label_groups else class_names)
 
     def get_lineage_id(self) -> str:
         """Return `lineage_id`. A task that release 0.1.0 stored is its own lineage."""

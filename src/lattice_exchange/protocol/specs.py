@@ -9,7 +9,7 @@ import msgspec
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 ModelKind = Literal["logistic_regression", "mlp"]
-Metric = Literal["accuracy", "balanced_accuracy", "auroc"]
+Metric = Literal["accuracy", "balanced_accuracy", "auroc", "sensitivity"]
 ClassWeight = Literal["balanced"]
 Weighting = Literal["pooled", "optimized"]
 ValidationDefect = Literal["few_rows", "noisy_labels", "easy_rows"]

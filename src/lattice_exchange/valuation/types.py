@@ -9,7 +9,13 @@ from lattice_exchange.protocol.api_quotes import (
     PurchasedSeller,
 )
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
-from lattice_exchange.protocol.specs import Metric, ModelSpec, ValidationDefect, Weighting
+from lattice_exchange.protocol.specs import (
+    Metric,
+    ModelSpec,
+    OperatingPoint,
+    ValidationDefect,
+    Weighting,
+)
 
 
 @dataclass(frozen=True)
@@ -37,7 +43,12 @@ class ReleasedSketch:
 
 @dataclass(frozen=True)
 class TaskData:
-    """A buyer's task, with features in the encoder's original space and labels as class indices."""
+    """A buyer's task, with features in the encoder's original space and labels as class indices.
+
+    Attributes:
+        class_groups: The task's class for each of the schema's, if the task groups them.
+        operating_point: Required by the metric `sensitivity`.
+    """
 
     train_features: FloatArray
     train_labels: IntArray
@@ -47,6 +58,8 @@ class TaskData:
     metric: Metric = "accuracy"
     weighting: Weighting = "pooled"
     validation_groups: IntArray | None = None
+    class_groups: IntArray | None = None
+    operating_point: OperatingPoint | None = None
 
 
 @dataclass(frozen=True)

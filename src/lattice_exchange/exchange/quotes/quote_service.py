@@ -133,7 +133,7 @@ class QuoteService:
     ) -> Quote:
         issued_at = self.clock()
         expires_at = issued_at + self.directory.settings.quote_lifetime_seconds
-        class_names = self.schemas.get_schema().class_names
+        class_names = task.get_label_names(self.schemas.get_schema().class_names)
         quote_id = generate_quote_id(issued_at)
         named_count = _MAX_NAMED_UNAVAILABLE_COUNT if request.seller_ids is None else None
         return Quote(

@@ -73,7 +73,8 @@ class ModelBuilder:
             source, gain = "free_alternative", owned.gain
             model_file = await self._purchases.get_model_file(owned.payment_id, schema)
         else:
-            model = ExportedModel(schema.class_names, layers, schema.feature_names)
+            label_names = task.get_label_names(schema.class_names)
+            model = ExportedModel(label_names, layers, schema.feature_names)
             model_file = await asyncio.to_thread(encode_model, model)
         free_gain = max([quote.free_gain, *(model.gain for model in unpriced)])
         refunds = (

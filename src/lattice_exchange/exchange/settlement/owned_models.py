@@ -70,7 +70,7 @@ class OwnedModels:
         self._gains[key] = gain
         return gain
 
-    async def _measure_gain(self, task: Task, payment_id: str) -> float | None:
+    async def _measure_gain(self, task: Task, payment_id: str) -> float:
         schema = await self.schemas.wait_for_schema()
         model_file, task_file, encoded_request = await asyncio.gather(
             self._purchases.get_model_file(payment_id, schema),
@@ -84,13 +84,11 @@ class OwnedModels:
 
 def measure_model_gain(
     model_file: bytes, task_file: FilePath, encoded_request: bytes, schema: Schema
-) -> float | None:
-    """Score a model on a task's validation rows, unless it predicts other classes."""
+) -> float:
+    """Score a model on a task's validation rows. The tasks of a lineage have equal labels."""
     model, task = decode_model(model_file), worker_state.load_task(task_file)
     request = decode_record(encoded_request, TaskRequest)
     data = decode_task(request, schema.input_width, schema.class_names)[0]
-    if model.class_names != schema.class_names:
-        return None
     features = data.validation_features[np.argsort(data.validation_labels, kind="stable")]
     probabilities = compute_softmax(model.compute_logits(features))
     return task.scorer.compute_score(probabilities) - task.baseline_score

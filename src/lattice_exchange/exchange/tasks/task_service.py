@@ -8,6 +8,7 @@ from pathlib import Path
 
 import msgspec
 
+from lattice_exchange.datasets.label_groups import resolve_label_groups
 from lattice_exchange.exchange.config import ExchangeConfig
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.market.market_cache import MarketCache
@@ -126,7 +127,8 @@ class TaskService:
             return existing
         self._check_validation_size(len(request.validation.labels))
         await self._quota.check_quota(buyer_id, task_id)
-        lineage_id = await self._find_lineage_id(buyer_id, request)
+        label_groups = await self._resolve_label_groups(request)
+        lineage_id = await self._find_lineage_id(buyer_id, request, label_groups)
         file, group_names = await self._prepare_task(buyer_id, encoded_request, request.model)
         await self._quota.charge_quota(buyer_id, task_id)
         created_at = time.time()
@@ -143,6 +145,9 @@ class TaskService:
             created_at=created_at,
             expires_at=created_at + self._lifetime_seconds,
             lineage_id=lineage_id,
+            label_groups=label_groups,
+            positive_label=None if request.positive_label is None else str(request.positive_label),
+            specificity=request.specificity,
         )
         task, _ = await asyncio.gather(
             self._task_store.save_task(task, encoded_request),
@@ -150,11 +155,22 @@ class TaskService:
         )
         return self._cache_task(CachedTask(task, file)).task
 
-    async def _find_lineage_id(self, buyer_id: str, request: TaskRequest) -> str:
+    async def _resolve_label_groups(self, request: TaskRequest) -> dict[str, list[str]] | None:
+        if request.label_groups is None:
+            return None
+        await self._schemas.require_schema()
+        return resolve_label_groups(request.label_groups, self._schemas.get_schema().class_names)
+
+    async def _find_lineage_id(
+        self, buyer_id: str, request: TaskRequest, label_groups: dict[str, list[str]] | None
+    ) -> str:
         if request.builds_on is None:
-            return await asyncio.to_thread(derive_lineage_id, request)
+            return await asyncio.to_thread(derive_lineage_id, request, label_groups)
         with prefix_errors("builds_on"):
-            return (await self.get_task(buyer_id, request.builds_on)).get_lineage_id()
+            earlier_task = await self.get_task(buyer_id, request.builds_on)
+            if earlier_task.label_groups != label_groups:
+                raise LatticeError(ErrorCode.INVALID_REQUEST, "that task has other label_groups")
+        return earlier_task.get_lineage_id()
 
     async def _load_prepared_task(self, buyer_id: str, task_id: str) -> CachedTask:
         key = build_task_key(buyer_id, task_id)

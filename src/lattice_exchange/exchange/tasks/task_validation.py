@@ -1,33 +1,101 @@
 """Turns an uploaded task into arrays, or into an error that names the parameter and the cause."""
 
 from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Self
 
 import numpy as np
 
-from lattice_exchange.datasets.labels import format_label
+from lattice_exchange.datasets.label_groups import resolve_label_groups
+from lattice_exchange.datasets.labels import format_label, normalize_label
 from lattice_exchange.exchange.market.dataset_decoding import decode_dataset
 from lattice_exchange.protocol.api import Dataset
 from lattice_exchange.protocol.api_quotes import TaskRequest
-from lattice_exchange.protocol.arrays import IntArray
+from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.specs import OperatingPoint
 from lattice_exchange.valuation.types import TaskData
 
 MAX_GROUP_COUNT = 64
+# With fewer positive or negative rows, a gain would reveal a model's individual predictions.
+MIN_OUTCOME_ROW_COUNT = 20
+
+
+@dataclass(frozen=True)
+class _TaskLabels:
+    """The `names` of a task's classes, and the task class of each label that a row may have."""
+
+    names: Sequence[str]
+    accepted_names: Sequence[str]
+    task_classes: IntArray
+    class_groups: IntArray | None
+
+    @classmethod
+    def from_request(cls, request: TaskRequest, class_names: Sequence[str]) -> Self:
+        if request.label_groups is None:
+            return cls(class_names, class_names, np.arange(len(class_names)), None)
+        groups = resolve_label_groups(request.label_groups, class_names)
+        indices = {name: index for index, names in enumerate(groups.values()) for name in names}
+        class_groups = np.array([indices[name] for name in class_names])
+        task_classes = np.concatenate([np.arange(len(groups)), class_groups])
+        return cls(list(groups), [*groups, *class_names], task_classes, class_groups)
 
 
 def decode_task(
     request: TaskRequest, input_width: int, class_names: Sequence[str]
 ) -> tuple[TaskData, list[str]]:
     """Return the data of the untrusted `request`, and its subgroup names by group index."""
-    if request.model.class_weight is not None:
-        raise LatticeError(ErrorCode.INVALID_REQUEST, "class_weight is not supported")
-    train = decode_dataset(request.train, "train", input_width, class_names)
-    validation = decode_dataset(request.validation, "validation", input_width, class_names)
+    if request.model.class_weight or request.label_groups or request.metric == "sensitivity":
+        raise LatticeError(ErrorCode.INVALID_REQUEST, "the estimator does not support this task")
+    labels = _TaskLabels.from_request(request, class_names)
+
+    def decode_rows(dataset: Dataset, parameter: str) -> tuple[FloatArray, IntArray]:
+        features, indices = decode_dataset(dataset, parameter, input_width, labels.accepted_names)
+        return features, labels.task_classes[indices]
+
+    train = decode_rows(request.train, "train")
+    validation = decode_rows(request.validation, "validation")
     group_indices, group_names = _encode_groups(request.validation)
     data = TaskData(
-        *train, *validation, request.model, request.metric, request.weighting, group_indices
+        *train,
+        *validation,
+        model=request.model,
+        metric=request.metric,
+        weighting=request.weighting,
+        validation_groups=group_indices,
+        class_groups=labels.class_groups,
+        operating_point=_decode_operating_point(request, labels.names, validation[1]),
     )
     return data, group_names
+
+
+def _decode_operating_point(
+    request: TaskRequest, label_names: Sequence[str], validation_labels: IntArray
+) -> OperatingPoint | None:
+    for name in ("positive_label", "specificity"):
+        if (getattr(request, name) is None) == (request.metric == "sensitivity"):
+            raise LatticeError(
+                ErrorCode.INVALID_REQUEST,
+                f"{name} must be set if and only if metric is 'sensitivity', got "
+                f"{name}={getattr(request, name)!r} and metric={request.metric!r}",
+            )
+    if request.specificity is None:
+        return None
+    keys = list(map(normalize_label, label_names))
+    if (key := normalize_label(request.positive_label)) not in keys:
+        raise LatticeError(
+            ErrorCode.UNKNOWN_LABEL,
+            f"positive_label must be one of {', '.join(label_names)}, "
+            f"got {request.positive_label!r}",
+        )
+    counts = np.bincount(validation_labels == keys.index(key), minlength=2)
+    if counts.min() < MIN_OUTCOME_ROW_COUNT:
+        raise LatticeError(
+            ErrorCode.INVALID_REQUEST,
+            f"validation has {counts[1]} rows with positive_label and {counts[0]} others; "
+            f"sensitivity needs at least {MIN_OUTCOME_ROW_COUNT} of each",
+        )
+    return OperatingPoint(keys.index(key), request.specificity)
 
 
 def _encode_groups(validation: Dataset) -> tuple[IntArray | None, list[str]]:

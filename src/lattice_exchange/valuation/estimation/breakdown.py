@@ -32,12 +32,14 @@ def compute_group_gains(
 ) -> dict[int, float]:
     """Return the metric's gain in each of the largest groups, in whole points.
 
-    For AUROC, a group's rows are ranked against the other classes' rows of the whole set.
+    For AUROC, a group's rows are ranked against the other classes' rows of the whole set. For
+    sensitivity, only positive rows count, at the whole set's threshold.
     """
     if (row_groups := task.validation_groups) is None:
         return {}
     baseline = np.mean([task.scorer.score_rows(p) for p in task.baseline_probabilities], axis=0)
     changes = estimate.row_values - baseline
+    is_distinct = is_distinct & (task.scorer.row_weights > 0)
     groups, counts = np.unique(row_groups[is_distinct], return_counts=True)
     largest = np.argsort(-counts, kind="stable")[:MAX_GROUP_COUNT]
     return {

@@ -7,7 +7,7 @@ from typing import Self
 
 import numpy as np
 
-from lattice_exchange.models.full_width import FullWidthModel, linearize_model
+from lattice_exchange.models.full_width import FullWidthModel, linearize_model, merge_model_classes
 from lattice_exchange.models.network import compute_softmax
 from lattice_exchange.models.stacking import Stack
 from lattice_exchange.protocol.arrays import FloatArray
@@ -129,7 +129,7 @@ class TaskFusion:
     def adapt_models(self, source: ModelSource) -> list[FullWidthModel]:
         """Return the models of `source` with the task's classes, and of a kind that it accepts."""
         rows = self.task.validation_rows
-        models = list(source.models)
+        models = [merge_model_classes(x, self.task.class_groups, rows) for x in source.models]
         if self.task.model.kind == "mlp" and not source.is_linearized:
             return models
         return [linearize_model(model, rows) for model in models]
@@ -165,7 +165,7 @@ class TaskFusion:
         def fit_source() -> tuple[fusion.SellerFit, FloatArray]:
             task, free = self.task, (self.free_fit, self._free_logits)
             logits = [x.compute_logits(task.validation_rows) for x in self.adapt_models(source)]
-            class_counts = source.class_counts
+            class_counts = task.merge_classes(source.class_counts)
             fit = fusion.fit_seller_models(*free, logits, class_counts, task.scorer.labels)
             return fit, fit.compute_terms(*free, logits)
 

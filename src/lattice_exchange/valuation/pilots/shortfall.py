@@ -1,6 +1,7 @@
 """The test of an outcome audit: whether a smaller, fresh pilot reproduces a seller's solo pilot."""
 
 import math
+from collections.abc import Callable
 
 import numpy as np
 
@@ -24,6 +25,8 @@ _MAX_ROW_COUNT = 3_000
 # With fewer effective rows than this, or than parameters, privacy noise alone fails honest pilots.
 _MIN_EFFECTIVE_SIZE = 16_000
 
+ClassMerger = Callable[[FloatArray], FloatArray]
+
 
 def is_informative(plan: PilotPlan) -> bool:
     """Return whether the pilot of `plan` is large enough to contradict another."""
@@ -31,16 +34,23 @@ def is_informative(plan: PilotPlan) -> bool:
     return _is_large_enough(effective_size, plan.architecture)
 
 
-def has_shortfall(scorer: Scorer, inputs: InputRows, audit: PilotResult, solo: PilotResult) -> bool:
+def has_shortfall(
+    scorer: Scorer,
+    inputs: InputRows,
+    audit: PilotResult,
+    solo: PilotResult,
+    merge_classes: ClassMerger = np.asarray,
+) -> bool:
     """Return whether `audit` scores lower than `solo` by more than its size and chance explain.
 
     Args:
         inputs: The rows of `scorer`.
+        merge_classes: Maps the probabilities of the schema's classes to those of `scorer`.
     """
     audit_size = audit.checkpoints[-1].effective_size
     if not _is_large_enough(audit_size, audit.architecture):
         return False  # A repeated attempt has less budget than `is_informative` was asked about.
-    losses = compute_row_losses(scorer, inputs, audit, solo)
+    losses = compute_row_losses(scorer, inputs, audit, solo, merge_classes)
     shortfall = float(losses @ scorer.row_weights)
     standard_error = float(np.linalg.norm((losses - shortfall) * scorer.row_weights))
     standard_error *= math.sqrt(max(len(losses) / _MAX_ROW_COUNT, 1.0))
@@ -58,13 +68,17 @@ def has_operator_shortfall(context: MarketContext, audit: PilotResult, solo: Pil
 
 
 def compute_row_losses(
-    scorer: Scorer, inputs: InputRows, audit: PilotResult, solo: PilotResult
+    scorer: Scorer,
+    inputs: InputRows,
+    audit: PilotResult,
+    solo: PilotResult,
+    merge_classes: ClassMerger = np.asarray,
 ) -> FloatArray:
     """Return the points by which `audit` scores below `solo` on each row."""
 
     def score_rows(result: PilotResult) -> FloatArray:
         logits = PilotModel.from_result(result).compute_logits(inputs)
-        return 100 * scorer.score_rows(compute_softmax(logits))
+        return 100 * scorer.score_rows(merge_classes(compute_softmax(logits)))
 
     return score_rows(solo) - score_rows(audit)
 

@@ -20,6 +20,7 @@ from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.valuation.statistics.context import MarketContext
+from lattice_exchange.valuation.tasks.class_groups import get_class_groups
 from lattice_exchange.valuation.tasks.task_limits import find_oversized_feature, validate_task
 from lattice_exchange.valuation.types import TaskData
 
@@ -98,13 +99,15 @@ class FreeRows:
             scaler.standardize_features,
             (task.train_features, task.validation_features, context.reference_features),
         )
-        labels = task.train_labels
+        labels, class_groups = task.train_labels, get_class_groups(context, task)
         if has_reference:
             features = np.vstack([features, reference])
-            labels = np.concatenate([labels, context.reference_labels])
+            labels = np.concatenate([labels, class_groups[context.reference_labels]])
         targets = np.unique(labels, return_inverse=True)[1]
-        class_counts = np.bincount(labels, minlength=context.class_count)
-        scorer = Scorer.from_sorted_labels(task.validation_labels, task.metric)
+        class_counts = np.bincount(labels, minlength=class_groups.max() + 1)
+        scorer = Scorer.from_sorted_labels(
+            task.validation_labels, task.metric, task.operating_point
+        )
         return cls(features, targets, class_counts, has_reference, scaler, validation, scorer)
 
     def compute_row_weights(self, class_weight_exponent: float) -> FloatArray:
@@ -136,8 +139,11 @@ class FreeRows:
 
 def train_baseline(rows: FreeRows, model: ModelSpec, seed: int) -> FreeModel:
     """Train `model` as the buyer specified it."""
-    spec = FreeModelSpec(model.kind, model.l2_penalty, 0.0, rows.has_reference)
-    return rows.build_model(spec, *train_network(model, rows.features, rows.targets, seed=seed))
+    exponent = float(model.class_weight == "balanced")
+    spec = FreeModelSpec(model.kind, model.l2_penalty, exponent, rows.has_reference)
+    row_weights = rows.compute_row_weights(exponent) if exponent else None
+    network = train_network(model, rows.features, rows.targets, seed=seed, row_weights=row_weights)
+    return rows.build_model(spec, *network)
 
 
 def train_network(

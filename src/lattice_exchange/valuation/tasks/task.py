@@ -25,6 +25,11 @@ from lattice_exchange.valuation.tasks.baseline import (
     FreeRows,
     Scaler,
 )
+from lattice_exchange.valuation.tasks.class_groups import (
+    get_class_groups,
+    infer_schema_classes,
+    merge_classes,
+)
 from lattice_exchange.valuation.tasks.free_alternative import (
     TaskFit,
     list_task_fits,
@@ -41,7 +46,11 @@ from lattice_exchange.valuation.types import TaskData
 class PreparedTask:
     """A task in model-input units. Validation rows are sorted by label.
 
+    Labels and probabilities have the task's classes. The moments and the embedding have the
+    schema's, as sketches do.
+
     Attributes:
+        class_groups: The task's class for each of the schema's.
         train: The buyer's rows, and the task's L2 penalty as a quadratic form in those units.
         validation_inputs: Shape (row_count, dimension + 1), with a bias column.
         validation_residuals: What the projection drops of those rows.
@@ -57,6 +66,7 @@ class PreparedTask:
 
     model: ModelSpec
     weighting: Weighting
+    class_groups: IntArray
     train: ObservedRows
     train_moments: ClassMoments
     validation_inputs: FloatArray
@@ -72,6 +82,15 @@ class PreparedTask:
     projection_covariates: FloatArray
     free_models: tuple[FreeModel, ...]
     validation_defect: ValidationDefect | None
+
+    @property
+    def class_count(self) -> int:
+        """The number of the task's classes."""
+        return int(self.class_groups.max()) + 1
+
+    def merge_classes(self, values: FloatArray) -> FloatArray:
+        """Sum the leading axis of `values` from the schema's classes to the task's."""
+        return merge_classes(self.class_groups, values)
 
     @property
     def validation_rows(self) -> InputRows:
@@ -92,7 +111,7 @@ class PreparedTask:
     def standardization(self) -> FloatArray:
         """The map from model inputs to coordinates in which the penalty is isotropic."""
         eigenvalues, eigenvectors = np.linalg.eigh(self.train.penalty[:-1, :-1].astype(np.float64))
-        penalty = get_effective_penalty(self.model.l2_penalty, len(self.train_moments.counts))
+        penalty = get_effective_penalty(self.model.l2_penalty, self.class_count)
         scales = np.sqrt(penalty / np.maximum(eigenvalues, 1e-6 * eigenvalues[-1]))
         return rebuild_matrices(scales, eigenvectors).astype(np.float32)
 
@@ -122,19 +141,30 @@ def prepare_task(
     with_reference = compute_softmax(models[TaskFit(has_reference=True)].logits)
     baseline_fits = [fit for fit in models if not (fit.has_reference or fit.tuned_kind)]
     baseline = np.stack([compute_softmax(models[fit].logits) for fit in baseline_fits])
-    scorer = Scorer.from_sorted_labels(task.validation_labels, task.metric)
+    scorer = Scorer.from_sorted_labels(task.validation_labels, task.metric, task.operating_point)
     baseline_score = float(
         np.mean([scorer.compute_score(probabilities) for probabilities in baseline])
     )
     train_moments, validation_moments = (
-        measure_moments(*rows, context.class_count, shrinkage_row_count=context.dimension)
-        for rows in [(train_inputs, task.train_labels), (validation_inputs, scorer.labels)]
+        measure_moments(
+            inputs,
+            infer_schema_classes(context, task.class_groups, inputs, labels),
+            context.class_count,
+            shrinkage_row_count=context.dimension,
+        )
+        for inputs, labels in [
+            (train_inputs, task.train_labels),
+            (validation_inputs, scorer.labels),
+        ]
     )
     deviations = Scaler.from_features(task.train_features).deviations
-    penalty = _build_penalty(context, deviations, task.model)
+    class_groups = get_class_groups(context, task)
+    l2_penalty = get_effective_penalty(task.model.l2_penalty, int(class_groups.max()) + 1)
+    penalty = _build_penalty(context, deviations, l2_penalty)
     return PreparedTask(
         model=task.model,
         weighting=task.weighting,
+        class_groups=class_groups,
         train=ObservedRows(append_bias_column(train_inputs), task.train_labels, penalty),
         train_moments=train_moments,
         validation_inputs=append_bias_column(validation_inputs),
@@ -159,13 +189,11 @@ def prepare_task(
     )
 
 
-def _build_penalty(context: MarketContext, deviations: FloatArray, model: ModelSpec) -> FloatArray:
+def _build_penalty(context: MarketContext, deviations: FloatArray, l2_penalty: float) -> FloatArray:
     """Express the squared norm of weights on standardized features in model-input units."""
     scaled = context.transform.projection * (
         deviations[:, None] * get_input_scale(context.dimension)
     )
     penalty = np.zeros((context.dimension + 1, context.dimension + 1), dtype=np.float32)
-    penalty[:-1, :-1] = get_effective_penalty(model.l2_penalty, context.class_count) * (
-        scaled.T @ scaled
-    )
+    penalty[:-1, :-1] = l2_penalty * (scaled.T @ scaled)
     return penalty
