@@ -11,6 +11,7 @@ from calibration.corpus.latents import LATENTS
 from calibration.corpus.market import CorpusMarket
 from calibration.corpus.real_markets import LAYOUTS, cut_real_market
 from calibration.corpus.synthetic_markets import FAMILY_NAMES, draw_synthetic_market
+from lattice_exchange.simulation.families import FAMILIES
 
 HELD_OUT_SOURCES = ("plankton", "imaging")
 """The image set and the family that no design decision or constant may depend on."""
@@ -24,14 +25,28 @@ _REAL_MARKETS = {
     "mednist": "resnet18-tail dinov2-binary resnet50-native",
     "plankton": "resnet18-tail dinov2-native resnet50-tail dinov2-binary",
 }
+_LEAN_MARKET_COUNTS = {"resnet18": 4, "dinov2": 4, "resnet50": 1}
 
 
 def list_market_names(*, include_held_out: bool = False) -> list[str]:
-    """Return the real markets and then the synthetic ones."""
+    """Return the full markets, and then the lean ones, which add variety for fitting."""
     names = [f"{key}-{name}" for key, names in _REAL_MARKETS.items() for name in names.split()]
     names += [f"{family}-{layout}" for family in FAMILY_NAMES for layout in ("plain", "crowded")]
     names += ["modes-classes60", "factors-classes60"]
-    names += [f"{family}-lean{index}" for family in LATENTS for index in range(8)]
+    names += [f"{family}-lean{index}" for family in LATENTS for index in range(24)]
+    names += [
+        f"{family}-lean{index}"
+        for family in FAMILIES
+        if family not in HELD_OUT_SOURCES
+        for index in range(5)
+    ]
+    names += [
+        f"{image_set}-{encoder_name}-lean{index}"
+        for image_set in IMAGE_SETS
+        if image_set not in HELD_OUT_SOURCES
+        for encoder_name, count in _LEAN_MARKET_COUNTS.items()
+        for index in range(count)
+    ]
     return [name for name in names if include_held_out or get_source(name) not in HELD_OUT_SOURCES]
 
 

@@ -12,7 +12,13 @@ import numpy as np
 from calibration.corpus.embeddings import ENCODERS, EmbeddingStore
 from calibration.corpus.label_schemes import LabelScheme, draw_label_errors, draw_label_scheme
 from calibration.corpus.latents import draw_log_uniform
-from calibration.corpus.market import LARGE_SELLER_ROW_COUNT, Buyer, CorpusMarket, Table
+from calibration.corpus.market import (
+    LARGE_SELLER_ROW_COUNT,
+    LEAN_SELLER_COUNT,
+    Buyer,
+    CorpusMarket,
+    Table,
+)
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.simulation.market_directory import format_buyer_id, format_seller_id
 
@@ -34,12 +40,14 @@ class Layout:
         extra_seller_count: Further sellers of 1,000 to 2,000 rows, for mixes of dozens.
         max_train_row_count: Size of the largest buyer's training set.
         pool_boundaries: Cumulative shares of the patients for the reference set and the buyers.
+        is_lean: Whether there are only four large sellers and a small one.
     """
 
     label_scheme: LabelScheme
     extra_seller_count: int = 0
     max_train_row_count: int = 10_000
     pool_boundaries: tuple[float, float] = (0.08, 0.40)
+    is_lean: bool = False
 
 
 LAYOUTS = {
@@ -47,6 +55,10 @@ LAYOUTS = {
     "tail": Layout("long_tail", extra_seller_count=22),
     "binary": Layout("binary"),
     "large": Layout("merged", max_train_row_count=100_000, pool_boundaries=(0.03, 0.58)),
+    "lean0": Layout("long_tail", is_lean=True),
+    "lean1": Layout("binary", is_lean=True),
+    "lean2": Layout("merged", is_lean=True),
+    "lean3": Layout("native", is_lean=True),
 }
 
 
@@ -151,7 +163,7 @@ class _MarketCutter:
 def cut_real_market(
     name: str, store: EmbeddingStore, encoder_name: str, layout: Layout, random: np.random.Generator
 ) -> CorpusMarket:
-    """Cut three buyers, six large sellers and the small sellers of `layout`."""
+    """Cut three buyers, the reference set and the sellers of `layout`."""
     cutter = _MarketCutter(store, encoder_name, layout, random)
     class_count = len(cutter.prior)
     reference = cutter.draw_reference()
@@ -166,6 +178,8 @@ def cut_real_market(
         *_SMALL_SELLER_ROW_COUNTS,
         *random.integers(1_000, 2_000, layout.extra_seller_count),
     ]
+    if layout.is_lean:
+        row_counts[LEAN_SELLER_COUNT - 1 :] = [draw_log_uniform(random, 1_000, 10_000)]
     return CorpusMarket(
         name=name,
         width=ENCODERS[encoder_name].width,
