@@ -55,7 +55,8 @@ class Call(msgspec.Struct, kw_only=True, omit_defaults=True):
         party_id: The buyer that called, or the party that an operator's call names.
         outcome: A `refusal` changed nothing. An `unknown` call may take effect at any later time.
         code: The error code of a call that did not succeed.
-        subject: The ID of the quote, payment or job in the request, or the status to set.
+        subject: The ID of the quote, payment or job in the request, the status to set, or the
+            seller's command.
         value: The commitment ID after a reissue, or the SHA-256 digest of a model.
         api_key: The key that the call issued or tried. Only buyers that never trade have one here.
         score: The accuracy of a downloaded model on its buyer's validation set, in percent.

@@ -225,22 +225,23 @@ class Recorder:
         await self._send_request(call, self.api_keys[buyer_id], route, body, **path)
         return call
 
-    async def reissue_commitment(self, seller_id: str) -> Call:
-        """Replace the commitment of a seller on this machine through its command line."""
-        seller = self._state.get_process(seller_id)
-        call = Call(kind="reissue", party_id=seller_id)
+    async def replace_commitment(self, seller_id: str, commands: list[list[str]]) -> Call:
+        """Run the `lattice seller` `commands` of a seller on this machine, as a `reissue` call."""
+        options = ["--json", "--config", self._state.get_process(seller_id).config_file]
+        last_command = [*commands[-1], "--timeout-seconds", str(REISSUE_TIMEOUT_SECONDS)]
+        call = Call(kind="reissue", party_id=seller_id, subject=last_command[0])
         with self._record_call(call):
-            process = await asyncio.create_subprocess_exec(
-                *(sys.executable, "-m", "lattice_exchange", "seller", "reissue", "--json"),
-                *("--config", seller.config_file),
-                *("--timeout-seconds", str(REISSUE_TIMEOUT_SECONDS)),
-                stdout=asyncio.subprocess.PIPE,
-                stderr=asyncio.subprocess.DEVNULL,
-            )
-            output, _ = await process.communicate()
+            for command in [*commands[:-1], last_command]:
+                process = await asyncio.create_subprocess_exec(
+                    *(sys.executable, "-m", "lattice_exchange", "seller", *command, *options),
+                    stdout=asyncio.subprocess.PIPE,
+                    stderr=asyncio.subprocess.DEVNULL,
+                )
+                output, _ = await process.communicate()
         if process.returncode == 0:
-            call.outcome, call.code = "success", None
             call.value = msgspec.json.decode(output)["commitment_id"]
+        if call.value is not None:
+            call.outcome, call.code = "success", None
         return call
 
     @contextmanager

@@ -41,6 +41,9 @@ def summarize_history(history: History) -> dict:
         "outcomes": Counter(call.outcome for call in history.calls),
         "successes": Counter(call.kind for call in history.calls if call.outcome == "success"),
         "errors": dict(sorted(errors.items())),
+        "commitment_replacements": Counter(
+            f"{call.subject}: {call.outcome}" for call in history.list_calls("reissue")
+        ),
         "payment_count": len(history.payments),
         "payments": Counter(payment.void_reason or payment.status for payment in history.payments),
         "audit_timeouts": _count_audit_timeouts(history),

@@ -16,6 +16,7 @@ from testing.faults.workload.context import (
     SAME_KEY_RACE_SHARE,
     TrafficContext,
 )
+from testing.faults.workload.sellers import SellerCommands, iterate_replacements
 from testing.faults.workload.tasks import TaskSupply, is_payable
 
 QUOTES_PER_REISSUE = 6
@@ -146,18 +147,18 @@ class BuyerTraffic:
             call = await retry_call(self._recorder.get_job, buyer_id, call.job.job_id)
 
     async def _reissue_commitments(self) -> None:
-        for seller_id in itertools.cycle(self._roles.reissuing_seller_ids):
-            await self._context.start_task(self._pay_around_reissue(seller_id))
+        for seller_id, commands in iterate_replacements(self._context.cluster, self._roles):
+            await self._context.start_task(self._pay_around_reissue(seller_id, commands))
             await asyncio.sleep(self._context.options.reissue_interval_seconds)
 
-    async def _pay_around_reissue(self, seller_id: str) -> None:
+    async def _pay_around_reissue(self, seller_id: str, commands: SellerCommands) -> None:
         """Take quotes for a seller. Pay them one by one during its reissue, and the last after."""
         context, buyer_id = self._context, self._roles.funded_buyer_ids[0]
         task_id = self._requests[buyer_id][0].task_id
         request = QuoteRequest(task_id, [seller_id], ignore_purchases=True)
         calls = [await self._request_quote(buyer_id, request) for _ in range(QUOTES_PER_REISSUE)]
         quotes = [call.quote for call in calls if is_payable(call)]
-        reissue = asyncio.ensure_future(self._recorder.reissue_commitment(seller_id))
+        reissue = asyncio.ensure_future(self._recorder.replace_commitment(seller_id, commands))
         while len(quotes) > 1 and not (await asyncio.wait([reissue], timeout=0.3))[0]:
             context.start_task(self._recorder.pay_quote(quotes.pop(), context.create_key()))
         await reissue
