@@ -82,3 +82,28 @@ On the whole machine, 11 million an hour still gave a p99 of 18 s and a median r
 driver lag of 0.4 s. That is 1,000 requests a second for each event loop, on saturated cores. That run had no trace, so it
 does not separate the wait for a connection from the wait inside the nodes. Next to try: a shorter queue limit
 under sustained overload, which would need fewer connections, and accepting several connections in one iteration of the loop.
+
+## One large task
+
+Fair shares cannot help once a buyer's searches of 200,000 validation rows hold every worker, because
+a job is not preempted. The scheduler now measures each task's valuations, and counts slow ones among
+the long jobs. A threshold on the row count would have missed wide tasks and rankings, and spare
+low-priority processes would cost a worker's memory each; neither was built.
+
+One node of `b372770` with 4 workers ran with the old and the new scheduler alternately. One buyer kept
+12 such searches outstanding for 12 s, while another asked for one small quote at a time:
+
+| Scheduler | The other buyer's quotes | Their p99, s |
+| --- | --- | --- |
+| Old | 1, 1, 1 | 16.6, 16.3, 15.5 |
+| New | 90, 86, 98 | 0.10, 0.21, 0.05 |
+
+The cost is that a slow task gets half of the workers beside another buyer, and all but one alone. A
+node with three workers or fewer can still be filled, because an upload, a background job and a slow
+valuation may each always run.
+
+## Silent connections
+
+Uvicorn's `limit_concurrency` answers 503 to new clients while silent ones keep their connections, and
+it does not see a connection before its TLS handshake. The node therefore accepts connections itself, and
+evicts instead of refusing.

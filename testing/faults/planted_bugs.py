@@ -17,6 +17,7 @@ from lattice_exchange.exchange.http import payment_routes as endpoints
 from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.exchange.settlement.delivery import DeliveryService
 from lattice_exchange.exchange.settlement.payments import PaymentService
+from lattice_exchange.exchange.settlement.purchases import PurchaseStore
 from lattice_exchange.ledger import account_rules, payment_rules
 from lattice_exchange.ledger.reader import LedgerReader
 from lattice_exchange.ledger.service import Ledger
@@ -115,12 +116,15 @@ def release_before_delivery() -> None:
 
 def export_wrong_model() -> None:
     """The model file is not the model that was scored."""
-    fold_transform = export.fold_transform
+    get_model_file = PurchaseStore.get_model_file
 
-    def fold_negated_transform(layers, mean, matrix):
-        return fold_transform(layers, mean, -matrix)
+    async def get_negated_model_file(*arguments) -> bytes:
+        model = export.decode_model(await get_model_file(*arguments))
+        weights, _ = model.layers[0]
+        weights *= -1
+        return export.encode_model(model)
 
-    patch.object(export, "fold_transform", fold_negated_transform).start()
+    patch.object(PurchaseStore, "get_model_file", get_negated_model_file).start()
 
 
 def skip_ownership_check() -> None:

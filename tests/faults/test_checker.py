@@ -384,6 +384,19 @@ def test_debit_without_credit_is_reported():
     assert "escrow" in list_broken_promises(history)
 
 
+@pytest.mark.parametrize(
+    ("command", "start", "expected"),
+    [("erase", 75, set()), ("erase", 85, {"refusal"}), ("reissue", 75, {"refusal"})],
+)
+def test_only_a_started_erasure_voids_a_payment_for_a_listed_commitment(command, start, expected):
+    replacement = build_call("reissue", start, "s", end=95, subject=command, value="c2")
+    history = extend_history([replacement, build_quote_call(90, "q4")])
+    history.payments[1] = replace(VOIDED, void_reason="commitment_replaced")
+    history.calls[10].payment = history.payments[1]
+
+    assert list_broken_promises(history) == expected
+
+
 def test_settlement_after_reissue_is_reported():
     history = build_history()
     history.calls = history.calls[:9] + [build_call("reissue", 25, "s", value="c2")]  # noqa: RUF005

@@ -24,6 +24,7 @@ class _CommitmentLifetimes:
         self._first_reissue_times: dict[str, float] = defaultdict(lambda: math.inf)
         for seller_id in history.cheating_seller_ids:  # A failed audit delists it at any time.
             self._first_reissue_times[seller_id] = -math.inf
+        self._erasures = [x for x in history.list_calls("reissue") if x.subject == "erase"]
         sightings: dict[str, list[tuple[str, Call]]] = defaultdict(list)
         for call in history.list_calls("request_quote", outcome="success"):
             for line in decode_quote(call).lines:
@@ -52,6 +53,21 @@ class _CommitmentLifetimes:
             max(self._current_until[line.commitment_id], self._first_reissue_times[line.seller_id])
             < time
             for line in lines
+        )
+
+    def may_be_erased(self, lines: Sequence[PaymentLine], time: float) -> bool:
+        """Return whether an erasure may have destroyed a table of `lines` before `time`.
+
+        The seller then fails its audits as `superseded`, although the commitment stays listed until
+        the erasure's proof has been verified.
+        """
+        return any(
+            call.party_id == line.seller_id
+            and call.start < time
+            and call.value != line.commitment_id
+            and (call.outcome == "unknown" or self._current_until[line.commitment_id] < call.end)
+            for line in lines
+            for call in self._erasures
         )
 
     def _add_seller(self, sightings: list[tuple[str, Call]]) -> None:
@@ -87,6 +103,9 @@ def check_commitments(
                 message = f"the {kind} of {payment.payment_id} follows a reissue by {seller_ids}"
                 yield Violation("commitment", message)
             is_claimed = kind == "void" and payment.void_reason == "commitment_replaced"
-            if is_claimed and not lifetimes.may_be_replaced(payment.lines, latest):
+            if is_claimed and not (
+                lifetimes.may_be_replaced(payment.lines, latest)
+                or lifetimes.may_be_erased(payment.lines, latest)
+            ):
                 message = f"{payment.payment_id} was voided, but its commitments were current"
                 yield Violation("refusal", message)
