@@ -17,10 +17,11 @@ from lattice_exchange.cli.connection import (
 from lattice_exchange.cli.file_options import ExcludedColumnsOption
 from lattice_exchange.cli.output import JsonOption, print_result, print_statement, show_progress
 from lattice_exchange.client import Client, Quote, verify_quote, verify_receipt
+from lattice_exchange.datasets.label_groups import parse_label_groups
 from lattice_exchange.protocol.api_quotes import Ranking
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.signatures import SignedDocument
-from lattice_exchange.protocol.specs import Metric, ModelKind, ModelSpec, Weighting
+from lattice_exchange.protocol.specs import ClassWeight, Metric, ModelKind, ModelSpec, Weighting
 
 app = typer.Typer(callback=store_connection_options)
 
@@ -68,7 +69,16 @@ def create_task(
     model: ModelKind = _DEFAULT_MODEL.kind,
     hidden_units: int = _DEFAULT_MODEL.hidden_units,
     l2_penalty: float = _DEFAULT_MODEL.l2_penalty,
+    class_weight: Annotated[
+        ClassWeight | None, typer.Option(help="Default: rows count equally.")
+    ] = None,
+    label_groups: Annotated[
+        list[str] | None,
+        typer.Option("--label-group", help="GROUP=CLASS,CLASS or GROUP=* for the rest. Repeat it."),
+    ] = None,
     metric: Metric = "accuracy",
+    positive_label: Annotated[str | None, typer.Option(help="What sensitivity detects.")] = None,
+    specificity: Annotated[float | None, typer.Option(help="For sensitivity, such as 0.9.")] = None,
     weighting: Weighting = "pooled",
     name: str = "",
     label_column: Annotated[str | None, typer.Option(help="Default: inferred.")] = None,
@@ -85,8 +95,11 @@ def create_task(
         task = connect_client(context, Client).create_task(
             train=train,
             validation=validation,
-            model=ModelSpec(model, hidden_units, l2_penalty),
+            model=ModelSpec(model, hidden_units, l2_penalty, class_weight),
+            label_groups=parse_label_groups(label_groups or ()),
             metric=metric,
+            positive_label=positive_label,
+            specificity=specificity,
             weighting=weighting,
             name=name,
             label_column=label_column,

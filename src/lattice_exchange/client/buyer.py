@@ -3,7 +3,7 @@
 import asyncio
 import time
 import uuid
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -18,6 +18,7 @@ from lattice_exchange.client.errors import (
 from lattice_exchange.client.estimators import build_model_spec, load_estimator
 from lattice_exchange.client.quote import Quote, require_unmodified, verify_quote
 from lattice_exchange.client.transport import limit_call_time
+from lattice_exchange.datasets.label_groups import format_label_groups
 from lattice_exchange.datasets.uploads import DataSource, read_task_datasets
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import CatalogueEntry
@@ -67,6 +68,9 @@ class Client(AccountHolderClient):
         group_column: str | None = None,
         excluded_columns: Iterable[str] = (),
         builds_on: Task | str | None = None,
+        label_groups: Mapping[Any, Any] | None = None,
+        positive_label: str | int | None = None,
+        specificity: float | None = None,
     ) -> Task:
         """Upload a task. The same arguments always give the same task.
 
@@ -82,8 +86,13 @@ class Client(AccountHolderClient):
             excluded_columns: Numeric columns that are not features, such as an age.
             builds_on: An earlier task whose purchases this one shares. Tasks with the same training
                 features and model kind share theirs without it.
+            label_groups: The labels to predict, each with the schema's classes that it stands
+                for: `{"malignant": ["melanoma", "bcc"], "benign": "*"}`. `*` is all other classes.
+            positive_label: For the metric `sensitivity`, the label to detect.
+            specificity: For that metric, the share of the other rows to reject, such as 0.9.
         """
         with classify_errors():
+            named_groups = None if label_groups is None else format_label_groups(label_groups)
             train_set, validation_set = read_task_datasets(
                 train, validation, self.get_schema, label_column, group_column, excluded_columns
             )
@@ -99,6 +108,9 @@ class Client(AccountHolderClient):
             weighting,
             name,
             builds_on=None if builds_on is None else _get_id(builds_on, "task_id"),
+            label_groups=named_groups,
+            positive_label=None if positive_label is None else str(positive_label),
+            specificity=specificity,
         )
         return self._transport.call_route(api_routes.CREATE_TASK, request)
 

@@ -22,6 +22,19 @@ def parse_label_groups(lines: Iterable[str]) -> dict[str, list[str]] | None:
     return groups or None
 
 
+def format_label_groups(label_groups: object) -> dict[str, list[str | int]]:
+    """Convert a mapping from group to one class or several, of any label type, to lists of text."""
+    if not isinstance(label_groups, Mapping):
+        raise _build_error(f"expected a mapping, got {type(label_groups).__name__}")
+
+    def list_members(members: object) -> list[str | int]:
+        if isinstance(members, str | bytes) or not isinstance(members, Iterable):
+            return [format_label(members)]
+        return [*sorted(map(format_label, members))]
+
+    return {format_label(name): list_members(members) for name, members in label_groups.items()}
+
+
 def resolve_label_groups(
     label_groups: Mapping[str, Sequence[object]], class_names: Sequence[str]
 ) -> dict[str, list[str]]:

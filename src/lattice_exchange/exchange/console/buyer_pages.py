@@ -10,6 +10,7 @@ from typing import Any
 from litestar import Response, Router, get, post
 from litestar.datastructures import UploadFile
 
+from lattice_exchange.datasets.label_groups import parse_label_groups
 from lattice_exchange.exchange.console.context import (
     PAGE_SIZE,
     PageContext,
@@ -255,6 +256,7 @@ def _read_quote_request(page: PageContext, task_id: str) -> QuoteRequest:
 
 async def _submit_task(page: PageContext) -> Task:
     model = page.convert_form(ModelSpec)
+    label_groups = parse_label_groups(str(page.form.get("label_groups", "")).splitlines())
     files = await _read_upload(page, "train"), await _read_upload(page, "validation")
     schema = await page.call_api(api_routes.GET_SCHEMA)
     excluded_columns = str(page.form.get("excluded_columns", "")).split(",")
@@ -262,7 +264,9 @@ async def _submit_task(page: PageContext) -> Task:
         train, validation = await page.call.services.workers.run_for_buyer(
             buyer_id, None, parse_uploads, *files, schema, excluded_columns
         )
-    request = page.convert_form(TaskRequest, model=model, train=train, validation=validation)
+    request = page.convert_form(
+        TaskRequest, model=model, train=train, validation=validation, label_groups=label_groups
+    )
     return await page.call_api(api_routes.CREATE_TASK, data=request)
 
 

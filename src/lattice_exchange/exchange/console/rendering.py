@@ -29,7 +29,8 @@ RESPONSE_HEADERS = {
 def _format_model(model: ModelSpec) -> str:
     is_mlp = model.kind == "mlp"
     architecture = f"MLP with {model.hidden_units} units" if is_mlp else "Logistic regression"
-    return f"{architecture}, L2 penalty {model.l2_penalty:g}"
+    class_weights = ", balanced class weights" if model.class_weight else ""
+    return f"{architecture}, L2 penalty {model.l2_penalty:g}{class_weights}"
 
 
 def _format_sentence(text: str) -> str:
