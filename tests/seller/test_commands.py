@@ -44,6 +44,13 @@ def test_written_configuration_has_a_version_and_another_one_is_refused(config_f
         load_config(config_file)
 
 
+def test_unpublished_duplicate_allowance_is_refused(config_file):
+    config_file.write_text(CONFIG_TEXT + "duplicate_allowance = 3")
+
+    with pytest.raises(LatticeError, match="duplicate_allowance must be one of"):
+        load_config(config_file)
+
+
 def run_failing_command(config_file, *arguments):
     process = run_lattice("seller", *arguments, "--config", config_file, "--json", check=False)
     assert process.returncode == 1
@@ -108,6 +115,8 @@ def test_every_file_of_an_erasure_is_erased(state, config_file, tmp_path):
         ("erase --batch 3", "not_found"),
         ("erase --patient P-1", "not_found"),
         ("commit", "empty_dataset"),
+        ("commit --dry-run --no-wait", "invalid_request"),
+        ("reissue --no-wait --timeout-seconds 5", "invalid_request"),
         ("reissue", "not_found"),
     ],
 )

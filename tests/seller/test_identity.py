@@ -104,6 +104,8 @@ def test_record_ids_that_name_other_records_are_refused(state, tmp_path):
 
     with pytest.raises(LatticeError, match="unrelated features"):
         add_selection(state, np.arange(100, 200), record_id=np.arange(100))
+    with pytest.raises(LatticeError, match="unrelated features"):
+        add_selection(state, np.arange(100), record_id=np.arange(100)[::-1])
     with pytest.raises(LatticeError, match="rows 1 and 2 have the same record ID"):
         ingest_file(state, by_patient)
 
@@ -257,3 +259,11 @@ def test_option_without_effect_and_file_without_patients_are_refused(state):
             add_selection(state, [1], options, **arrays)
 
     assert add_selection(state, [1], {"has_no_patients": True}).batch_id == 2
+
+
+def test_tokens_are_those_that_format_2_stores():
+    features = np.arange(1_600.0).reshape(100, 16) ** 0.5 % 3
+
+    tokens = TokenHasher(bytes(32), fit_token_scaling(features)).compute_tokens(features)
+
+    assert np.bitwise_xor.reduce(tokens, axis=None) == 0x7906FA354EEB6B28

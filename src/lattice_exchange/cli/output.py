@@ -116,7 +116,7 @@ def _encode_path(value: Any) -> str:
 
 
 def _format_value(value: object) -> str:
-    if value is None or value in ("", [], {}):
+    if value is None or value in ("", (), [], {}):
         return "-"
     if isinstance(value, float):
         return f"{value:.6g}"

@@ -145,6 +145,7 @@ def add_file(
 
 @app.command("commit")
 def commit_records(
+    context: typer.Context,
     is_dry_run: DryRunOption = False,
     allows_partial: Annotated[
         bool,
@@ -159,10 +160,13 @@ def commit_records(
 
     It first prints what that costs, and what will be listed, buffered and left out.
     """
+    _require_exclusive_options(context, "is_dry_run", "is_queued", "timeout_seconds")
     with _open_clinic(config) as clinic:
         plan = clinic.plan_commit()
         if is_dry_run:
             _print_report(plan, as_json)
+            if plan.omissions and not (allows_partial or as_json):
+                _print_warnings(["`commit` refuses this plan without --allow-partial"])
             return
         if not as_json:
             _print_plan(plan)
@@ -180,12 +184,14 @@ def commit_records(
 
 @app.command("reissue")
 def reissue_commitment(
+    context: typer.Context,
     is_queued: NoWaitOption = False,
     timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     config: ConfigOption = DEFAULT_CONFIG,
     as_json: JsonOption = False,
 ) -> None:
     """Give the commitment a new ID, which invalidates its open quotes. Nothing is released."""
+    _require_exclusive_options(context, "is_queued", "timeout_seconds")
     with _open_clinic(config) as clinic:
         clinic.request_reissue()
         status = clinic.get_status() if is_queued else _wait_for_request(clinic, timeout_seconds)
@@ -208,6 +214,7 @@ def retire_commitment(
 
 @app.command("erase")
 def erase_selected_records(
+    context: typer.Context,
     patient_ids: Annotated[list[str] | None, typer.Option("--patient", help="A patient.")] = None,
     record_ids: Annotated[list[str] | None, typer.Option("--record-id", help="A record.")] = None,
     files: Annotated[
@@ -225,6 +232,7 @@ def erase_selected_records(
     as_json: JsonOption = False,
 ) -> None:
     """Destroy records, and keep them from being added again. The others stay listed."""
+    _require_exclusive_options(context, "is_dry_run", "timeout_seconds")
     if not (patient_ids or record_ids or files or batch_ids):
         raise LatticeError(
             ErrorCode.INVALID_REQUEST, "give --patient, --record-id, --records or --batch"
@@ -377,6 +385,17 @@ def show_statement(
 def _open_clinic(config_file: Path) -> Iterator[Clinic]:
     with closing(Clinic(load_config(config_file))) as clinic:
         yield clinic
+
+
+def _require_exclusive_options(context: typer.Context, *names: str) -> None:
+    """Refuse more than one of the parameters `names`, since the others would have no effect."""
+    options = [
+        parameter.opts[0]
+        for parameter in context.command.params
+        if parameter.name in names and context.params[parameter.name] != parameter.default
+    ]
+    if len(options) > 1:
+        raise LatticeError(ErrorCode.INVALID_REQUEST, f"give only one of {' and '.join(options)}")
 
 
 def _wait_for_request(clinic: Clinic, timeout_seconds: float) -> NodeStatus:

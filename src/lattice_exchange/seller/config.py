@@ -7,6 +7,7 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta
 
+from lattice_exchange.audit.parameters import DUPLICATE_ALLOWANCES
 from lattice_exchange.protocol import proxies
 from lattice_exchange.protocol.config_files import read_config_file
 from lattice_exchange.protocol.files import write_private_file
@@ -58,11 +59,15 @@ class SellerConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit
     enrollment_lock_directory: str | None = None
     max_concurrent_enrollments: Annotated[int, Meta(ge=1)] = 1
     worker_idle_seconds: Annotated[float, Meta(ge=0)] = 10.0
-    duplicate_allowance: Annotated[float, Meta(ge=1.25, le=10)] = 1.25
+    duplicate_allowance: float = DUPLICATE_ALLOWANCES[0]
     checkpoint_file: str | None = None
     keep_sent_messages: bool = False
     proxy_url: str | None = None
     format_version: int = CONFIG_FORMAT_VERSION
+
+    def __post_init__(self) -> None:
+        if self.duplicate_allowance not in DUPLICATE_ALLOWANCES:
+            raise ValueError(f"duplicate_allowance must be one of {DUPLICATE_ALLOWANCES}")
 
     def find_proxy_url(self, gateway_url: str) -> str | None:
         """Return the proxy for `gateway_url`, or raise `LatticeError` if its URL is invalid."""

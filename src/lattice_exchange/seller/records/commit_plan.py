@@ -52,7 +52,7 @@ class CommitPlan(msgspec.Struct, frozen=True):
         cost_rho: The most that any batch pays.
         spent_epsilon: The most that any batch will have spent, before further pilots.
         missing_count: About how many more records the next segment needs.
-        omissions: Those `warnings` that the clinic must accept before anything is spent.
+        omissions: What the clinic must accept before anything is spent.
     """
 
     action: Action
@@ -128,14 +128,16 @@ def _describe_plan(store: RecordStore, plan: EnrollmentPlan) -> CommitPlan:
             )
             if count >= _USUALLY_LISTED_COUNT and not plan.headers:
                 omissions.append(warnings[-1])
-    if not is_listed.any():
-        omissions = list(warnings)
+    if scope is not None and not is_listed.any():
+        omissions.append("no class is likely to have enough records")
     if plan.unaffordable_ids:
         warnings.append(
             f"batches {plan.unaffordable_ids} cannot pay for a sketch, and are left out"
         )
         omissions.append(warnings[-1])
     classes = _count_classes(store, is_listed, is_payable)
+    if left_out_count := sum(entry.left_out_count for entry in classes):
+        warnings.append(f"{left_out_count} records have no budget for another sketch")
     accountant = SketchAccountant(store.state)
     before, after = accountant.budget, accountant.predict_budget(list(plan.sizes), scope)
     batch_ids = list(accountant.unit_limits)
@@ -148,7 +150,7 @@ def _describe_plan(store: RecordStore, plan: EnrollmentPlan) -> CommitPlan:
         spent_epsilon=max(map(after.compute_spent_epsilon, batch_ids), default=0.0),
         listed_count=sum(entry.listed_count for entry in classes),
         buffered_count=sum(entry.buffered_count for entry in classes),
-        left_out_count=sum(entry.left_out_count for entry in classes),
+        left_out_count=left_out_count,
         missing_count=max(0, plan.required_count - plan.noisy_count),
         classes=classes,
         warnings=warnings,

@@ -87,8 +87,8 @@ def match_records(records: FileRecords, known: Entries, stored_rows: Rows) -> Ma
             known["patient"][is_named],
             patients[is_open],
         )
-    reencoded = np.flatnonzero((row_indices >= 0) & ~has_known_features)[:_COSINE_SAMPLE_SIZE]
-    _require_similar_rows(records.rows, reencoded, stored_rows[row_indices[reencoded]])
+    if is_known.any() and identities["record_id"].any():
+        _require_stable_record_ids(records, has_known_features, known, stored_rows)
     return Matches(is_known, row_indices, patients, has_known_tokens)
 
 
@@ -164,9 +164,20 @@ def _match_table_rows(
             entry_indices[open_indices[span][is_near]] = candidates[found[span][is_near]]
 
 
-def _require_similar_rows(rows: Rows, indices: IntArray, stored_rows: Rows) -> None:
-    """Refuse record IDs that restart in each export, which would hide every new record."""
-    first, second = rows[indices].astype(float), stored_rows.astype(float)
+def _require_stable_record_ids(
+    records: FileRecords, has_known_features: BoolArray, known: Entries, stored_rows: Rows
+) -> None:
+    """Refuse record IDs that are numbered anew in each export, which would hide new records."""
+    entry_indices = find_first_indices(records.identities["record_id"], known["record_id"])
+    is_same = records.identities["fingerprint"] == known["fingerprint"][entry_indices]
+    row_indices = known["row_index"][entry_indices]
+    is_named = (entry_indices >= 0) & (records.identities["record_id"] != NO_RECORD_ID)
+    is_changed = is_named & (row_indices >= 0) & ~(is_same & has_known_features)
+    indices = np.flatnonzero(is_changed)[:_COSINE_SAMPLE_SIZE]
+    first, second = (
+        records.rows[indices].astype(float),
+        stored_rows[row_indices[indices]].astype(float),
+    )
     norms = np.linalg.norm(first, axis=1) * np.linalg.norm(second, axis=1)
     is_unrelated = (first * second).sum(axis=1) < _MIN_REENCODED_COSINE * norms
     if 2 * is_unrelated.sum() > len(indices):
