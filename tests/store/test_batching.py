@@ -4,7 +4,7 @@ import pytest
 
 from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.store.base import StoreError
-from lattice_exchange.store.batching import Batcher, CoalescedCall
+from lattice_exchange.store.batching import Batcher, CoalescedCall, OverlappingBatcher
 
 pytestmark = pytest.mark.anyio
 
@@ -85,3 +85,22 @@ async def test_late_callers_share_the_next_execution_and_survive_a_cancelled_one
     processor.gate.set()
 
     assert await asyncio.gather(first, *late) == [[0], [2], [2]]
+
+
+async def test_blocked_batch_does_not_delay_the_next_overlapping_one():
+    is_first_running = asyncio.Event()
+
+    async def process(requests):
+        if requests == ["blocked"]:
+            is_first_running.set()
+            await asyncio.Future()
+        return requests
+
+    batcher = OverlappingBatcher(process, min_interval_seconds=0)
+    blocked = asyncio.create_task(batcher.submit_request("blocked"))
+    await is_first_running.wait()
+
+    assert await batcher.submit_request("next") == "next"
+    await batcher.close()
+    with pytest.raises(asyncio.CancelledError):
+        await blocked

@@ -44,9 +44,9 @@ async def test_too_many_failures_raise_the_error_of_the_preferred_call():
 
 
 async def test_delay_grows_past_the_latency_when_every_call_is_slow():
-    hedger, latency_seconds = Hedger(0.001), 0.02
+    hedger, latency_seconds = Hedger(0.01), 0.02
 
-    for _ in range(5):
+    for _ in range(30):
         await hedger.get_first_result(*[lambda: asyncio.sleep(latency_seconds)] * 2)
 
     assert hedger.delay_seconds > latency_seconds

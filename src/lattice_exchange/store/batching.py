@@ -87,6 +87,33 @@ class Batcher(Generic[RequestT, ResultT]):
                 future.cancel()
 
 
+class OverlappingBatcher(Batcher[RequestT, ResultT]):
+    """A `Batcher` whose next batch does not wait for the previous one."""
+
+    def __init__(
+        self,
+        process: Callable[[list[RequestT]], Awaitable[Sequence[ResultT]]],
+        *,
+        min_interval_seconds: float,
+    ) -> None:
+        super().__init__(
+            process, max_batch_size=_MAX_QUEUE_SIZE, min_interval_seconds=min_interval_seconds
+        )
+        self._batch_tasks: set[asyncio.Task[None]] = set()
+
+    async def close(self) -> None:
+        """Cancel every request that has no result yet."""
+        await super().close()
+        for task in self._batch_tasks:
+            task.cancel()
+        await asyncio.gather(*self._batch_tasks, return_exceptions=True)
+
+    async def _process_batch(self, batch: list[tuple[RequestT, asyncio.Future[ResultT]]]) -> None:
+        task = asyncio.create_task(super()._process_batch(batch))
+        self._batch_tasks.add(task)
+        task.add_done_callback(self._batch_tasks.discard)
+
+
 class CoalescedCall(Batcher[None, ResultT]):
     """A `Batcher` for a `function` without arguments, whose one result answers the whole batch."""
 

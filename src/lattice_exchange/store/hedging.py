@@ -9,7 +9,7 @@ from lattice_exchange.store.base import StoreError
 
 T = TypeVar("T")
 
-_MAX_DELAY_SECONDS = 0.5
+_MAX_DELAY_SECONDS = 1.5
 _DELAY_TO_LATENCY_RATIO = 3.0
 _LATENCY_SMOOTHING_FACTOR = 0.1
 
@@ -67,7 +67,9 @@ class Hedger:
     async def _time_call(self, call: Callable[[], Awaitable[T]]) -> T:
         start_time = time.monotonic()
         result = await call()
-        deviation_seconds = time.monotonic() - start_time - self._mean_latency_seconds
+        # The few calls that waited for an election must not decide the delay.
+        latency_seconds = min(time.monotonic() - start_time, self.delay_seconds)
+        deviation_seconds = latency_seconds - self._mean_latency_seconds
         self._mean_latency_seconds += _LATENCY_SMOOTHING_FACTOR * deviation_seconds
         return result
 

@@ -158,7 +158,7 @@ class MongoStore(Store):
         return await self._point_reads.submit_request(key)
 
     async def insert_immutable(self, put: Put) -> None:
-        await self._insertions.submit_request(encode_put(put, create_revision()))
+        await self._insertions.submit_request([encode_put(put, create_revision())])
 
     async def purge_expired(self, now: float) -> int:
         total_count = 0
@@ -228,10 +228,10 @@ class MongoStore(Store):
         documents = await self.get_many(set(keys))
         return [documents.get(key) for key in keys]
 
-    async def _insert_rows(self, rows: list[BsonDocument]) -> list[None]:
-        write = insert_absent_rows(self._collection, rows)
+    async def _insert_rows(self, groups: list[list[BsonDocument]]) -> list[None]:
+        write = insert_absent_rows(self._collection, [row for rows in groups for row in rows])
         await self._run_operation(write, ErrorCode.OUTCOME_UNKNOWN)
-        return [None] * len(rows)
+        return [None] * len(groups)
 
     async def _run_operation(self, operation: Coroutine[Any, Any, T], failure_code: ErrorCode) -> T:
         """Apply the deadline. Until then the driver retries, and deduplicates writes."""

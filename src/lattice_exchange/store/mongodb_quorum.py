@@ -9,7 +9,7 @@ from cachetools import LRUCache
 from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.store import quorum_reads
 from lattice_exchange.store.base import Document, LogTail, Put, StoreError, create_revision
-from lattice_exchange.store.batching import Batcher
+from lattice_exchange.store.batching import Batcher, OverlappingBatcher
 from lattice_exchange.store.config import MongoConfig
 from lattice_exchange.store.hedging import Hedger
 from lattice_exchange.store.mongodb import MongoStore
@@ -39,6 +39,9 @@ class QuorumMongoStore(MongoStore):
             self._read_applied,
             max_batch_size=_MAX_READ_BATCH_SIZE,
             min_interval_seconds=_READ_INTERVAL_SECONDS,
+        )
+        self._monotonic_reads = OverlappingBatcher(
+            self._read_monotonic, min_interval_seconds=_READ_INTERVAL_SECONDS / 3
         )
         self._committed_documents: LRUCache[str, Document] = LRUCache(_MAX_CACHED_DOCUMENT_COUNT)
 
@@ -89,7 +92,7 @@ class QuorumMongoStore(MongoStore):
 
     async def read_log_tail(self, prefix: str, after: str) -> LogTail:
         async def read_from_quorum() -> LogTail:
-            replies = await self._applied_reads.submit_request(Selector(prefix, is_prefix=True))
+            replies = await self._applied_reads.submit_request([Selector(prefix, is_prefix=True)])
             if (last_key := quorum_reads.find_last_key(replies, prefix)) <= after:
                 return LogTail(is_truncated=last_key < after)
             return await quorum_reads.read_log_tail(self._replicas, prefix, after)
@@ -100,13 +103,14 @@ class QuorumMongoStore(MongoStore):
         )
 
     async def get_monotonic(self, key: str) -> Document | None:
-        async def confirm_on_quorum() -> Document | None:
-            replies = await self._applied_reads.submit_request(Selector(key))
-            if document := await self._confirm_document(key, replies):
-                self._committed_documents[key] = document
-            return document
-
-        return await self._hedge_read(confirm_on_quorum, partial(super().get_monotonic, key))
+        replies = await self._monotonic_reads.submit_request(key)
+        try:
+            document = await self._confirm_document(key, replies)
+        except StoreError:
+            return await super().get_monotonic(key)
+        if document is not None:
+            self._committed_documents[key] = document
+        return document
 
     async def insert_immutable(self, put: Put) -> None:
         await self._require_format()
@@ -127,6 +131,7 @@ class QuorumMongoStore(MongoStore):
         return purged_count
 
     async def close(self) -> None:
+        await self._monotonic_reads.close()
         await self._applied_reads.close()
         await self._spool.close()
         await super().close()
@@ -135,8 +140,18 @@ class QuorumMongoStore(MongoStore):
         await self._require_format()
         return await self._hedger.get_first_result(*reads)
 
-    async def _read_applied(self, selectors: list[Selector]) -> list[AppliedDocuments]:
-        return [await quorum_reads.read_applied(self._replicas, selectors)] * len(selectors)
+    async def _read_applied(self, groups: list[list[Selector]]) -> list[AppliedDocuments]:
+        selectors = [selector for group in groups for selector in group]
+        return [await quorum_reads.read_applied(self._replicas, selectors)] * len(groups)
+
+    async def _read_monotonic(self, keys: list[str]) -> list[AppliedDocuments]:
+        async def read_from_primary() -> AppliedDocuments:
+            documents = await self.get_many(set(keys))
+            self._committed_documents.update(documents)
+            return [documents] * self.quorum_size
+
+        read_from_quorum = partial(self._applied_reads.submit_request, [*map(Selector, keys)])
+        return [await self._hedge_read(read_from_quorum, read_from_primary)] * len(keys)
 
     async def _confirm_document(self, key: str, replies: AppliedDocuments) -> Document | None:
         """Return what both `replies` hold at `key`, if it is committed, or raise `StoreError`."""

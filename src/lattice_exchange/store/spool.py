@@ -12,7 +12,7 @@ from functools import partial
 from typing import Any
 
 from lattice_exchange.store.base import Document, StoreError
-from lattice_exchange.store.batching import Batcher
+from lattice_exchange.store.batching import Batcher, OverlappingBatcher
 from lattice_exchange.store.hedging import Hedger
 from lattice_exchange.store.mongodb_client import (
     BsonDocument,
@@ -23,23 +23,29 @@ from lattice_exchange.store.mongodb_rows import build_prefix_filter, decode_docu
 from lattice_exchange.store.replica_group import ReplicaGroup
 from lattice_exchange.store.replica_link import ReplicaLink
 
+Rows = list[BsonDocument]
+
 _MAX_BATCH_SIZE = 1000
+_WRITE_INTERVAL_SECONDS = 0.015
 _MIN_HEDGE_DELAY_SECONDS = 0.2
 _DELETION_INTERVAL_SECONDS = 0.2
 
 
 class Spool:
-    """Writes rows with `replicate_row`, and also to two spools if that is late."""
+    """Writes rows with `replicate_rows`, and also to two spools if that is late."""
 
     def __init__(
-        self, replicas: ReplicaGroup, replicate_row: Callable[[BsonDocument], Awaitable[None]]
+        self, replicas: ReplicaGroup, replicate_rows: Callable[[Rows], Awaitable[None]]
     ) -> None:
         self._replicas = replicas
-        self._replicate_row = replicate_row
+        self._replicate_rows = replicate_rows
+        self._writes = OverlappingBatcher(
+            self._write_rows, min_interval_seconds=_WRITE_INTERVAL_SECONDS
+        )
         self._hedger = Hedger(_MIN_HEDGE_DELAY_SECONDS)
-        self._insertions = Batcher(self._insert_rows, max_batch_size=_MAX_BATCH_SIZE)
+        self._insertions = Batcher(self._insert_groups, max_batch_size=_MAX_BATCH_SIZE)
         self._deletions = Batcher(
-            self._delete_keys,
+            self._delete_groups,
             max_batch_size=_MAX_BATCH_SIZE,
             min_interval_seconds=_DELETION_INTERVAL_SECONDS,
         )
@@ -47,14 +53,7 @@ class Spool:
 
     async def insert_row(self, row: BsonDocument) -> None:
         """Return once `row` is journaled on two replicas. Its replication outlives this call."""
-        replication = self._start_task(_capture_error(self._replicate_row, row))
-
-        async def write_to_spools() -> None:
-            spooling = self._start_task(_capture_error(self._insertions.submit_request, row))
-            self._start_task(self._delete_after_replication(row["_id"], replication, spooling))
-            await _wait_for_write(spooling)
-
-        await self._hedger.get_first_result(partial(_wait_for_write, replication), write_to_spools)
+        await self._writes.submit_request(row)
 
     async def find_document(self, key: str) -> Document | None:
         """Return the spooled document at `key`, or None if it is replicated or does not exist."""
@@ -65,14 +64,15 @@ class Spool:
         """Replicate the rows under `prefix` that any client spooled before this call."""
         after = None
         while rows := await self._read_page(prefix, after):
-            await asyncio.gather(*map(self._replicate_row, rows))
-            await self._delete_keys([row["_id"] for row in rows])
+            await self._replicate_rows(rows)
+            await self._delete_groups([rows])
             if len(rows) < _MAX_BATCH_SIZE:
                 return
             after = rows[-1]["_id"]
 
     async def close(self) -> None:
         """Stop replicating. `flush_rows` of another client finishes the work."""
+        await self._writes.close()
         for task in self._tasks:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
@@ -89,7 +89,7 @@ class Spool:
         for address in (links := self._replicas.rank_links()):
             self._start_task(_capture_error(delete_from_replica, address))
 
-    async def _read_page(self, prefix: str, after: str | None) -> list[BsonDocument]:
+    async def _read_page(self, prefix: str, after: str | None) -> Rows:
         key_filter = build_prefix_filter(prefix, after)
         pages = await self._replicas.call_quorum(
             lambda link: link.spool.find(key_filter, limit=_MAX_BATCH_SIZE).sort("_id").to_list()
@@ -97,24 +97,35 @@ class Spool:
         rows = {row["_id"]: row for page in pages for row in page}
         return [rows[key] for key in sorted(rows)[:_MAX_BATCH_SIZE]]
 
-    async def _insert_rows(self, rows: list[BsonDocument]) -> list[None]:
+    async def _write_rows(self, rows: Rows) -> list[None]:
+        replication = self._start_task(_capture_error(self._replicate_rows, rows))
+
+        async def write_to_spools() -> None:
+            spooling = self._start_task(_capture_error(self._insertions.submit_request, rows))
+            self._start_task(self._delete_after_replication(rows, replication, spooling))
+            await _wait_for_write(spooling)
+
+        await self._hedger.get_first_result(partial(_wait_for_write, replication), write_to_spools)
+        return [None] * len(rows)
+
+    async def _insert_groups(self, groups: list[Rows]) -> list[None]:
         async def insert_durably(link: ReplicaLink) -> None:
-            await insert_absent_rows(link.spool, rows)
+            await insert_absent_rows(link.spool, [row for rows in groups for row in rows])
             await link.wait_for_journal()
 
         await self._replicas.call_quorum(insert_durably, is_hedged=False)
-        return [None] * len(rows)
+        return [None] * len(groups)
 
-    async def _delete_keys(self, keys: list[str]) -> list[None]:
-        self.delete_rows({"_id": {"$in": keys}})
-        return [None] * len(keys)
+    async def _delete_groups(self, groups: list[Rows]) -> list[None]:
+        self.delete_rows({"_id": {"$in": [row["_id"] for rows in groups for row in rows]}})
+        return [None] * len(groups)
 
     async def _delete_after_replication(
-        self, key: str, *writes: asyncio.Task[StoreError | None]
+        self, rows: Rows, *writes: asyncio.Task[StoreError | None]
     ) -> None:
         if not any(await asyncio.gather(*writes)):
             with contextlib.suppress(StoreError):
-                await self._deletions.submit_request(key)
+                await self._deletions.submit_request(rows)
 
     def _start_task(
         self, coroutine: Coroutine[Any, Any, StoreError | None]
