@@ -4,9 +4,11 @@ WORK_DIRECTORY keeps the ground truth and the finished replay, which a second ru
 """
 
 import argparse
+import functools
 import shutil
 import sys
 from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
@@ -59,7 +61,14 @@ def main() -> None:
     directory = arguments.work_directory.resolve() / f"{arguments.seed}-{arguments.buyer_count}"
     spec = MarketSpec(seed=arguments.seed, buyer_count=arguments.buyer_count)
     scenario = Scenario(directory, spec, CLINICS, arguments.purchase_count)
-    runs, failure_count = load_or_replay(scenario, directory)
+    checkpoints = {
+        f"Year {n}": dict.fromkeys(scenario.timelines, n * WEEKS_PER_YEAR) for n in REPORTED_YEARS
+    }
+    quote_fresh = functools.partial(comparison.quote_fresh_enrollments, scenario, directory)
+    with ThreadPoolExecutor(1) as executor:
+        replay = executor.submit(load_or_replay, scenario, directory)
+        fresh_estimates = {name: quote_fresh(weeks) for name, weeks in checkpoints.items()}
+        runs, failure_count = replay.result()
     print(f"{failure_count} failed audits")
     for seller_id, run in runs.items():
         last = run.snapshots[-1]
@@ -68,7 +77,6 @@ def main() -> None:
             f"{last.segment_count} segments, {last.pilot_count} pilots, "
             f"epsilon {run.spent_epsilon:.2f} of {run.ceiling_epsilon:g}, {run.purchase_counts}"
         )
-    checkpoints = {f"Year {n}": dict.fromkeys(runs, n * WEEKS_PER_YEAR) for n in REPORTED_YEARS}
     checkpoints["Before a pilot"] = {
         key: comparison.find_week_before_pilot(run) for key, run in runs.items()
     }
@@ -76,7 +84,7 @@ def main() -> None:
         "| When | Quotes | MAE, changed / fresh | Coverage | Price, cents |\n" + "| --- " * 5 + "|"
     )
     for checkpoint, weeks in checkpoints.items():
-        fresh = comparison.quote_fresh_enrollments(scenario, directory, weeks)
+        fresh = fresh_estimates.get(checkpoint) or quote_fresh(weeks)
         pooled: list[Observation] = []
         for seller_id, week in weeks.items():
             true_gains = scenario.measure_true_gains(seller_id, week, arguments.process_count)

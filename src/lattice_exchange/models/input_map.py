@@ -93,6 +93,15 @@ class InputMap:
         get_residual_weights(folded, architecture)[:] *= self.residual_scale
         return folded
 
+    def unfold_parameters(self, folded: FloatArray, architecture: Architecture) -> FloatArray:
+        """Invert `fold_parameters`."""
+        parameters = folded.astype(np.float64)
+        weights, biases = split_layers(parameters, architecture)[0]
+        weights[:] = np.linalg.lstsq(self.matrix / _UNIT, weights)[0]
+        biases -= get_input_scale(len(self.matrix)) * self.offsets @ weights
+        get_residual_weights(parameters, architecture)[:] /= self.residual_scale
+        return parameters
+
 
 def _scale_residuals(residuals: FloatArray, scale: float) -> FloatArray:
     """Return the float32 product. NumPy's float16 cast branches, and would be 40% of a step."""

@@ -1,11 +1,11 @@
-"""Solo pilots run when a listing starts and when it has doubled."""
+"""Solo pilots run when a listing starts and after each append."""
 
 from lattice_exchange.protocol.seller_messages import Policy
 from tests.exchange.market.harness import run_with_market, wait_until
 
 
 @run_with_market()
-async def test_pilots_survive_changes_of_the_listing_and_run_again_once_it_has_doubled(market):
+async def test_pilots_survive_changes_of_the_listing_and_continue_after_an_append(market):
     seller, node = await market.add_seller(policy=Policy()), market.nodes[0]
     segments = [
         await seller.enroll_segment(seller.commit_table(rows))
@@ -19,9 +19,14 @@ async def test_pilots_survive_changes_of_the_listing_and_run_again_once_it_has_d
         )
         return node.evidence.get_solo_pilot_ids(commitment_id)
 
-    first, reissued, appended, doubled, withdrawn = [
+    first, reissued, appended, last, withdrawn = [
         await publish_and_list_pilots(segment_count) for segment_count in (1, 1, 2, 3, 2)
     ]
 
-    assert first == reissued == appended == doubled[:2] == withdrawn
-    assert (len(first), len(doubled), len(seller.opened_sessions)) == (2, 4, 4)
+    assert first == reissued == appended[:2]
+    assert appended == last[:4] == withdrawn
+    assert (len(first), len(last), len(seller.opened_sessions)) == (2, 6, 6)
+    results = await node.evidence.get_pilot_results(last[1::2])
+    sizes = [result.checkpoints[-1].effective_size for result in results]
+    # Without the earlier generations, a size grows no faster than the squared row count.
+    assert sizes[2] / sizes[0] > 1.2 * (results[2].row_count / results[0].row_count) ** 2

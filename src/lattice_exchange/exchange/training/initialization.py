@@ -1,18 +1,29 @@
 """The worker job that gives a pilot its initial model."""
 
+from collections.abc import Sequence
+
 from lattice_exchange.audit.release import ListingSketch, build_released_sketch
 from lattice_exchange.exchange.market.worker_state import (
     load_shared_object,
 )
 from lattice_exchange.exchange.workers.cache_files import FilePath
-from lattice_exchange.valuation.pilots.coordinator import PilotPlan
-from lattice_exchange.valuation.pilots.start import initialize_plan
+from lattice_exchange.valuation.pilots.coordinator import PilotPlan, PilotResult
+from lattice_exchange.valuation.pilots.models import select_best_result
+from lattice_exchange.valuation.pilots.start import continue_plan, initialize_plan
 
 
 def initialize_pilot(
-    context_file: FilePath, plan: PilotPlan, sketch: ListingSketch | None
+    context_file: FilePath,
+    plan: PilotPlan,
+    sketch: ListingSketch | None,
+    earlier_results: Sequence[PilotResult],
 ) -> PilotPlan:
-    """Return `plan` with its input map and initial parameters."""
+    """Return `plan` with its input map and initial parameters.
+
+    It continues the best of `earlier_results` that has its kind of model.
+    """
     context = load_shared_object(context_file)
     released = None if sketch is None else build_released_sketch(sketch, context.class_count)
-    return initialize_plan(context, plan, released)
+    plan = initialize_plan(context, plan, released)
+    previous = select_best_result(earlier_results, is_mlp=bool(plan.architecture.hidden_units))
+    return plan if previous is None else continue_plan(plan, previous)

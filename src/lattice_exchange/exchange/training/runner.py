@@ -111,7 +111,7 @@ class PilotRunner:
             return stored_job
         if self.evidence.get_pilot_entry(job.plan.pilot_id) is not None:
             return job  # It has ended.
-        job = msgspec.structs.replace(job, plan=await self._initialize_plan(job.plan))
+        job = msgspec.structs.replace(job, plan=await self._initialize_plan(job))
         if await store.put_if_absent(job.key, msgspec.msgpack.encode(job), fence=fence):
             return job
         return await store.get_object(job.key, PilotJob) or job
@@ -155,12 +155,17 @@ class PilotRunner:
     def _build_federation(self, job: PilotJob) -> Federation:
         return Federation(self.router, job.plan, job.buyer_id, self.config.round_timeout_seconds)
 
-    async def _initialize_plan(self, plan: pilots.PilotPlan) -> pilots.PilotPlan:
-        sketch = None
+    async def _initialize_plan(self, job: PilotJob) -> pilots.PilotPlan:
+        plan, sketch, earlier_results = job.plan, None, []
+        if job.kind == "solo":
+            pilot_ids = self.evidence.get_solo_pilot_ids(plan.participants[0].commitment_id)
+            earlier_results = await self.evidence.get_pilot_results(pilot_ids)
         if len(plan.participants) == 1:
             sketch = await self.evidence.get_sketch(plan.participants[0].commitment_id)
         context_file = await self.market_cache.get_context_file()
-        return await self.workers.run_job(initialize_pilot, context_file, plan, sketch)
+        return await self.workers.run_job(
+            initialize_pilot, context_file, plan, sketch, earlier_results
+        )
 
     async def _run_under_lease(self, job: PilotJob, fence: Fence) -> None:
         store, evidence, plan = self.store, self.evidence, job.plan

@@ -1,4 +1,4 @@
-"""Runs a listing's solo pilots when it starts and each time it doubles.
+"""Runs a listing's solo pilots when it starts and after each append.
 
 They run at the node that holds the seller's connection. Erasures and smaller appends start none.
 """

@@ -52,6 +52,7 @@ class PilotPlan(msgspec.Struct, frozen=True):
             checkpoints hold them on model inputs.
         residual_scale: See `InputMap`.
         label_step_count: The steps of the round of label counts; 0 for no such round.
+        initial_effective_size: That of the pilot which this one continues, if any.
     """
 
     pilot_id: str
@@ -68,6 +69,7 @@ class PilotPlan(msgspec.Struct, frozen=True):
     input_map: bytes = b""
     residual_scale: float = 0.0
     label_step_count: int = 0
+    initial_effective_size: float = 0.0
     format_version: int = PILOT_FORMAT_VERSION
 
     @property
@@ -175,7 +177,7 @@ def start_pilot(plan: PilotPlan) -> PilotState:
         parameters=plan.initial_parameters or encode_parameters(cold_start),
         parameter_sum=encode_parameters(zeros),
         summed_round_count=0,
-        effective_size=0.0,
+        effective_size=plan.initial_effective_size,
         answered_round_counts=(0,) * len(plan.participants),
         checkpoints=(),
     )
@@ -237,6 +239,8 @@ def finish_pilot(plan: PilotPlan, state: PilotState) -> PilotResult:
         for participant, count in zip(plan.participants, state.answered_round_counts, strict=True)
         if count
     }
+    # Rows have low weights in a continued pilot because earlier generations trained on them.
+    row_counts = [x.weight if plan.initial_effective_size else x.row_count for x in shares]
     return PilotResult(
         pilot_id=plan.pilot_id,
         architecture=plan.architecture,
@@ -252,7 +256,7 @@ def finish_pilot(plan: PilotPlan, state: PilotState) -> PilotResult:
         ),
         checkpoints=state.checkpoints,
         label_counts=state.label_counts,
-        row_count=sum(participant.row_count for participant in shares),
+        row_count=round(sum(row_counts)),
         has_all_rounds=state.round_index >= plan.round_count,
     )
 

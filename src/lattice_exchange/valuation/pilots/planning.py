@@ -1,9 +1,9 @@
 """Which pilots run, on whom, and at what privacy cost.
 
 A private pilot on `n` rows with `D` parameters and cost `rho` is worth about `n**2 * rho / D`
-noise-free rows. Solo pilots run when a listing starts and each time it doubles, and spend a fixed
-share of what each patient has left. The budget therefore never ends, and a later generation has
-more than half the `n**2 * rho` of a fresh enrollment (journal/pilot-schedule.md).
+noise-free rows. Solo pilots run when a listing starts and after each append, and spend a fixed
+share of what each patient has left, so the budget never ends. Each generation continues the last
+one, so their `n**2 * rho` add up (journal/pilot-schedule.md, journal/pilot-continuation.md).
 """
 
 import hashlib
@@ -39,8 +39,8 @@ class _Duration(NamedTuple):
 SOLO_WIDTH = 128
 PILOT_WIDTHS = (16, 32, 64, 128, 256, 512, 1024)
 MIN_RHO = 1e-3
-# Three appended segments of 25% reach this factor.
-GENERATION_GROWTH = 1.9
+# Every fully credited append reaches this factor.
+GENERATION_GROWTH = 1.15
 
 _SOLO_BUDGET_SHARE = 0.6
 _OUTCOME_BUDGET_SHARE = 0.12

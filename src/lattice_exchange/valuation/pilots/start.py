@@ -14,7 +14,12 @@ from lattice_exchange.models.input_map import InputMap, get_input_scale
 from lattice_exchange.models.mlp import BATCH_SIZE, train_on_batches
 from lattice_exchange.models.network import Architecture, initialize_parameters
 from lattice_exchange.protocol.arrays import FloatArray
-from lattice_exchange.valuation.pilots.coordinator import PilotPlan, encode_parameters
+from lattice_exchange.valuation.pilots.coordinator import (
+    PilotPlan,
+    PilotResult,
+    decode_parameters,
+    encode_parameters,
+)
 from lattice_exchange.valuation.statistics.context import MarketContext
 from lattice_exchange.valuation.statistics.gaussian import draw_gaussian_rows
 from lattice_exchange.valuation.statistics.moments import rebuild_matrices
@@ -35,6 +40,8 @@ _SAMPLE_COUNT = 32_768
 _STEP_COUNT = 500
 _LEARNING_RATE = 0.01
 _WEIGHT_DECAY = 3e-3
+# Shorter steps keep more of what the earlier generations learned (journal/pilot-continuation.md).
+_CONTINUED_RATE_FACTOR = 0.5
 
 
 def initialize_plan(
@@ -73,6 +80,23 @@ def initialize_plan(
         input_map=input_map.encode(),
         residual_scale=_compute_residual_scale(context) if architecture.residual_width else 0.0,
         initial_parameters=encode_parameters(parameters),
+    )
+
+
+def continue_plan(plan: PilotPlan, previous: PilotResult) -> PilotPlan:
+    """Make the initialized `plan` start from `previous`, a pilot of the same listing and width.
+
+    A pilot of release 0.1.0 has no residual weights, which then start at zero.
+    """
+    checkpoint, architecture = previous.checkpoints[-1], plan.architecture
+    folded = decode_parameters(checkpoint.parameters)
+    folded = np.pad(folded, (0, architecture.parameter_count - len(folded)))
+    parameters = plan.decode_input_map().unfold_parameters(folded, architecture)
+    return msgspec.structs.replace(
+        plan,
+        initial_parameters=encode_parameters(parameters),
+        initial_effective_size=checkpoint.effective_size,
+        learning_rate=_CONTINUED_RATE_FACTOR * plan.learning_rate,
     )
 
 
