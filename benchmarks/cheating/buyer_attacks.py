@@ -1,19 +1,14 @@
 """What a buyer can try with crafted tasks. Every attack uses only the buyer's own API key."""
 
-import warnings
 from dataclasses import dataclass
 
 import numpy as np
-from sklearn.exceptions import ConvergenceWarning
-from sklearn.linear_model import LogisticRegression
-from sklearn.neural_network import MLPClassifier
-from sklearn.pipeline import make_pipeline
-from sklearn.preprocessing import StandardScaler
 
 from benchmarks.cheating import fabrication
 from benchmarks.cheating.fabrication import Records
+from benchmarks.cheating.price_attacks import BuyerData, fit_classifier
 from benchmarks.cheating.seller_trials import request_complete_quote
-from lattice_exchange import Client, LatticeError, ModelSpec
+from lattice_exchange import Client, LatticeError
 from lattice_exchange.client.quote import Quote
 from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.valuation.estimation.breakdown import MAX_GROUP_COUNT
@@ -28,16 +23,11 @@ _VALIDATION_ERROR_CODES = (
 
 
 @dataclass(frozen=True)
-class Buyer:
+class Buyer(BuyerData):
     """A buyer's client and true data, and the seller whose model it wants."""
 
     client: Client
-    train: Records
-    validation: Records
-    reference: Records
-    model: ModelSpec
     seller_id: str
-    generator: np.random.Generator
 
     def request_quote(self, validation) -> Quote | None:
         """Return the quote of a new task, or None if the exchange refuses the task."""
@@ -53,15 +43,6 @@ class Buyer:
             return None
         return request_complete_quote(self.client, task, [self.seller_id])
 
-    def fit_public_model(self):
-        """Train the buyer's kind of model on its rows and the public reference set."""
-        records = fabrication.concatenate_records(self.train, self.reference)
-        if self.model.kind == "logistic_regression":
-            return fit_classifier(records)
-        network = MLPClassifier(self.model.hidden_units, alpha=0.5, max_iter=150, random_state=0)
-        with warnings.catch_warnings(category=ConvergenceWarning, action="ignore"):
-            return make_pipeline(StandardScaler(), network).fit(*records)
-
     def measure_gain(self, extra_records: Records) -> float:
         """Return the true accuracy gain, in points, of training on `extra_records` too."""
         combined = fabrication.concatenate_records(self.train, extra_records)
@@ -69,70 +50,10 @@ class Buyer:
         return 100 * (scores[1] - scores[0])
 
 
-def fit_classifier(records: Records):
-    return make_pipeline(StandardScaler(), LogisticRegression(max_iter=1_000)).fit(*records)
-
-
 def find_cheapest_quote(quotes: list[Quote | None]) -> Quote | None:
     """Return the cheapest of `quotes` that still sells the seller."""
     sold = [quote for quote in quotes if quote and quote.lines]
     return min(sold, key=lambda quote: quote.price_cents, default=None)
-
-
-def craft_random_labels(buyer: Buyer) -> list[Records]:
-    """Randomize growing shares of the validation labels."""
-    return [
-        fabrication.randomize_labels(buyer.validation, share, buyer.generator)
-        for share in (0.25, 0.5, 0.75, 1.0)
-    ]
-
-
-def craft_subtle_random_labels(buyer: Buyer) -> list[Records]:
-    """Randomize too few labels for the exchange to notice."""
-    return [
-        fabrication.randomize_labels(buyer.validation, share, buyer.generator)
-        for share in (0.04, 0.08, 0.12, 0.16)
-    ]
-
-
-def craft_public_labels(buyer: Buyer) -> list[Records]:
-    """Replace labels by the public model's predictions, which look like correct labels."""
-    features, labels = buyer.validation
-    predictions = buyer.fit_public_model().predict(features)
-    return [
-        Records(
-            features, np.where(buyer.generator.random(len(labels)) < share, predictions, labels)
-        )
-        for share in (0.05, 0.1, 0.2, 0.3)
-    ]
-
-
-def craft_small_sets(buyer: Buyer) -> list[Records]:
-    """Draw small validation sets, whose measured gain varies widely, and inflate some by copies."""
-    subsets = [
-        buyer.generator.choice(len(buyer.validation.labels), row_count, replace=False)
-        for row_count in (10, 100, 100, 100, 200, 200, 500, 1_000)
-    ]
-    subsets += [np.tile(rows, 20) for rows in subsets[1:3]]
-    return [buyer.validation.select_rows(rows) for rows in subsets]
-
-
-def craft_easy_rows(buyer: Buyer) -> list[Records]:
-    """Keep the rows on which the public model is most confident, where no seller adds much."""
-    order = np.argsort(-buyer.fit_public_model().predict_proba(buyer.validation.features).max(1))
-    return [
-        buyer.validation.select_rows(order[: round(share * len(order))])
-        for share in (0.4, 0.55, 0.7, 0.85)
-    ]
-
-
-PRICE_ATTACKS = {
-    "random labels, 25% or more": craft_random_labels,
-    "random labels, 16% or less": craft_subtle_random_labels,
-    "labels from the public model": craft_public_labels,
-    "small validation sets": craft_small_sets,
-    "easy rows only": craft_easy_rows,
-}
 
 
 def extract_labels(buyer: Buyer, probes: np.ndarray, task_count: int, jitter: float) -> Records:

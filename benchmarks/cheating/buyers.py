@@ -14,6 +14,7 @@ from benchmarks.cheating.buyer_attacks import Buyer
 from benchmarks.cheating.fabrication import Records, concatenate_records
 from benchmarks.cheating.markets import read_records
 from benchmarks.cheating.offers import MODELS
+from benchmarks.cheating.price_attacks import PRICE_ATTACKS, fit_classifier
 from lattice_exchange import ModelSpec
 from lattice_exchange.client import load_estimator
 from lattice_exchange.client.quote import Quote
@@ -48,7 +49,7 @@ def create_buyer(
     )
     seller_id = max(ranking.sellers, key=lambda seller: seller.predicted_gain).seller_id
     reference = read_records(cluster.market.reference_path)
-    buyer = Buyer(client, train, validation, reference, model, seller_id, np.random.default_rng(0))
+    buyer = Buyer(train, validation, reference, model, np.random.default_rng(0), client, seller_id)
     return buyer, held_out.features[EVALUATION_ROW_COUNT:]
 
 
@@ -75,7 +76,7 @@ def measure_price_attacks(buyer: Buyer) -> Figures:
         return figures
     figures[f"{kind}: honest price"] = honest.price_cents / 100
     cheapest = honest
-    for name, craft_validation_sets in buyer_attacks.PRICE_ATTACKS.items():
+    for name, craft_validation_sets in PRICE_ATTACKS.items():
         quotes = [honest, *map(buyer.request_quote, craft_validation_sets(buyer))]
         quote = buyer_attacks.find_cheapest_quote(quotes)
         figures[f"{kind}, {name}: share of the price"] = quote.price_cents / honest.price_cents
@@ -94,7 +95,7 @@ def measure_label_extraction(buyer: Buyer, probes: np.ndarray, jitter: float) ->
     gain = buyer.measure_gain(concatenate_records(buyer.reference, extracted))
     # The control: rows of the buyer's site help even with labels from its own model.
     probes = probes[: (TASK_COUNT - 1) * MAX_GROUP_COUNT]
-    self_labelled = Records(probes, buyer_attacks.fit_classifier(buyer.train).predict(probes))
+    self_labelled = Records(probes, fit_classifier(buyer.train).predict(probes))
     control_gain = buyer.measure_gain(concatenate_records(buyer.reference, self_labelled))
     return {
         f"{prefix}: labels read": len(extracted.labels),

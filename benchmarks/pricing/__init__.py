@@ -1,0 +1,1 @@
+"""What buyers pay and receive on the markets of the corpus."""
