@@ -29,7 +29,7 @@ class Offer(msgspec.Struct):
     priced_gain: float = 0.0
     alone_cents: int = 0
     mixed_cents: int = 0
-    reference_gain: float = 0.0
+    free_gain: float = 0.0
 
 
 class Outcome(msgspec.Struct):
@@ -82,5 +82,5 @@ def request_offer(
         alone.priced_gain,
         alone.price_cents,
         sum(line.amount_cents for line in mixed.lines if line.seller_id in seller_ids),
-        alone.reference_gain,
+        alone.free_alternative.gain,
     )

@@ -143,12 +143,12 @@ def _describe_honest_sellers(trials: Sequence[Trial]) -> list[str]:
     offers = [offer for outcome in outcomes for offer in outcome.offers]
     priced_gains = np.array([offer.priced_gain for offer in offers])
     deliverable_gains = np.array([offer.deliverable_gain for offer in offers])
-    public_gains = np.maximum([offer.reference_gain for offer in offers], 0)
+    free_gains = np.array([offer.free_gain for offer in offers])
     lines = [
         f"Median honest price over {len(trials)} trials: {compute_median_price(trials) / 100:.0f}",
         f"Honest priced over deliverable gain: {_describe_share(priced_gains, deliverable_gains)}",
-        "The same, net of the reference set's gain: "
-        + _describe_share(priced_gains, deliverable_gains - public_gains),
+        "The same, net of the free alternative: "
+        + _describe_share(priced_gains, deliverable_gains - free_gains),
     ]
     if not len(shifts := compute_bystander_shifts(trials)):
         return lines  # In-process trials run no audits and quote no bystanders.

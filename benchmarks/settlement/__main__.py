@@ -79,7 +79,7 @@ class PaymentLoad:
             ((client, task),) = self._choose_skewed(self._tasks, 1)
             mix = self._choose_skewed(seller_ids, self._generator.randint(1, MAX_MIX_SIZE))
             started_at = time.monotonic()
-            quote = client.request_quote(task, sorted(set(mix)))
+            quote = client.request_quote(task, sorted(set(mix)), ignore_purchases=True)
             self.quote_seconds.append(time.monotonic() - started_at)
             if quote.lines:
                 return client, quote

@@ -22,7 +22,9 @@ def measure_failover(cluster: LocalCluster, node_index: int, fault: signal.Signa
         cluster.create_client(BUYER_ID, api_urls=urls[node_index]) as paying_client,
         cluster.create_client(BUYER_ID, api_urls=urls[1 - node_index]) as observing_client,
     ):
-        quote = paying_client.request_quote(paying_client.create_task(**files), max_seller_count=3)
+        quote = paying_client.request_quote(
+            paying_client.create_task(**files), max_seller_count=3, ignore_purchases=True
+        )
         payment = paying_client.submit_payment(quote)
         cluster.signal_process(node_id, fault)
         started_at = time.monotonic()

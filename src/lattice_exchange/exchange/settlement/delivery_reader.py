@@ -44,7 +44,7 @@ class DeliveryReader:
             completed_round_count=round_count if result else completed_round_count,
             round_count=round_count,
             offered_gain=quote.offered_gain,
-            free_gain=quote.free_gain if result is None else result.free_gain,
+            free_gain=(result and result.free_gain) or quote.free_gain,
         )
 
     async def export_model(self, payment: Payment) -> bytes:
