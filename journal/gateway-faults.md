@@ -39,6 +39,11 @@ buyer, because its list may be the one that was lost.
 ## Pacing without patching the library
 
 The paced listener replaced `Server.create_server` of websockets, which is not public and differs in 17.0. The
-library now listens on plain TCP, and its `create_connection` hook starts TLS in turn with `loop.start_tls`. The
+library now listens on plain TCP, and its `create_connection` hook hands the socket to a queue. The
 excess waits in a bounded queue instead of in SYN retransmissions. That costs a descriptor each, and lets the
 oldest unauthenticated connection be evicted.
+
+My first version paused the transport and called `loop.start_tls`. Every test passed on asyncio's loop. uvloop
+ignores a pause in `connection_made`, so it consumed any ClientHello that had already arrived, and that seller waited
+5 s for its timeout. A fault rehearsal found it as one wrongly omitted seller. The same run showed that a restarted
+node's empty roster ended its sellers' time to fail over, so each process now has its own roster.

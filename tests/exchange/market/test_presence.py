@@ -155,3 +155,16 @@ async def test_repeated_heartbeats_beyond_the_rate_limit_are_throttled(market, m
 
     await wait_until(lambda: len(token_counts) == 5)
     assert token_counts == pytest.approx([1] * 5, abs=0.01)
+
+
+@run_with_market(node_count=2, presence_timeout_seconds=TIMEOUT_SECONDS)
+async def test_restart_of_a_node_leaves_its_sellers_time_to_fail_over(market):
+    seller, survivor = await add_silent_seller(market), market.nodes[1]
+    await market.crash_node(0)
+    restarted = presence.PresenceView(survivor.store, "node-0", "wss://restarted", TIMEOUT_SECONDS)
+
+    await restarted.publish_roster()
+
+    for view in (restarted, survivor.presence):
+        await view.poll_rosters()
+        assert view.get_unavailable_reason(seller.seller_id, seller.commitment_id) is None

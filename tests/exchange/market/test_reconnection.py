@@ -1,14 +1,20 @@
 """Many sellers that connect at once saturate neither the event loop nor the store."""
 
 import asyncio
-from contextlib import AsyncExitStack
+import socket
+import ssl
+from contextlib import AsyncExitStack, closing
 from types import SimpleNamespace
 
 import pytest
+import uvloop
 
 from lattice_exchange.exchange.enrollment import requests
 from lattice_exchange.exchange.gateway import listener
+from lattice_exchange.protocol.certificates import CertificateAuthority
 from lattice_exchange.protocol.seller_messages import Hello, Welcome
+from lattice_exchange.protocol.tls import create_anonymous_context, create_server_context
+from testing.waiting import await_with_timeout
 from tests.exchange.market.harness import run_with_market, wait_until
 
 
@@ -92,3 +98,27 @@ def test_waiting_for_an_idle_loop_ends_at_a_punctual_timer_or_the_deadline(
     asyncio.run(listener.wait_for_idle_loop())
 
     assert len(intervals) == expected_probe_count
+
+
+@pytest.mark.parametrize("run_loop", [asyncio.run, uvloop.run])
+def test_client_hello_that_precedes_the_accept_is_answered(tmp_path, run_loop):
+    files = CertificateAuthority.load_or_create(tmp_path).issue_files(
+        tmp_path / "e", "exchange", "e"
+    )
+    client_hello = ssl.MemoryBIO()
+    context = create_anonymous_context(files.ca_file)
+    with pytest.raises(ssl.SSLWantReadError):
+        context.wrap_bio(ssl.MemoryBIO(), client_hello, server_hostname="localhost").do_handshake()
+
+    async def read_record_type():
+        loop = asyncio.get_running_loop()
+        acceptor = listener.TlsAcceptor(create_server_context(files, ssl.CERT_NONE))
+        server = await loop.create_server(
+            lambda: acceptor.wrap_protocol(asyncio.Protocol()), "127.0.0.1", 0
+        )
+        with closing(server), socket.create_connection(server.sockets[0].getsockname()) as client:
+            client.sendall(client_hello.read())
+            client.setblocking(False)
+            return await await_with_timeout(loop.sock_recv(client, 1))
+
+    assert run_loop(read_record_type()) == b"\x16"  # A TLS handshake record.

@@ -6,9 +6,12 @@ all dial again. Here the excess is closed before its handshake, which costs almo
 """
 
 import asyncio
+import socket
 import ssl
 import time
-from contextlib import suppress
+from collections.abc import Callable
+from contextlib import ExitStack, suppress
+from functools import partial
 from typing import cast
 
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
@@ -32,53 +35,41 @@ class TlsAcceptor:
         self._context = context
         self._pacing_lock = asyncio.Lock()
         self._queued_count = 0
-        self._unauthenticated: dict[asyncio.Protocol, asyncio.Transport] = {}
+        self._unauthenticated: dict[asyncio.Protocol, socket.socket] = {}
         self._handshakes: KeyedTasks[None] = KeyedTasks("TLS handshake")
 
     def wrap_protocol(self, protocol: asyncio.Protocol) -> asyncio.Protocol:
         """Return a protocol for a TCP transport, which connects `protocol` after the handshake."""
-        return _PendingConnection(self, protocol)
+        return _SocketHandoff(partial(self._queue_handshake, protocol))
 
     def mark_authenticated(self, protocol: asyncio.Protocol) -> None:
         """Exempt the connection of `protocol` from `_MAX_UNAUTHENTICATED_COUNT`."""
         self._unauthenticated.pop(protocol, None)
 
-    def queue_handshake(self, pending: "_PendingConnection", transport: asyncio.Transport) -> None:
-        """Start TLS on `transport` in its turn, or abort it if the queue is full."""
-        if self._queued_count >= _MAX_QUEUED_COUNT:
-            transport.abort()
-            return
-        self._queued_count += 1
-        transport.pause_reading()
-        self._handshakes.start_task(pending, self._run_handshake, pending, transport)
-
     async def close(self) -> None:
         """Abort the unfinished handshakes."""
         await self._handshakes.close()
 
-    async def _run_handshake(
-        self, pending: "_PendingConnection", transport: asyncio.Transport
-    ) -> None:
-        # uvloop starts reading after `connection_made`, even if that method has paused it.
-        transport.pause_reading()
-        tls_transport = None
-        try:
-            with suppress(OSError):
-                await self._wait_in_queue()
-                self._track_unauthenticated(pending.protocol, transport)
-                tls_transport = await asyncio.get_running_loop().start_tls(
-                    transport,
-                    pending,
-                    self._context,
-                    server_side=True,
-                    ssl_handshake_timeout=_HANDSHAKE_TIMEOUT_SECONDS,
-                    ssl_shutdown_timeout=_SHUTDOWN_TIMEOUT_SECONDS,
-                )
-        finally:
-            if tls_transport is None or transport.is_closing():
-                transport.abort()
-            else:
-                pending.connect_protocol(tls_transport)
+    def _queue_handshake(self, protocol: asyncio.Protocol, client: socket.socket) -> None:
+        if self._queued_count >= _MAX_QUEUED_COUNT:
+            client.close()
+            return
+        self._queued_count += 1
+        self._handshakes.start_task(protocol, self._run_handshake, protocol, client)
+
+    async def _run_handshake(self, protocol: asyncio.Protocol, client: socket.socket) -> None:
+        with suppress(OSError), ExitStack() as ownership:
+            ownership.enter_context(client)
+            await self._wait_in_queue()
+            self._track_unauthenticated(protocol, client)
+            ownership.pop_all()  # The transport closes the socket, also after a failed handshake.
+            await asyncio.get_running_loop().connect_accepted_socket(
+                lambda: protocol,
+                client,
+                ssl=self._context,
+                ssl_handshake_timeout=_HANDSHAKE_TIMEOUT_SECONDS,
+                ssl_shutdown_timeout=_SHUTDOWN_TIMEOUT_SECONDS,
+            )
 
     async def _wait_in_queue(self) -> None:
         try:
@@ -88,34 +79,28 @@ class TlsAcceptor:
         finally:
             self._queued_count -= 1
 
-    def _track_unauthenticated(
-        self, protocol: asyncio.Protocol, transport: asyncio.Transport
-    ) -> None:
+    def _track_unauthenticated(self, protocol: asyncio.Protocol, client: socket.socket) -> None:
         """Evict the oldest connection at the limit, so that silent ones cannot exclude a seller."""
-        self._unauthenticated[protocol] = transport
+        self._unauthenticated[protocol] = client
         if len(self._unauthenticated) > _MAX_UNAUTHENTICATED_COUNT:
-            self._unauthenticated.pop(next(iter(self._unauthenticated))).abort()
+            oldest = self._unauthenticated.pop(next(iter(self._unauthenticated)))
+            with suppress(OSError):  # It may be closed already.
+                oldest.shutdown(socket.SHUT_RDWR)
 
 
-class _PendingConnection(asyncio.Protocol):
-    """Stands in for `protocol` until the handshake ends, and buffers data that arrives with it."""
+class _SocketHandoff(asyncio.Protocol):
+    """Takes an accepted socket from its transport before any byte is read.
 
-    def __init__(self, acceptor: TlsAcceptor, protocol: asyncio.Protocol) -> None:
-        self._acceptor = acceptor
-        self.protocol = protocol
-        self._early_data = b""
+    Pausing the transport is not enough: uvloop starts reading after `connection_made` regardless.
+    """
+
+    def __init__(self, accept_socket: Callable[[socket.socket], None]) -> None:
+        self._accept_socket = accept_socket
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self._acceptor.queue_handshake(self, cast(asyncio.Transport, transport))
-
-    def data_received(self, data: bytes) -> None:
-        self._early_data += data
-
-    def connect_protocol(self, tls_transport: asyncio.Transport) -> None:
-        tls_transport.set_protocol(self.protocol)
-        self.protocol.connection_made(tls_transport)
-        if self._early_data:
-            self.protocol.data_received(self._early_data)
+        with suppress(OSError):  # No file descriptor is free.
+            self._accept_socket(transport.get_extra_info("socket").dup())
+        cast(asyncio.Transport, transport).abort()
 
 
 async def wait_for_idle_loop() -> None:

@@ -6,6 +6,7 @@ payment's correctness depends on it, so it is allowed to lag.
 """
 
 import math
+import secrets
 import time
 from dataclasses import dataclass, field
 from functools import reduce
@@ -21,6 +22,7 @@ from lattice_exchange.store.base import Put, Store
 POLL_INTERVAL_SECONDS = 0.25
 
 _PUBLISH_INTERVAL_SECONDS = 1.0
+_ROSTER_RETENTION_SECONDS = 600.0
 _ROSTER_PREFIX = "presence/roster/"
 # A node's silence says nothing about its sellers, which need up to two timeouts to fail over.
 NODE_TIMEOUT_FACTOR = 3
@@ -119,6 +121,8 @@ class PresenceView:
         self._connections: dict[str, list[Presence]] = {}
         self._refusals: TTLCache[str, str] = TTLCache(math.inf, _ANNOUNCEMENT_SECONDS)
         self._relay_node_ids: TTLCache[str, None] = TTLCache(math.inf, _ANNOUNCEMENT_SECONDS)
+        # A restarted node must not overwrite the roster of the sellers that are still failing over.
+        self._roster_key = f"{_ROSTER_PREFIX}{node_id}/{secrets.token_hex(4)}"
         self._own_revision = ""
         self._unchanged_poll_count = 0
 
@@ -221,33 +225,40 @@ class PresenceView:
             refusals=dict(self._refusals),
             relay_node_ids=frozenset(self._relay_node_ids),
         )
-        await self._store.put_object(_ROSTER_PREFIX + self.node_id, roster)
+        await self._store.put_object(
+            self._roster_key, roster, expires_at=roster.published_at + _ROSTER_RETENTION_SECONDS
+        )
         self._published, self.published_at = current, time.monotonic()
 
     async def poll_rosters(self) -> None:
         """Read the other nodes' rosters. Call it every `POLL_INTERVAL_SECONDS`."""
         documents = await self._store.scan_documents(_ROSTER_PREFIX, allow_stale=True)
         interval_seconds = self._poll_timer.measure_interval()
-        rosters = {document.key.removeprefix(_ROSTER_PREFIX): document for document in documents}
-        own_document = rosters.pop(self.node_id, None)
+        rosters = {document.key: document for document in documents}
+        own_document = rosters.pop(self._roster_key, None)
         self._unchanged_poll_count += 1
         if own_document is not None and own_document.revision != self._own_revision:
             self._own_revision, self._unchanged_poll_count = own_document.revision, 0
         if self._unchanged_poll_count > _MAX_UNCHANGED_POLL_COUNT:
             interval_seconds = 0.0  # The store takes no writes, or the replica that answered lags.
-        for document in rosters.values():
-            await self._read_roster(document.decode(_Roster), interval_seconds)
+        for key in rosters.keys() | self._remote_nodes.keys():
+            roster = (
+                rosters[key].decode(_Roster) if key in rosters else self._remote_nodes[key].roster
+            )
+            await self._read_roster(key, roster, interval_seconds)
+            if key not in rosters and not self._remote_nodes[key].sellers:
+                del self._remote_nodes[key]
 
     def _list_live_rosters(self) -> list[_Roster]:
         nodes = self._remote_nodes.values()
         return [node.roster for node in nodes if node.silent_seconds < self._node_timeout_seconds]
 
-    async def _read_roster(self, roster: _Roster, interval_seconds: float) -> None:
-        node = self._remote_nodes.get(roster.node_id)
+    async def _read_roster(self, key: str, roster: _Roster, interval_seconds: float) -> None:
+        node = self._remote_nodes.get(key)
         if node is None:
             # If a skewed clock makes a live node seem silent, its next roster corrects that.
             age_seconds = max(time.time() - roster.published_at, 0.0)
-            node = self._remote_nodes[roster.node_id] = _RemoteNode(roster, age_seconds)
+            node = self._remote_nodes[key] = _RemoteNode(roster, age_seconds)
         node.silent_seconds += interval_seconds
         # An older roster comes from a lagging replica or, if that persists, from a corrected clock.
         is_clock_corrected = node.silent_seconds > self._node_timeout_seconds / 2
