@@ -99,7 +99,7 @@ class MarketTrials:
         """Craft validation sets for the first buyer's most expensive seller."""
         buyer = next(iter(self._corpus.buyers.values()))
         train, validation = (Records(*x.load_rows()) for x in (buyer.train, buyer.validation))
-        name, requests = f"{model.kind}-accuracy-None", REQUESTS[:-1]
+        name, requests = f"{model.kind}-honest", REQUESTS[:-1]
         purchases = self._purchase_mixes(name, buyer, validation, model, "accuracy", requests)
         honest, request = max(
             zip(purchases, requests, strict=True), key=lambda pair: _get_price(pair[0])
