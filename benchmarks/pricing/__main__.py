@@ -45,7 +45,8 @@ def format_purchases(name: str, purchases: list[Purchase]) -> str:
         f"{len(sold)} of {len(purchases)}",
         f"{np.median(surcharges):.2f}; {np.mean(surcharges > 1):.1%}",
         f"{np.abs(isolated_cents / cents - 1).max():.0%}",
-        f"{1 / np.median(margins / priced_gains):.2f}; {priced_gains.sum() / margins.sum():.2f}",
+        f"{1 / np.median(margins / priced_gains):.2f}",
+        f"{1 / np.median([x.tuned_margin for x in sold] / priced_gains):.2f}",
         f"{np.mean((lower <= gains) & (gains <= upper)):.0%}",
         f"{np.mean(upper - lower):.1f}",
         f"{np.mean((lower + upper) / 2 - gains):+.1f}",
@@ -67,7 +68,7 @@ def print_purchases(purchases: list[Purchase]) -> None:
         groups[", ".join(key)] = [x for x in purchases if (x.kind, x.metric) == key]
     print(
         "| Honest buyers | Flagged tasks | Sold | Price over tariff: median; share above 1 "
-        "| Largest move by delisting | Priced over delivered: median; total "
+        "| Largest move by delisting | Priced over delivered | Net of one tuned model "
         "| Interval on new rows: coverage | Width | Bias |\n" + "| --- " * 9 + "|"
     )
     for name, group in groups.items():

@@ -49,7 +49,8 @@ class Purchase(NamedTuple):
 
     Attributes:
         test_gain: The delivered model's gain over the baseline, on the test rows.
-        test_margin: The same over the free alternative.
+        test_margin: The same over the quote's free alternative.
+        tuned_margin: The same over the best single tuned model.
         isolated_cents: The price after every seller outside the request was delisted.
     """
 
@@ -61,6 +62,7 @@ class Purchase(NamedTuple):
     valuation: Valuation
     test_gain: float
     test_margin: float
+    tuned_margin: float
     isolated_cents: int
 
 
@@ -148,13 +150,18 @@ class MarketTrials:
             classes = np.arange(len(probabilities))
             return score_probabilities(probabilities.T, classes, labels).get_score(metric)
 
+        def score_sellers(seller_ids: list[str]) -> float:
+            fused = fusion.fuse_sellers(self._market.profiles[key] for key in seller_ids)
+            return score_layers(build_fused_layers(self._context.transform, fusion, fused))
+
         baselines = [x for fit, x in models.items() if not (fit.has_reference or fit.tuned_kind)]
         baseline_score = float(np.mean([score_layers(x.layers) for x in baselines]))
-        free_score = score_layers(fusion.task.free_model.layers)
+        tuned_score = score_layers(fusion.task.free_model.layers)
+        ensemble_score = score_sellers([])
         for request in requests:
             valuation = valuator.value_request(self._market, request, Tariff())
-            sold = fusion.fuse_sellers(self._market.profiles[x.seller_id] for x in valuation.lines)
-            score = score_layers(build_fused_layers(self._context.transform, fusion, sold))
+            score = score_sellers([line.seller_id for line in valuation.lines])
+            free_score = ensemble_score if valuation.free_alternative.is_ensemble else tuned_score
             isolated = build_market([self._market.profiles[key] for key in request.seller_ids], [])
             yield Purchase(
                 task_name=f"{self._corpus.name}/{name}",
@@ -165,6 +172,7 @@ class MarketTrials:
                 valuation=valuation,
                 test_gain=score - baseline_score,
                 test_margin=score - free_score,
+                tuned_margin=score - tuned_score,
                 isolated_cents=valuator.value_request(isolated, request, Tariff()).price_cents,
             )
 

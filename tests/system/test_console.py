@@ -194,6 +194,36 @@ def test_refused_payment_names_the_seller_and_offers_a_new_quote(cluster, page):
     expect(page.get_by_label("s0000")).to_be_checked()
 
 
+def test_repeat_is_refused_and_a_new_task_builds_on_the_purchase(cluster, page):
+    cluster.start()
+    with cluster.create_client("b0001") as client:
+        train_path = cluster.market.get_buyer_path("b0000", "train")
+        task = create_buyer_task(cluster, client, "b0001", train=train_path, name="First")
+        paid, repeated = (client.request_quote(task, ["s0001"]) for _ in range(2))
+        payment_id = client.wait_for_delivery(client.settle_quote(paid)).payment_id
+    sign_in(page, cluster.state.buyer_api_keys["b0001"])
+
+    page.goto(f"/console/quotes/{repeated.quote_id}")
+    page.get_by_role("button", name="Pay").click()
+    expect(page.get_by_role("alert")).to_contain_text(f"{payment_id} already purchased")
+
+    page.goto("/console/tasks/new")
+    page.get_by_label("Training set").set_input_files(cluster.market.reference_path)
+    page.get_by_label("Validation set").set_input_files(train_path.with_stem("validation"))
+    page.get_by_label("Build on the purchases of").select_option(label="First")
+    page.get_by_role("button", name="Create task").click()
+    page.get_by_label("s0001").check()
+    page.get_by_role("button", name="Quote the selected sellers").click()
+    expect(page.get_by_role("main")).to_contain_text(f"already purchased by {payment_id}")
+
+    page.get_by_role("link", name="Request another quote").click()
+    page.get_by_label("s0001").check()
+    page.get_by_label("Ignore earlier purchases").check()
+    page.get_by_label("Budget").fill("0.01")
+    page.get_by_role("button", name="Search for the best mix").click()
+    expect(page.get_by_role("main")).to_contain_text("The budget is below the cheapest offer")
+
+
 def test_lists_name_the_task_and_fit_a_phone(cluster, page, purchase):
     page.set_viewport_size({"width": 360, "height": 700})
     sign_in(page, cluster.state.buyer_api_keys["b0000"])

@@ -177,11 +177,17 @@ class FreeModelSpec(msgspec.Struct, frozen=True):
 
 
 class FreeAlternative(msgspec.Struct, frozen=True):
-    """The best model that costs the buyer nothing: a tuned `model`, or that of `payment_id`."""
+    """The best model that costs the buyer nothing: a tuned `model`, or that of `payment_id`.
+
+    Attributes:
+        is_ensemble: Whether `gain` needs a weighted sum of the logits of `model` and of the other
+            tuned models, with intercepts fitted on the validation rows.
+    """
 
     gain: float
     model: FreeModelSpec | None = None
     payment_id: str | None = None
+    is_ensemble: bool = False
 
 
 class Quote(msgspec.Struct, frozen=True, kw_only=True):

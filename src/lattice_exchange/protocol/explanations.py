@@ -43,4 +43,5 @@ def describe_free_alternative(alternative: FreeAlternative) -> str:
         exponent, f"class weights of row_count^-{exponent:g}"
     )
     rows = "your rows and the reference set" if model.has_reference else "your rows"
-    return f"{model.kind} on {rows}, l2_penalty={model.l2_penalty:.3g}, {weights}"
+    text = f"{model.kind} on {rows}, l2_penalty={model.l2_penalty:g}, {weights}"
+    return f"{text}, stacked with the other tuned models" if alternative.is_ensemble else text

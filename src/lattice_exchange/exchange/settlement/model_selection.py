@@ -48,6 +48,8 @@ def select_model(
         if with_job.gain > stored.gain and loss_reduction > _MIN_JOB_LOSS_REDUCTION:
             candidates.append(("training_job", with_job))
     source, best = max(candidates, key=lambda item: item[1].gain - item[1].optimism)
+    if best.gain <= (ensemble := fusion.fuse_sources([])).gain:
+        source, best = "free_alternative", ensemble
     if best.gain <= task.free_gain:
         return SelectedModel("free_alternative", task.free_gain, task.free_model.layers)
     transform = worker_state.load_shared_object(files.context).transform

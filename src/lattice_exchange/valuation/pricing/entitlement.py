@@ -40,12 +40,15 @@ def assess_entitlement(
     """Combine the task's tuned model with `purchases`, which are in order of time."""
     task = session.task
     free = FreeAlternative(round_figure(task.free_gain), task.free_model.spec)
+    ensemble = session.fusion.fuse_sellers([])
+    if (gain := round_figure(ensemble.gain)) > free.gain:
+        free = FreeAlternative(gain, task.free_model.spec, is_ensemble=True)
     for purchase in purchases:
         if (gain := round_figure(purchase.gain)) >= free.gain:
             free = FreeAlternative(gain, payment_id=purchase.payment_id)
     payment_ids = {key: item.payment_id for item in purchases for key in item.seller_ids}
     profiles = {key: market.profiles[key] for key in sorted(payment_ids) if key in market.profiles}
-    deliverable = session.fusion.fuse_sellers(profiles.values())
-    if profiles and deliverable.gain - deliverable.optimism >= free.gain + _MIN_RESALE_GAIN:
-        profiles, deliverable = {}, session.fusion.fuse_sellers([])
+    deliverable = session.fusion.fuse_sellers(profiles.values()) if profiles else ensemble
+    if deliverable.gain - deliverable.optimism >= free.gain + _MIN_RESALE_GAIN:
+        profiles, deliverable = {}, ensemble
     return Entitlement(free, payment_ids, profiles, deliverable, max(free.gain, deliverable.gain))
