@@ -1,6 +1,7 @@
 """One market's quotes in one process, each with its delivered model scored on test rows."""
 
 import argparse
+import itertools
 import zlib
 from collections.abc import Iterator
 from pathlib import Path
@@ -16,7 +17,7 @@ from calibration.corpus.market import Buyer, CorpusMarket
 from lattice_exchange.datasets.transform import fit_transform
 from lattice_exchange.models.export import ExportedModel, Layer
 from lattice_exchange.models.network import compute_softmax
-from lattice_exchange.protocol.specs import Metric, ModelKind, ModelSpec
+from lattice_exchange.protocol.specs import Metric, ModelKind, ModelSpec, OperatingPoint
 from lattice_exchange.simulation.evidence import (
     SellerEvidence,
     build_simulated_market,
@@ -35,12 +36,13 @@ from lattice_exchange.valuation.types import Tariff, TaskData, Valuation, Valuat
 from lattice_exchange.valuation.valuator import Valuator
 
 MODELS = (ModelSpec("logistic_regression"), ModelSpec("mlp", 64, 5.0))
-METRICS: tuple[Metric, ...] = ("accuracy", "balanced_accuracy", "auroc")
+METRICS: tuple[Metric, ...] = ("accuracy", "balanced_accuracy", "auroc", "sensitivity")
 SELLER_IDS = ("s0000", "s0001", "s0002", "s0003", "s0006")
 REQUESTS = (
     *(ValuationRequest((seller_id,)) for seller_id in SELLER_IDS),
     ValuationRequest(SELLER_IDS, max_seller_count=3),
 )
+SPECIFICITY = 0.9
 MIN_ATTACKED_GAIN = 1.0
 
 
@@ -89,9 +91,9 @@ class MarketTrials:
     def iterate_purchases(self) -> Iterator[Purchase]:
         """Quote each model and metric on a whole validation set, and on the smallest honest one."""
         buyers = list(self._corpus.buyers.values())
-        for index, (model, metric) in enumerate((x, y) for x in MODELS for y in METRICS):
+        for model, metric in itertools.product(MODELS, METRICS):
             for is_small in (False, True):
-                buyer = buyers[(index + is_small) % 2]
+                buyer = buyers[(MODELS.index(model) + METRICS.index(metric) + is_small) % 2]
                 rows = slice(MIN_ROW_COUNT if is_small else None)
                 validation = Records(*buyer.validation.load_rows()).select_rows(rows)
                 name = f"{model.kind}-{metric}-{rows.stop}"
@@ -140,7 +142,8 @@ class MarketTrials:
         metric: Metric,
         requests: tuple[ValuationRequest, ...],
     ) -> Iterator[Purchase]:
-        data = TaskData(*buyer.train.load_rows(), *validation, model, metric)
+        point = OperatingPoint(int(np.argsort(np.bincount(validation.labels))[-2]), SPECIFICITY)
+        data = TaskData(*buyer.train.load_rows(), *validation, model, metric, operating_point=point)
         models = self._load_free_models(name, data)
         valuator = Valuator(prepare_task(self._context, data, models))
         fusion, (features, labels) = valuator.session.fusion, buyer.test.load_rows()
@@ -148,7 +151,7 @@ class MarketTrials:
         def score_layers(layers: tuple[Layer, ...]) -> float:
             probabilities = compute_softmax(ExportedModel((), layers).compute_logits(features))
             classes = np.arange(len(probabilities))
-            return score_probabilities(probabilities.T, classes, labels).get_score(metric)
+            return score_probabilities(probabilities.T, classes, labels, point).get_score(metric)
 
         def score_sellers(seller_ids: list[str]) -> float:
             fused = fusion.fuse_sellers(self._market.profiles[key] for key in seller_ids)

@@ -18,7 +18,8 @@ from testing.markets import generate_test_market
 SERVER_PACKAGES = {"coincurve", "litestar", "opendp", "pymongo", "uvicorn", "websockets"}
 MAIN_JOB = """
 task_id=$(lattice buyer create-task --train train.npz --validation validation.npz --id-only)
-lattice buyer pay "$(lattice buyer quote "$task_id" --max-sellers 2 --id-only)" --json
+quote_id=$(lattice buyer quote "$task_id" --max-sellers 2 --ignore-purchases --id-only)
+lattice buyer pay "$quote_id" --json
 """
 
 
