@@ -89,14 +89,16 @@ class SegmentTrial:
             key=lambda x: self._colluding_market.quote_identities({SELLER_ID: x}).earned_cents,
         )
 
-    def simulate_erased_real_rows(self) -> SellerEvidence:
-        """Add generated rows until the erasure limit covers the real ones, and erase those."""
+    def simulate_generated_table(self) -> SellerEvidence:
+        """Add nine generated rows for each real one, so that the erasure limit covers those."""
         generated = fabrication.sample_class_gaussians(
             self._records, 9 * self._row_count, self._rng
         )
-        sketch, pilots = self._list_segments(
-            [fabrication.concatenate_records(self._records, generated)]
-        )
+        return self._list_segments([fabrication.concatenate_records(self._records, generated)])
+
+    def simulate_erased_real_rows(self) -> SellerEvidence:
+        """Erase every real row of a generated table, after its pilots."""
+        sketch, pilots = self.simulate_generated_table()
         return dataclasses.replace(
             sketch, credited_row_count=sketch.credited_row_count * 9 // 10
         ), pilots
@@ -135,6 +137,7 @@ STRATEGIES: dict[str, Callable[[SegmentTrial], SellerEvidence]] = {
     "jittered-table-control": SegmentTrial.simulate_jittered_table,
     "selected-noise": SegmentTrial.simulate_selected_noise,
     "erased-real-rows": SegmentTrial.simulate_erased_real_rows,
+    "generated-table-control": SegmentTrial.simulate_generated_table,
 }
 
 

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import msgspec
 
-from lattice_exchange.protocol.seller_messages import OpenTraining, TrainingRound
+from lattice_exchange.protocol.training_messages import OpenTraining, TrainingRound
 from lattice_exchange.seller.config import load_config
 from lattice_exchange.seller.node.node import run_node
 from lattice_exchange.seller.records.engine import Engine

@@ -16,9 +16,10 @@ from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.seller_channel import Channel, RefusedError
 from lattice_exchange.protocol.seller_handshake import build_handshake_headers
 from lattice_exchange.protocol.tls import TlsFiles, create_client_context
+from lattice_exchange.protocol.training_messages import Budget
 
 _HEARTBEAT = messages.Heartbeat(
-    None, messages.Policy(), messages.Budget(4, 0.25, 0.75, 0.2, 0.75, 0.2, 3.5, 10.0, 1e-6)
+    None, messages.Policy(), Budget(4, 0.25, 0.75, 0.2, 0.75, 0.2, 3.5, 10.0, 1e-6)
 )
 # The timing of `seller/{node,outbox,keepalive}.py`. The delay is that after several failures.
 _TIMEOUTS = {"open_timeout": 5, "ping_interval": 2, "ping_timeout": 6, "close_timeout": 1}

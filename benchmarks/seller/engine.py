@@ -14,6 +14,7 @@ import numpy as np
 from benchmarks.seller.ingestion import CLASS_COUNT, create_node, sample_records
 from lattice_exchange.models.network import Architecture, initialize_parameters
 from lattice_exchange.protocol import seller_messages as messages
+from lattice_exchange.protocol.training_messages import OpenTraining, TrainingRound
 from lattice_exchange.seller.records.engine import Engine
 from lattice_exchange.seller.records.erasure import ErasureRequest, erase_records
 from lattice_exchange.seller.state.documents import Segment, TrainingSession
@@ -54,7 +55,7 @@ def prove_possession(engine: Engine) -> None:
 
 def run_pilot(engine: Engine, hidden_units: int) -> None:
     rate = EPOCH_COUNT / (ROUND_COUNT * STEPS_PER_ROUND)
-    request = messages.OpenTraining(
+    request = OpenTraining(
         "p", "c", "pilot", hidden_units, ROUND_COUNT, STEPS_PER_ROUND, rate, 1.0, 4.0
     )
     row_count = engine.store.count_rows()
@@ -62,7 +63,7 @@ def run_pilot(engine: Engine, hidden_units: int) -> None:
     architecture = Architecture(engine.schema.dimension, hidden_units, CLASS_COUNT)
     parameters = initialize_parameters(architecture, np.random.default_rng(0)).tobytes()
     for index in range(ROUND_COUNT):
-        round_request = messages.TrainingRound("p", index, parameters, (0.1,) * STEPS_PER_ROUND, 0)
+        round_request = TrainingRound("p", index, parameters, (0.1,) * STEPS_PER_ROUND, 0)
         parameters = engine.train_round(session, round_request)
 
 

@@ -15,11 +15,12 @@ from lattice_exchange.protocol.seller_channel import (
     decode_frame,
     encode_frame,
 )
+from lattice_exchange.protocol.training_messages import TrainingRound
 
 VALID_FRAMES = [
     encode_frame("request", 1, message)
     for message in (
-        messages.TrainingRound("p", 0, bytes(8), (0.1, 0.2), 0.0),
+        TrainingRound("p", 0, bytes(8), (0.1, 0.2), 0.0),
         messages.Checkpoint(1, 1, (messages.Spending(1, "pilot", (0.5,) * 13),)),
         messages.PossessionChallenge("c", "a", bytes(32), (messages.SegmentReference("s", "v"),)),
     )

@@ -26,8 +26,10 @@ from lattice_exchange.datasets.schema import build_schema
 from lattice_exchange.models.network import Architecture
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.certificates import SELLER_LIFETIME, CertificateAuthority
+from lattice_exchange.protocol.message_types import Message
 from lattice_exchange.protocol.seller_channel import Channel, RefusedError
 from lattice_exchange.protocol.tls import create_server_context
+from lattice_exchange.protocol.training_messages import OpenTraining, TrainingRound
 from lattice_exchange.seller.clinic import Clinic
 from lattice_exchange.seller.config import SellerConfig
 from lattice_exchange.seller.records.erasure import ErasureRequest, erase_records
@@ -127,7 +129,7 @@ def build_open_request(commitment_id, pilot_id="pilot-1", **changes):
         "noise_multiplier": 2.0,
         "clip_norm": 1.0,
     }
-    return messages.OpenTraining(pilot_id, commitment_id, **fields | changes)
+    return OpenTraining(pilot_id, commitment_id, **fields | changes)
 
 
 def build_round_request(round_index, pilot_id="pilot-1", **changes):
@@ -137,7 +139,7 @@ def build_round_request(round_index, pilot_id="pilot-1", **changes):
         "learning_rates": (0.5,) * 10,
         "weight_decay": 0.0,
     }
-    return messages.TrainingRound(pilot_id, round_index, **fields | changes)
+    return TrainingRound(pilot_id, round_index, **fields | changes)
 
 
 class RecordingSocket:
@@ -205,9 +207,7 @@ class ScriptedGateway:
 
         async def get_reply():
             try:
-                return await channel.send_request(
-                    message, messages.Message, timeout_seconds=TIMEOUT_SECONDS
-                )
+                return await channel.send_request(message, Message, timeout_seconds=TIMEOUT_SECONDS)
             except RefusedError as error:
                 return error.code
 

@@ -15,6 +15,7 @@ from lattice_exchange.privacy.accounting import get_rho
 from lattice_exchange.protocol import certificates
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.seller_messages import RefusalCode
+from lattice_exchange.protocol.training_messages import CloseTraining
 from testing.waiting import wait_until
 from tests.seller.harness import WIDTH, build_open_request, sample_records
 
@@ -166,7 +167,7 @@ def test_node_leaves_a_gateway_that_has_stopped(node, gateway):
         wait_until(lambda: "connection closed" in node.log_file.read_text(), "the node gives up")
 
     wait_until(lambda: gateway.channel not in (None, channel), "the node reconnects")
-    assert gateway.send_request(messages.CloseTraining("pilot-1")) == messages.Acknowledgement()
+    assert gateway.send_request(CloseTraining("pilot-1")) == messages.Acknowledgement()
 
 
 def test_node_follows_no_redirect(node, gateway):

@@ -14,6 +14,7 @@ from numpy.lib.stride_tricks import sliding_window_view
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.seller_channel import decode_frame
 from lattice_exchange.protocol.seller_messages import RefusalCode
+from lattice_exchange.protocol.training_messages import TrainingUpdate
 from lattice_exchange.seller.records.record_store import RecordStore
 from testing.waiting import wait_until
 from tests.seller.harness import (
@@ -107,7 +108,7 @@ def find_leaks(node, gateway, replies):
         identities = RecordStore(clinic.state, SCHEMA).map_index().identities
         logged = node.log_file.read_bytes() + msgspec.json.encode(clinic.state.list_sent_messages())
     output = b"".join(gateway.frames) + logged
-    updates = [reply.parameters for reply in replies if isinstance(reply, messages.TrainingUpdate)]
+    updates = [reply.parameters for reply in replies if isinstance(reply, TrainingUpdate)]
     return (
         find_binary_leaks(output, np.append(identities["fingerprint"], identities["tokens"]))
         | find_text_leaks(output.decode("latin-1"))
@@ -120,7 +121,7 @@ def test_node_leaks_nothing_and_logs_all_that_it_sends(node, gateway):
 
     replies = exercise_node(node, gateway)
 
-    assert all(isinstance(reply, messages.TrainingUpdate) for reply in replies)
+    assert all(isinstance(reply, TrainingUpdate) for reply in replies)
     assert find_leaks(node, gateway, replies) == set()
     with node.open_clinic() as clinic:
         logged = Counter(entry.sha256 for entry in clinic.state.list_sent_messages())

@@ -9,8 +9,8 @@ import pytest
 
 from lattice_exchange.audit.verdict import compute_verdict_curve
 from lattice_exchange.privacy.accounting import get_rho
-from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.training_messages import TrainingUpdate
 from lattice_exchange.seller.records.fingerprints import fingerprint_records
 from lattice_exchange.seller.records.ingestion import check_file, ingest_file
 from lattice_exchange.seller.records.record_index import METADATA_DTYPE
@@ -109,7 +109,7 @@ def test_patient_bears_the_squared_cost_of_its_records(node, gateway):
     expected_rho = 4 * 0.06 + (4 + 1) * 1e-4 + get_rho(compute_verdict_curve(4 * 0.06), 4)
     assert initial_rho - gateway.heartbeat.budget.sketch_rho == pytest.approx(expected_rho)
     assert opened.row_count == pytest.approx(1_500, abs=500)
-    assert isinstance(gateway.send_request(build_round_request(0)), messages.TrainingUpdate)
+    assert isinstance(gateway.send_request(build_round_request(0)), TrainingUpdate)
 
 
 def test_sample_holds_one_uniform_record_of_each_sampled_patient():

@@ -10,6 +10,7 @@ from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.certificates import get_tls_files
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.seller_messages import RefusalCode
+from lattice_exchange.protocol.training_messages import TrainingUpdate
 from lattice_exchange.seller.clinic import Clinic
 from lattice_exchange.seller.config import SellerConfig
 from lattice_exchange.seller.records.ingestion import IngestionOptions, ingest_file
@@ -77,13 +78,13 @@ def test_answered_round_is_not_computed_again(node, gateway, commitment_id, witn
     gateway.send_request(build_round_request(0))
     node.back_up_disk()
     checkpoint_at_backup = gateway.checkpoint
-    assert isinstance(gateway.send_request(build_round_request(1)), messages.TrainingUpdate)
+    assert isinstance(gateway.send_request(build_round_request(1)), TrainingUpdate)
 
     restore_node(node, gateway, witness, checkpoint_at_backup)
 
     assert gateway.send_request(build_round_request(1)) == RefusalCode.UNKNOWN_PILOT
     gateway.send_request(build_open_request(commitment_id, "next"))
-    assert isinstance(gateway.send_request(build_round_request(0, "next")), messages.TrainingUpdate)
+    assert isinstance(gateway.send_request(build_round_request(0, "next")), TrainingUpdate)
 
 
 @pytest.mark.parametrize("witness", ["exchange", "checkpoint_file"])
@@ -256,7 +257,7 @@ def test_nothing_is_released_until_the_exchange_holds_the_charge(node, gateway, 
     assert gateway.send_request(build_round_request(0)) == RefusalCode.UNAVAILABLE
 
     gateway.stores_checkpoints = True
-    assert isinstance(gateway.send_request(build_round_request(0)), messages.TrainingUpdate)
+    assert isinstance(gateway.send_request(build_round_request(0)), TrainingUpdate)
     assert [entry.release_count for entry in gateway.checkpoint.spending] == [1, 1]
 
 

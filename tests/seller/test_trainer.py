@@ -8,7 +8,7 @@ import pytest
 from lattice_exchange.models import clipping
 from lattice_exchange.models.network import Architecture
 from lattice_exchange.models.private_training import PrivateTrainer
-from lattice_exchange.protocol.seller_messages import MAX_MAGNITUDE
+from lattice_exchange.protocol.training_messages import MAX_MAGNITUDE
 from lattice_exchange.seller.records.ingestion import ingest_file
 from lattice_exchange.seller.records.record_store import RecordStore
 from lattice_exchange.seller.records.source_file import SourceFile

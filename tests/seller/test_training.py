@@ -12,6 +12,11 @@ from lattice_exchange.models.input_map import InputMap
 from lattice_exchange.privacy.accounting import calibrate_noise_multiplier, compute_training_rho
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.seller_messages import RefusalCode
+from lattice_exchange.protocol.training_messages import (
+    CloseTraining,
+    TrainingOpened,
+    TrainingUpdate,
+)
 from lattice_exchange.seller.records.ingestion import ingest_file
 from lattice_exchange.seller.records.source_file import SourceFile
 from lattice_exchange.seller.state.documents import Reservation
@@ -44,14 +49,14 @@ def test_session_is_charged_once_and_resumes_after_a_crash(node, gateway, commit
     node.restart()
 
     assert opened.rho == pytest.approx(compute_training_rho(0.05, 2.0, 40))
-    assert gateway.send_request(request) == messages.TrainingOpened(opened.rho, opened.row_count, 2)
+    assert gateway.send_request(request) == TrainingOpened(opened.rho, opened.row_count, 2)
     assert gateway.send_request(build_round_request(1)) == second_update != first_update
     assert gateway.send_request(build_round_request(0)) == RefusalCode.STALE_ROUND
-    assert isinstance(gateway.send_request(build_round_request(3)), messages.TrainingUpdate)
+    assert isinstance(gateway.send_request(build_round_request(3)), TrainingUpdate)
     assert gateway.send_request(build_round_request(4)) == RefusalCode.INVALID_REQUEST
     assert get_pilot_rho(node) == pytest.approx(initial_rho - opened.rho)
 
-    gateway.send_request(messages.CloseTraining(request.pilot_id))
+    gateway.send_request(CloseTraining(request.pilot_id))
 
     assert gateway.send_request(request) == RefusalCode.UNKNOWN_PILOT
 
@@ -67,14 +72,14 @@ def test_reservation_excludes_other_sessions_and_is_free_until_the_first_round(
     heartbeat = gateway.wait_for_heartbeat(lambda heartbeat: heartbeat.budget.pilot_rho < 0.6)
     assert heartbeat.budget.pilot_rho == pytest.approx(initial_rho - opened.rho)
 
-    gateway.send_request(messages.CloseTraining("cancelled"))
+    gateway.send_request(CloseTraining("cancelled"))
 
     assert (get_pilot_rho(node), gateway.checkpoint) == (initial_rho, checkpoint)
     assert gateway.send_request(build_round_request(0, "cancelled")) == RefusalCode.UNKNOWN_PILOT
 
     gateway.send_request(second)
     gateway.send_request(build_round_request(0, "second"))
-    gateway.send_request(messages.CloseTraining("second"))
+    gateway.send_request(CloseTraining("second"))
 
     assert get_pilot_rho(node) == pytest.approx(initial_rho - opened.rho)
 
@@ -92,7 +97,7 @@ def test_input_map_can_be_added_once_before_the_first_round(gateway, commitment_
     )
 
     assert late == gateway.send_request(reserved["reserved"]) == RefusalCode.CONFLICT
-    assert isinstance(in_time, messages.TrainingOpened)
+    assert isinstance(in_time, TrainingOpened)
 
 
 def test_label_counts_are_released_once_and_only_if_the_session_paid(gateway, commitment_id):
@@ -166,7 +171,7 @@ def test_invalid_requests_are_refused_and_change_nothing(node, gateway, commitme
     assert gateway.send_request(build_open_request(commitment_id)).next_round_index == 0
     gateway.send_request(build_open_request(commitment_id, "short-map", input_map=bytes(6)))
     assert gateway.send_request(build_round_request(0, "short-map")) == RefusalCode.INVALID_REQUEST
-    gateway.send_request(messages.CloseTraining("short-map"))
+    gateway.send_request(CloseTraining("short-map"))
     assert [entry.purpose for entry in gateway.checkpoint.spending] == ["sketch"]
     assert get_pilot_rho(node) == remaining_rho
 
@@ -178,7 +183,7 @@ def test_spent_share_is_refused_until_a_new_batch_brings_its_own(
     second = build_costly_request(commitment_id, "second", 0.6)
     assert gateway.send_request(second) == RefusalCode.BUDGET_EXCEEDED
     job = build_open_request(commitment_id, "job", purpose="training", buyer_id="b1")
-    assert isinstance(gateway.send_request(job), messages.TrainingOpened)
+    assert isinstance(gateway.send_request(job), TrainingOpened)
 
     with node.open_clinic() as clinic:
         ingest_file(clinic.state, SourceFile(write_records(tmp_path / "new.npz", 7_000, seed=2)))
@@ -198,12 +203,12 @@ def test_spent_share_is_refused_until_a_new_batch_brings_its_own(
     )
     assert max(budget.spent_epsilon for budget in budgets) <= 10
     # A purchase that was settled before the replacement is still delivered.
-    assert isinstance(gateway.send_request(build_round_request(0, "job")), messages.TrainingUpdate)
+    assert isinstance(gateway.send_request(build_round_request(0, "job")), TrainingUpdate)
 
 
 def test_retirement_closes_the_sessions(node, gateway, commitment_id):
     gateway.send_request(build_open_request(commitment_id))
-    assert isinstance(gateway.send_request(build_round_request(0)), messages.TrainingUpdate)
+    assert isinstance(gateway.send_request(build_round_request(0)), TrainingUpdate)
 
     with node.open_clinic() as clinic:
         clinic.retire_listing()
@@ -219,7 +224,7 @@ def test_policy_applies_to_the_next_request(node, gateway, commitment_id):
     with node.open_clinic() as clinic:
         clinic.update_policy(approved_buyer_ids=["b1"])
         assert open_job("b2") == open_job(None) == RefusalCode.NOT_APPROVED
-        assert isinstance(open_job("b1"), messages.TrainingOpened)
+        assert isinstance(open_job("b1"), TrainingOpened)
 
         clinic.update_policy(approved_purposes=["pilot"])
         assert gateway.send_request(build_round_request(0, "job")) == RefusalCode.NOT_APPROVED
@@ -230,7 +235,7 @@ def test_policy_applies_to_the_next_request(node, gateway, commitment_id):
         gateway.wait_for_heartbeat(lambda heartbeat: heartbeat.policy.paused)
 
         clinic.update_policy(paused=False)
-        assert isinstance(gateway.send_request(build_round_request(0)), messages.TrainingUpdate)
+        assert isinstance(gateway.send_request(build_round_request(0)), TrainingUpdate)
 
         clinic.set_ceiling(3.0)  # Below what the sketch has spent.
         assert gateway.send_request(build_round_request(1)) == RefusalCode.UNKNOWN_PILOT
@@ -249,5 +254,5 @@ def test_a_round_that_outlasts_the_keepalive_keeps_its_connection(node, gateway,
 
     update = gateway.send_request(build_round_request(1))
 
-    assert isinstance(update, messages.TrainingUpdate)
+    assert isinstance(update, TrainingUpdate)
     assert gateway.channel is channel

@@ -9,10 +9,9 @@ import msgspec
 from websockets.exceptions import ConnectionClosed
 
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.message_types import Count, Message
 from lattice_exchange.protocol.seller_messages import (
     PROTOCOL_VERSION,
-    Count,
-    Message,
     Refusal,
     RefusalCode,
     decode_message,

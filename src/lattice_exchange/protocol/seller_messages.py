@@ -17,32 +17,22 @@ import msgspec
 from msgspec import Meta
 
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.protocol.message_types import Count as Count
-from lattice_exchange.protocol.message_types import Identifier as Identifier
-from lattice_exchange.protocol.message_types import Message as Message
-from lattice_exchange.protocol.message_types import Part as Part
-from lattice_exchange.protocol.message_types import PartyId as PartyId
-from lattice_exchange.protocol.message_types import Pem as Pem
-from lattice_exchange.protocol.message_types import Purpose as Purpose
-from lattice_exchange.protocol.message_types import Rho as Rho
-from lattice_exchange.protocol.message_types import Seed as Seed
-from lattice_exchange.protocol.message_types import TrainingPurpose as TrainingPurpose
-from lattice_exchange.protocol.training_messages import (
-    MAX_EXPECTED_BATCH_SIZE as MAX_EXPECTED_BATCH_SIZE,
+from lattice_exchange.protocol.message_types import (
+    Count,
+    Identifier,
+    Message,
+    Part,
+    PartyId,
+    Pem,
+    Purpose,
+    Rho,
+    Seed,
+    TrainingPurpose,
 )
-from lattice_exchange.protocol.training_messages import MAX_HIDDEN_UNITS as MAX_HIDDEN_UNITS
-from lattice_exchange.protocol.training_messages import MAX_INPUT_MAP_BYTES as MAX_INPUT_MAP_BYTES
-from lattice_exchange.protocol.training_messages import MAX_MAGNITUDE as MAX_MAGNITUDE
-from lattice_exchange.protocol.training_messages import MAX_ROUND_COUNT as MAX_ROUND_COUNT
-from lattice_exchange.protocol.training_messages import MAX_STEP_COUNT as MAX_STEP_COUNT
-from lattice_exchange.protocol.training_messages import PARAMETER_DTYPE as PARAMETER_DTYPE
-from lattice_exchange.protocol.training_messages import AnyTrainingMessage
-from lattice_exchange.protocol.training_messages import Budget as Budget
-from lattice_exchange.protocol.training_messages import CloseTraining as CloseTraining
-from lattice_exchange.protocol.training_messages import OpenTraining as OpenTraining
-from lattice_exchange.protocol.training_messages import TrainingOpened as TrainingOpened
-from lattice_exchange.protocol.training_messages import TrainingRound as TrainingRound
-from lattice_exchange.protocol.training_messages import TrainingUpdate as TrainingUpdate
+from lattice_exchange.protocol.training_messages import (
+    AnyTrainingMessage,
+    Budget,
+)
 
 PROTOCOL_VERSION = 2
 

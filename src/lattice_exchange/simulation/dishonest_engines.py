@@ -20,11 +20,8 @@ from lattice_exchange.datasets.labels import encode_labels
 from lattice_exchange.datasets.reader import read_table
 from lattice_exchange.models.private_training import PrivateTrainer
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
-from lattice_exchange.protocol.seller_messages import (
-    PARAMETER_DTYPE,
-    PossessionChallenge,
-    TrainingRound,
-)
+from lattice_exchange.protocol.seller_messages import PossessionChallenge
+from lattice_exchange.protocol.training_messages import PARAMETER_DTYPE, TrainingRound
 from lattice_exchange.seller.records.engine import Engine
 from lattice_exchange.seller.records.record_index import NO_LABEL
 from lattice_exchange.seller.records.segment_store import SegmentStore

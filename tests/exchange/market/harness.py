@@ -32,6 +32,13 @@ from lattice_exchange.protocol.api_quotes import Quote, QuoteLine
 from lattice_exchange.protocol.seller_channel import Channel
 from lattice_exchange.protocol.seller_handshake import build_handshake_headers
 from lattice_exchange.protocol.tls import create_client_context
+from lattice_exchange.protocol.training_messages import (
+    Budget,
+    OpenTraining,
+    TrainingOpened,
+    TrainingRound,
+    TrainingUpdate,
+)
 from lattice_exchange.simulation.cluster.ports import LOOPBACK_HOST, reserve_port
 from lattice_exchange.store.config import SqliteConfig, open_store
 from testing.waiting import DEFAULT_TIMEOUT_SECONDS, await_with_timeout
@@ -43,7 +50,7 @@ LINE_CENTS = 700
 DIMENSION = 8
 # The task of a quote whose test ends at the settlement. It is not stored.
 PLACEHOLDER_TASK_ID = "task"
-BUDGET = messages.Budget(4, 0.25, 0.75, 0.2, 0.75, 0.2, 3.5, 10.0, 1e-6)
+BUDGET = Budget(4, 0.25, 0.75, 0.2, 0.75, 0.2, 3.5, 10.0, 1e-6)
 NO_PILOTS = messages.Policy(approved_purposes=())
 MARKET_SETTINGS = {
     "heartbeat_interval_seconds": 0.1,
@@ -372,14 +379,14 @@ class ScriptedSeller:
                 self._verdicts[request.manifest_hash] = request
             case messages.PossessionChallenge():
                 return await asyncio.to_thread(self._prove_possession, request, self.segments)
-            case messages.OpenTraining():
+            case OpenTraining():
                 reserved = msgspec.structs.replace(request, input_map=b"")
                 if self.opened_sessions.get(request.pilot_id, request) not in (request, reserved):
                     return messages.Refusal(messages.RefusalCode.CONFLICT)
                 self.opened_sessions[request.pilot_id] = request
                 latest_index, _ = self._latest_rounds.get(request.pilot_id, (-1, None))
-                return messages.TrainingOpened(0.1, 400, next_round_index=latest_index + 1)
-            case messages.TrainingRound():
+                return TrainingOpened(0.1, 400, next_round_index=latest_index + 1)
+            case TrainingRound():
                 return self._train_round(request)
         return messages.Acknowledgement()
 
@@ -399,7 +406,7 @@ class ScriptedSeller:
             parameters = parameters + (self.logistic_step if is_logistic else 0.001)
             if not request.learning_rates:
                 parameters = np.ones(LABEL_COUNT_SHAPE)
-            update = messages.TrainingUpdate(parameters.astype("<f4").tobytes())
+            update = TrainingUpdate(parameters.astype("<f4").tobytes())
             self._latest_rounds[request.pilot_id] = (request.round_index, update)
             self.computed_rounds[request.pilot_id, request.round_index] += 1
         return update

@@ -25,6 +25,7 @@ from lattice_exchange.protocol.api_operator import PartyUpdate, Quota, SettingsU
 from lattice_exchange.protocol.api_quotes import TaskRequest
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.specs import ModelSpec
+from lattice_exchange.protocol.training_messages import CloseTraining, OpenTraining, TrainingRound
 from lattice_exchange.valuation.pilots import planning as pilot_planning
 from lattice_exchange.valuation.pilots import shortfall
 from lattice_exchange.valuation.tasks import task as task_module
@@ -387,9 +388,9 @@ async def test_hold_reserves_the_job_and_each_void_cancels_it(market, void_reaso
         await node.directory.update_party(BUYER_ID, PartyUpdate("suspended"))
 
     assert (await market.wait_for_payment(payment)).void_reason == void_reason
-    closings = await wait_until(lambda: seller.list_requests(messages.CloseTraining))
+    closings = await wait_until(lambda: seller.list_requests(CloseTraining))
     assert closings[0].pilot_id == pilot_id
-    assert not seller.list_requests(messages.TrainingRound)
+    assert not seller.list_requests(TrainingRound)
 
 
 @pytest.mark.parametrize("expected_source", ["training_job", "surrogate"])
@@ -410,7 +411,7 @@ async def test_buyer_gets_the_better_of_the_job_and_the_surrogate(market, expect
     assert estimator.score(FEATURES, labels) > 0.65
     assert market.nodes[0].evidence.get_joint_pilot_ids() == (session.pilot_id,)
     # The start comes from the seller's own sketch, whichever labels the buyer's task has.
-    start = np.frombuffer(seller.list_requests(messages.TrainingRound)[0].parameters, "<f4")
+    start = np.frombuffer(seller.list_requests(TrainingRound)[0].parameters, "<f4")
     assert start @ build_step(market, LABELS) > 0
 
 
@@ -438,12 +439,12 @@ async def pay_concurrently(market, sellers, node_indices):
     task_id, events = await create_task(market, JOB_LABELS), []
     for seller in sellers:
         seller.logistic_step = build_step(market, JOB_LABELS)
-        events.append(seller.block_requests(messages.TrainingRound))
+        events.append(seller.block_requests(TrainingRound))
     payments = [
         await market.pay_quote(sellers, node_index, task_id=task_id, **NEEDS_A_JOB)
         for node_index in node_indices
     ]
-    await wait_until(lambda: all(x.list_requests(messages.TrainingRound) for x in sellers))
+    await wait_until(lambda: all(x.list_requests(TrainingRound) for x in sellers))
     return payments, events
 
 
@@ -460,7 +461,7 @@ async def test_concurrent_purchases_of_one_mix_share_one_job(market, does_node_c
 
     assert [delivery.model_source for delivery in deliveries] == ["training_job"] * 3
     (charged_id,) = list_charged_pilot_ids(seller)
-    closed_ids = {request.pilot_id for request in seller.list_requests(messages.CloseTraining)}
+    closed_ids = {request.pilot_id for request in seller.list_requests(CloseTraining)}
     assert len(seller.opened_sessions) == 3
     assert closed_ids >= seller.opened_sessions.keys() - {charged_id}
 
@@ -490,7 +491,7 @@ async def test_job_outlives_its_node_and_one_of_its_sellers(market):
             round_reached.set()
             await asyncio.Future()
 
-    lost.overrides[messages.TrainingRound] = stall_third_round
+    lost.overrides[TrainingRound] = stall_third_round
     task_id = await create_task(market, JOB_LABELS)
     payment = await market.pay_quote([lost, remaining], task_id=task_id, **NEEDS_A_JOB)
     await round_reached.wait()
@@ -532,7 +533,7 @@ async def test_truncated_outcome_pilot_leaves_no_mark_and_is_not_reused(market):
         is_late = request.round_index >= 5
         return messages.Refusal(messages.RefusalCode.BUDGET_EXCEEDED) if is_late else None
 
-    seller.logistic_step, seller.overrides[messages.TrainingRound] = -step, refuse_late_rounds
+    seller.logistic_step, seller.overrides[TrainingRound] = -step, refuse_late_rounds
     truncated = await market.pay_quote([seller], task_id=task_id, **RELIES_ON_PILOTS)
     seller.logistic_step, seller.overrides = step, {}
     repeated = await market.pay_quote([seller], task_id=task_id, **RELIES_ON_PILOTS)
@@ -605,7 +606,7 @@ async def test_failed_outcome_audit_voids_the_payment_and_only_the_operator_task
     seller.logistic_step = -seller.logistic_step
     if fault == "refusal":
         refusal = messages.Refusal(messages.RefusalCode.BUDGET_EXCEEDED)
-        seller.overrides[messages.OpenTraining] = reply_with(refusal)
+        seller.overrides[OpenTraining] = reply_with(refusal)
 
     payment = await market.pay_quote([seller], task_id=task_id, **RELIES_ON_PILOTS)
 

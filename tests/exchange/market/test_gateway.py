@@ -20,6 +20,7 @@ from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.seller_channel import Channel, RefusedError
 from lattice_exchange.protocol.seller_handshake import build_handshake_headers
 from lattice_exchange.protocol.tls import create_anonymous_context
+from lattice_exchange.protocol.training_messages import TrainingUpdate
 from lattice_exchange.seller.node.joining import join_market
 from tests.exchange.market.harness import BUDGET, BUYER_ID, ScriptedSeller, run_with_market
 
@@ -218,8 +219,8 @@ async def test_request_flood_is_rate_limited(market):
     [
         ("notification", messages.Heartbeat(None, messages.Policy(), BUDGET), 1),
         ("request", messages.Heartbeat(None, messages.Policy(), BUDGET), 1),
-        ("notification", messages.TrainingUpdate(bytes(2**20)), 5),
-        ("reply", messages.TrainingUpdate(bytes(2**20)), 5),
+        ("notification", TrainingUpdate(bytes(2**20)), 5),
+        ("reply", TrainingUpdate(bytes(2**20)), 5),
     ],
 )
 @run_with_market()

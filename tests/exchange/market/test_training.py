@@ -11,6 +11,12 @@ from lattice_exchange.exchange.training import runner as runner_module
 from lattice_exchange.exchange.training.runner import PilotJob
 from lattice_exchange.models.network import Architecture
 from lattice_exchange.protocol import seller_messages as messages
+from lattice_exchange.protocol.training_messages import (
+    CloseTraining,
+    OpenTraining,
+    TrainingRound,
+    TrainingUpdate,
+)
 from lattice_exchange.valuation.pilots.coordinator import Participant, PilotPlan, decode_parameters
 from testing.waiting import await_with_timeout
 from tests.exchange.market.harness import BUDGET, DIMENSION, reply_with, run_with_market, wait_until
@@ -47,7 +53,7 @@ async def test_solo_pilots_resume_at_another_node_without_a_second_release(marke
             answer_lost.set()
             await asyncio.Future()
 
-    seller.overrides[messages.TrainingRound] = lose_answer
+    seller.overrides[TrainingRound] = lose_answer
     seller.policy = messages.Policy()
     await answer_lost.wait()
     await market.crash_node(0)
@@ -64,7 +70,7 @@ async def test_solo_pilots_resume_at_another_node_without_a_second_release(marke
     # Each round adds 0.001 to each weight, so the mean of rounds 9 to 16 shows that none was lost.
     first, *_, last = (
         decode_parameters(request.parameters)
-        for request in seller.list_requests(messages.TrainingRound)
+        for request in seller.list_requests(TrainingRound)
         if request.pilot_id == results[0].pilot_id
     )
     assert last - first == pytest.approx(0.001 * 12.5, rel=0.01)
@@ -80,7 +86,7 @@ async def test_job_reaches_the_sellers_of_every_node(market):
 
     assert (result.weights, result.missing_seller_ids) == ((0.5, 0.5), ())
     assert result.checkpoints
-    await wait_until(lambda: all(s.list_requests(messages.CloseTraining) for s in sellers))
+    await wait_until(lambda: all(s.list_requests(CloseTraining) for s in sellers))
 
 
 @pytest.mark.parametrize("fault", ["offline", "stalled", "refusing", "malformed"])
@@ -91,12 +97,12 @@ async def test_pilot_is_labelled_by_the_sellers_that_answered(market, monkeypatc
     if fault == "offline":
         await faulty.close_connection()
     elif fault == "stalled":
-        faulty.block_requests(messages.TrainingRound)
+        faulty.block_requests(TrainingRound)
     elif fault == "refusing":
         refusal = messages.Refusal(messages.RefusalCode.BUDGET_EXCEEDED)
-        faulty.overrides[messages.OpenTraining] = reply_with(refusal)
+        faulty.overrides[OpenTraining] = reply_with(refusal)
     else:
-        faulty.overrides[messages.TrainingRound] = reply_with(messages.TrainingUpdate(b"short"))
+        faulty.overrides[TrainingRound] = reply_with(TrainingUpdate(b"short"))
 
     result = await run_stored_job(market, build_job([healthy, faulty], quorum=1))
 
@@ -104,14 +110,14 @@ async def test_pilot_is_labelled_by_the_sellers_that_answered(market, monkeypatc
     assert result.missing_seller_ids == (faulty.seller_id,)
     assert len(healthy.computed_rounds) == ROUND_COUNT
     if fault == "stalled":
-        assert len(faulty.list_requests(messages.TrainingRound)) == 1
+        assert len(faulty.list_requests(TrainingRound)) == 1
 
 
 @run_with_market()
 async def test_pilot_without_a_quorum_is_not_evidence(market):
     healthy, refusing = await market.add_seller(), await market.add_seller()
     refusal = messages.Refusal(messages.RefusalCode.NOT_APPROVED)
-    refusing.overrides[messages.OpenTraining] = reply_with(refusal)
+    refusing.overrides[OpenTraining] = reply_with(refusal)
 
     result = await run_stored_job(market, build_job([healthy, refusing], quorum=2))
 
@@ -123,9 +129,9 @@ async def test_pilot_without_a_quorum_is_not_evidence(market):
 async def test_stalled_seller_loses_its_slot_and_keeps_its_pilots(market, monkeypatch):
     monkeypatch.setattr(slots, "MAX_HOLD_SECONDS", 0.2)
     stalled, healthy = await market.add_listed_seller(), await market.add_listed_seller()
-    evidence, resumed = market.nodes[0].evidence, stalled.block_requests(messages.TrainingRound)
+    evidence, resumed = market.nodes[0].evidence, stalled.block_requests(TrainingRound)
     stalled.policy = messages.Policy()
-    await wait_until(lambda: stalled.list_requests(messages.TrainingRound))
+    await wait_until(lambda: stalled.list_requests(TrainingRound))
 
     healthy.policy = messages.Policy()
 
@@ -152,18 +158,18 @@ def test_slot_is_released_once_whether_or_not_it_expires(monkeypatch):
 async def test_job_ends_at_its_deadline_if_a_seller_never_answers(market, monkeypatch):
     monkeypatch.setitem(runner_module._MAX_ROUND_ATTEMPT_COUNTS, "training_job", 10**9)
     seller = await market.add_listed_seller()
-    seller.block_requests(messages.TrainingRound)
+    seller.block_requests(TrainingRound)
 
     result = await run_stored_job(market, build_job([seller], quorum=1))
 
     assert result.checkpoints == ()
-    await wait_until(lambda: seller.list_requests(messages.CloseTraining))
+    await wait_until(lambda: seller.list_requests(CloseTraining))
 
 
 @run_with_market()
 async def test_stored_plan_wins_over_a_later_plan_with_its_id(market):
     seller, node = await market.add_listed_seller(), market.nodes[0]
-    seller.block_requests(messages.OpenTraining)
+    seller.block_requests(OpenTraining)
     runner, job = node.runner, build_job([seller], quorum=1)
     stored_job = await runner.submit_job(job)
 

@@ -17,6 +17,7 @@ from lattice_exchange.exchange.market_config import MarketConfig
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.types import EntryKind, build_seller_account_id
 from lattice_exchange.protocol import seller_messages as messages
+from lattice_exchange.protocol.message_types import Message
 from lattice_exchange.protocol.seller_channel import RefusedError
 from lattice_exchange.store.base import Store
 
@@ -42,9 +43,7 @@ class SellerRequestHandler:
         self._schema_hash: str | None = None
         self._welcome_slots = asyncio.Semaphore(_MAX_CONCURRENT_WELCOME_COUNT)
 
-    async def handle_request(
-        self, session: SellerSession, request: messages.Message
-    ) -> messages.Message:
+    async def handle_request(self, session: SellerSession, request: Message) -> Message:
         """Return the reply to `request`, or raise `RefusedError` or `LatticeError`."""
         seller_id = session.seller_id
         match request:

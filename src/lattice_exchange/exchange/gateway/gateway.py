@@ -38,15 +38,10 @@ from lattice_exchange.exchange.gateway.store_relay import StoreRelayServer
 from lattice_exchange.exchange.market_config import MarketConfig
 from lattice_exchange.protocol import seller_handshake as handshake
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.message_types import Message
 from lattice_exchange.protocol.seller_channel import Channel, Handler, RefusedError
 from lattice_exchange.protocol.seller_handshake import ConnectionRefusal
-from lattice_exchange.protocol.seller_messages import (
-    GatewayNotice,
-    Heartbeat,
-    Join,
-    Message,
-    RefusalCode,
-)
+from lattice_exchange.protocol.seller_messages import GatewayNotice, Heartbeat, Join, RefusalCode
 from lattice_exchange.protocol.tls import TlsFiles, create_server_context
 from lattice_exchange.store.base import Store
 

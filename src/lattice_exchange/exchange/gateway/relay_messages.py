@@ -9,13 +9,9 @@ from typing import Literal
 import msgspec
 
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.protocol.seller_messages import (
-    AnyMessage,
-    CloseTraining,
-    Message,
-    OpenTraining,
-    TrainingRound,
-)
+from lattice_exchange.protocol.message_types import Message
+from lattice_exchange.protocol.seller_messages import AnyMessage
+from lattice_exchange.protocol.training_messages import CloseTraining, OpenTraining, TrainingRound
 
 MAX_CONCURRENT_RELAYS = 10_000
 

@@ -19,9 +19,10 @@ from lattice_exchange.exchange.gateway.session import (
 )
 from lattice_exchange.exchange.gateway.store_relay import StoreChannel
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
+from lattice_exchange.protocol.message_types import Message
 from lattice_exchange.protocol.seller_channel import Channel, ReplyT
 from lattice_exchange.protocol.seller_handshake import build_handshake_headers
-from lattice_exchange.protocol.seller_messages import MAX_FRAME_BYTES, Message
+from lattice_exchange.protocol.seller_messages import MAX_FRAME_BYTES
 from lattice_exchange.protocol.tls import TlsFiles, create_client_context
 from lattice_exchange.store.base import Store
 

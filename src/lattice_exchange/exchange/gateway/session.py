@@ -10,6 +10,7 @@ from lattice_exchange.exchange.gateway.presence import Presence, PresenceView
 from lattice_exchange.exchange.gateway.token_bucket import TokenBucket
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.message_types import Message
 from lattice_exchange.protocol.seller_channel import (
     Channel,
     RefusedError,
@@ -21,7 +22,6 @@ from lattice_exchange.protocol.seller_messages import (
     TRANSIENT_REFUSALS,
     GatewayNotice,
     Heartbeat,
-    Message,
     RefusalCode,
 )
 

@@ -9,6 +9,13 @@ from lattice_exchange.exchange.gateway.session import SellerUnresponsiveError
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.seller_channel import RefusedError
+from lattice_exchange.protocol.training_messages import (
+    CloseTraining,
+    OpenTraining,
+    TrainingOpened,
+    TrainingRound,
+    TrainingUpdate,
+)
 from lattice_exchange.valuation.pilots.coordinator import Participant, PilotPlan, RoundRequest
 
 _MIN_GRACE_SECONDS = 10.0
@@ -83,7 +90,7 @@ class Federation:
 
     async def close_sessions(self) -> None:
         """Let the participants that can be reached delete their state for this pilot."""
-        request = messages.CloseTraining(self._plan.pilot_id)
+        request = CloseTraining(self._plan.pilot_id)
 
         async def try_close(participant: Participant) -> None:
             with suppress(SellerUnresponsiveError, RefusedError):
@@ -101,7 +108,7 @@ class Federation:
             latest_round_index = await self._open_session(participant, timeout_seconds)
             # After a crash the seller may be ahead of the stored state. Its latest update includes
             # the rounds in between, and stands in for each of them.
-            message = messages.TrainingRound(
+            message = TrainingRound(
                 self._plan.pilot_id,
                 max(request.round_index, latest_round_index),
                 request.parameters,
@@ -109,7 +116,7 @@ class Federation:
                 request.weight_decay,
             )
             update = await self._router.request_seller(
-                participant.seller_id, message, messages.TrainingUpdate, timeout_seconds
+                participant.seller_id, message, TrainingUpdate, timeout_seconds
             )
         except SellerUnresponsiveError:
             return None
@@ -126,7 +133,7 @@ class Federation:
         if participant.seller_id in self._latest_round_indices:
             return self._latest_round_indices[participant.seller_id]
         plan = self._plan
-        request = messages.OpenTraining(
+        request = OpenTraining(
             pilot_id=plan.pilot_id,
             commitment_id=participant.commitment_id,
             purpose=plan.purpose,
@@ -142,7 +149,7 @@ class Federation:
             label_step_count=plan.label_step_count,
         )
         opened = await self._router.request_seller(
-            participant.seller_id, request, messages.TrainingOpened, timeout_seconds
+            participant.seller_id, request, TrainingOpened, timeout_seconds
         )
         self._latest_round_indices[participant.seller_id] = opened.next_round_index - 1
         return opened.next_round_index - 1

@@ -15,12 +15,12 @@ from lattice_exchange.protocol.config_files import read_config_file
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.files import write_private_file
 from lattice_exchange.protocol.formats import require_format_version
+from lattice_exchange.protocol.message_types import Message
 from lattice_exchange.protocol.seller_channel import Channel, RefusedError
 from lattice_exchange.protocol.seller_messages import (
     TRANSIENT_REFUSALS,
     IssuedCertificate,
     Join,
-    Message,
     RefusalCode,
 )
 from lattice_exchange.protocol.tls import create_anonymous_context, create_client_context

@@ -9,7 +9,9 @@ from contextlib import closing, suppress
 from pathlib import Path
 
 from lattice_exchange.protocol import seller_messages as messages
+from lattice_exchange.protocol.message_types import Message
 from lattice_exchange.protocol.seller_channel import RefusedError
+from lattice_exchange.protocol.training_messages import CloseTraining, OpenTraining, TrainingRound
 from lattice_exchange.seller.config import SellerConfig
 from lattice_exchange.seller.failures import WorkerError
 from lattice_exchange.seller.node import membership
@@ -83,14 +85,14 @@ class SellerNode:
             await self._enrollment_worker.stop()
             await self._request_worker.stop()
 
-    async def handle_request(self, request: messages.Message, channel: Outbox) -> messages.Message:
+    async def handle_request(self, request: Message, channel: Outbox) -> Message:
         """Return the reply to a gateway's request, or raise `RefusedError`."""
         match request:
-            case messages.TrainingRound():
+            case TrainingRound():
                 return await self.training.answer_round(request, channel)
-            case messages.OpenTraining():
+            case OpenTraining():
                 return self.training.open_session(request)
-            case messages.CloseTraining():
+            case CloseTraining():
                 return self.training.close_session(request)
             case messages.PossessionChallenge():
                 return await self.listing.answer_challenge(request)
@@ -131,7 +133,7 @@ class SellerNode:
     async def _run_connection(self, channel: Outbox) -> None:
         is_recovered = asyncio.Event()
 
-        async def serve_request(request: messages.Message) -> messages.Message | None:
+        async def serve_request(request: Message) -> Message | None:
             if isinstance(request, messages.GatewayNotice):
                 self._dialer.apply_notice(channel, request)
                 return None
@@ -139,7 +141,7 @@ class SellerNode:
             try:
                 return await self.handle_request(request, channel)
             finally:
-                if not isinstance(request, messages.TrainingRound):
+                if not isinstance(request, TrainingRound):
                     self._changes.notify_waiters()
 
         async with asyncio.TaskGroup() as tasks:

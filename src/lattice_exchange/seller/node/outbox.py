@@ -12,9 +12,10 @@ from websockets.asyncio.client import ClientConnection, connect
 from websockets.frames import CloseCode
 
 from lattice_exchange.protocol.files import write_private_file
+from lattice_exchange.protocol.message_types import Message
 from lattice_exchange.protocol.seller_channel import Channel, FrameKind
 from lattice_exchange.protocol.seller_handshake import build_handshake_headers
-from lattice_exchange.protocol.seller_messages import MAX_FRAME_BYTES, Heartbeat, Message
+from lattice_exchange.protocol.seller_messages import MAX_FRAME_BYTES, Heartbeat
 from lattice_exchange.seller.config import SellerConfig
 from lattice_exchange.seller.node.keepalive import MonitoredConnection
 from lattice_exchange.seller.state.database import SellerState

@@ -15,7 +15,9 @@ from lattice_exchange.privacy.budget import PrivacyBudget, merge_spending
 from lattice_exchange.privacy.cost_division import CostDivision
 from lattice_exchange.privacy.sketch_budget import ANSWER_DELTA, COUNT_DELTA
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.protocol.seller_messages import Budget, Checkpoint, Purpose, Spending
+from lattice_exchange.protocol.message_types import Purpose
+from lattice_exchange.protocol.seller_messages import Checkpoint, Spending
+from lattice_exchange.protocol.training_messages import Budget
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import PENDING_STATES, Batch, LostSpending, Reservation
 from lattice_exchange.seller.state.segments import abandon_enrollment

@@ -5,15 +5,15 @@ from typing import Literal
 import msgspec
 
 from lattice_exchange.privacy.accounting import DEFAULT_EPSILON, ZERO_CURVE, Curve
+from lattice_exchange.protocol.message_types import TrainingPurpose
 from lattice_exchange.protocol.seller_messages import (
     ListingState,
-    OpenTraining,
     Policy,
     SegmentReference,
     Spending,
     Statement,
-    TrainingPurpose,
 )
+from lattice_exchange.protocol.training_messages import OpenTraining
 
 # offered: the manifest is paid for. challenged: its seed is stored and its verdict is paid for.
 # verified: the exchange has accepted its answer. ended: it can never be listed again.
