@@ -24,7 +24,7 @@ class _CommitmentLifetimes:
         self._first_reissue_times: dict[str, float] = defaultdict(lambda: math.inf)
         for seller_id in history.cheating_seller_ids:  # A failed audit delists it at any time.
             self._first_reissue_times[seller_id] = -math.inf
-        self._erasures = [x for x in history.list_calls("reissue") if x.subject == "erase"]
+        self._erasures = list(_iterate_erasures(history.list_calls("reissue")))
         sightings: dict[str, list[tuple[str, Call]]] = defaultdict(list)
         for call in history.list_calls("request_quote", outcome="success"):
             for line in decode_quote(call).lines:
@@ -58,16 +58,16 @@ class _CommitmentLifetimes:
     def may_be_erased(self, lines: Sequence[PaymentLine], time: float) -> bool:
         """Return whether an erasure may have destroyed a table of `lines` before `time`.
 
-        The seller then fails its audits as `superseded`, although the commitment stays listed until
+        The seller then refuses audits as `superseded`, although the commitment stays listed until
         the erasure's proof has been verified.
         """
         return any(
             call.party_id == line.seller_id
             and call.start < time
             and call.value != line.commitment_id
-            and (call.outcome == "unknown" or self._current_until[line.commitment_id] < call.end)
+            and self._current_until[line.commitment_id] < published_time
             for line in lines
-            for call in self._erasures
+            for call, published_time in self._erasures
         )
 
     def _add_seller(self, sightings: list[tuple[str, Call]]) -> None:
@@ -80,6 +80,14 @@ class _CommitmentLifetimes:
                     del first_seen_times[other_id]
             if commitment_id not in self._replaced_by:
                 first_seen_times.setdefault(commitment_id, call.end)
+
+
+def _iterate_erasures(replacements: list[Call]) -> Iterator[tuple[Call, float]]:
+    """Yield each erasure, with the end of the first confirmed replacement that includes it."""
+    for index, call in enumerate(replacements):
+        if call.subject == "erase":
+            later_calls = (x for x in replacements[index:] if x.party_id == call.party_id)
+            yield call, next((x.end for x in later_calls if x.outcome == "success"), math.inf)
 
 
 def check_commitments(
