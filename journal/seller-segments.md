@@ -1,0 +1,50 @@
+# Segments at the seller: budget, buffering and erasure
+
+Each `commit` of format 1 took about half of the remaining sketch budget, and each erasure needed one.
+The options below were compared by reasoning, except where a figure is given.
+
+## Charging a record once
+
+A small class waits for a later segment, and a returning patient has records in several. The checkpoint
+is public, so a charge must not depend on either.
+
+| Option | Outcome |
+| --- | --- |
+| Add each sketch to every batch that it reads | A batch with one buffered record pays twice, and 22% of the ceiling covers one sketch |
+| Account for each patient exactly | The checkpoint would show who returned, and could not survive a restore |
+| Skip returning patients, as format 1 did | Loses their records for no gain in privacy |
+| Charge k² times the largest total that any one record could have | Chosen. It needs one more curve for each batch |
+
+`test_no_returning_patient_passes_the_ceiling` recomputes each patient's loss from the rows of four
+segments. It fails if the lifetime limit, the exclusion of enrolled rows or the charge to earlier batches
+is removed.
+
+A batch's noisy size is drawn once and stored, so a dry run and its commit agree. A segment is sealed three
+deviations above the exchange's minimum, because a manifest that falls short costs 4% of a sketch.
+
+## The order of an erasure
+
+| Option | Outcome |
+| --- | --- |
+| Prove first, and then record the erasure | A kill during the proof, which takes 22 s at 2,000,000 rows, loses the request |
+| Record the erasure, and derive every later step from the stored labels | Chosen. Whoever takes the writer lock next completes it, and a label correction needs no code of its own |
+| Let an enrollment run beside an erasure, and discard outdated results | That is how format 1 left an opening on disk. The node now holds the writer lock from a job's start until it has stored the result, and cleanup scans directories |
+| Close training sessions | One erasure during the first pilots would forfeit most of the pilot budget. Sessions stay open, and a round that overlaps the erasure is computed again |
+
+The crash test saves the directory as a kill and as a power loss would leave it, around each `fsync`,
+commit and deletion. Its model of a power loss drops all unsynced data and entries, and assumes SQLite's
+durability. It fails if the sync of the overwritten rows, the sync of the index's directories or the
+destruction of old keys is removed.
+
+## A noisy erasure limit
+
+Passing a limit tells the exchange that this erasure matched. A noisy threshold must still lie below the
+proven limit. At rho 0.01 its deviation is 7k rows, so it needs about 75k rows of room, or 150 for k = 2.
+A class has that much only from 7,500 rows, and the limit of 8 belongs to the rare classes that are
+likeliest to pass it. It was not built, and the disclosure is a stated limitation.
+
+## When `commit` refuses
+
+Refusing whenever any class stays buffered would stop nearly every weekly commit of a table with rare
+classes. Only warning would come too late for a script. It refuses if a first listing might omit a class of
+250 records, which the default options would list, or if a batch cannot pay.
