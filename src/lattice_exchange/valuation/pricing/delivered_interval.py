@@ -4,27 +4,48 @@ import math
 
 import numpy as np
 
+from lattice_exchange.models.metrics import Scorer
 from lattice_exchange.models.network import compute_softmax
+from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.estimation.task_fusion import Fusion
 from lattice_exchange.valuation.tasks.task import PreparedTask
 
 _NORMAL_QUANTILE = 1.645
+_NEW_ROW_COUNT = 3_000
+# A class's variance is shrunk towards that of all classes, as if it had this many further rows.
+_PRIOR_ROW_COUNT = 3
+# Sensitivity also varies with its threshold, which the negative rows determine.
+_THRESHOLD_FACTOR = 1.3
 
 
 def predict_delivered_interval(
     task: PreparedTask, fusion: Fusion, selection_bias: float
 ) -> tuple[float, float]:
-    """Return the 90% interval of the model's gain on the population of the validation rows.
-
-    The model and the baseline are scored on the same rows, so the error is that of a paired mean.
-    """
-    scorer, class_count = task.scorer, len(task.scorer.class_slices)
+    """Return the 90% interval of the model's gain on 3,000 new rows like the validation rows."""
+    scorer = task.scorer
     baseline = np.mean([*map(scorer.score_rows, task.baseline_probabilities)], axis=0)
     differences = scorer.score_rows(compute_softmax(fusion.logits)) - baseline
-    deviations = (differences - differences @ scorer.row_weights) * scorer.row_weights
-    standard_error = 100 * math.sqrt(deviations @ deviations)
-    if scorer.metric not in ("accuracy", "balanced_accuracy"):
-        # Under a ranking metric each row also moves the values of the other classes' rows.
-        standard_error *= class_count / (class_count - 1)
+    standard_error = _estimate_standard_error(scorer, differences, len(fusion.logits))
+    half_width = _NORMAL_QUANTILE * standard_error * math.sqrt(1 + len(baseline) / _NEW_ROW_COUNT)
     center = fusion.gain - fusion.optimism - selection_bias
-    return center - _NORMAL_QUANTILE * standard_error, center + _NORMAL_QUANTILE * standard_error
+    return center - half_width, center + half_width
+
+
+def _estimate_standard_error(scorer: Scorer, differences: FloatArray, class_count: int) -> float:
+    """Return the sampling error, in points, of the metric's mean of two models' `differences`."""
+    if scorer.metric == "accuracy":
+        return 100 * float(differences.std()) / math.sqrt(len(differences))
+    groups = [differences[x] for x in scorer.class_slices.values() if scorer.row_weights[x].any()]
+    prior_variance = float(np.mean([np.mean(values**2) for values in groups]))
+    variance = sum(
+        (len(values) * float(values.var()) + _PRIOR_ROW_COUNT * prior_variance)
+        / ((len(values) - 1 + _PRIOR_ROW_COUNT) * len(values))
+        for values in groups
+    )
+    if scorer.metric == "sensitivity":
+        return 100 * _THRESHOLD_FACTOR * math.sqrt(variance)
+    variance += (
+        class_count - len(groups)
+    ) * prior_variance  # New rows may have the absent classes.
+    # Under AUROC a row also moves the values of the other classes' rows.
+    return 100 * math.sqrt(variance) / (len(groups) - (scorer.metric == "auroc"))
