@@ -10,12 +10,13 @@ from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.estimation.task_fusion import Fusion
 from lattice_exchange.valuation.tasks.task import PreparedTask
 
-_NORMAL_QUANTILE = 1.645
+# Independent rows would need 1.645. Images of one patient are not, and the model is fitted to them.
+_STANDARD_ERROR_COUNT = 2.0
 _NEW_ROW_COUNT = 3_000
 # A class's variance is shrunk towards that of all classes, as if it had this many further rows.
 _PRIOR_ROW_COUNT = 3
 # Sensitivity also varies with its threshold, which the negative rows determine.
-_THRESHOLD_FACTOR = 1.3
+_THRESHOLD_FACTOR = 1.6
 
 
 def predict_delivered_interval(
@@ -26,7 +27,9 @@ def predict_delivered_interval(
     baseline = np.mean([*map(scorer.score_rows, task.baseline_probabilities)], axis=0)
     differences = scorer.score_rows(compute_softmax(fusion.logits)) - baseline
     standard_error = _estimate_standard_error(scorer, differences, len(fusion.logits))
-    half_width = _NORMAL_QUANTILE * standard_error * math.sqrt(1 + len(baseline) / _NEW_ROW_COUNT)
+    half_width = (
+        _STANDARD_ERROR_COUNT * standard_error * math.sqrt(1 + len(baseline) / _NEW_ROW_COUNT)
+    )
     center = fusion.gain - fusion.optimism - selection_bias
     return center - half_width, center + half_width
 
