@@ -65,8 +65,9 @@ class SoloPilotScheduler:
         architecture = build_architecture(schema.transform, schema.class_count)
         # All plans are stored before the first is charged, because each is sized by the budget.
         for plan in await asyncio.to_thread(plan_solo_pilots, candidate, architecture):
-            if self._is_pilot_due(commitment_id, plan.architecture.hidden_units):
-                await self.runner.submit_job(PilotJob("solo", plan))
+            attempt = self.runner.choose_attempt(plan)
+            if attempt and self._is_pilot_due(commitment_id, plan.architecture.hidden_units):
+                await self.runner.submit_job(PilotJob("solo", attempt))
         await self._run_stored_jobs(session.seller_id)
         session.update_presence(piloted_commitment_id=commitment_id)
 
