@@ -22,7 +22,7 @@ from benchmarks.cheating.fabrication import Records
 from benchmarks.cheating.seller_report import compute_ratio_interval
 from benchmarks.cheating.simulated_evidence import build_market_context, draw_parties
 from lattice_exchange.models.metrics import Scorer
-from lattice_exchange.protocol.specs import Metric
+from lattice_exchange.protocol.specs import Metric, OperatingPoint
 from lattice_exchange.simulation.families import FAMILIES
 from lattice_exchange.simulation.generation import MarketSpec
 from lattice_exchange.valuation.pilots.shortfall import (
@@ -53,8 +53,9 @@ def audit_pairs(context: MarketContext, pairs: list[PilotPair], validation: Reco
     """Apply the exchange's test to each of `pairs`, under each metric."""
     features, labels = validation.select_rows(np.argsort(validation.labels, kind="stable"))
     inputs, audits = context.build_input_rows(features), []
+    operating_point = OperatingPoint(int(np.argsort(np.bincount(labels))[-2]), 0.9)
     for metric, (behavior, audit, solo) in itertools.product(get_args(Metric), pairs):
-        scorer = Scorer.from_sorted_labels(labels, metric)
+        scorer = Scorer.from_sorted_labels(labels, metric, operating_point)
         loss = float(compute_row_losses(scorer, inputs, audit, solo) @ scorer.row_weights)
         is_failed = has_shortfall(scorer, inputs, audit, solo)
         is_delisted = is_failed and has_operator_shortfall(context, audit, solo)

@@ -43,13 +43,15 @@ class SimulatedDeliveries:
     def predict_test_rows(self, task: CorpusTask, metric: Metric, mix: Mix) -> FloatArray:
         """Return the delivered model's probabilities, of shape (row_count, class_count)."""
         task_fusion = self.get_task_fusion(task, metric)
-        fusion = task_fusion.fuse_sellers(map(self.get_profile, mix))
+        fusion = task_fusion.fuse_sellers(filter(None, map(self.get_profile, mix)))
         layers = list(build_fused_layers(self.context.transform, task_fusion, fusion))
         features, _ = self._market.buyers[task.baseline.buyer_id].test.load_rows()
         weights, biases = layers[-1]
         return compute_softmax(compute_activations(layers, features)[-1] @ weights + biases, axis=1)
 
-    def _build_profile(self, seller_id: str) -> SellerProfile:
+    def _build_profile(self, seller_id: str) -> SellerProfile | None:
+        """Return None for a seller whose classes are all too small to be listed."""
+
         def simulate_seller() -> SellerEvidence:
             rows = self._market.sellers[seller_id].load_rows()
             rng = np.random.default_rng(zlib.crc32(f"{self._market.name}/{seller_id}".encode()))
@@ -57,6 +59,8 @@ class SimulatedDeliveries:
             return simulate_evidence(self.context, seller_id, table, rng)
 
         evidence = load_or_compute(self._cache_directory / f"{seller_id}.pickle", simulate_seller)
+        if not evidence[0].credited_row_count:
+            return None
         return build_simulated_market(self.context, {seller_id: evidence}).profiles[seller_id]
 
     def _build_task_fusion(self, task: CorpusTask, metric: Metric) -> TaskFusion:

@@ -161,7 +161,9 @@ def _plan_training(
     has_label_round: bool = False,
 ) -> PilotPlan | None:
     """Plan training that costs each candidate at most `budget_share` of its remaining budget."""
-    if not candidates or any(c.remaining_rho * budget_share < MIN_RHO for c in candidates):
+    if not candidates or any(
+        c.remaining_rho * budget_share < MIN_RHO or not c.row_count for c in candidates
+    ):
         return None
     # The ratio of a gradient's signal to its noise, over the whole of training.
     signal = math.hypot(
