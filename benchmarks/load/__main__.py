@@ -11,21 +11,20 @@ import resource
 import sys
 import time
 from collections.abc import Sequence
-from contextlib import aclosing, nullcontext
+from contextlib import closing, nullcontext
 from pathlib import Path
 
 import numpy as np
 import uvloop
 
-from benchmarks.load.api_client import ApiClient
+from benchmarks.load.api_client import MarketClients
 from benchmarks.load.driver import LoadDriver, Rates
 from benchmarks.load.faults import SellerFaults, kill_server, list_sellers_by_popularity
 from benchmarks.load.priority import set_seller_priority
 from benchmarks.load.report import summarize_period
 from benchmarks.load.resources import measure_resources
 from benchmarks.load.shards import DriverProcess, split_buyers
-from benchmarks.load.workload import compute_zipf_weights
-from lattice_exchange.protocol import api_routes
+from benchmarks.load.workload import QUOTES_PER_TASK, compute_zipf_weights
 from lattice_exchange.protocol.api_operator import Quota, SettingsUpdate
 from lattice_exchange.simulation.cluster import ClusterState, read_state
 from lattice_exchange.simulation.market_directory import MarketDirectory
@@ -39,7 +38,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--state", type=Path, required=True)
     add("--rate", type=float, nargs="+", required=True, help="quotes an hour; one period each")
     add("--seconds", type=float, nargs="+", default=[600.0], help="length of each or all periods")
-    add("--task-rate", type=float, default=720, help="validation sets replaced an hour")
+    add("--quotes-per-task", type=int, default=QUOTES_PER_TASK, help="0 never replaces a task")
+    add("--retry-seconds", type=float, help="replaces the SDK's default; 0 reports each HTTP 429")
     add("--reissue-rate", type=float, default=240, help="commitments replaced an hour")
     add("--purchase-rate", type=float, default=360, help="purchases an hour")
     add("--flood-rate", type=float, default=2e6, help="one buyer's extra requests in a flood")
@@ -66,28 +66,29 @@ def parse_arguments() -> argparse.Namespace:
 
 async def run_periods(arguments: argparse.Namespace, state: ClusterState) -> LoadDriver:
     """Run one period for each rate, and print its summary."""
-    async with aclosing(ApiClient(state)) as client:
-        # Repeated runs create more tasks than the default daily quota allows.
-        update = SettingsUpdate(default_quota=Quota(tasks_per_day=1_000))
-        await client.call_route("operator", api_routes.UPDATE_SETTINGS, update)
-        seller_ids = await list_sellers_by_popularity(client)
+    with closing(MarketClients(state, arguments.retry_seconds)) as clients:
+        # The workload creates far more tasks than the default daily quota allows.
+        update = SettingsUpdate(default_quota=Quota(tasks_per_day=1_000_000))
+        await asyncio.to_thread(clients.operator.update_settings, update)
+        seller_ids = await list_sellers_by_popularity(clients)
         faults = SellerFaults(state, seller_ids, arguments.faulty_share)
         market = MarketDirectory(arguments.market)
         own_state, *shard_states = split_buyers(state, arguments.processes)
-        driver = LoadDriver(own_state, market, client, faults, seller_ids, arguments.seed)
+        driver = LoadDriver(own_state, market, clients, faults, seller_ids, arguments.seed)
+        options = arguments.market, seller_ids, arguments.faulty_share, arguments.retry_seconds
         shards = [
-            DriverProcess(item, arguments.market, seller_ids, arguments.faulty_share, seed)
+            DriverProcess(item, *options, seed)
             for seed, item in enumerate(shard_states, 1_000 * (arguments.seed + 1))
         ]
         # With several hosts, `multi_host faults` applies them for longer than any driver runs.
         async with nullcontext() if arguments.buyers else faults.apply_faults():
-            concurrency = math.ceil(min(16, 4 * len(state.api_urls)) / arguments.processes)
+            concurrency = math.ceil(min(32, 10 * len(state.api_urls)) / arguments.processes)
             await asyncio.gather(
                 driver.create_tasks(arguments.task_name, concurrency),
                 *(x.call_method("create_tasks", arguments.task_name, concurrency) for x in shards),
             )
             for index in range(len(arguments.rate)):
-                summary = await run_period(arguments, state, client, driver, shards, index)
+                summary = await run_period(arguments, state, clients, driver, shards, index)
                 print(json.dumps(summary, separators=(",", ":")), flush=True)
         await driver.observe_catalogue()
         for shard in shards:
@@ -98,7 +99,7 @@ async def run_periods(arguments: argparse.Namespace, state: ClusterState) -> Loa
 async def run_period(
     arguments: argparse.Namespace,
     state: ClusterState,
-    client: ApiClient,
+    clients: MarketClients,
     driver: LoadDriver,
     shards: Sequence[DriverProcess],
     index: int,
@@ -110,9 +111,9 @@ async def run_period(
     async def kill_after_a_third() -> None:
         if event in ("exchange", "leader"):
             await asyncio.sleep(seconds / 3)
-            await kill_server(state, client, event)
+            await kill_server(state, clients, event)
 
-    before = await measure_resources(state, arguments.state, client)
+    before = await asyncio.to_thread(measure_resources, state, arguments.state)
     await asyncio.sleep(arguments.start_at[index] - time.time() if arguments.start_at else 0)
     started_at = round(time.time(), 1)
     own_rates, *shard_rates = compute_rates(arguments, state, index, has_flood=event == "flood")
@@ -126,7 +127,7 @@ async def run_period(
     )
     for item in shard_observations:
         observations.add_observations(item)
-    after = await measure_resources(state, arguments.state, client)
+    after = await asyncio.to_thread(measure_resources, state, arguments.state)
     if arguments.output:
         np.savez(arguments.output / f"latencies-{index}.npz", **observations.latencies)
     summary = summarize_period(observations, seconds, before, after)
@@ -147,7 +148,7 @@ def compute_rates(
         is_flooding = has_flood and process_index == arguments.processes - 1
         rates = Rates(
             quotes=arguments.rate[index] * weights[buyer_indices].sum(),
-            task_replacements=scale * arguments.task_rate,
+            quotes_per_task=arguments.quotes_per_task,
             reissues=host_scale * arguments.reissue_rate if process_index == 0 else 0,
             purchases=scale * arguments.purchase_rate,
             flood=host_scale * arguments.flood_rate if is_flooding else 0,

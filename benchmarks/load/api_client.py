@@ -1,75 +1,39 @@
-"""The SDK's transport for every party. It reports HTTP 429 instead of waiting and retrying."""
+"""The SDK's clients for every party of a cluster.
+
+The driver also runs in the environment of release 0.1.0, which is then measured with its own SDK.
+"""
 
 import asyncio
-import time
 
-import msgspec
-
-from lattice_exchange.client.transport import Transport
-from lattice_exchange.protocol import api_routes
-from lattice_exchange.protocol.api_routes import Route
-from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.client import Client, OperatorClient, Quote
+from lattice_exchange.protocol.api_quotes import QuoteRequest
 from lattice_exchange.simulation.cluster import ClusterState
 
-TIMEOUT_SECONDS = 60.0
-_RETRY_DELAY_SECONDS = 0.1
 
+class MarketClients:
+    """One client for each party. Without `retry_seconds`, all have the SDK's default settings."""
 
-class ApiClient:
-    """Each party has its own connections and routing state, as its SDK would."""
-
-    def __init__(self, state: ClusterState) -> None:
-        def create_transport(api_urls: list[str], api_key: str) -> Transport:
-            return Transport(
-                api_urls,
-                api_key=api_key,
-                ca_file=state.ca_file,
-                timeout_seconds=TIMEOUT_SECONDS,
-                retry_seconds=0.0,
-            )
-
-        api_keys = {"operator": state.operator_api_key, **state.buyer_api_keys}
-        self._party_transports = {
-            party_id: create_transport(state.api_urls, key) for party_id, key in api_keys.items()
+    def __init__(self, state: ClusterState, retry_seconds: float | None = None) -> None:
+        connection = {"api_urls": state.api_urls, "ca_file": state.ca_file}
+        options = {} if retry_seconds is None else {"retry_seconds": retry_seconds}
+        self.operator = OperatorClient(**connection, api_key=state.operator_api_key)
+        self.buyers = {
+            buyer_id: Client(**connection, api_key=api_key, **options)
+            for buyer_id, api_key in state.buyer_api_keys.items()
         }
-        self._node_transports = {
-            url: create_transport([url], state.operator_api_key) for url in state.api_urls
-        }
-        self.transferred_bytes = 0
 
-    async def aclose(self) -> None:
+    def close(self) -> None:
         """Close the connections."""
-        for transport in [*self._party_transports.values(), *self._node_transports.values()]:
-            transport.close()
+        for client in (self.operator, *self.buyers.values()):
+            client.close()
 
-    async def call_route(
-        self, party_id: str, route: Route, body=None, query=None, **path_parameters
-    ):
-        """Send a request, and repeat it after an outage of all nodes until the timeout."""
-        deadline = time.monotonic() + TIMEOUT_SECONDS
-        while True:
-            try:
-                response = await self._party_transports[party_id].call_route_async(
-                    route, body, query=query, **path_parameters
-                )
-            except LatticeError as error:
-                is_outage = error.code in (ErrorCode.UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN)
-                if not is_outage or time.monotonic() > deadline:
-                    raise
-                await asyncio.sleep(_RETRY_DELAY_SECONDS)
-            else:
-                encode = msgspec.msgpack.encode if route.is_upload else msgspec.json.encode
-                self.transferred_bytes += len(encode(body)) + len(msgspec.json.encode(response))
-                return response
-
-    async def list_items(self, party_id: str, route: Route) -> list:
-        """Return the items of all pages of `route`."""
-        return await asyncio.to_thread(list, self._party_transports[party_id].iterate_items(route))
-
-    async def get_metrics(self, api_url: str) -> str:
-        """Return one node's Prometheus metrics, or an empty string if it is down."""
-        try:
-            content = await self._node_transports[api_url].call_route_async(api_routes.GET_METRICS)
-        except LatticeError:
-            return ""
-        return content.decode()
+    async def request_quote(self, buyer_id: str, request: QuoteRequest) -> Quote:
+        """Return the verified quote. The SDK of release 0.1.0 needs a thread for each call."""
+        client, arguments = self.buyers[buyer_id], (request.task_id, request.seller_ids)
+        limits = {
+            "max_seller_count": request.max_seller_count,
+            "excluded_seller_ids": request.excluded_seller_ids,
+        }
+        if hasattr(client, "request_quote_async"):
+            return await client.request_quote_async(*arguments, **limits)
+        return await asyncio.to_thread(client.request_quote, *arguments, **limits)

@@ -1,14 +1,15 @@
 #!/usr/bin/env bash
 # The single-machine scenarios of docs/performance.md: campaign.sh STEP DIRECTORY [ARGUMENTS...]
 #
-#   prepare [market options]  Generate a market and enroll it. ENROLL_OPTIONS go to enroll.py.
+#   prepare [market options]  Enroll DIRECTORY/market, which market.py generates if it is missing.
 #   steady RATE SECONDS       One long period, and a sample against the ground truth.
 #   sweep RATE...             30 s at each rate, in quotes an hour.
 #   faults RATE               60 s each: no event, a flood, and the death of a node and the leader.
 #   soak RATE                 Six periods of 5 minutes. Prepare it with ENROLL_OPTIONS=--soak.
 #
 # Each step starts the cluster in DIRECTORY and stops it again. Its first period is a warm-up.
-# LOAD_OPTIONS go to the driver.
+# ENROLL_OPTIONS go to enroll.py, and LOAD_OPTIONS to the driver. The measured release, with its
+# SDK, is the one whose `python` and `lattice` are on the PATH.
 set -euo pipefail
 step=$1 directory=$2
 shift 2
@@ -22,8 +23,7 @@ run_load() {
 
 trap 'lattice cluster down --state "$directory/state" >/dev/null' EXIT
 if [[ $step == prepare ]]; then
-    lattice market generate --output "$directory/market" --sellers 400 --buyers 60 \
-        --min-rows 20000 --max-rows 2000000 "$@" >/dev/null
+    [[ -e $directory/market ]] || python -m benchmarks.load.market --output "$directory/market" "$@"
     echo "{\"generation_seconds\": $SECONDS}"
     # shellcheck disable=SC2086
     python -m benchmarks.load.enroll "${paths[@]}" ${ENROLL_OPTIONS:-}
@@ -34,7 +34,7 @@ echo "{\"restart_seconds\": $SECONDS}"
 
 warm_up_rate=300000
 case $step in
-    steady) run_load --rate $warm_up_rate "$1" --seconds 20 "$2" --truth-samples 32 ;;
+    steady) run_load --rate $warm_up_rate "$1" --seconds 20 "$2" --processes 5 --truth-samples 32 ;;
     sweep) run_load --rate $warm_up_rate "$@" --seconds 20 30 --processes 9 ;;
     faults)
         run_load --rate $warm_up_rate "$1" "$1" "$1" "$1" --seconds 20 60 \

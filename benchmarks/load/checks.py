@@ -7,7 +7,8 @@ from collections.abc import Iterable, Iterator, Set
 from typing import Self
 
 from lattice_exchange.protocol.api import CatalogueEntry
-from lattice_exchange.protocol.api_quotes import Quote, QuoteRequest
+from lattice_exchange.protocol.api_payments import Payment
+from lattice_exchange.protocol.api_quotes import Quote, QuoteRequest, Ranking
 
 
 class AnswerChecker:
@@ -22,6 +23,7 @@ class AnswerChecker:
         self._current_ids: dict[str, str] = {}
         self._replaced_at: dict[tuple[str, str], float] = {}
         self._last_requested_at: dict[tuple[str, str], float] = {}
+        self._purchase_counts: Counter[str] = Counter()
         self.violations: Counter[str] = Counter()
 
     def observe_catalogue(self, entries: Iterable[CatalogueEntry]) -> None:
@@ -39,6 +41,37 @@ class AnswerChecker:
         self.violations.update(self._find_violations(buyer_id, request, quote))
         for line in quote.lines:
             self._record_request((line.seller_id, line.commitment_id), requested_at)
+
+    def check_ranking(self, task_id: str, ranking: Ranking) -> None:
+        """Check a ranking of all listed sellers."""
+        sellers = ranking.sellers
+        gains = [seller.predicted_gain for seller in sellers]
+        reported_ids = [seller.seller_id for seller in (*sellers, *ranking.omitted)]
+        conditions = {
+            "wrong_owner": ranking.task_id == task_id,
+            "wrong_order": gains == sorted(gains, reverse=True),
+            "wrong_sellers": sorted(reported_ids) == sorted(self._current_ids),
+            "wrong_interval": all(
+                x.gain_interval[0] <= x.predicted_gain <= x.gain_interval[1] for x in sellers
+            ),
+        }
+        self.violations.update(
+            f"ranking_{kind}" for kind, is_met in conditions.items() if not is_met
+        )
+
+    def record_purchase(self, quote: Quote) -> None:
+        """Count an attempt to pay for `quote`."""
+        self._purchase_counts[quote.buyer_id] += 1
+
+    def has_unpriced_purchase(self, quote: Quote) -> bool:
+        """Return whether the buyer tried another payment that `quote` does not account for."""
+        return self._purchase_counts[quote.buyer_id] > 1 + len(quote.known_payment_ids)
+
+    def check_payment(self, quote: Quote, payment: Payment) -> None:
+        """Check that the debit and the sum of the credits both equal the price of `quote`."""
+        amounts = {payment.amount_cents, sum(line.amount_cents for line in payment.lines)}
+        if amounts != {quote.price_cents}:
+            self.violations["wrong_payment_amount"] += 1
 
     def add_checker(self, other: Self) -> None:
         """Include the violations and the quoted commitments of another process on this host."""

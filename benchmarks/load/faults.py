@@ -9,9 +9,8 @@ from contextlib import asynccontextmanager
 
 import numpy as np
 
-from benchmarks.load.api_client import ApiClient
+from benchmarks.load.api_client import MarketClients
 from lattice_exchange.exchange.background import run_in_background
-from lattice_exchange.protocol import api_routes
 from lattice_exchange.simulation.cluster import ClusterState, ProcessRecord, processes
 
 # A slow seller is frozen for most of each cycle, which is longer than the presence timeout.
@@ -57,10 +56,11 @@ class SellerFaults:
             _send_signal(slow_records, signal.SIGSTOP)
 
 
-async def list_sellers_by_popularity(client: ApiClient) -> list[str]:
+async def list_sellers_by_popularity(clients: MarketClients) -> list[str]:
     """Return the listed sellers in a random order that is the same on every host."""
-    entries = await client.list_items("operator", api_routes.LIST_SELLERS)
-    return np.random.default_rng(0).permutation([item.seller_id for item in entries]).tolist()
+    entries = (await asyncio.to_thread(clients.operator.get_cluster_status)).sellers
+    seller_ids = sorted(item.seller_id for item in entries if item.state == "listed")
+    return np.random.default_rng(0).permutation(seller_ids).tolist()
 
 
 async def reissue_commitment(seller: ProcessRecord) -> bool:
@@ -73,11 +73,11 @@ async def reissue_commitment(seller: ProcessRecord) -> bool:
     return await process.wait() == 0
 
 
-async def kill_server(state: ClusterState, client: ApiClient, role: str) -> None:
+async def kill_server(state: ClusterState, clients: MarketClients, role: str) -> None:
     """Send SIGKILL to the first exchange node, or to the replica that leads the store."""
     victim = state.list_processes("exchange")[0]
     if role == "leader":
-        replicas = (await client.call_route("operator", api_routes.GET_CLUSTER_STATUS)).replicas
+        replicas = (await asyncio.to_thread(clients.operator.get_cluster_status)).replicas
         leader = next(replica for replica in replicas if replica.state == "primary")
         victim = next(
             record

@@ -12,10 +12,10 @@ import shutil
 import signal
 import time
 from collections import Counter
-from contextlib import aclosing
+from contextlib import closing
 from pathlib import Path
 
-from benchmarks.load.api_client import ApiClient
+from benchmarks.load.api_client import MarketClients
 from benchmarks.load.faults import SellerFaults, list_sellers_by_popularity
 from lattice_exchange.client import OperatorClient
 from lattice_exchange.exchange.provisioning import MarketKeys, NodeEndpoint, provision_node
@@ -216,8 +216,8 @@ async def hold_faults(state: ClusterState, faulty_share: float) -> None:
     """
     is_stopped = asyncio.Event()
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, is_stopped.set)
-    async with aclosing(ApiClient(state)) as client:
-        faults = SellerFaults(state, await list_sellers_by_popularity(client), faulty_share)
+    with closing(MarketClients(state)) as clients:
+        faults = SellerFaults(state, await list_sellers_by_popularity(clients), faulty_share)
     async with faults.apply_faults():
         print("faults applied", flush=True)
         await is_stopped.wait()

@@ -28,11 +28,11 @@ def summarize_period(
     return {
         "offered_per_hour": round(3_600 * counts["quote_sent"] / duration_seconds),
         "quotes_per_hour": round(3_600 * counts["quote_in_period"] / duration_seconds),
+        "new_tasks_per_hour": round(3_600 * counts["new_task_in_period"] / duration_seconds),
         "misses": dict(observations.misses),
         "count_p50_p99_max_ms": summarize_latencies(latencies),
         "core_ms_per_quote": _divide_seconds(after.cpu_seconds - before.cpu_seconds, quote_count),
         "job_ms_per_quote": _divide_seconds(job_seconds, quote_count),
-        "body_bytes_per_quote": counts["transferred_bytes"] // quote_count,
         "memory_mib": {role: round(size) for role, size in after.memory_mib.items()},
         "seller_p50_max_mib": [
             round(size) for size in np.percentile(after.seller_memory_mib or [0], [50, 100])

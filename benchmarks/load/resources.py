@@ -1,15 +1,15 @@
 """CPU time, memory and disk of a cluster's local processes, by role."""
 
-import asyncio
+import ssl
 from collections import Counter
 from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 
+import httpx
 import psutil
 from prometheus_client.parser import text_string_to_metric_families
 
-from benchmarks.load.api_client import ApiClient
 from lattice_exchange.simulation.cluster import ClusterState, processes
 
 _MIB = 2**20
@@ -32,19 +32,31 @@ class ResourceUsage:
     store_mib: float = 0.0
 
 
-async def measure_resources(
-    state: ClusterState, state_directory: Path, client: ApiClient
-) -> ResourceUsage:
+def measure_resources(state: ClusterState, state_directory: Path) -> ResourceUsage:
     """Read the counters of every live process and of the driver."""
-    usage = await asyncio.to_thread(measure_host, state, state_directory)
+    usage = measure_host(state, state_directory)
     # With several hosts, each driver measures only its own.
     if len(state.list_processes("exchange")) == len(state.api_urls):
         for api_url in state.api_urls:
-            for family in text_string_to_metric_families(await client.get_metrics(api_url)):
+            for family in text_string_to_metric_families(_fetch_metrics(state, api_url)):
                 for sample in family.samples:
                     if sample.name == "lattice_worker_job_seconds_sum":
                         usage.job_seconds[api_url, sample.labels["function"]] = sample.value
     return usage
+
+
+def _fetch_metrics(state: ClusterState, api_url: str) -> str:
+    """Return one node's Prometheus metrics, or an empty string if it is down."""
+    try:
+        response = httpx.get(
+            f"{api_url}/metrics",
+            headers={"Authorization": f"Bearer {state.operator_api_key}"},
+            verify=ssl.create_default_context(cafile=state.ca_file),
+            trust_env=False,
+        )
+        return response.raise_for_status().text
+    except httpx.HTTPError:
+        return ""
 
 
 def measure_host(state: ClusterState, state_directory: Path) -> ResourceUsage:

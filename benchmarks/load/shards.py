@@ -9,7 +9,7 @@ from pathlib import Path
 import msgspec
 import uvloop
 
-from benchmarks.load.api_client import ApiClient
+from benchmarks.load.api_client import MarketClients
 from benchmarks.load.driver import LoadDriver
 from benchmarks.load.faults import SellerFaults
 from lattice_exchange.simulation.cluster import ClusterState
@@ -51,11 +51,12 @@ async def _create_driver(
     market_directory: Path,
     seller_ids: Sequence[str],
     faulty_share: float,
+    retry_seconds: float | None,
     seed: int,
 ) -> LoadDriver:
     faults = SellerFaults(state, seller_ids, faulty_share)
     market = MarketDirectory(market_directory)
-    return LoadDriver(state, market, ApiClient(state), faults, seller_ids, seed)
+    return LoadDriver(state, market, MarketClients(state, retry_seconds), faults, seller_ids, seed)
 
 
 def _initialize_process(*driver_arguments) -> None:

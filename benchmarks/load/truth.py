@@ -7,8 +7,9 @@ from pathlib import Path
 
 import numpy as np
 
-from benchmarks.load.workload import MODELS, TaskSlot
+from benchmarks.load.workload import MODELS
 from lattice_exchange.protocol.api_quotes import Quote, QuoteRequest
+from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.simulation.market_directory import MarketDirectory
 from lattice_exchange.simulation.truth_cache import TruthCache
 
@@ -17,7 +18,7 @@ MAX_TRAINED_ROW_COUNT = 300_000
 
 
 def compare_with_truth(
-    samples: Sequence[tuple[TaskSlot, QuoteRequest, Quote]],
+    samples: Sequence[tuple[ModelSpec, QuoteRequest, Quote]],
     market: MarketDirectory,
     cache_directory: Path,
     sample_count: int,
@@ -25,8 +26,8 @@ def compare_with_truth(
     """Return the mean absolute error and interval coverage by model, on complete named mixes."""
     sellers = market.read_manifest().sellers
     eligible = [
-        (slot, request, quote)
-        for slot, request, quote in samples
+        (model, request, quote)
+        for model, request, quote in samples
         if quote.status == "complete"
         and not request.is_search
         and sum(sellers[key].row_count for key in request.seller_ids) <= MAX_TRAINED_ROW_COUNT
@@ -35,8 +36,8 @@ def compare_with_truth(
     with ProcessPoolExecutor(mp_context=multiprocessing.get_context("spawn")) as executor:
         pending = {
             model.kind: [
-                (quote, executor.submit(train, slot.buyer_id, request.seller_ids, model))
-                for slot, request, quote in eligible_for_model[: sample_count // len(MODELS)]
+                (quote, executor.submit(train, quote.buyer_id, request.seller_ids, model))
+                for _, request, quote in eligible_for_model[: sample_count // len(MODELS)]
             ]
             for model in MODELS
             if (eligible_for_model := [item for item in eligible if item[0].model == model])

@@ -1,15 +1,21 @@
-"""Seeded arrival times and distinct quote requests, skewed towards a few buyers and sellers."""
+"""Seeded arrival times, tasks and distinct requests, skewed towards a few buyers and sellers."""
 
+import itertools
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
+from pathlib import Path
 
 import numpy as np
 
-from lattice_exchange.protocol.api import encode_dataset
-from lattice_exchange.protocol.api_quotes import QuoteRequest, TaskRequest
-from lattice_exchange.protocol.specs import ModelSpec
+from lattice_exchange.protocol.api_quotes import QuoteRequest
+from lattice_exchange.protocol.specs import Metric, ModelSpec, Weighting
 from lattice_exchange.simulation.market_directory import MarketDirectory
 
+Rows = tuple[np.ndarray, np.ndarray]
+
+QUOTES_PER_TASK = 83
+# Of this many new tasks, one has new training rows, and another gets a ranking of all sellers.
+TASK_CYCLE_LENGTH = 10
 ZIPF_EXPONENT = 1.0
 SEARCH_SHARE = 0.25
 MAX_SEARCH_LIMIT = 8
@@ -19,42 +25,97 @@ BURST_SECONDS = 2.0
 BURST_FACTOR = 2.0
 MODELS = (ModelSpec("logistic_regression"), ModelSpec("mlp", hidden_units=128, l2_penalty=5.0))
 
-_REPLACED_VALIDATION_SHARE = 0.9
+_OBJECTIVES = list(
+    itertools.product(("accuracy", "balanced_accuracy", "auroc"), ("pooled", "optimized"))
+)
+_KEPT_ROW_SHARE = 0.9
 
 
-@dataclass
+@dataclass(frozen=True)
+class TaskVersion:
+    """The tables and the objective of one task."""
+
+    train: Rows
+    validation: Rows
+    metric: Metric
+    weighting: Weighting
+    has_new_training_rows: bool = False
+    is_ranked: bool = False
+
+
 class TaskSlot:
-    """One buyer's current task for one model, and the requests already made for it."""
+    """One buyer's series of tasks for one model. Each series starts at a random phase.
 
-    buyer_id: str
-    model: ModelSpec
-    task_id: str = ""
-    has_original_validation: bool = True
-    used_request_keys: set = field(default_factory=set)
+    Attributes:
+        weight: The relative request rate. A buyer's rank is the number in its generated ID.
+        used_request_keys: The requests already made for the current task.
+    """
 
-    def build_task_request(
-        self, market: MarketDirectory, name: str, random: np.random.Generator | None = None
-    ) -> TaskRequest:
-        """Return the buyer's task. With `random`, its validation set is a new random subset."""
-        with np.load(market.get_buyer_path(self.buyer_id, "train")) as table:
-            train = encode_dataset(table["features"], table["labels"])
-        with np.load(market.get_buyer_path(self.buyer_id, "validation")) as table:
-            features, labels = table["features"], table["labels"]
-        if random is not None:
-            is_kept = random.random(len(labels)) < _REPLACED_VALIDATION_SHARE
-            features, labels = features[is_kept], labels[is_kept]
-        return TaskRequest(train, encode_dataset(features, labels), self.model, name=name)
+    def __init__(
+        self, market: MarketDirectory, buyer_id: str, model: ModelSpec, random: np.random.Generator
+    ) -> None:
+        rank = 1 + int(buyer_id.removeprefix("b"))
+        self.buyer_id, self.model, self.weight = buyer_id, model, rank**-ZIPF_EXPONENT
+        self.task_id = ""
+        self.used_request_keys: set[object] = set()
+        self._random = random
+        self._all_train = self._train = _read_rows(market.get_buyer_path(buyer_id, "train"))
+        self._all_validation = _read_rows(market.get_buyer_path(buyer_id, "validation"))
+        self._objective_index = (rank + 3 * MODELS.index(model)) % len(_OBJECTIVES)
+        self._quote_count = int(random.integers(2**31))
+        self._task_count = int(random.integers(TASK_CYCLE_LENGTH))
+
+    def count_quote(self, quotes_per_task: int) -> bool:
+        """Count one served quote, and return whether the next task is due."""
+        self._quote_count += 1
+        return quotes_per_task > 0 and self._quote_count % quotes_per_task == 0
+
+    def get_initial_task(self) -> TaskVersion:
+        """Return the task on the buyer's whole tables, which is the same for every seed."""
+        objective = _OBJECTIVES[self._objective_index]
+        return TaskVersion(self._all_train, self._all_validation, *objective)
+
+    def draw_task(self) -> TaskVersion:
+        """Return a task with the next objective, on a new random subset of the validation set."""
+        self._task_count += 1
+        phase = self._task_count % TASK_CYCLE_LENGTH
+        if phase == 0:
+            self._train = self._draw_subset(self._all_train)
+        return TaskVersion(
+            self._train,
+            self._draw_subset(self._all_validation),
+            *_OBJECTIVES[(self._objective_index + self._task_count) % len(_OBJECTIVES)],
+            has_new_training_rows=phase == 0,
+            is_ranked=phase == TASK_CYCLE_LENGTH // 2,
+        )
+
+    def _draw_subset(self, rows: Rows) -> Rows:
+        is_kept = self._random.random(len(rows[1])) < _KEPT_ROW_SHARE
+        return rows[0][is_kept], rows[1][is_kept]
+
+
+def create_slots(
+    market: MarketDirectory, buyer_ids: Sequence[str], random: np.random.Generator
+) -> list[TaskSlot]:
+    """Return a slot for each of `buyer_ids` and `MODELS`."""
+    pairs = itertools.product(buyer_ids, MODELS)
+    return [TaskSlot(market, buyer_id, model, random.spawn(1)[0]) for buyer_id, model in pairs]
+
+
+def build_first_request(task_id: str) -> QuoteRequest:
+    """Return the search that follows a task's creation. `RequestGenerator` never repeats it."""
+    return QuoteRequest(task_id, max_seller_count=MAX_SEARCH_LIMIT + 1)
+
+
+def _read_rows(path: Path) -> Rows:
+    with np.load(path) as table:
+        return table["features"], table["labels"]
 
 
 def compute_zipf_weights(count: int) -> np.ndarray:
     """Return the probabilities of ranks 1 to `count`."""
     weights = np.arange(1, count + 1) ** -ZIPF_EXPONENT
     return weights / weights.sum()
-
-
-def get_buyer_weight(buyer_id: str) -> float:
-    """Return a buyer's relative request rate. Its rank is the number in its generated ID."""
-    return (1 + int(buyer_id.removeprefix("b"))) ** -ZIPF_EXPONENT
 
 
 def iterate_arrival_times(

@@ -3,7 +3,7 @@
 import asyncio
 import itertools
 import random
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import asynccontextmanager, suppress
 
@@ -18,6 +18,7 @@ from testing.faults.history import read_clock
 from testing.faults.record_log import RecordLog
 from testing.faults.roles import assign_roles
 from testing.faults.workload import LOGISTIC_MODEL, MLP_MODEL
+from testing.open_loop import start_scheduled_calls
 
 METRICS = ("accuracy", "balanced_accuracy", "auroc")
 MIX_SIZES = (2, 3, 4)
@@ -83,13 +84,12 @@ class QuoteLoad:
         async def record_quote(start: float) -> None:
             log.append_record(await self._request_quote(start))
 
-        start = read_clock()
-        async with asyncio.TaskGroup() as group:
+        def iterate_start_times() -> Iterator[float]:
+            start = read_clock()
             while not stop_event.is_set():
-                start += self._random.expovariate(rate)
-                if (delay_seconds := start - read_clock()) > 0:
-                    await asyncio.sleep(delay_seconds)
-                group.create_task(record_quote(start))
+                yield (start := start + self._random.expovariate(rate))
+
+        await start_scheduled_calls(iterate_start_times(), record_quote, read_clock)
 
     async def _request_quote(self, start: float) -> QuoteSample:
         client, task_id = self._random.choice(self._tasks)

@@ -1,0 +1,69 @@
+"""Writes the benchmark's market, with 64 features or with 768."""
+
+import argparse
+from pathlib import Path
+
+import numpy as np
+
+from lattice_exchange.protocol.arrays import FloatArray, IntArray
+from lattice_exchange.simulation.families import DEFAULT_FAMILY, FAMILIES
+from lattice_exchange.simulation.families.base import FeatureSampler, draw_normal
+from lattice_exchange.simulation.generation import MarketSpec, generate_market
+
+_WIDE_FAMILY = "wide_dermatology"
+_NUISANCE_WIDTH = 192
+
+
+class WideFamily:
+    """The default family and class-independent factors, seen through 768 random ReLU units.
+
+    As in a real embedding, the spectrum decays slowly, and a projection loses part of the signal.
+    """
+
+    def __init__(self, random: np.random.Generator) -> None:
+        self._source = FAMILIES[DEFAULT_FAMILY](random)
+        self.width, self.class_prior = 768, self._source.class_prior
+        self._signal_weights = draw_normal(random, self._source.width, self.width, scale=0.125)
+        spectrum = np.arange(1, _NUISANCE_WIDTH + 1, dtype=np.float32)[:, None] ** -0.5
+        self._nuisance_weights = draw_normal(random, _NUISANCE_WIDTH, self.width) * (
+            spectrum / np.linalg.norm(spectrum)
+        )
+
+    def create_sampler(self, random: np.random.Generator, shift_scale: float) -> FeatureSampler:
+        """Draw one site of the default family."""
+        sample_signal = self._source.create_sampler(random, shift_scale)
+
+        def sample_features(labels: IntArray, random: np.random.Generator) -> FloatArray:
+            features = sample_signal(labels, random) @ self._signal_weights
+            features += draw_normal(random, len(labels), _NUISANCE_WIDTH) @ self._nuisance_weights
+            return features.clip(min=-1)
+
+        return sample_features
+
+
+def main() -> None:
+    """Generate the market that the command line describes."""
+    parser = argparse.ArgumentParser(description=__doc__)
+    add = parser.add_argument
+    add("--output", type=Path, required=True)
+    add("--features", type=int, choices=(64, 768), default=64)
+    add("--sellers", type=int, default=400)
+    add("--buyers", type=int, default=60)
+    add("--min-rows", type=int, default=20_000)
+    add("--max-rows", type=int, default=2_000_000)
+    add("--seed", type=int, default=0)
+    arguments = parser.parse_args()
+    FAMILIES[_WIDE_FAMILY] = WideFamily
+    spec = MarketSpec(
+        family=DEFAULT_FAMILY if arguments.features == 64 else _WIDE_FAMILY,
+        seed=arguments.seed,
+        seller_count=arguments.sellers,
+        buyer_count=arguments.buyers,
+        min_seller_rows=arguments.min_rows,
+        max_seller_rows=arguments.max_rows,
+    )
+    generate_market(arguments.output, spec)
+
+
+if __name__ == "__main__":
+    main()
