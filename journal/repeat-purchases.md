@@ -1,0 +1,31 @@
+# Repeated and later purchases
+
+## Problem
+
+A second quote for a purchased mix was charged in full for the same bytes, and a later model could be
+worse than the one that the buyer owned. These choices were made by argument, not by measurement.
+
+## What is the same purchase
+
+| Key | Why not |
+| --- | --- |
+| The task and the commitment IDs | A reissue, an append or an erasure changes the ID and keeps the evidence. Renaming a task changes its ID |
+| The task and a hash of the evidence | Each continued pilot changes it, for no gain |
+| The buyer and the sellers | A buyer that owns an MLP could never buy a logistic model, and its projects would interfere |
+| **The lineage and the sellers, unless the quote was priced with the earlier payment in view** | Kept |
+
+The ledger thus needs no notion of evidence. Whether a purchased seller has something new is a question
+for the valuation, which measures it: one point over the owned model. That also closes a cheat. Without it,
+a seller purchased cheaply on one task would be free on every task that builds on it.
+
+## Quotes that do not know each other
+
+Two quotes for different sellers may both be open. Refusing the second after the first is paid is simplest,
+but breaks every program that collects quotes and then pays several. The second therefore settles. Its delivery
+waits for the first, includes those sellers, and refunds the overlap. The first payment counts towards the
+second's reserve. Waiving the reserve instead would let a cheap concurrent purchase cancel it.
+
+## Left open
+
+- A purchased seller that has left the market is not fused into later models. Its model is still the floor.
+- Payments of release 0.1.0 have no lineage, because their ledger rows do not name a task.
