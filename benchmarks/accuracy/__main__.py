@@ -12,14 +12,13 @@ from threadpoolctl import threadpool_limits
 from benchmarks.accuracy.records import read_run
 from benchmarks.accuracy.report import MarketResult, format_report, write_plot
 from benchmarks.accuracy.runs import ResultDirectory, run_cluster, run_projektor
-from benchmarks.accuracy.workload import build_tasks, is_supported_by_first_release
-from calibration.corpus.catalogue import list_market_names, load_market
+from benchmarks.accuracy.workload import MARKET_NAMES, build_tasks, is_supported_by_first_release
+from calibration.corpus.catalogue import load_market
 from calibration.corpus.tasks import list_tasks
 
 app = typer.Typer(help=__doc__, add_completion=False, pretty_exceptions_enable=False)
 
-MARKET_NAMES = [name for name in list_market_names(include_held_out=True) if "-lean" not in name]
-Names = Annotated[list[str] | None, typer.Argument(help="Markets. Default: all but the lean ones.")]
+Names = Annotated[list[str] | None, typer.Argument(help="Default: the markets of the docs.")]
 Label = Annotated[str, typer.Option(help="The name under which a run is stored.")]
 Jobs = Annotated[int | None, typer.Option(help="Processes. Default: the CPU count.")]
 

@@ -8,7 +8,19 @@ from calibration.corpus.market import CorpusMarket, Split
 from calibration.corpus.tasks import SEARCH_SELLER_LIMIT, CorpusTask, list_tasks
 from calibration.corpus.truth import METRICS
 
-_OPTIMIZED_MIX_COUNT = 3
+MARKET_NAMES = (
+    *("cifar10-resnet18-tail", "cifar10-dinov2-native", "cifar10-resnet50-binary"),
+    *("fashion-dinov2-tail", "fashion-resnet18-binary", "fashion-resnet50-native"),
+    *("cifar100-resnet18-tail", "cifar100-dinov2-native", "cifar100-resnet50-tail"),
+    *("gtsrb-dinov2-tail", "gtsrb-resnet18-native", "gtsrb-resnet50-binary"),
+    *("tiny_imagenet-dinov2-tail", "tiny_imagenet-resnet18-large", "tiny_imagenet-resnet50-binary"),
+    *("mednist-resnet18-tail", "mednist-dinov2-binary", "mednist-resnet50-native"),
+    *("plankton-resnet18-tail", "plankton-dinov2-native", "plankton-resnet50-tail"),
+    *("dermatology-plain", "dermatology-crowded", "histogram-plain", "spherical-plain"),
+    *("teacher-plain", "modes-classes60", "factors-plain", "parts-crowded", "manifolds-plain"),
+    *("boundary-plain", "imaging-plain", "imaging-crowded"),
+)
+_OPTIMIZED_MIX_COUNT = 2
 _GROUP_NAMES = ("benign", "malignant")
 
 
