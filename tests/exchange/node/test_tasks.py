@@ -2,17 +2,21 @@
 
 import asyncio
 from contextlib import asynccontextmanager
+from dataclasses import asdict
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from lattice_exchange.exchange.config import load_config
+from lattice_exchange.exchange.market.worker_state import load_task
 from lattice_exchange.exchange.provisioning import MarketKeys, NodeEndpoint, provision_node
 from lattice_exchange.exchange.wiring import open_node
 from lattice_exchange.protocol.api import encode_dataset
 from lattice_exchange.protocol.api_operator import AdmissionRequest, SchemaRequest
 from lattice_exchange.protocol.api_quotes import TaskRequest
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.store.config import SqliteConfig
 
 LABELS = np.arange(400) % 2
@@ -56,6 +60,40 @@ def test_creation_outlives_its_caller_and_a_retry_does_not_prepare_again(tmp_pat
             return task.validation_row_count, job_names
 
     assert asyncio.run(cancel_and_retry()) == (400, ["fit_model"] * 4 + ["write_task"])
+
+
+def test_only_a_buyers_tasks_with_equal_training_share_networks_and_no_result_changes(tmp_path):
+    features = np.random.default_rng(1).normal(LABELS[:, None], size=(400, 8))
+    other_rows = encode_dataset(features, LABELS * (np.arange(400) < 200))
+    revalidated = replace(REQUEST, validation=other_rows, metric="balanced_accuracy")
+
+    async def create_tasks():
+        async with open_node_with_buyer(tmp_path) as node:
+            await node.directory.admit_party(AdmissionRequest("other", "buyer"))
+            run_job, job_names = node.workers.run_for_buyer, []
+
+            async def record_job(*arguments):
+                job_names.append(arguments[2].__name__)
+                return await run_job(*arguments)
+
+            async def create_task(buyer_id, request):
+                job_names.clear()
+                task = await node.tasks.create_task(buyer_id, request)
+                prepared = load_task(await node.tasks.get_task_file(buyer_id, task.task_id))
+                return "fit_model" in job_names, asdict(prepared)
+
+            node.workers.run_for_buyer = record_job
+            return [
+                await create_task("buyer", REQUEST),
+                await create_task("buyer", revalidated),
+                await create_task("other", revalidated),
+                await create_task("buyer", replace(REQUEST, train=other_rows)),
+                await create_task("buyer", replace(REQUEST, model=ModelSpec(l2_penalty=2.0))),
+            ]
+
+    is_trained, tasks = zip(*asyncio.run(create_tasks()), strict=True)
+    assert is_trained == (True, False, True, True, True)
+    np.testing.assert_equal(tasks[1], tasks[2])
 
 
 def test_expired_task_is_not_quoted_until_it_is_retained_but_can_be_audited(tmp_path):

@@ -33,7 +33,7 @@ class _Entry(msgspec.Struct, frozen=True):
 
 
 class PreparedTaskStore:
-    """Copies the cache files of prepared tasks to and from the store."""
+    """Copies the cache files of prepared tasks and of trained networks to and from the store."""
 
     def __init__(self, store: Store, signer: DocumentSigner, task_lifetime_seconds: float) -> None:
         self._retention_seconds = min(task_lifetime_seconds, _MAX_RETENTION_SECONDS)

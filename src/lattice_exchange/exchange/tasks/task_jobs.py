@@ -1,6 +1,6 @@
 """The worker jobs that prepare a task."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -10,10 +10,10 @@ from lattice_exchange.exchange.market.worker_state import (
     load_shared_object,
 )
 from lattice_exchange.exchange.tasks.task_validation import decode_task
-from lattice_exchange.exchange.workers.cache_files import FilePath, save_object
+from lattice_exchange.exchange.workers.cache_files import FilePath, load_object, save_object
 from lattice_exchange.protocol.api_quotes import TaskRequest
-from lattice_exchange.valuation.tasks.baseline import FreeModel
-from lattice_exchange.valuation.tasks.free_alternative import TaskFit, run_task_fit
+from lattice_exchange.valuation.tasks.baseline import TrainedNetworks
+from lattice_exchange.valuation.tasks.free_alternative import TaskFit, list_task_fits, run_task_fits
 from lattice_exchange.valuation.tasks.task import prepare_task
 from lattice_exchange.valuation.types import TaskData
 
@@ -33,17 +33,32 @@ class TaskUpload:
         return decode_task(request, self.input_width, self.class_names)
 
 
-def fit_model(upload: TaskUpload, fit: TaskFit) -> FreeModel:
-    """Validate the task, and run one of its fits."""
+def fit_model(upload: TaskUpload, fit: TaskFit, networks_file: FilePath) -> None:
+    """Validate the task, run one of its fits, and write the `TrainedNetworks` of that fit."""
     data, _ = upload.decode_request()
-    return run_task_fit(load_shared_object(upload.context_file), data, fit)
+    networks: TrainedNetworks = {}
+    run_task_fits(load_shared_object(upload.context_file), data, [fit], networks)
+    save_object(networks, networks_file)
 
 
 def write_task(
-    upload: TaskUpload, models: Mapping[TaskFit, FreeModel], output_file: FilePath
-) -> list[str]:
-    """Prepare the task from the results of `fit_model`, and return its subgroup names."""
+    upload: TaskUpload,
+    trained_files: Sequence[FilePath],
+    task_file: FilePath,
+    networks_file: FilePath,
+) -> tuple[list[str], bool]:
+    """Prepare the task, training only the networks that `trained_files` lack.
+
+    Returns:
+        The task's subgroup names, and whether all networks were written to `networks_file`. They
+        are not if one of `trained_files` already has them.
+    """
     data, group_names = upload.decode_request()
+    parts: list[TrainedNetworks] = list(map(load_object, trained_files))
+    networks = {key: network for part in parts for key, network in part.items()}
     context = load_shared_object(upload.context_file)
-    save_object(prepare_task(context, data, models), output_file)
-    return group_names
+    models = run_task_fits(context, data, list_task_fits(data.model, upload.input_width), networks)
+    save_object(prepare_task(context, data, models), task_file)
+    if has_new_networks := all(len(part) < len(networks) for part in parts):
+        save_object(networks, networks_file)
+    return group_names, has_new_networks

@@ -4,7 +4,6 @@ import asyncio
 import time
 from collections import OrderedDict
 from dataclasses import dataclass
-from pathlib import Path
 
 import msgspec
 
@@ -16,11 +15,7 @@ from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.exchange.tasks.lineage import derive_lineage_id
 from lattice_exchange.exchange.tasks.prepared_tasks import PreparedTaskStore
-from lattice_exchange.exchange.tasks.task_jobs import (
-    TaskUpload,
-    fit_model,
-    write_task,
-)
+from lattice_exchange.exchange.tasks.task_preparation import TaskPreparer
 from lattice_exchange.exchange.tasks.task_quota import TaskQuota
 from lattice_exchange.exchange.tasks.task_store import (
     TaskStore,
@@ -34,9 +29,7 @@ from lattice_exchange.ledger.reader import LedgerReader
 from lattice_exchange.protocol.api import Page
 from lattice_exchange.protocol.api_quotes import Task, TaskRequest, derive_task_id
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError, prefix_errors
-from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.store.base import Store
-from lattice_exchange.valuation.tasks.free_alternative import list_task_fits
 
 _MAX_CACHED_TASK_COUNT = 4_096
 
@@ -68,8 +61,9 @@ class TaskService:
         self._quota = TaskQuota(store, directory, LedgerReader(store))
         self._directory = directory
         self._schemas = schemas
-        self._market_cache = market_cache
-        self._workers = workers
+        self._preparer = TaskPreparer(
+            schemas, market_cache, workers, cache_directory, prepared_tasks
+        )
         self._cache_directory = cache_directory
         self._prepared_tasks = prepared_tasks
         self._cached_tasks: OrderedDict[str, CachedTask] = OrderedDict()
@@ -129,7 +123,7 @@ class TaskService:
         await self._quota.check_quota(buyer_id, task_id)
         label_groups = await self._resolve_label_groups(request)
         lineage_id = await self._find_lineage_id(buyer_id, request, label_groups)
-        file, group_names = await self._prepare_task(buyer_id, encoded_request, request.model)
+        file, group_names = await self._preparer.prepare_task(buyer_id, request, encoded_request)
         await self._quota.charge_quota(buyer_id, task_id)
         created_at = time.time()
         task = Task(
@@ -189,27 +183,10 @@ class TaskService:
         key, file = build_task_key(buyer_id, task_id), self._cache_directory.allocate_file("task")
         if not await self._prepared_tasks.fetch_file(key, file):
             encoded_request = await self._task_store.get_request(task)
-            file, _ = await self._prepare_task(buyer_id, encoded_request, task.model)
+            request = msgspec.msgpack.decode(encoded_request, type=TaskRequest)
+            file, _ = await self._preparer.prepare_task(buyer_id, request, encoded_request)
             await self._prepared_tasks.publish_file(key, file)
         return self._cache_task(CachedTask(task, file))
-
-    async def _prepare_task(
-        self, buyer_id: str, encoded_request: bytes, model: ModelSpec
-    ) -> tuple[CacheFile, list[str]]:
-        """Train the task's fits in parallel. Return the prepared task and its group names."""
-        context_file = await self._market_cache.get_context_file()
-        request_file, task_file = map(self._cache_directory.allocate_file, ("request", "task"))
-        await asyncio.to_thread(Path(request_file).write_bytes, encoded_request)
-        schema = self._schemas.get_schema()
-        upload = TaskUpload(request_file, context_file, schema.input_width, schema.class_names)
-        fits = list_task_fits(model, schema.input_width)
-        models = await asyncio.gather(
-            *(self._workers.run_for_buyer(buyer_id, None, fit_model, upload, fit) for fit in fits)
-        )
-        group_names = await self._workers.run_for_buyer(
-            buyer_id, None, write_task, upload, dict(zip(fits, models, strict=True)), task_file
-        )
-        return task_file, group_names
 
     def _cache_task(self, cached: CachedTask) -> CachedTask:
         key = build_task_key(cached.task.buyer_id, cached.task.task_id)

@@ -1,5 +1,6 @@
 """Real training of the buyer's model without any seller. Its fits are independent of each other."""
 
+from collections.abc import Callable, Hashable
 from dataclasses import dataclass
 from typing import Self
 
@@ -23,6 +24,10 @@ from lattice_exchange.valuation.statistics.context import MarketContext
 from lattice_exchange.valuation.tasks.class_groups import get_class_groups
 from lattice_exchange.valuation.tasks.task_limits import find_oversized_feature, validate_task
 from lattice_exchange.valuation.types import TaskData
+
+Network = tuple[Architecture, FloatArray]
+TrainedNetworks = dict[Hashable, Network]
+"""A cache for the tasks that have the same training rows, class groups and model."""
 
 # Beside a standardized feature this large, float32 rounding hides all the others.
 _MAX_STANDARDIZED_MAGNITUDE = 1e6
@@ -85,9 +90,17 @@ class FreeRows:
     scaler: Scaler
     validation_features: FloatArray
     scorer: Scorer
+    networks: TrainedNetworks
 
     @classmethod
-    def from_task(cls, context: MarketContext, task: TaskData, *, has_reference: bool) -> Self:
+    def from_task(
+        cls,
+        context: MarketContext,
+        task: TaskData,
+        networks: TrainedNetworks | None = None,
+        *,
+        has_reference: bool,
+    ) -> Self:
         """Select the buyer's rows, followed by the public reference set if `has_reference`.
 
         Raises:
@@ -108,7 +121,16 @@ class FreeRows:
         scorer = Scorer.from_sorted_labels(
             task.validation_labels, task.metric, task.operating_point
         )
-        return cls(features, targets, class_counts, has_reference, scaler, validation, scorer)
+        networks = {} if networks is None else networks
+        return cls(
+            features, targets, class_counts, has_reference, scaler, validation, scorer, networks
+        )
+
+    def get_or_train(self, key: Hashable, train: Callable[[], Network]) -> Network:
+        """Return the network that `key` names. `train` must not read the validation rows."""
+        if (self.has_reference, key) not in self.networks:
+            self.networks[self.has_reference, key] = train()
+        return self.networks[self.has_reference, key]
 
     def compute_row_weights(self, class_weight_exponent: float) -> FloatArray:
         """Return weights with a mean of 1. See `FreeModelSpec`."""
@@ -142,7 +164,12 @@ def train_baseline(rows: FreeRows, model: ModelSpec, seed: int) -> FreeModel:
     exponent = float(model.class_weight == "balanced")
     spec = FreeModelSpec(model.kind, model.l2_penalty, exponent, rows.has_reference)
     row_weights = rows.compute_row_weights(exponent) if exponent else None
-    network = train_network(model, rows.features, rows.targets, seed=seed, row_weights=row_weights)
+    network = rows.get_or_train(
+        ("baseline", seed),
+        lambda: train_network(
+            model, rows.features, rows.targets, seed=seed, row_weights=row_weights
+        ),
+    )
     return rows.build_model(spec, *network)
 
 
@@ -153,7 +180,7 @@ def train_network(
     *,
     seed: int = 0,
     row_weights: FloatArray | None = None,
-) -> tuple[Architecture, FloatArray]:
+) -> Network:
     """Train by the procedure that quotes predict. Every class up to the largest target occurs."""
     hidden_units = model.hidden_units if model.kind == "mlp" else 0
     architecture = Architecture(features.shape[1], hidden_units, int(targets.max()) + 1)

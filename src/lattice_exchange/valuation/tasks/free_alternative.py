@@ -7,7 +7,7 @@ validation rows, as the buyer could tune them. journal/free-alternative.md compa
 
 import functools
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -21,6 +21,8 @@ from lattice_exchange.valuation.statistics.context import MarketContext
 from lattice_exchange.valuation.tasks.baseline import (
     FreeModel,
     FreeRows,
+    Network,
+    TrainedNetworks,
     train_baseline,
     train_network,
 )
@@ -67,10 +69,23 @@ def run_task_fit(context: MarketContext, task: TaskData, fit: TaskFit) -> FreeMo
     Raises:
         LatticeError: See `validate_task`. Every fit of a task raises the same error.
     """
-    rows = FreeRows.from_task(context, task, has_reference=fit.has_reference)
-    if fit.tuned_kind is None:
-        return train_baseline(rows, task.model, fit.seed)
-    return _tune_model(rows, fit.tuned_kind, task.model.hidden_units)
+    return run_task_fits(context, task, [fit], {})[fit]
+
+
+def run_task_fits(
+    context: MarketContext, task: TaskData, fits: Sequence[TaskFit], networks: TrainedNetworks
+) -> dict[TaskFit, FreeModel]:
+    """Like `run_task_fit` for each of `fits`, but train only what `networks` lacks, and add it."""
+    rows = {
+        has_reference: FreeRows.from_task(context, task, networks, has_reference=has_reference)
+        for has_reference in {fit.has_reference for fit in fits}
+    }
+    return {
+        fit: train_baseline(rows[fit.has_reference], task.model, fit.seed)
+        if fit.tuned_kind is None
+        else _tune_model(rows[fit.has_reference], fit.tuned_kind, task.model.hidden_units)
+        for fit in fits
+    }
 
 
 def select_free_models(models: Iterable[FreeModel]) -> tuple[FreeModel, ...]:
@@ -84,11 +99,14 @@ def select_free_models(models: Iterable[FreeModel]) -> tuple[FreeModel, ...]:
 def train_free_model(rows: FreeRows, spec: FreeModelSpec, hidden_units: int) -> FreeModel:
     """Train one candidate of a search."""
     model = ModelSpec(spec.kind, hidden_units, spec.l2_penalty)
-    row_weights = rows.compute_row_weights(spec.class_weight_exponent)
-    if spec.kind == "mlp":
-        return rows.build_model(spec, *_train_mlp_briefly(rows, model, row_weights))
-    network = train_network(model, rows.features, rows.targets, row_weights=row_weights)
-    return rows.build_model(spec, *network)
+
+    def train_candidate() -> Network:
+        row_weights = rows.compute_row_weights(spec.class_weight_exponent)
+        if spec.kind == "mlp":
+            return _train_mlp_briefly(rows, model, row_weights)
+        return train_network(model, rows.features, rows.targets, row_weights=row_weights)
+
+    return rows.build_model(spec, *rows.get_or_train(spec, train_candidate))
 
 
 def _tune_model(rows: FreeRows, kind: ModelKind, hidden_units: int) -> FreeModel:
@@ -112,9 +130,7 @@ def _tune_model(rows: FreeRows, kind: ModelKind, hidden_units: int) -> FreeModel
     return train_candidate(tune_penalty(index, exponent), exponent)
 
 
-def _train_mlp_briefly(
-    rows: FreeRows, model: ModelSpec, row_weights: FloatArray
-) -> tuple[Architecture, FloatArray]:
+def _train_mlp_briefly(rows: FreeRows, model: ModelSpec, row_weights: FloatArray) -> Network:
     """Apply `row_weights` by sampling, so that a rare class does not make the gradient noisy."""
     (row_count, width), rng = rows.features.shape, np.random.default_rng(0)
     architecture = Architecture(width, model.hidden_units, int(rows.targets.max()) + 1)

@@ -94,8 +94,11 @@ def _predict_probabilities(
 ) -> list[FloatArray]:
     """Fit a logistic model, and apply it to the held-out rows and to the validation rows."""
     targets, dense_targets = np.unique(rows.targets[fitted_indices], return_inverse=True)
-    architecture, parameters = train_network(
-        ModelSpec(l2_penalty=_L2_PENALTY), rows.features[fitted_indices], dense_targets
+    architecture, parameters = rows.get_or_train(
+        ("subset", fitted_indices.tobytes()),
+        lambda: train_network(
+            ModelSpec(l2_penalty=_L2_PENALTY), rows.features[fitted_indices], dense_targets
+        ),
     )
     to_all_classes = np.eye(len(rows.class_counts))[:, np.flatnonzero(rows.class_counts)[targets]]
     return [

@@ -1,0 +1,77 @@
+"""Prepares tasks in the workers. Tasks with the same training rows and model train only once."""
+
+import asyncio
+import hashlib
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+from cachetools import LRUCache
+
+from lattice_exchange.exchange.market.market_cache import MarketCache
+from lattice_exchange.exchange.market.schemas import SchemaRegistry
+from lattice_exchange.exchange.tasks.prepared_tasks import PreparedTaskStore
+from lattice_exchange.exchange.tasks.task_jobs import TaskUpload, fit_model, write_task
+from lattice_exchange.exchange.workers.cache_files import CacheDirectory, CacheFile
+from lattice_exchange.exchange.workers.worker_pool import WorkerPool
+from lattice_exchange.protocol.api_quotes import TaskRequest
+from lattice_exchange.valuation.tasks.free_alternative import TaskFit, list_task_fits
+
+_MAX_LOCAL_FILE_COUNT = 256
+
+
+@dataclass
+class TaskPreparer:
+    """Shares trained networks through the store, and keeps its own for when that has no copy."""
+
+    schemas: SchemaRegistry
+    market_cache: MarketCache
+    workers: WorkerPool
+    cache_directory: CacheDirectory
+    published_files: PreparedTaskStore
+
+    def __post_init__(self) -> None:
+        self._networks_files: LRUCache[str, CacheFile] = LRUCache(_MAX_LOCAL_FILE_COUNT)
+
+    async def prepare_task(
+        self, buyer_id: str, request: TaskRequest, encoded_request: bytes
+    ) -> tuple[CacheFile, list[str]]:
+        """Return the file of the `PreparedTask`, and the task's subgroup names."""
+        context_file = await self.market_cache.get_context_file()
+        request_file, task_file, networks_file = map(
+            self.cache_directory.allocate_file, ("request", "task", "networks")
+        )
+        await asyncio.to_thread(Path(request_file).write_bytes, encoded_request)
+        schema = self.schemas.get_schema()
+        upload = TaskUpload(request_file, context_file, schema.input_width, schema.class_names)
+        key = await asyncio.to_thread(_derive_training_key, buyer_id, request)
+        if trained_file := await self._find_networks(key):
+            trained_files = [trained_file]
+        else:
+            fits = list_task_fits(request.model, schema.input_width)
+            trained_files = await asyncio.gather(
+                *(self._run_fit(buyer_id, upload, x) for x in fits)
+            )
+        group_names, has_new_networks = await self.workers.run_for_buyer(
+            buyer_id, None, write_task, upload, trained_files, task_file, networks_file
+        )
+        if has_new_networks:
+            self._networks_files[key] = networks_file
+            await self.published_files.publish_file(key, networks_file)
+        return task_file, group_names
+
+    async def _find_networks(self, key: str) -> CacheFile | None:
+        file = self.cache_directory.allocate_file("networks")
+        is_published = await self.published_files.fetch_file(key, file)
+        return file if is_published else self._networks_files.get(key)
+
+    async def _run_fit(self, buyer_id: str, upload: TaskUpload, fit: TaskFit) -> CacheFile:
+        file = self.cache_directory.allocate_file("networks")
+        await self.workers.run_for_buyer(buyer_id, None, fit_model, upload, fit, file)
+        return file
+
+
+def _derive_training_key(buyer_id: str, request: TaskRequest) -> str:
+    """Include `buyer_id`, because a fast upload would reveal that another buyer has the rows."""
+    content = msgspec.msgpack.encode([request.train, request.label_groups, request.model])
+    return f"networks/{buyer_id}/{hashlib.sha256(content).hexdigest()}"
