@@ -59,8 +59,8 @@ class TaskSlot:
         self.task_id = ""
         self.used_request_keys: set[object] = set()
         self._random = random
-        self._all_train = self._train = _read_rows(market.get_buyer_path(buyer_id, "train"))
-        self._all_validation = _read_rows(market.get_buyer_path(buyer_id, "validation"))
+        self._all_train = self._train = read_rows(market.get_buyer_path(buyer_id, "train"))
+        self._all_validation = read_rows(market.get_buyer_path(buyer_id, "validation"))
         self._objective_index = (rank + 3 * MODELS.index(model)) % len(_OBJECTIVES)
         self._quote_count = int(random.integers(2**31))
         self._task_count = int(random.integers(TASK_CYCLE_LENGTH))
@@ -107,7 +107,8 @@ def build_first_request(task_id: str) -> QuoteRequest:
     return QuoteRequest(task_id, max_seller_count=MAX_SEARCH_LIMIT + 1)
 
 
-def _read_rows(path: Path) -> Rows:
+def read_rows(path: Path) -> Rows:
+    """Return the features and labels of one table."""
     with np.load(path) as table:
         return table["features"], table["labels"]
 

@@ -1,0 +1,166 @@
+"""Replays the workload's numerical work in one process, to time a change by itself.
+
+Run it with `OPENBLAS_NUM_THREADS=1`. The evidence is simulated once, and kept in the market
+directory. Equal arguments give equal requests, so `--compare` shows how the answers changed.
+"""
+
+import argparse
+import json
+import pickle
+import time
+import zlib
+from collections import Counter
+from collections.abc import Iterator
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+from functools import partial
+from pathlib import Path
+
+import numpy as np
+
+from benchmarks.load import workload
+from lattice_exchange.datasets.transform import fit_transform
+from lattice_exchange.exchange.workers.shared_cache import (
+    SharedCache,
+    TaskResultCache,
+    create_cache_memory,
+)
+from lattice_exchange.protocol.api_quotes import QuoteRequest
+from lattice_exchange.simulation.evidence import (
+    SellerEvidence,
+    build_simulated_market,
+    simulate_evidence,
+)
+from lattice_exchange.simulation.market_directory import MarketDirectory
+from lattice_exchange.simulation.tables import build_table
+from lattice_exchange.valuation.market.market import Market
+from lattice_exchange.valuation.statistics.context import MarketContext, build_context
+from lattice_exchange.valuation.tasks.baseline import TrainedNetworks
+from lattice_exchange.valuation.tasks.free_alternative import list_task_fits, run_task_fits
+from lattice_exchange.valuation.tasks.task import prepare_task
+from lattice_exchange.valuation.types import Tariff, TaskData, ValuationRequest
+from lattice_exchange.valuation.valuator import Valuator
+
+_CACHE_BYTES = 256 << 20
+_COMPARED_FIELDS = ("predicted_gain", "deliverable_gain", "priced_gain")
+
+
+@dataclass
+class Replay:
+    """Runs tasks as a worker would, and records the CPU time of each kind of request."""
+
+    context: MarketContext
+    market: Market
+    generator: workload.RequestGenerator
+    cache: SharedCache
+    cpu_seconds: Counter[str] = field(default_factory=Counter)
+    call_counts: Counter[str] = field(default_factory=Counter)
+    answers: list[list[float]] = field(default_factory=list)
+
+    def run_task(self, slot: workload.TaskSlot, quote_count: int, ranked_count: int) -> None:
+        """Prepare the task with and without trained networks, quote it, and rank some sellers."""
+        version, networks = slot.get_initial_task(), TrainedNetworks()
+        rows = (*_convert_rows(version.train), *_convert_rows(version.validation))
+        data = TaskData(*rows, slot.model, version.metric, version.weighting)
+        for name in ("new_training_rows", "new_task"):
+            with self._record_time(f"{slot.model.kind}_{name}"):
+                fits = list_task_fits(data.model, data.train_features.shape[1])
+                task = prepare_task(
+                    self.context, data, run_task_fits(self.context, data, fits, networks)
+                )
+        key = f"{slot.buyer_id}/{slot.model.kind}"
+        valuator = Valuator(task, TaskResultCache(self.cache, key))
+        with self._record_time("first_search"):
+            self._value_request(valuator, workload.build_first_request(""))
+        for _ in range(quote_count):
+            request = self.generator.draw_request(slot)
+            kind = "search" if request.is_search else f"{slot.model.kind}_{version.weighting}_mix"
+            with self._record_time("quote"), self._record_time(kind):
+                self._value_request(valuator, request)
+        valuator = Valuator(task, TaskResultCache(self.cache, f"{key}/ranking"))
+        for seller_id in list(self.market.profiles)[:ranked_count]:
+            with self._record_time("ranked_seller"):
+                valuator.rank_sellers(self.market, [seller_id], Tariff())
+
+    def _value_request(self, valuator: Valuator, request: QuoteRequest) -> None:
+        seller_ids = request.seller_ids or self.market.profiles.keys() - request.excluded_seller_ids
+        arguments = ValuationRequest(
+            tuple(sorted(seller_ids)), request.max_seller_count, is_whole_market=request.is_search
+        )
+        valuation = valuator.value_request(self.market, arguments, Tariff())
+        self.answers.append([getattr(valuation, name) for name in _COMPARED_FIELDS])
+
+    @contextmanager
+    def _record_time(self, name: str) -> Iterator[None]:
+        started_at = time.process_time()
+        yield
+        self.cpu_seconds[name] += time.process_time() - started_at
+        self.call_counts[name] += 1
+
+
+def main() -> None:
+    """Print the mean CPU milliseconds of each kind of request."""
+    parser = argparse.ArgumentParser(description=__doc__)
+    add = parser.add_argument
+    add("--market", type=Path, required=True)
+    add("--buyers", nargs="+", help="each has two tasks; default: six, which cover all objectives")
+    add("--quotes", type=int, default=workload.QUOTES_PER_TASK, help="quotes of each task")
+    add("--ranked", type=int, default=20, help="sellers to rank for each task, from a cold cache")
+    add("--seed", type=int, default=0)
+    add("--output", type=Path, help="NPY file for the answers")
+    add("--compare", type=Path, help="an earlier --output; prints the mean and largest change")
+    arguments = parser.parse_args()
+    directory, random = MarketDirectory(arguments.market), np.random.default_rng(arguments.seed)
+    context = load_context(directory)
+    market = build_simulated_market(context, load_evidence(directory, context))
+    generator = workload.RequestGenerator(list(market.profiles), random)
+    with create_cache_memory(_CACHE_BYTES) as memory:
+        replay = Replay(context, market, generator, SharedCache(memory.fileno()))
+    buyer_ids = arguments.buyers or directory.list_buyer_ids()[:6]
+    for slot in workload.create_slots(directory, buyer_ids, random):
+        replay.run_task(slot, arguments.quotes, arguments.ranked)
+    counts = sorted(replay.call_counts.items())
+    report = {name: round(1e3 * replay.cpu_seconds[name] / count, 1) for name, count in counts}
+    if arguments.output:
+        np.save(arguments.output, replay.answers)
+    if arguments.compare:
+        changes = np.abs(replay.answers - np.load(arguments.compare))
+        for name, values in zip(_COMPARED_FIELDS, changes.T, strict=True):
+            report[f"{name}_change"] = [round(values.mean(), 4), round(values.max(), 1)]
+    print(json.dumps(report))
+
+
+def load_context(directory: MarketDirectory) -> MarketContext:
+    """Return the context of the market's reference set."""
+    reference = _convert_rows(workload.read_rows(directory.reference_path))
+    class_count = directory.read_manifest().class_count
+    return build_context(fit_transform(*reference), *reference, class_count)
+
+
+def load_evidence(directory: MarketDirectory, context: MarketContext) -> dict[str, SellerEvidence]:
+    """Return every seller's sketch and pilots, which the first call simulates."""
+    path, seller_ids = directory.root / "evidence.pickle", directory.list_seller_ids()
+    if not path.exists():
+        with ProcessPoolExecutor() as executor:
+            evidence = executor.map(partial(_simulate_seller, directory, context), seller_ids)
+            path.write_bytes(pickle.dumps(dict(zip(seller_ids, evidence, strict=True))))
+    return pickle.loads(path.read_bytes())
+
+
+def _simulate_seller(
+    directory: MarketDirectory, context: MarketContext, seller_id: str
+) -> SellerEvidence:
+    table = build_table(
+        context.transform, *workload.read_rows(directory.get_seller_path(seller_id))
+    )
+    random = np.random.default_rng(zlib.crc32(seller_id.encode()))
+    return simulate_evidence(context, seller_id, table, random)
+
+
+def _convert_rows(rows: workload.Rows) -> workload.Rows:
+    return rows[0].astype(np.float32), rows[1].astype(int)
+
+
+if __name__ == "__main__":
+    main()
