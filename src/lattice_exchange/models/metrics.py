@@ -6,6 +6,8 @@ from typing import Self
 
 import numpy as np
 
+from lattice_exchange.models.compilation import MutableVector, Vector, compile_kernel, pack_floats
+from lattice_exchange.models.kernels import find_top_classes
 from lattice_exchange.protocol.arrays import BoolArray, FloatArray, IntArray
 from lattice_exchange.protocol.specs import Metric, OperatingPoint
 
@@ -62,14 +64,13 @@ class Scorer:
             return self._find_detected_rows(likelihoods, self.operating_point).astype(np.float32)
         if self.metric != "auroc":
             return self.find_correct_rows(likelihoods).astype(np.float32)
-        probabilities = likelihoods / likelihoods.sum(axis=0)
+        probabilities = pack_floats(likelihoods / likelihoods.sum(axis=0))
         placements = np.empty(len(self.labels), dtype=np.float32)
         for label, rows in self.class_slices.items():
             values = probabilities[label]
-            negatives = np.sort(np.concatenate([values[: rows.start], values[rows.stop :]]))
-            lower = np.searchsorted(negatives, values[rows], side="left")
-            upper = np.searchsorted(negatives, values[rows], side="right")
-            placements[rows] = (lower + upper) / (2 * len(negatives))
+            placements[rows], values[rows] = values[rows], np.inf
+            values.sort()
+            _rank_values(placements[rows], values[: rows.start - rows.stop])
         return placements
 
     def find_correct_rows(self, likelihoods: FloatArray) -> BoolArray:
@@ -77,13 +78,7 @@ class Scorer:
 
         Counting every tied class as correct would give a constant model a perfect score.
         """
-        is_largest = likelihoods == likelihoods.max(axis=0)
-        # `argmax` along the leading axis is several times slower, and ties are rare.
-        if np.count_nonzero(is_largest) != len(self.labels):
-            return np.asarray(likelihoods.argmax(axis=0) == self.labels)
-        return np.concatenate(
-            [is_largest[label, rows] for label, rows in self.class_slices.items()]
-        )
+        return np.asarray(find_top_classes(pack_floats(likelihoods)) == self.labels)
 
     def _find_detected_rows(self, likelihoods: FloatArray, point: OperatingPoint) -> BoolArray:
         """Return whether each row is a true positive at the threshold of `point`."""
@@ -94,3 +89,19 @@ class Scorer:
         negatives = odds[~is_positive]
         rank = max(math.ceil(point.specificity * len(negatives) - 1e-9), 1) - 1
         return np.asarray(is_positive & (odds > np.partition(negatives, rank)[rank]))
+
+
+@compile_kernel
+def _rank_values(values: MutableVector, negatives: Vector) -> None:
+    """Replace each of `values` by the share of the sorted `negatives` below it. A tie is a half."""
+    # All binary searches advance together, without a branch that the processor could mispredict.
+    lower, upper = np.zeros(len(values), np.uint32), np.zeros(len(values), np.uint32)
+    size = len(negatives)
+    while size > 0:
+        step, pivots = np.uint32((size + 1) // 2), negatives[(size - 1) // 2 :]
+        for row in range(len(values)):
+            lower[row] += step * np.uint32(pivots[lower[row]] < values[row])
+            upper[row] += step * np.uint32(pivots[upper[row]] <= values[row])
+        size //= 2
+    for row in range(len(values)):
+        values[row] = (lower[row] + upper[row]) / (2 * len(negatives))

@@ -5,6 +5,14 @@ from collections.abc import Iterator
 
 import numpy as np
 
+from lattice_exchange.models.compilation import (
+    MutableMatrix,
+    MutableVector,
+    Scalar,
+    Vector,
+    compile_exact_kernel,
+    pack_floats,
+)
 from lattice_exchange.models.network import (
     Architecture,
     compute_gradient_sum,
@@ -35,26 +43,47 @@ def _iterate_batches(row_count: int, rng: np.random.Generator) -> Iterator[tuple
 
 
 class Adam:
-    """The optimizer of Kingma and Ba (2015), which updates `parameters` in place."""
+    """The optimizer of Kingma and Ba (2015), which updates the float32 `parameters` in place.
 
-    def __init__(self, parameters: FloatArray, *, second_moment_decay: float = 0.999) -> None:
-        self._parameters = parameters
+    It adds `penalties * parameters` to each gradient.
+    """
+
+    def __init__(
+        self, parameters: FloatArray, penalties: FloatArray, *, second_moment_decay: float = 0.999
+    ) -> None:
+        self._state = parameters, np.zeros((2, len(parameters)), np.float32), penalties
         self._decay = second_moment_decay
-        self._first_moment, self._second_moment = np.zeros((2, len(parameters)), parameters.dtype)
         self._step_count = 0
 
-    def apply_gradient(self, gradient: FloatArray, learning_rate: float) -> None:
-        """Take one step. `gradient` is overwritten."""
+    def apply_gradient(
+        self, gradient: FloatArray, learning_rate: float, divisor: float = 1.0
+    ) -> None:
+        """Take one step on the penalized `gradient` over `divisor`."""
         self._step_count += 1
-        # The moments of inactive units would decay to subnormal values, which are slow.
-        gradient += 1e-15
-        self._first_moment += 0.1 * (gradient - self._first_moment)
-        gradient *= gradient
-        self._second_moment += (1 - self._decay) * (gradient - self._second_moment)
         correction = math.sqrt(1 - self._decay**self._step_count) / (1 - 0.9**self._step_count)
-        denominator = np.sqrt(self._second_moment, out=gradient)
-        denominator += 1e-8
-        self._parameters -= learning_rate * correction * self._first_moment / denominator
+        step_size = learning_rate * correction
+        _update_parameters(*self._state, pack_floats(gradient), divisor, 1 - self._decay, step_size)
+
+
+# Training amplifies any change of rounding into tenths of a point (journal/valuation-cost.md).
+@compile_exact_kernel
+def _update_parameters(
+    parameters: MutableVector,
+    moments: MutableMatrix,
+    penalties: Vector,
+    gradient: Vector,
+    divisor: Scalar,
+    second_moment_rate: Scalar,
+    step_size: Scalar,
+) -> None:
+    for index in range(len(parameters)):
+        slope = (gradient[index] + penalties[index] * parameters[index]) / divisor
+        # The moments of inactive units would decay to subnormal values, which are slow.
+        slope += np.float32(1e-15)
+        first, second = moments[0, index], moments[1, index]
+        moments[0, index] = first = first + np.float32(0.1) * (slope - first)
+        moments[1, index] = second = second + second_moment_rate * (slope * slope - second)
+        parameters[index] -= step_size * first / (np.sqrt(second) + np.float32(1e-8))
 
 
 def train_mlp(
@@ -77,15 +106,14 @@ def train_mlp(
     penalties = np.zeros_like(parameters)
     for weights, _ in split_layers(penalties, architecture):
         weights[:] = l2_penalty * min(BATCH_SIZE, row_count) / row_count
-    optimizer = Adam(parameters)
+    optimizer = Adam(parameters, penalties)
     for indices, learning_rate in _iterate_batches(row_count, rng):
         batch_weights = None if row_weights is None else row_weights[indices]
         gradient = compute_gradient_sum(
             parameters, architecture, features[indices], labels[indices], row_weights=batch_weights
         )
-        gradient += penalties * parameters
-        gradient /= len(indices) if batch_weights is None else batch_weights.sum()
-        optimizer.apply_gradient(gradient, learning_rate)
+        total_weight = len(indices) if batch_weights is None else batch_weights.sum()
+        optimizer.apply_gradient(gradient, learning_rate, divisor=total_weight)
     return parameters
 
 
@@ -111,8 +139,8 @@ def train_on_batches(
         row_weights = np.full(batches.shape[1], 1 / batches.shape[1], dtype=np.float32)
     # One row's targets are contiguous here, so a batch reads one cache line a row.
     row_targets = np.ascontiguousarray(targets.T)
-    parameters = initial_parameters.copy()
-    optimizer = Adam(parameters, second_moment_decay=0.99)
+    parameters = initial_parameters.astype(np.float32)
+    optimizer = Adam(parameters, np.full_like(parameters, weight_decay), second_moment_decay=0.99)
     for step, indices in enumerate(batches):
         gradient = compute_gradient_sum(
             parameters,
@@ -121,6 +149,5 @@ def train_on_batches(
             row_targets.take(indices, axis=0).T,
             row_weights=row_weights,
         )
-        gradient += weight_decay * parameters
         optimizer.apply_gradient(gradient, learning_rate * min(1, 2.05 - 2 * step / len(batches)))
     return parameters

@@ -17,7 +17,7 @@ Layer = tuple[FloatArray, FloatArray]
 MatrixProduct = Callable[[FloatArray, FloatArray], FloatArray]
 
 # Keeps probabilities out of the subnormal float32 range, where arithmetic is many times slower.
-_MIN_LOG_PROBABILITY = -35.0
+MIN_SHIFTED_LOGIT = -35.0
 
 
 class InputRows(NamedTuple):
@@ -121,7 +121,7 @@ def compute_logits(
 
 def compute_softmax(logits: FloatArray, axis: int = 0) -> FloatArray:
     """Return the softmax of `logits` over the class axis."""
-    shifted = _raise_to_floor(logits - logits.max(axis=axis, keepdims=True), _MIN_LOG_PROBABILITY)
+    shifted = _raise_to_floor(logits - logits.max(axis=axis, keepdims=True), MIN_SHIFTED_LOGIT)
     probabilities: FloatArray = np.exp(shifted, out=shifted)
     probabilities /= probabilities.sum(axis=axis, keepdims=True)
     return probabilities
@@ -135,7 +135,7 @@ def compute_log_softmax(logits: FloatArray, axis: int = 0) -> FloatArray:
 def compute_softmax_pair(logits: FloatArray, axis: int = 0) -> tuple[FloatArray, FloatArray]:
     """Return the softmax of `logits` and its logarithm, from one pass of exponentials."""
     shifted = logits - logits.max(axis=axis, keepdims=True)
-    exponentials = np.exp(shifted.clip(_MIN_LOG_PROBABILITY, np.inf))
+    exponentials = np.exp(shifted.clip(MIN_SHIFTED_LOGIT, np.inf))
     totals = exponentials.sum(axis=axis, keepdims=True)
     exponentials /= totals
     shifted -= np.log(totals)

@@ -5,7 +5,15 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from lattice_exchange.models.network import compute_softmax_pair
+from lattice_exchange.models.compilation import (
+    Indices,
+    Matrices,
+    Matrix,
+    Vector,
+    compile_kernel,
+    pack_floats,
+)
+from lattice_exchange.models.kernels import add_inner_products, normalize_logits
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 
 # Precisions of the normal priors around zero. They matter for a class with a few rows.
@@ -45,22 +53,20 @@ def fit_stack(offsets: FloatArray, sources: Sequence[FloatArray], labels: IntArr
         labels: In increasing order, so that a regular subsample is stratified.
     """
     rows = slice(None, None, -(-len(labels) // _MAX_ROW_COUNT))
-    offsets, labels = offsets[:, rows], labels[rows]
-    stacked = np.stack([source[:, rows] for source in sources])
+    offsets, labels = pack_floats(offsets[:, rows]), labels[rows].astype(np.int64)
+    stacked = np.array([source[:, rows] for source in sources], np.float32, order="C")
     source_count, class_count, row_count = stacked.shape
     penalties = np.repeat([_WEIGHT_PENALTY, _INTERCEPT_PENALTY], [source_count, class_count])
     point = step = np.zeros(len(penalties))
     losses: list[float] = []
     for _ in range(_MAX_EVALUATION_COUNT):
-        weights, intercepts = np.split((trial := point - step).astype(np.float32), [source_count])
-        logits = offsets + _combine_sources(weights, intercepts, stacked)
-        probabilities, log_probabilities = compute_softmax_pair(logits)
-        loss = penalties @ trial**2 / 2 - log_probabilities[labels, np.arange(row_count)].sum()
+        trial = point - step
+        loss, gradient, hessian = _differentiate_loss(pack_floats(trial), offsets, stacked, labels)
+        loss += penalties @ trial**2 / 2
         if losses and not loss < losses[-1]:
             step = step / 2
             continue
         point, losses = trial, [*losses, float(loss)]
-        gradient, hessian = _differentiate_loss(stacked, probabilities, labels)
         gradient += penalties * point
         # The relative term exceeds float32's rounding, which could make the matrix indefinite.
         inverse = np.linalg.inv(hessian + np.diag(penalties + 1e-5 * hessian.diagonal()))
@@ -85,23 +91,54 @@ def _combine_sources(
     return logits
 
 
+@compile_kernel
 def _differentiate_loss(
-    sources: FloatArray, probabilities: FloatArray, labels: IntArray
-) -> tuple[FloatArray, FloatArray]:
-    """Return the gradient and the Hessian of the summed log loss, with the weights first."""
+    point: Vector, offsets: Matrix, sources: Matrices, labels: Indices
+) -> tuple[float, FloatArray, FloatArray]:
+    """Return the summed log loss, its gradient and its Hessian. `point` has the weights first."""
     source_count, class_count, row_count = sources.shape
-    centered = sources - np.einsum("skn,kn->sn", sources, probabilities)[:, None]
-    weighted = centered * probabilities
-    expected_counts = probabilities.sum(axis=1)
-    gradient = np.empty(source_count + class_count)
-    gradient[:source_count] = -centered[:, labels, np.arange(row_count)].sum(axis=1)
-    gradient[source_count:] = expected_counts - np.bincount(labels, minlength=class_count)
-    hessian = np.empty((len(gradient), len(gradient)))
-    first, last = slice(source_count), slice(source_count, None)
-    hessian[first, first] = (
-        weighted.reshape(source_count, -1) @ centered.reshape(source_count, -1).T
-    )
-    hessian[first, last] = weighted.sum(axis=2)
-    hessian[last, first] = hessian[first, last].T
-    hessian[last, last] = np.diag(expected_counts) - probabilities @ probabilities.T
-    return gradient, hessian
+    logits, probabilities = np.empty_like(offsets), np.empty_like(offsets)
+    for label in range(class_count):
+        intercept = point[source_count + label]
+        for row in range(row_count):
+            logits[label, row] = offsets[label, row] + intercept
+        for source, weight in enumerate(point[:source_count]):
+            for row in range(row_count):
+                logits[label, row] += weight * sources[source, label, row]
+    normalize_logits(logits, probabilities)
+    means = np.zeros((source_count, row_count), np.float32)
+    for source in range(source_count):
+        for label in range(class_count):
+            for row in range(row_count):
+                means[source, row] += probabilities[label, row] * sources[source, label, row]
+
+    loss, gradient = 0.0, np.zeros(len(point))
+    hessian = np.zeros((len(point), len(point)), np.float32)
+    overlaps = np.zeros((class_count, class_count), np.float32)
+    add_inner_products(probabilities, probabilities, overlaps)
+    centered, weighted = np.empty_like(means), np.empty_like(means)
+    targets = np.empty(row_count, np.float32)
+    for label in range(class_count):
+        index = source_count + label
+        class_loss = expected_count = actual_count = np.float32(0)
+        for row in range(row_count):
+            targets[row] = target = np.float32(labels[row] == label)
+            class_loss -= target * logits[label, row]
+            expected_count += probabilities[label, row]
+            actual_count += target
+        loss, gradient[index] = loss + float(class_loss), expected_count - actual_count
+        for other in range(class_count):
+            hessian[index, source_count + other] = -overlaps[label, other]
+        hessian[index, index] += expected_count
+        for source in range(source_count):
+            label_sum = covariance = np.float32(0)
+            for row in range(row_count):
+                deviation = sources[source, label, row] - means[source, row]
+                product = deviation * probabilities[label, row]
+                label_sum += deviation * targets[row]
+                covariance += product
+                centered[source, row], weighted[source, row] = deviation, product
+            gradient[source] -= label_sum
+            hessian[source, index] = hessian[index, source] = covariance
+        add_inner_products(weighted, centered, hessian)
+    return loss, gradient, hessian

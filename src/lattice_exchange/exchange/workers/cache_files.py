@@ -96,7 +96,7 @@ def compute_code_fingerprint() -> str:
     """Return a digest of the NumPy version and of this package, which determine cached values."""
     digest = hashlib.sha256(np.__version__.encode())
     for path in sorted(Path(lattice_exchange.__file__).parent.rglob("*.*")):
-        if path.suffix != ".pyc" and path.is_file():
+        if path.parent.name != "__pycache__" and path.is_file():
             digest.update(path.read_bytes())
     return digest.hexdigest()[:16]
 

@@ -1,0 +1,61 @@
+"""Compilation of numerical loops with Numba, for the exact types in their annotations.
+
+A kernel is compiled when its module is imported, so no request waits for the compiler. Numba caches
+the result until the kernel's own file changes: after editing a kernel that other files call, delete
+their `__pycache__` directories. Sellers and the SDK never import this module.
+"""
+
+import inspect
+from collections.abc import Callable
+from typing import Annotated, Any, TypeAlias, TypeVar, cast
+
+import numba
+import numpy as np
+from numpy.typing import NDArray
+
+from lattice_exchange.protocol.arrays import FloatArray, IntArray
+
+FunctionT = TypeVar("FunctionT", bound=Callable[..., Any])
+
+
+def _build_array_type(dtype: Any, axis_count: int, *, is_mutable: bool = False) -> Any:
+    return numba.types.Array(dtype, axis_count, "C", readonly=not is_mutable)
+
+
+Scalar: TypeAlias = Annotated[Any, numba.float32]
+Index: TypeAlias = Annotated[int, numba.int64]
+Indices: TypeAlias = Annotated[IntArray, _build_array_type(numba.int64, 1)]
+Vector: TypeAlias = Annotated[FloatArray, _build_array_type(numba.float32, 1)]
+Matrix: TypeAlias = Annotated[FloatArray, _build_array_type(numba.float32, 2)]
+Matrices: TypeAlias = Annotated[FloatArray, _build_array_type(numba.float32, 3)]
+MutableVector: TypeAlias = Annotated[
+    FloatArray, _build_array_type(numba.float32, 1, is_mutable=True)
+]
+MutableMatrix: TypeAlias = Annotated[
+    FloatArray, _build_array_type(numba.float32, 2, is_mutable=True)
+]
+
+# Sums may be reordered, which vectorizes them. NaN and infinity keep their meaning.
+_FAST_MATH_FLAGS = {"arcp", "contract", "nsz", "reassoc"}
+
+
+def compile_kernel(function: FunctionT) -> FunctionT:
+    """Compile `function`, whose parameters have this module's types. It checks no index."""
+    return _compile_function(function, _FAST_MATH_FLAGS)
+
+
+def compile_exact_kernel(function: FunctionT) -> FunctionT:
+    """Like `compile_kernel`, but with NumPy's rounding on every processor."""
+    return _compile_function(function, set())
+
+
+def _compile_function(function: FunctionT, fast_math_flags: set[str]) -> FunctionT:
+    parameters = inspect.signature(function).parameters.values()
+    signature = tuple(parameter.annotation.__metadata__[0] for parameter in parameters)
+    compiler = numba.njit([signature], cache=True, fastmath=fast_math_flags, error_model="numpy")
+    return cast(FunctionT, compiler(function))
+
+
+def pack_floats(values: NDArray[Any]) -> FloatArray:
+    """Return `values` as a contiguous float32 array, copying only if necessary."""
+    return np.ascontiguousarray(values, np.float32)

@@ -1,0 +1,123 @@
+"""Compiled operations on matrices with a short first axis, such as classes, and many columns.
+
+Every inner loop runs along the columns, which LLVM vectorizes (journal/valuation-cost.md).
+"""
+
+import numpy as np
+from numpy import float32
+
+from lattice_exchange.models.compilation import (
+    Indices,
+    Matrix,
+    MutableMatrix,
+    Scalar,
+    compile_kernel,
+)
+from lattice_exchange.models.network import MIN_SHIFTED_LOGIT
+
+_LOG_2 = float32(np.log(2))
+_MANTISSA_BITS, _EXPONENT_BIAS = 23, 127
+_ROOT_HALF_BITS = int(float32(np.sqrt(0.5)).view(np.int32))
+
+
+@compile_kernel
+def compute_exp(value: Scalar) -> Scalar:
+    """Return `exp(value)` for `value` in [-87, 87]. A call to the C library would not vectorize."""
+    exponent = np.floor(value / _LOG_2 + float32(0.5))
+    remainder, series = value - exponent * _LOG_2, float32(1 / 720)
+    for coefficient in (1 / 120, 1 / 24, 1 / 6, 1 / 2, 1.0, 1.0):
+        series = series * remainder + float32(coefficient)
+    bits = np.int32((np.int32(exponent) + _EXPONENT_BIAS) << _MANTISSA_BITS)
+    return series * bits.view(float32)
+
+
+@compile_kernel
+def compute_log(value: Scalar) -> Scalar:
+    """Return `log(value)` for a positive, normal `value`, and NaN for NaN or infinity."""
+    bits = float32(value).view(np.int32)
+    exponent = np.int32((bits - _ROOT_HALF_BITS) >> _MANTISSA_BITS)
+    mantissa = np.int32(bits - (exponent << _MANTISSA_BITS)).view(float32)
+    ratio, series = (mantissa - float32(1)) / (mantissa + float32(1)), float32(2 / 9)
+    for coefficient in (2 / 7, 2 / 5, 2 / 3, 2.0):
+        series = series * ratio * ratio + float32(coefficient)
+    logarithm = series * ratio + float32(exponent) * _LOG_2
+    return logarithm if value < float32(np.inf) else float32(np.nan)
+
+
+@compile_kernel
+def normalize_logits(logits: MutableMatrix, probabilities: MutableMatrix) -> None:
+    """Write the softmax of each column to `probabilities`, and its logarithm to `logits`."""
+    class_count, row_count = logits.shape
+    maxima, totals = logits[0].copy(), np.zeros(row_count, float32)
+    for label in range(1, class_count):
+        for row in range(row_count):
+            maxima[row] = max(maxima[row], logits[label, row])
+    for label in range(class_count):
+        for row in range(row_count):
+            shifted = logits[label, row] - maxima[row]
+            exponential = compute_exp(max(shifted, float32(MIN_SHIFTED_LOGIT)))
+            logits[label, row], probabilities[label, row] = shifted, exponential
+            totals[row] += exponential
+    log_totals, scales = np.empty(row_count, float32), np.empty(row_count, float32)
+    for row in range(row_count):
+        log_totals[row], scales[row] = compute_log(totals[row]), float32(1) / totals[row]
+    for label in range(class_count):
+        for row in range(row_count):
+            logits[label, row] -= log_totals[row]
+            probabilities[label, row] *= scales[row]
+
+
+@compile_kernel
+def find_top_classes(values: Matrix) -> Indices:
+    """Return `values.argmax(axis=0)`."""
+    maxima, choices = values[0].copy(), np.zeros(values.shape[1], np.int64)
+    for label in range(1, len(values)):
+        for row in range(values.shape[1]):
+            value, maximum = values[label, row], maxima[row]
+            choices[row] = label if value > maximum else choices[row]
+            maxima[row] = max(maximum, value)
+    return choices
+
+
+@compile_kernel
+def add_combinations(weights: Matrix, sources: Matrix, sums: MutableMatrix) -> None:
+    """Add `weights @ sources` to `sums`. The BLAS spends most of its time copying `sources`."""
+    source_count, column_count = sources.shape
+    tiled_count = source_count - source_count % 4
+    for j in range(0, tiled_count, 4):
+        for i in range(0, len(sums) - 1, 2):
+            a0, a1, a2, a3 = weights[i, j], weights[i, j + 1], weights[i, j + 2], weights[i, j + 3]
+            k = i + 1
+            b0, b1, b2, b3 = weights[k, j], weights[k, j + 1], weights[k, j + 2], weights[k, j + 3]
+            for column in range(column_count):
+                x0, x1 = sources[j, column], sources[j + 1, column]
+                x2, x3 = sources[j + 2, column], sources[j + 3, column]
+                sums[i, column] += a0 * x0 + a1 * x1 + a2 * x2 + a3 * x3
+                sums[k, column] += b0 * x0 + b1 * x1 + b2 * x2 + b3 * x3
+    for i in range(len(sums)):
+        is_paired = i < len(sums) - len(sums) % 2
+        for j in range(tiled_count if is_paired else 0, source_count):
+            weight = weights[i, j]
+            for column in range(column_count):
+                sums[i, column] += weight * sources[j, column]
+
+
+@compile_kernel
+def add_inner_products(left: Matrix, right: Matrix, sums: MutableMatrix) -> None:
+    """Add `left @ right.T` to `sums`, in tiles of 2 by 4. A partial tile repeats its last row."""
+    last_left, last_right = len(left) - 1, len(right) - 1
+    for j in range(0, len(right), 4):
+        j1, j2, j3 = min(j + 1, last_right), min(j + 2, last_right), min(j + 3, last_right)
+        for i in range(0, len(left), 2):
+            k = min(i + 1, last_left)
+            a0 = a1 = a2 = a3 = b0 = b1 = b2 = b3 = float32(0)
+            for column in range(left.shape[1]):
+                a, b = left[i, column], left[k, column]
+                x0, x1 = right[j, column], right[j1, column]
+                x2, x3 = right[j2, column], right[j3, column]
+                a0, a1, a2, a3 = a0 + a * x0, a1 + a * x1, a2 + a * x2, a3 + a * x3
+                b0, b1, b2, b3 = b0 + b * x0, b1 + b * x1, b2 + b * x2, b3 + b * x3
+            for offset in range(j3 - j + 1):
+                sums[i, j + offset] += (a0, a1, a2, a3)[offset]
+                if k > i:
+                    sums[k, j + offset] += (b0, b1, b2, b3)[offset]
