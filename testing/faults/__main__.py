@@ -29,13 +29,12 @@ from testing.faults.history import (
 )
 from testing.faults.injector import Injector
 from testing.faults.layout import Layout
-from testing.faults.quote_load import QuoteLoad, QuoteSample
-from testing.faults.record_log import RecordLog, iterate_records
+from testing.faults.quote_load import create_large_task
+from testing.faults.quote_processes import QuoteProcesses, read_quote_samples
 from testing.faults.report import summarize_history
 from testing.faults.schedule import SINGLE_SITE_FAULTS, Fault, schedule_faults
 from testing.faults.workload import Workload, WorkloadOptions
 
-QUOTE_FILE_NAME = "quotes.jsonl.gz"
 CRASH_TIMEOUT_SECONDS = 5.0
 # Saturated periods repeat while warmer caches still raise the rate by this factor.
 MIN_WARM_UP_GAIN = 1.05
@@ -99,21 +98,24 @@ def run_load(
     purchase_rate: float = 6.0,
     load_share: Annotated[float, typer.Option(help="Of the measured peak quote rate.")] = 0.8,
     caller_count: Annotated[int, typer.Option(help="Callers that saturate the nodes.")] = 200,
+    process_count: Annotated[int, typer.Option(help="Processes that request quotes.")] = 3,
     peak_seconds: Annotated[float, typer.Option(help="The length of a saturated period.")] = 15.0,
 ) -> None:
     """Measure the peak quote rate, and send traffic until SIGTERM. Then read the final state."""
     cluster = deployment.open_host(market, state)
-    quote_load = QuoteLoad(cluster, seed)
+    create_large_task(cluster)
 
     async def send_quotes() -> None:
         rates: list[float] = []
         while len(rates) < 3 or rates[-1] > MIN_WARM_UP_GAIN * max(rates[:-1]):
-            rates.append(await quote_load.measure_throughput(caller_count, peak_seconds))
-        rate, stop_event = load_share * max(rates), asyncio.Event()
-        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop_event.set)
+            rates.append(await processes.measure_throughput(caller_count, peak_seconds))
+        # The processes start their first period at different times.
+        rate = load_share * max(rates[1:])
+        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, processes.stop_event.set)
         print(json.dumps({"saturated_rates": rates, "offered_rate": rate}), flush=True)
-        with closing(RecordLog(run_directory / QUOTE_FILE_NAME)) as log:
-            await quote_load.send_quotes(rate, log, stop_event)
+        await processes.send_quotes(rate, run_directory)
+        final_rate = await processes.measure_throughput(caller_count, peak_seconds)
+        print(json.dumps({"final_saturated_rate": final_rate}), flush=True)
 
     async def record_history() -> None:
         options = WorkloadOptions(seed, purchase_rate, quote_rate=purchase_rate)
@@ -124,7 +126,8 @@ def run_load(
                 await send_quotes()
             await workload.read_history()
 
-    uvloop.run(record_history())
+    with closing(QuoteProcesses(cluster, seed, process_count)) as processes:
+        uvloop.run(record_history())
 
 
 @app.command("inject")
@@ -171,7 +174,7 @@ def report_availability(run_directories: list[Path]) -> None:
     """Print the quotes' worst figures for each kind of fault, over all runs."""
     results = []
     for directory in run_directories:
-        samples = list(iterate_records(directory / QUOTE_FILE_NAME, QuoteSample))
+        samples = read_quote_samples(directory)
         results += measure_availability(samples, _read_fault_logs(directory))
     print(format_worst_runs(results))
 

@@ -3,7 +3,7 @@
 import asyncio
 import itertools
 import random
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import asynccontextmanager, suppress
 
@@ -21,8 +21,9 @@ from testing.faults.workload import LOGISTIC_MODEL, MLP_MODEL
 from testing.open_loop import start_scheduled_calls
 
 METRICS = ("accuracy", "balanced_accuracy", "auroc")
-MIX_SIZES = (2, 3, 4)
-SEARCH_SHARE = 0.2
+# Smaller mixes would soon all be cached, and the peak rate would rise during a run.
+MIX_SIZES = (4, 5, 6)
+SEARCH_SHARE = 0.1
 SEARCH_CANDIDATE_COUNT = 12
 LARGE_TASK_ROW_COUNT = 200_000
 LARGE_TASK_CALLER_COUNT = 32
@@ -47,11 +48,14 @@ class QuoteSample(msgspec.Struct, array_like=True):
 class QuoteLoad:
     """Uses only the buyers and sellers that the checked workload never suspends or changes."""
 
-    def __init__(self, cluster: LocalCluster, seed: int) -> None:
+    def __init__(
+        self, cluster: LocalCluster, seed: int, shard_index: int, shard_count: int
+    ) -> None:
         roles = assign_roles(cluster.market)
-        self._random = random.Random(seed)
+        self.shard_index = shard_index
+        self._random = random.Random(f"{seed} {shard_index}")
         self._seller_ids = roles.steady_seller_ids[:-1]
-        buyer_ids = roles.poor_buyer_ids + roles.funded_buyer_ids[:-1]
+        buyer_ids = (roles.poor_buyer_ids + roles.funded_buyer_ids[:-1])[shard_index::shard_count]
         clients = {buyer_id: cluster.create_client(buyer_id) for buyer_id in buyer_ids}
 
         def create_task(buyer_id: str, model: ModelSpec, metric: Metric) -> tuple[Client, str]:
@@ -60,25 +64,25 @@ class QuoteLoad:
             return clients[buyer_id], task.task_id
 
         with ThreadPoolExecutor(len(buyer_ids)) as executor:
-            large_task = executor.submit(_create_large_task, cluster)
             arguments = itertools.product(buyer_ids, (LOGISTIC_MODEL, MLP_MODEL), METRICS)
             self._tasks = list(executor.map(lambda items: create_task(*items), arguments))
-            large_task.result()
 
-    async def measure_throughput(self, caller_count: int, seconds: float) -> float:
-        """Return the quotes a second that `caller_count` callers get in a closed loop."""
+    async def count_quotes(self, caller_count: int, seconds: float) -> int:
+        """Return how many quotes `caller_count` callers get in a closed loop of `seconds`."""
         end_time = read_clock() + seconds
 
-        async def count_quotes() -> int:
+        async def run_caller() -> int:
             quote_count = 0
             while (start := read_clock()) < end_time:
                 sample = await self._request_quote(start)
                 quote_count += sample.code is None and read_clock() < end_time
             return quote_count
 
-        return sum(await asyncio.gather(*(count_quotes() for _ in range(caller_count)))) / seconds
+        return sum(await asyncio.gather(*(run_caller() for _ in range(caller_count))))
 
-    async def send_quotes(self, rate: float, log: RecordLog, stop_event: asyncio.Event) -> None:
+    async def send_quotes(
+        self, rate: float, log: RecordLog, is_stopped: Callable[[], bool]
+    ) -> None:
         """Start `rate` calls a second at Poisson times, however many are outstanding."""
 
         async def record_quote(start: float) -> None:
@@ -86,7 +90,7 @@ class QuoteLoad:
 
         def iterate_start_times() -> Iterator[float]:
             start = read_clock()
-            while not stop_event.is_set():
+            while not is_stopped():
                 yield (start := start + self._random.expovariate(rate))
 
         await start_scheduled_calls(iterate_start_times(), record_quote, read_clock)
@@ -131,7 +135,7 @@ async def quote_large_task(cluster: LocalCluster) -> AsyncIterator[None]:
             await asyncio.wait(callers)
 
 
-def _create_large_task(cluster: LocalCluster) -> None:
+def create_large_task(cluster: LocalCluster) -> None:
     """Resample a buyer's validation set with noise, and store the ID for `quote_large_task`."""
     buyer_id, generator = (
         assign_roles(cluster.market).funded_buyer_ids[-1],

@@ -24,7 +24,7 @@ async def hold_silent_connections(address: tuple[str, int]) -> AsyncIterator[Non
                 connection.connect_ex(address)
             await asyncio.sleep(_BATCH_SIZE / CONNECTIONS_PER_SECOND)
 
-    limit = max(2 * CONNECTION_COUNT, resource.getrlimit(resource.RLIMIT_NOFILE)[1])
+    limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (limit, limit))
     with ExitStack() as stack:
         async with asyncio.TaskGroup() as group:

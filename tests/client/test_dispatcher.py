@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 
 import pytest
 
-from lattice_exchange.client import OutcomeUnknownError, UnavailableError, retry_policy
+from lattice_exchange.client import OutcomeUnknownError, UnavailableError, dispatcher, retry_policy
 from lattice_exchange.client.dispatcher import Dispatcher
 from lattice_exchange.client.event_loop import get_loop_time
 from lattice_exchange.client.health import CHECK_INTERVAL_SECONDS
@@ -132,6 +132,19 @@ def test_uniform_slowness_causes_few_extra_attempts_and_no_probe_per_call(market
 
     assert market.count_attempts() <= 1.02 * call_count
     assert all(node.probe_count <= 65 / CHECK_INTERVAL_SECONDS for node in market.nodes)
+
+
+def test_backlog_does_not_raise_the_rate_of_polls(market, monkeypatch):
+    async def gather_calls():
+        await asyncio.gather(*(market.measure_call() for _ in range(call_count)))
+
+    call_count, polls = 2_000, []
+    monkeypatch.setattr(dispatcher._Call, "_hedge_attempts", lambda call: polls.append(call))
+    market.update_nodes(work_seconds=20.0)
+
+    market.run(gather_calls())
+
+    assert call_count < len(polls) <= 20 * dispatcher.MAX_POLLS_PER_SECOND + call_count
 
 
 def test_successes_refill_the_retry_budget():

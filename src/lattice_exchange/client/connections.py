@@ -23,6 +23,8 @@ CONNECT_TIMEOUT_SECONDS = 5.0
 IDLE_TIMEOUT_SECONDS = 25.0
 # Without a limit, every call opens another connection once a node's handshakes fall behind.
 MAX_HANDSHAKE_COUNT = 8
+# Twice a buyer's default quota of pending requests at one node. Further calls wait in the client.
+MAX_REQUESTS_PER_NODE = 128
 # The kernel ends a connection whose peer has vanished. macOS names the first option TCP_KEEPALIVE.
 _KEEPALIVE_OPTIONS = {"TCP_KEEPIDLE": 5, "TCP_KEEPALIVE": 5, "TCP_KEEPINTVL": 2, "TCP_KEEPCNT": 5}
 _UNSENT_ERRORS = (
@@ -38,6 +40,7 @@ class _NodeSession:
     def __init__(self, tls_context: ssl.SSLContext) -> None:
         self.request_count = 0
         self.request_slots = asyncio.Semaphore(MAX_HANDSHAKE_COUNT)
+        self._slot_count = MAX_HANDSHAKE_COUNT
         tracing = aiohttp.TraceConfig()
         tracing.on_connection_create_end.append(self._add_request_slot)
         self.http = aiohttp.ClientSession(
@@ -53,7 +56,9 @@ class _NodeSession:
         )
 
     async def _add_request_slot(self, *_trace_arguments: object) -> None:
-        self.request_slots.release()
+        if self._slot_count < MAX_REQUESTS_PER_NODE:
+            self._slot_count += 1
+            self.request_slots.release()
 
 
 class ConnectionPool:

@@ -30,8 +30,10 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 PROBE_TIMEOUT_SECONDS = 5.0
 INITIAL_HEDGE_DELAY_SECONDS = 2.0
 INITIAL_RANKING_HEDGE_DELAY_SECONDS = 15.0
-# How often a waiting call reads the health of its nodes. This causes no I/O.
-_POLL_INTERVAL_SECONDS = 0.15
+# How often a waiting call reads the health of its nodes. This causes no I/O, but without a limit
+# for all calls together, a backlog would take the processor time that is needed to drain it.
+_MIN_POLL_INTERVAL_SECONDS = 0.15
+MAX_POLLS_PER_SECOND = 300
 _PROBE_REQUEST = Request(GET_READINESS, GET_READINESS.path)
 
 
@@ -61,6 +63,11 @@ class Dispatcher:
         affinity_key = request.task_id or self._default_affinity_key
         latency = self._get_latency_estimator(request)
         return await _Call(self, request, affinity_key, latency, max_seconds).run()
+
+    def compute_poll_interval(self) -> float:
+        """Return the seconds after which a waiting call next considers a hedge."""
+        request_count = sum(node.request_count for node in self.nodes)
+        return max(_MIN_POLL_INTERVAL_SECONDS, request_count / MAX_POLLS_PER_SECOND)
 
     async def close(self) -> None:
         """End the health checks, and close the connections."""
@@ -124,7 +131,7 @@ class _Call:
                     self._start_attempt(await self._wait_for_next_node())
                 done, _ = await asyncio.wait(
                     self._attempts,
-                    timeout=_POLL_INTERVAL_SECONDS,
+                    timeout=self._dispatcher.compute_poll_interval(),
                     return_when=asyncio.FIRST_COMPLETED,
                 )
                 for task in done:
