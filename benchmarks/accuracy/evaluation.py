@@ -28,12 +28,13 @@ class DeliveredValue:
 
     Attributes:
         delivered_margin: 0 if the exchange sold nothing.
+        pooled_margin: None if pooled training loses on the validation rows, so has no margin.
         is_covered: Whether the quote's interval for new rows held, if it sold one with an interval.
     """
 
     is_sold: bool
     delivered_margin: float
-    pooled_margin: float
+    pooled_margin: float | None
     is_covered: bool | None
 
 
@@ -89,16 +90,19 @@ class MarketEvaluation:
     def measure_value(self, record: TaskRecord) -> DeliveredValue:
         """Compare the purchase of `record` with tuned pooled training on the same sellers."""
         task, metric = self._tasks[record.task.corpus_index], record.task.metric
-        free_score, pooled_score = (
-            self._scores.get_tuned_score(self.market, task, mix, metric)
+        free_validation_score, pooled_validation_score, free_score, pooled_score = (
+            self._scores.get_tuned_score(self.market, task, mix, metric, split)
+            for split in ("validation", "test")
             for mix in ((), record.task.purchased_mix)
         )
+        is_useful = pooled_validation_score > free_validation_score
+        pooled_margin = pooled_score - free_score if is_useful else None
         if record.purchase is None:
-            return DeliveredValue(False, 0.0, pooled_score - free_score, None)
+            return DeliveredValue(False, 0.0, pooled_margin, None)
         score, interval = record.purchase.test_score, record.purchase.deliverable_interval
         gain = score - self._scores.get_score(self.market, task.baseline, metric, "test")
         is_covered = interval and interval[0] <= gain <= interval[1]
-        return DeliveredValue(True, score - free_score, pooled_score - free_score, is_covered)
+        return DeliveredValue(True, score - free_score, pooled_margin, is_covered)
 
     def _classify_request(self, task: BenchmarkTask, mix: Mix) -> str:
         row_counts = [self._row_counts[seller_id] for seller_id in mix]

@@ -139,10 +139,12 @@ def _format_decisions(groups: Groups) -> str:
     for name, group in groups.items():
         regrets = [astuple(regret) for result in group for regret in result.regrets]
         values = [value for result in group for value in result.values]
-        margins = np.mean([(each.delivered_margin, each.pooled_margin) for each in values], axis=0)
+        useful = [value for value in values if value.pooled_margin is not None]
+        pairs = [(value.delivered_margin, value.pooled_margin) for value in useful]
+        margins = np.mean(pairs or [(0, 0)], axis=0)
         covered = [value.is_covered for value in values if value.is_covered is not None]
         row = [name, *(np.mean(regrets, axis=0) if regrets else [None] * 3)]
-        row += [f"{sum(value.is_sold for value in values)} of {len(values)}", *margins]
+        row += [f"{sum(value.is_sold for value in useful)} of {len(useful)}", *margins]
         row.append(margins[0] / margins[1] if margins[1] > 0 else None)
         rows.append([*row, f"{sum(covered)} of {len(covered)}"])
     columns = ["Source", "Search regret", "Largest first", "Nearest first", "Sold"]
