@@ -93,6 +93,57 @@ The gap alone had hidden the fault, so the benchmark now reports both.
 The 9.7 s case of the first run was only partly a failover. It is counted from the last settlement before
 the fault, and from 3 s before it until 3 s after, a full delivery backlog refused nearly every new payment.
 
+## A fourth round: failures that the replicas do not see
+
+An independent history on separate machines found single faults that stopped the market.
+
+| Fault | Cause | Change | Its gain alone |
+| --- | --- | --- | --- |
+| The primary is cut from the nodes only | Elections consider only links between replicas | Nodes probe each replica twice a second, and leave their verdict on it. The secondaries replace a primary that most nodes suspect | From no service to a slowest payment of 1.8 to 2.9 s in 6 faults |
+| It is 300 ms slow | The same | The same | From no election to a slowest payment of 3.9 to 5.6 s in 6 |
+| Its disk is slow | The same | The secondaries replace a primary whose journal stays behind both of theirs | A stalled journal gets a new primary; not timed under load |
+| It is paused | PyMongo's TLS handshake has no deadline | The handshake ends after 1.5 s, or when the server's heartbeat fails | Without it, the test's writes fail at their deadline of 45 s |
+| It is cut from one secondary, and later dies | It had taken that secondary's vote | Exclusion needs the third replica to find the peer silent too | From no service to an ordinary election |
+| It is silent, about one time in ten | Both secondaries stood within 2 ms, split the vote, and waited 2 s for the third | The survivor with the best log stands 0.5 s after the heartbeats fail | See below |
+
+The split vote is our best explanation of the 5.9 to 6.4 s that the history showed in 3 of 10 losses.
+With whole purchases through four nodes on one shared machine, and the primary paused:
+
+| | Faults | Load average | First ledger write, s | A new payment settles, s |
+| --- | --- | --- | --- | --- |
+| Election by timeout | 10 | 65 to 70 | 2.4 to 2.8, and 5.0 | 3.5 to 4.7, and 6.3 |
+| One early candidate | 20 | 30 to 70 | 2.1 to 2.4 | 3.1 to 4.0 |
+
+### Telling a fault from overload
+
+Every test is relative. A node suspects a replica only if the least of its last four probes exceeds
+twice both others' latency plus 0.1 s, or if it alone is silent for 1.5 s. Queueing raises the mean but
+seldom the minimum, and a busy node or machine slows all three. A primary keeps its term for 5 s in
+any case. Hedging delays follow the observed latency, so overload lengthens them. The store's tests
+on two cores, beside two busy loops, suspected a primary only where they had injected that fault.
+
+| Option | Outcome |
+| --- | --- |
+| A fixed latency limit | Rejected: overload would elect in a circle |
+| Nodes call the supervisors | Rejected: another port, address list and permission on every node |
+| Nodes may force an election | Rejected: one node with a bad link could depose every primary |
+| A journaled probe, to cover the disk | Built, and measured nothing: MongoDB ignores `j` for unreplicated writes. The heartbeats already carry each journal's position |
+| A secondary stands at once | Only the fallback: under load its log is behind, and the primary's last writes roll back |
+| Step-down over a new connection | Took 2.1 s to reach a slow primary, against 0.15 s over one kept open |
+
+**A step-down must not have a deadline.** Ours reached the server as `maxTimeMS`, and interrupted it
+while it waited for its stalled disk. That left its log's truncation point set, and MongoDB 8.0 crashed
+when it was next elected. The regression test for the stalled disk now checks that point.
+
+### What remains
+
+A secondary that is choosing its source in the very second that the primary goes silent waits 30 s for
+it, and nothing commits meanwhile. We saw that only with replication paused by a fail point, and found
+no setting for it. Quotes continue.
+
+A replica that both others cannot hear for 30 s still loses its vote, and cannot then replace a second
+one that dies. Forcing its vote back would break the argument of [replica-rejoin.md](replica-rejoin.md).
+
 ## Not explained
 
 One immediate restart of the primary paused settlement for 6.0 s, and its server logs were lost with

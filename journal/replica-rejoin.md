@@ -42,8 +42,8 @@ A round of all three may give Z its vote back by force, without the other two co
 Each participant therefore durably revokes its tag before any server starts.
 
 Exclusion has a cost: an excluded replica needs both others to return. A stopped replica needs them
-in any case, so it is excluded at once. A silent one may only be partitioned, and keeps its vote for
-30 s.
+in any case, so it is excluded at once. A silent one may only be partitioned, and keeps its vote until
+neither peer has heard it for 30 s.
 
 Result: when the second failure follows the exclusion, two replicas recover without an operator, also
 with one old disk (`test_two_survivors_recover_without_excluded_replica`). When two fail together,

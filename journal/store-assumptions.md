@@ -16,6 +16,10 @@ SQLite 3.40. Each row was a fault.
 | Every driver error means that there is no majority | An expired certificate and an outdated snapshot do too | The message names these causes |
 | `sqlite3` raises `OperationalError` | A damaged file raises its base class | Both become `StoreError` |
 
+PyMongo's deadline does not cover a TLS handshake, and its third failed handshake ends an operation
+whatever time is left. `store/mongodb_handshake.py` wraps a private function for the first. Unlike the
+earlier patch it fails at import after a rename, and a test holds it. `maxAdaptiveRetries` fixes the second.
+
 One more came from a fault run on separate machines, where ledger writes stalled for 80 s with three
 healthy replicas. We had assumed that `transactionLifetimeLimitSeconds` bounds a dead node's lock. But
 `mongod` schedules that check by the wall clock, which the run had set 70 minutes ahead and back. With

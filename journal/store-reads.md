@@ -1,5 +1,8 @@
 # What a quote costs the replicas
 
+Quotes have since left the primary: see [quotes-without-primary.md](quotes-without-primary.md). Other
+reads still work as described here.
+
 ## Problem
 
 At peak the three replicas spent 20 core-milliseconds a quote. A quote reads the directory, reads the

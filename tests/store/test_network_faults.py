@@ -257,9 +257,9 @@ async def test_write_is_never_acknowledged_and_then_missed(network, roles, open_
         network.cut_links(CLIENTS, leader)
         await store.get_monotonic("unapplied")
 
-    with enable_fail_point(network.replica_set, "rsSyncApplyStop", *followers):
-        # The applier may still finish the batch that it is waiting for.
-        await asyncio.to_thread(network.replica_set.wait_for_keepalives, 4)
+    with enable_fail_point(
+        network.replica_set, "pauseBatchApplicationBeforeCompletion", *followers
+    ):
         await assert_unanswered(write_then_read())
 
 
