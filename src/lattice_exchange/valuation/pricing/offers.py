@@ -107,8 +107,8 @@ class OfferBuilder:
     ) -> Offer | None:
         """Price the sellers in `shares`, or return None if they add nothing to the entitlement.
 
-        The priced gain is the delivered model's measured margin. The prediction, which also reads
-        releases that nothing proves, can only lower it.
+        The priced gain is the delivered model's measured margin, capped by the screening estimate.
+        The final estimate may read a seller's unproven label counts, so it affects no price.
 
         Args:
             selection_bias: The points of that margin which a search owes to chance.
@@ -121,8 +121,7 @@ class OfferBuilder:
             return None
         entry = self.estimate_mix(profiles, is_final=is_final)
         deliverable = self.fuse_sellers(profiles)
-        max_gain = min(map(_compute_lower_bound, (estimate, entry.estimate)))
-        gain = min(self._measure_margin(profiles) - selection_bias, max_gain)
+        gain = min(self._measure_margin(profiles) - selection_bias, _compute_lower_bound(estimate))
         priced_gain = max(round_figure(gain), _MIN_PRICED_GAIN)
         reserve_gain = compute_reserve_gain(
             self.session, profiles, deliverable, self.entitlement, self.tariff.reserve_share
