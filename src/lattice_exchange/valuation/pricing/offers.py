@@ -26,7 +26,7 @@ _LOWER_BOUND_HALF_WIDTHS = 0.7
 # Sellers that harm alone, such as those with few classes, are sold if together they add this much.
 _MIN_COMPLEMENT_GAIN = 1.5
 # A pilot is not priced if the class shares that it predicts differ this much from its sketch's.
-_MAX_SHARE_ERROR = 0.12
+_MAX_SHARE_ERROR = 0.15
 
 
 @dataclass(frozen=True)
