@@ -62,6 +62,31 @@ The stack is scored on the rows that fitted it. With 600 rows, its score there e
 The quote subtracts 0.6 x one row's deviation x effective parameters / rows. The factor was chosen to cover
 what the random models add.
 
+## The fused MLP cannot be delivered
+
+I first delivered the sum itself, with all hidden units side by side, because its gain is exact. Review
+found that this hands a buyer every purchased pilot, and not the width that it asked for. The buyer now
+gets a freshly initialized student. Points against the teacher, as validation / test, on ten tasks:
+
+| Student | Points |
+| --- | --- |
+| **2,000 steps on real rows and noisy copies (kept)** | 0.0 / -0.1 |
+| Temperature 2; with partial whitening; also in 192 directions of the teacher's weights | 0.0 / -0.2; 0.0 / -0.2; -0.1 / -0.2 |
+| The last at temperature 4 | +0.1 / 0.0, not worth a decomposition |
+| More noise; a lower learning rate; 100 times the decay | 0.0 / -0.4; 0.0 / -0.3; -0.1 / -0.5 |
+| 32; 16; 8 hidden units for every task | -0.6 / -1.3; -2.0 / -3.4; -5.6 / -7.0 |
+
+The student sees the validation inputs, so its realized gain hides part of the loss. The allowance follows
+the test loss instead. I chose its three constants by inspection of 28 tasks at five widths: a student
+loses about K / H of the gain over the linear fusion, and more once H is below K. It is too small for
+balanced accuracy with very rare classes (2.2 against 7.6 points at 32 units in the worst case) and for
+24 classes in 8 units. A realized gain below the priced one is refunded.
+
+A linear model needs no student, which would only converge to the same weights. It is a sum of three
+models with independent noise and unknown weights. The combination of it and the free models that is
+nearest to the linear pilot, found by knowing the pilot, still differs by 6 to 58% of its norm on ten
+markets (median 25%). For a seller without pilots the buyer does learn the sketch's linear model.
+
 ## Cost
 
 On a loaded core with 2 to 20 classes and about 2,500 rows: 3 to 10 ms for a seller's first use on a task,

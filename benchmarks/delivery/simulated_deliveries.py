@@ -10,7 +10,7 @@ from benchmarks.cheating.caching import load_or_compute
 from calibration.corpus.market import CorpusMarket
 from calibration.corpus.tasks import CorpusTask, Mix
 from lattice_exchange.datasets.transform import fit_transform
-from lattice_exchange.models.network import compute_activations, compute_softmax
+from lattice_exchange.models.network import apply_layers, compute_softmax
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.specs import Metric
 from lattice_exchange.simulation.evidence import (
@@ -19,7 +19,7 @@ from lattice_exchange.simulation.evidence import (
     simulate_evidence,
 )
 from lattice_exchange.simulation.tables import build_table
-from lattice_exchange.valuation.estimation.fused_layers import build_fused_layers
+from lattice_exchange.valuation.estimation.delivery import build_delivered_model
 from lattice_exchange.valuation.estimation.task_fusion import TaskFusion
 from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.result_cache import LocalResultCache
@@ -42,12 +42,11 @@ class SimulatedDeliveries:
 
     def predict_test_rows(self, task: CorpusTask, metric: Metric, mix: Mix) -> FloatArray:
         """Return the delivered model's probabilities, of shape (row_count, class_count)."""
-        task_fusion = self.get_task_fusion(task, metric)
+        data, task_fusion = self.get_task_fusion(task, metric)
         fusion = task_fusion.fuse_sellers(filter(None, map(self.get_profile, mix)))
-        layers = list(build_fused_layers(self.context.transform, task_fusion, fusion))
+        layers = build_delivered_model(self.context, data, task_fusion, fusion).layers
         features, _ = self._market.buyers[task.baseline.buyer_id].test.load_rows()
-        weights, biases = layers[-1]
-        return compute_softmax(compute_activations(layers, features)[-1] @ weights + biases, axis=1)
+        return compute_softmax(apply_layers(layers, features)).T
 
     def _build_profile(self, seller_id: str) -> SellerProfile | None:
         """Return None for a seller whose classes are all too small to be listed."""
@@ -63,7 +62,7 @@ class SimulatedDeliveries:
             return None
         return build_simulated_market(self.context, {seller_id: evidence}).profiles[seller_id]
 
-    def _build_task_fusion(self, task: CorpusTask, metric: Metric) -> TaskFusion:
+    def _build_task_fusion(self, task: CorpusTask, metric: Metric) -> tuple[TaskData, TaskFusion]:
         buyer_id, model = task.baseline.buyer_id, task.baseline.model
         buyer = self._market.buyers[buyer_id]
         data = TaskData(*buyer.train.load_rows(), *buyer.validation.load_rows(), model, metric)
@@ -74,4 +73,4 @@ class SimulatedDeliveries:
             return load_or_compute(path, lambda: run_task_fit(self.context, data, fit))
 
         models = {fit: load_free_model(fit) for fit in list_task_fits(model, self._market.width)}
-        return TaskFusion(prepare_task(self.context, data, models), LocalResultCache())
+        return data, TaskFusion(prepare_task(self.context, data, models), LocalResultCache())

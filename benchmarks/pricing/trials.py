@@ -25,7 +25,7 @@ from lattice_exchange.simulation.evidence import (
 )
 from lattice_exchange.simulation.ground_truth import score_probabilities
 from lattice_exchange.simulation.tables import build_table
-from lattice_exchange.valuation.estimation.fused_layers import build_fused_layers
+from lattice_exchange.valuation.estimation.delivery import build_delivered_model
 from lattice_exchange.valuation.market.market import build_market
 from lattice_exchange.valuation.statistics.context import build_context
 from lattice_exchange.valuation.tasks.baseline import FreeModel
@@ -155,7 +155,7 @@ class MarketTrials:
 
         def score_sellers(seller_ids: list[str]) -> float:
             fused = fusion.fuse_sellers(self._market.profiles[key] for key in seller_ids)
-            return score_layers(build_fused_layers(self._context.transform, fusion, fused))
+            return score_layers(build_delivered_model(self._context, data, fusion, fused).layers)
 
         baselines = [x for fit, x in models.items() if not (fit.has_reference or fit.tuned_kind)]
         baseline_score = float(np.mean([score_layers(x.layers) for x in baselines]))

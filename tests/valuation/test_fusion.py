@@ -5,13 +5,16 @@ import functools
 
 import numpy as np
 import pytest
+from sklearn.metrics.pairwise import cosine_similarity
 
 from lattice_exchange.datasets.transform import fit_transform
-from lattice_exchange.models.network import compute_activations
+from lattice_exchange.models.input_map import get_input_scale
+from lattice_exchange.models.network import apply_layers, split_layers
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.simulation.evidence import build_simulated_market, simulate_evidence
 from lattice_exchange.simulation.ground_truth import measure_scores
 from lattice_exchange.simulation.tables import build_table
+from lattice_exchange.valuation.estimation.delivery import build_delivered_model
 from lattice_exchange.valuation.estimation.fused_layers import build_fused_layers
 from lattice_exchange.valuation.estimation.task_fusion import TaskFusion
 from lattice_exchange.valuation.pilots.models import SellerPilots
@@ -61,10 +64,10 @@ def get_task_fusion(model=LOGISTIC, metric="accuracy"):
 
 
 def compute_logits(layers, features):
-    return compute_activations(list(layers), features)[-1] @ layers[-1][0] + layers[-1][1]
+    return apply_layers(layers, features).T
 
 
-def deliver_layers(task_fusion, sellers):
+def fuse_layers(task_fusion, sellers):
     return build_fused_layers(CONTEXT.transform, task_fusion, task_fusion.fuse_sellers(sellers))
 
 
@@ -79,10 +82,10 @@ def measure_accuracy(layers):
 
 @pytest.mark.parametrize("model", [LOGISTIC, MLP], ids=["logistic", "mlp"])
 @pytest.mark.parametrize("seller_count", [0, 1, 3])
-def test_delivered_layers_reproduce_the_scored_logits(profiles, model, seller_count):
+def test_fused_layers_reproduce_the_scored_logits(profiles, model, seller_count):
     task_fusion, sellers = get_task_fusion(model), list(profiles.values())[:seller_count]
 
-    layers = deliver_layers(task_fusion, sellers)
+    layers = fuse_layers(task_fusion, sellers)
 
     expected = task_fusion.fuse_sellers(sellers[::-1]).logits.T
     np.testing.assert_allclose(compute_logits(layers, VALIDATION[0]), expected, atol=2e-3)
@@ -97,7 +100,7 @@ def test_only_full_width_pilots_deliver_most_of_the_margin_of_pooled_training(pr
     )
 
     full_width_margin, projected_margin = (
-        measure_accuracy(deliver_layers(task_fusion, [profiles[key]])) - free_score
+        measure_accuracy(fuse_layers(task_fusion, [profiles[key]])) - free_score
         for key in ("useful", "without-residuals")
     )
 
@@ -107,16 +110,16 @@ def test_only_full_width_pilots_deliver_most_of_the_margin_of_pooled_training(pr
 def test_a_seller_without_a_class_does_not_remove_it(profiles):
     task_fusion = get_task_fusion()
 
-    recalls = measure_recalls(deliver_layers(task_fusion, [profiles["two-classes"]]))
+    recalls = measure_recalls(fuse_layers(task_fusion, [profiles["two-classes"]]))
 
-    changes = recalls - measure_recalls(deliver_layers(task_fusion, []))
+    changes = recalls - measure_recalls(fuse_layers(task_fusion, []))
     assert changes[:2].min() > 0
     assert changes[2:].min() > -3
 
 
 def test_the_model_is_tuned_for_the_metric(profiles):
     plain, balanced = (
-        deliver_layers(get_task_fusion(metric=metric), [profiles["useful"]])
+        fuse_layers(get_task_fusion(metric=metric), [profiles["useful"]])
         for metric in ("accuracy", "balanced_accuracy")
     )
 
@@ -148,10 +151,54 @@ def test_the_proxy_is_exact_for_one_seller(profiles):
 def test_the_hidden_layer_stops_growing_with_the_mix(profiles):
     sellers = [dataclasses.replace(profiles["useful"], evidence_id=str(i)) for i in range(12)]
 
-    smaller, larger = (deliver_layers(get_task_fusion(MLP), x) for x in (sellers[:8], sellers))
+    smaller, larger = (fuse_layers(get_task_fusion(MLP), x) for x in (sellers[:8], sellers))
 
     assert larger[0][0].shape == smaller[0][0].shape
     assert measure_accuracy(larger) == pytest.approx(measure_accuracy(smaller), abs=0.5)
+
+
+def deliver_model(model, profile):
+    task_fusion, data = get_task_fusion(model), TaskData(*TRAIN, *VALIDATION, model)
+    return build_delivered_model(CONTEXT, data, task_fusion, task_fusion.fuse_sellers([profile]))
+
+
+def get_input_weights(pilot):
+    return CONTEXT.transform.projection @ split_layers(pilot.parameters, pilot.architecture)[0][0]
+
+
+@pytest.mark.parametrize("hidden_units", [16, 128])
+def test_a_delivered_mlp_has_the_tasks_width_and_gain_and_no_unit_of_a_pilot(
+    profiles, hidden_units
+):
+    model, profile = ModelSpec("mlp", hidden_units), profiles["useful"]
+
+    gain, layers = deliver_model(model, profile)
+
+    task_fusion = get_task_fusion(model)
+    teacher = fuse_layers(task_fusion, [profile])
+    pilot_units = get_input_weights(profile.pilots.mlp).T
+    assert cosine_similarity(pilot_units, teacher[0][0].T).max(axis=1) == pytest.approx(1, abs=1e-5)
+    # All good units point along the class differences, so the control is a pilot that is not fused.
+    similarity, control_similarity = (
+        abs(cosine_similarity(units, layers[0][0].T)).max()
+        for units in (pilot_units, get_input_weights(profiles["without-residuals"].pilots.mlp).T)
+    )
+    assert similarity < min(control_similarity + 0.05, 0.95)
+    assert layers[0][0].shape == (WIDTH, hidden_units)
+    assert gain == pytest.approx(task_fusion.fuse_sellers([profile]).gain, abs=0.6)
+    assert measure_accuracy(layers) > measure_accuracy(teacher) - 0.5
+
+
+def test_a_delivered_linear_model_less_the_free_models_is_not_exactly_the_pilot(profiles):
+    _, ((weights, _),) = deliver_model(LOGISTIC, profiles["useful"])
+
+    pilot, transform = profiles["useful"].pilots.linear, CONTEXT.transform
+    pilot_weights = get_input_scale(transform.dimension) * get_input_weights(pilot)
+    pilot_weights = np.diff(pilot_weights + transform.fold_residual_weights(pilot.residual_weights))
+    # The best combination of all that the buyer has, which only knowing the pilot could find.
+    known = np.hstack([weights, *(x.layers[0][0] for x in get_task_fusion().task.free_models)])
+    errors = pilot_weights - known @ np.linalg.lstsq(known, pilot_weights)[0]
+    assert np.linalg.norm(errors) > 0.01 * np.linalg.norm(pilot_weights)
 
 
 def test_label_counts_show_how_often_a_sellers_labels_match_its_pilot(profiles):

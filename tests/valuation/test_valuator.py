@@ -12,7 +12,7 @@ from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.simulation.evidence import build_simulated_market, simulate_evidence
 from lattice_exchange.simulation.ground_truth import measure_scores
-from lattice_exchange.valuation.estimation.fused_layers import build_fused_layers
+from lattice_exchange.valuation.estimation.delivery import build_delivered_model
 from lattice_exchange.valuation.market.market import build_market
 from lattice_exchange.valuation.pilots.consistency import compute_share_error
 from lattice_exchange.valuation.statistics.context import build_context
@@ -316,13 +316,18 @@ def test_the_delivered_model_reaches_the_deliverable_gain(market, task):
     valuation = value_sellers(market, task, "good")
 
     fusion = Valuator(task).session.fusion
-    layers = build_fused_layers(
-        CONTEXT.transform, fusion, fusion.fuse_sellers([market.profiles["good"]])
+    data, fused = (
+        TaskData(*TRAIN, *VALIDATION, task.model),
+        fusion.fuse_sellers([market.profiles["good"]]),
     )
+    realized_gain, layers = build_delivered_model(CONTEXT, data, fusion, fused)
 
     predictions = ExportedModel((), layers).compute_logits(VALIDATION[0]).argmax(axis=0)
     gain = 100 * np.mean(predictions == VALIDATION[1]) - task.baseline_score
-    assert gain == pytest.approx(valuation.deliverable_gain, abs=0.1)
+    assert gain == pytest.approx(realized_gain, abs=0.01)
+    # An MLP is distilled only at delivery, so its deliverable gain is an estimate.
+    tolerance = 1.0 if task.model.kind == "mlp" else 0.1
+    assert gain == pytest.approx(valuation.deliverable_gain, abs=tolerance)
 
 
 @pytest.mark.parametrize("model", [LOGISTIC, MLP], ids=["logistic", "mlp"])

@@ -4,7 +4,7 @@ A network may also have a residual path: a linear map from further columns to th
 pilot read every feature of a wide encoder without a weight for each feature and hidden unit.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -90,7 +90,7 @@ def _raise_to_floor(values: FloatArray, floor: float) -> FloatArray:
 
 
 def compute_activations(
-    layers: list[Layer], features: FloatArray, multiply: MatrixProduct = np.matmul
+    layers: Sequence[Layer], features: FloatArray, multiply: MatrixProduct = np.matmul
 ) -> list[FloatArray]:
     """Return the input of each layer, each of shape (row_count, layer input size)."""
     activations = [features]
@@ -115,7 +115,11 @@ def compute_logits(
     Classes come first throughout the package: NumPy reduces a short leading axis about ten times
     faster than a short trailing one.
     """
-    layers = split_layers(parameters, architecture)
+    return apply_layers(split_layers(parameters, architecture), features)
+
+
+def apply_layers(layers: Sequence[Layer], features: FloatArray) -> FloatArray:
+    """Return the logits of `layers`, of shape (class_count, row_count)."""
     return _apply_output_layer(layers[-1], compute_activations(layers, features)[-1])
 
 

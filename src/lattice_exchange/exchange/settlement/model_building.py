@@ -67,7 +67,7 @@ class ModelBuilder:
         earlier = await self._list_earlier_models(task, earlier_payment_ids)
         unpriced = [model for model in earlier if model.payment_id not in quote.known_payment_ids]
         same_task_quotes = [x.quote for x in unpriced if x.quote.task_id == task.task_id]
-        source, gain, layers = await self._select_model(quote, same_task_quotes)
+        source, gain, layers = await self._select_model(task, quote, same_task_quotes)
         owned = max(earlier, key=lambda model: model.gain, default=None)
         if owned is not None and round_figure(owned.gain) >= round_figure(gain):
             source, gain = "free_alternative", owned.gain
@@ -99,7 +99,9 @@ class ModelBuilder:
                 models.append(_EarlierModel(payment_id, quote, gain, paid_cents))
         return models
 
-    async def _select_model(self, quote: Quote, other_quotes: Sequence[Quote]) -> SelectedModel:
+    async def _select_model(
+        self, task: Task, quote: Quote, other_quotes: Sequence[Quote]
+    ) -> SelectedModel:
         """Use the sellers of `quote`, those that it builds on, and those of `other_quotes`."""
         commitment_ids = {
             x.seller_id: x.commitment_id for other in other_quotes for x in other.lines
@@ -113,6 +115,13 @@ class ModelBuilder:
         job_results = await self.evidence.get_pilot_results(job_ids) if job_ids else []
         snapshot = await self.market_cache.get_purchase_snapshot(commitment_ids)
         task_file = await self.tasks.get_task_file(quote.buyer_id, quote.task_id)
+        request, schema = await self.tasks.get_request(task), self.schemas.get_schema()
         return await self.workers.run_job(
-            select_model, snapshot.files, task_file, sorted(commitment_ids), job_results
+            select_model,
+            snapshot.files,
+            task_file,
+            request,
+            schema,
+            sorted(commitment_ids),
+            job_results,
         )

@@ -4,15 +4,19 @@ from typing import NamedTuple
 
 import numpy as np
 
+from lattice_exchange.datasets.schema import Schema
 from lattice_exchange.exchange.market import worker_state
 from lattice_exchange.exchange.market.worker_state import MarketFiles
+from lattice_exchange.exchange.tasks.task_validation import decode_task
 from lattice_exchange.exchange.workers.cache_files import FilePath
 from lattice_exchange.models.export import Layer
 from lattice_exchange.models.network import compute_log_softmax
 from lattice_exchange.protocol.api_payments import ModelSource
+from lattice_exchange.protocol.api_quotes import TaskRequest
 from lattice_exchange.protocol.arrays import IntArray
+from lattice_exchange.protocol.formats import decode_record
 from lattice_exchange.valuation.estimation import task_fusion
-from lattice_exchange.valuation.estimation.fused_layers import build_fused_layers
+from lattice_exchange.valuation.estimation.delivery import build_delivered_model
 from lattice_exchange.valuation.pilots.coordinator import PilotResult
 from lattice_exchange.valuation.pilots.models import PilotModel
 
@@ -29,7 +33,12 @@ class SelectedModel(NamedTuple):
 
 
 def select_model(
-    files: MarketFiles, task_file: FilePath, seller_ids: list[str], job_results: list[PilotResult]
+    files: MarketFiles,
+    task_file: FilePath,
+    encoded_request: bytes,
+    schema: Schema,
+    seller_ids: list[str],
+    job_results: list[PilotResult],
 ) -> SelectedModel:
     """Return the fusion of the sellers and their best job, unless a free model is as good."""
     fusion = worker_state.load_valuator(task_file).session.fusion
@@ -48,12 +57,15 @@ def select_model(
         if with_job.gain > stored.gain and loss_reduction > _MIN_JOB_LOSS_REDUCTION:
             candidates.append(("training_job", with_job))
     source, best = max(candidates, key=lambda item: item[1].gain - item[1].optimism)
-    if best.gain <= (ensemble := fusion.fuse_sources([])).gain:
-        source, best = "free_alternative", ensemble
-    if best.gain <= task.free_gain:
+    context = worker_state.load_shared_object(files.context)
+    request = decode_record(encoded_request, TaskRequest)
+    data = decode_task(request, schema.input_width, schema.class_names)[0]
+    model = build_delivered_model(context, data, fusion, best)
+    if model.gain <= (ensemble := fusion.fuse_sources([])).gain:
+        source, model = "free_alternative", build_delivered_model(context, data, fusion, ensemble)
+    if model.gain <= task.free_gain:
         return SelectedModel("free_alternative", task.free_gain, task.free_model.layers)
-    transform = worker_state.load_shared_object(files.context).transform
-    return SelectedModel(source, best.gain, build_fused_layers(transform, fusion, best))
+    return SelectedModel(source, *model)
 
 
 def _compute_loss(fusion: task_fusion.Fusion, labels: IntArray) -> float:

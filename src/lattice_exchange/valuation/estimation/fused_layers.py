@@ -28,7 +28,7 @@ def build_fused_layers(
     """Return layers whose logits on the validation rows are `fusion.logits`.
 
     A logistic task gets one layer. An MLP has the hidden units of every fused model, and two for
-    each class that carry the linear part.
+    each class that carry the linear part. That exposes the pilots, so it must not reach a buyer.
     """
     free_members = [_Member(model.layers) for model in task_fusion.task.free_models]
     source_members = [

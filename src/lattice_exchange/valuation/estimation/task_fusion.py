@@ -1,6 +1,7 @@
 """The best model that stored evidence gives for one task. It costs sellers no further privacy."""
 
-from collections.abc import Iterable, Sequence
+import math
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property
 from typing import Self
@@ -11,16 +12,20 @@ from lattice_exchange.models.full_width import FullWidthModel, linearize_model, 
 from lattice_exchange.models.network import compute_softmax
 from lattice_exchange.models.stacking import Stack
 from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.pilots import fusion
-from lattice_exchange.valuation.result_cache import ResultCache
+from lattice_exchange.valuation.result_cache import CacheKey, ResultCache, ValueT
 from lattice_exchange.valuation.tasks.task import PreparedTask
 
-# The MLP pilots of further sellers are linearized, which bounds the delivered model's size.
+# The MLP pilots of further sellers are linearized, which bounds the cost of a distillation.
 _MAX_MLP_SOURCE_COUNT = 8
 # A fit's score on its own rows exceeds that on new rows by this many deviations of one row's score,
 # times its effective parameters for each row (journal/fusion.md).
 _OPTIMISM_FACTOR = 0.6
+# The points that a student of H units loses on K classes: a constant; this many times K / H of the
+# fusion's gain over a linear one; and this many times the squared halvings by which H is below K.
+_CONSTANT_LOSS, _NON_LINEAR_LOSS_FACTOR, _RANK_LOSS_FACTOR = 0.1, 0.8, 1.5
 
 
 @dataclass(frozen=True)
@@ -50,7 +55,8 @@ class Fusion:
 
     Attributes:
         logits: Shape (class_count, row_count).
-        gain: Over the baseline, in points.
+        gain: The delivered model's, over the baseline, in points. It is that of `logits`, less
+            an allowance if the model is to be distilled.
         optimism: The expected part of `gain` that comes from fitting to those rows.
         stack: See `fusion.fit_mix`. None for fewer than two `sources`.
     """
@@ -76,7 +82,7 @@ class TaskFusion:
     @cached_property
     def free_fit(self) -> fusion.FreeFit:
         """The stack of the task's free models."""
-        return self._cache.get_or_compute(("free_fit",), self._fit_free_models)
+        return self._get_or_compute(("free_fit",), self._fit_free_models)
 
     @cached_property
     def decision_offsets(self) -> FloatArray:
@@ -100,7 +106,7 @@ class TaskFusion:
     def score_terms(self, summed_terms: FloatArray) -> float:
         """Return the gain of a sum of terms."""
         logits = fusion.combine_terms(self.free_fit, self._free_decisions, summed_terms)
-        return self._compute_gain(logits)
+        return self.compute_gain(logits)
 
     def fuse_sellers(self, profiles: Iterable[SellerProfile]) -> Fusion:
         """Return the model that a purchase of `profiles` delivers. Their order has no effect."""
@@ -112,7 +118,7 @@ class TaskFusion:
         fitted = [self._get_source_terms(source) for source in selected]
         free, terms, stack = self.free_fit, [terms for _, terms in fitted], None
         if len(selected) > 1:
-            stack = self._cache.get_or_compute(
+            stack = self._get_or_compute(
                 ("mix_stack", *((source.key, source.is_linearized) for source in selected)),
                 lambda: fusion.fit_mix(free, self._free_logits, terms, self.task.scorer.labels),
             )
@@ -120,7 +126,17 @@ class TaskFusion:
         freedom = free.stack.weight_freedom + free.stack.intercept_freedom
         freedom += sum(fit.stack.weight_freedom for fit, _ in fitted)
         optimism = _OPTIMISM_FACTOR * self._row_deviation * freedom
-        return Fusion(logits, self._compute_gain(logits), optimism, tuple(selected), stack)
+        gain = self.compute_gain(logits)
+        if selected and self.task.model.kind == "mlp":
+            gain -= self._estimate_distillation_loss(selected, gain)
+        return Fusion(logits, gain, optimism, tuple(selected), stack)
+
+    def compute_gain(self, logits: FloatArray) -> float:
+        """Return the gain of a model with these `logits` on the validation rows."""
+        scorer = self.task.scorer
+        is_argmax_enough = scorer.metric in ("accuracy", "balanced_accuracy")
+        score = scorer.compute_score(logits if is_argmax_enough else compute_softmax(logits))
+        return score - self.task.baseline_score
 
     def get_source_fit(self, source: ModelSource) -> fusion.SellerFit:
         """Return the stack of the models that `adapt_models` returns."""
@@ -169,7 +185,7 @@ class TaskFusion:
             fit = fusion.fit_seller_models(*free, logits, class_counts, task.scorer.labels)
             return fit, fit.compute_terms(*free, logits)
 
-        return self._cache.get_or_compute(("terms", source.key, source.is_linearized), fit_source)
+        return self._get_or_compute(("terms", source.key, source.is_linearized), fit_source)
 
     def _limit_hidden_units(self, sources: Sequence[ModelSource]) -> Sequence[ModelSource]:
         if self.task.model.kind != "mlp" or len(sources) <= _MAX_MLP_SOURCE_COUNT:
@@ -180,8 +196,23 @@ class TaskFusion:
             for rank, source in enumerate(ranked)
         ]
 
-    def _compute_gain(self, logits: FloatArray) -> float:
-        scorer = self.task.scorer
-        is_argmax_enough = scorer.metric in ("accuracy", "balanced_accuracy")
-        score = scorer.compute_score(logits if is_argmax_enough else compute_softmax(logits))
-        return score - self.task.baseline_score
+    @cached_property
+    def _linear_fusion(self) -> "TaskFusion":
+        models = tuple(model for model in self.task.free_models if model.spec.kind != "mlp")
+        task = replace(self.task, model=ModelSpec("logistic_regression"), free_models=models)
+        return TaskFusion(task, self._cache)
+
+    def _estimate_distillation_loss(self, sources: Sequence[ModelSource], gain: float) -> float:
+        linear = self._linear_fusion
+        terms = (linear._get_source_terms(replace(x, is_linearized=False))[1] for x in sources)
+        non_linear_gain = max(gain - linear.score_terms(sum(terms, linear.free_terms)), 0)
+        ratio = len(self.task.scorer.class_slices) / self.task.model.hidden_units
+        return (
+            _CONSTANT_LOSS
+            + min(_NON_LINEAR_LOSS_FACTOR * ratio, 1) * non_linear_gain
+            + _RANK_LOSS_FACTOR * max(math.log2(ratio), 0) ** 2
+        )
+
+    def _get_or_compute(self, key: CacheKey, compute: Callable[[], ValueT]) -> ValueT:
+        """An MLP task shares its cache with `_linear_fusion`, so each key has the model's kind."""
+        return self._cache.get_or_compute((self.task.model.kind, *key), compute)

@@ -1,0 +1,88 @@
+"""Knowledge distillation (Hinton, Vinyals and Dean, 2015) into a freshly initialized MLP."""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+
+from lattice_exchange.models.mlp import BATCH_SIZE, train_on_batches
+from lattice_exchange.models.network import (
+    Architecture,
+    Layer,
+    apply_layers,
+    compute_softmax,
+    initialize_parameters,
+    split_layers,
+)
+from lattice_exchange.protocol.arrays import FloatArray
+
+_STEP_COUNT = 2_000
+_LEARNING_RATE_AT_UNIT_WIDTH = 0.08
+_WEIGHT_DECAY = 1e-5
+_MAX_REAL_ROW_COUNT = 16_384
+_BLOCK_ROW_COUNT, _MAX_BLOCK_COUNT = 4_096, 12
+_MAX_SYNTHETIC_VALUE_COUNT = 2**26
+# A synthetic row is a multiple of one real row, plus one of the difference of two others.
+_ROW_FACTOR, _DIFFERENCE_FACTOR = 0.9, 0.35
+# The rows of each batch that are drawn from `scored_features` alone.
+_SCORED_BATCH_SIZE = 40
+
+
+def distill_network(
+    teacher: Sequence[Layer],
+    hidden_units: int,
+    scored_features: FloatArray,
+    other_features: Sequence[FloatArray],
+    rng: np.random.Generator,
+) -> tuple[Layer, Layer]:
+    """Train an MLP on the probabilities of `teacher`. It gets none of the teacher's weights.
+
+    Args:
+        scored_features: The rows on which the two should agree most closely.
+        other_features: Tables of further real rows.
+    """
+    tables = [
+        features[:: -(-len(features) // _MAX_REAL_ROW_COUNT)]
+        for features in (scored_features, *other_features)
+    ]
+    features = np.vstack(tables, dtype=np.float32)
+    center, deviations = features.mean(axis=0, dtype=float), features.std(axis=0, dtype=float)
+    # A constant feature gets no weight.
+    scales = np.divide(1, deviations, out=np.zeros_like(center), where=np.ptp(features, axis=0) > 0)
+    inputs = _add_synthetic_rows(((features - center) * scales).astype(np.float32), rng)
+    weights, biases = teacher[0]
+    standardized_teacher = [
+        (weights.astype(np.float32), biases.astype(np.float32))
+        for weights, biases in [
+            (weights * deviations[:, None], biases + center @ weights),
+            *teacher[1:],
+        ]
+    ]
+    blocks = np.array_split(inputs, len(inputs) // _BLOCK_ROW_COUNT)
+    targets = np.hstack([compute_softmax(apply_layers(standardized_teacher, x)) for x in blocks])
+    batches = rng.integers(len(inputs), size=(_STEP_COUNT, BATCH_SIZE))
+    batches[:, :_SCORED_BATCH_SIZE] %= len(tables[0])
+    architecture = Architecture(len(center), hidden_units, len(targets))
+    parameters = train_on_batches(
+        initialize_parameters(architecture, rng),
+        architecture,
+        inputs,
+        targets,
+        batches=batches,
+        learning_rate=_LEARNING_RATE_AT_UNIT_WIDTH / math.sqrt(len(center)),
+        weight_decay=_WEIGHT_DECAY,
+    )
+    (weights, biases), output_layer = split_layers(parameters, architecture)
+    weights = weights * scales[:, None]
+    return (weights, biases - center @ weights), output_layer
+
+
+def _add_synthetic_rows(rows: FloatArray, rng: np.random.Generator) -> FloatArray:
+    """Append noisy copies of the centered `rows`. The noise has the rows' own covariance."""
+    block_count = _MAX_SYNTHETIC_VALUE_COUNT // (_BLOCK_ROW_COUNT * rows.shape[1])
+    shape = (min(max(block_count, 1), _MAX_BLOCK_COUNT), 3, _BLOCK_ROW_COUNT)
+    blocks = [
+        _ROW_FACTOR * rows[first] + _DIFFERENCE_FACTOR * (rows[second] - rows[third])
+        for first, second, third in rng.integers(len(rows), size=shape)
+    ]
+    return np.vstack([rows, *blocks])
