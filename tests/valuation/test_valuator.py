@@ -140,14 +140,15 @@ def test_delisting_other_sellers_does_not_change_a_price(market, row_count):
 def test_a_purchased_seller_is_sold_again_only_for_new_gain(market, task):
     first = value_sellers(market, task, "good")
 
-    def value_again(owned_gain, *seller_ids):
-        purchases = (EarlierPurchase("pay_1", ("good",), owned_gain),)
+    def value_again(owned_gain, *seller_ids, shortfall=0.0):
+        purchases = (EarlierPurchase("pay_1", ("good",), owned_gain, shortfall),)
         return value_sellers(market, task, *seller_ids, purchases=purchases)
 
     repeat = value_again(first.deliverable_gain, "clone", "good")
     assert (repeat.lines, repeat.no_sale_reason) == ((), "already_purchased")
     assert repeat.omitted_counts == {"already_purchased": 1, "duplicate": 1}
     assert 1 < value_again(first.deliverable_gain - 2, "good").priced_gain <= 2.1
+    assert not value_again(first.deliverable_gain - 2, "good", shortfall=2.0).lines
 
 
 def test_copies_public_data_and_harmful_sellers_are_not_sold(market, task):

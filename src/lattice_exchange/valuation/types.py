@@ -78,11 +78,16 @@ class Tariff:
 
 @dataclass(frozen=True)
 class EarlierPurchase:
-    """A settled payment of the task's lineage, and the gain of its model on the task."""
+    """A settled payment of the task's lineage, and the gain of its model on the task.
+
+    Attributes:
+        shortfall: The points by which that model missed its quote's deliverable gain.
+    """
 
     payment_id: str
     seller_ids: tuple[str, ...]
     gain: float
+    shortfall: float = 0.0
 
 
 @dataclass(frozen=True)

@@ -92,11 +92,11 @@ class ModelBuilder:
         models = []
         for payment_id in payment_ids:
             purchase = await self._purchases.get_purchase(payment_id)
-            gain = await self.owned_models.find_gain(task, payment_id)
-            if purchase.result is not None and gain is not None:
+            owned = await self.owned_models.find_purchase(task, payment_id)
+            if purchase.result is not None and owned is not None:
                 quote = purchase.decode_quote()
                 paid_cents = quote.price_cents - sum(purchase.result.refunds.values())
-                models.append(_EarlierModel(payment_id, quote, gain, paid_cents))
+                models.append(_EarlierModel(payment_id, quote, owned.gain, paid_cents))
         return models
 
     async def _select_model(

@@ -22,7 +22,7 @@ from lattice_exchange.protocol.formats import decode_record
 from lattice_exchange.store.base import Store
 from lattice_exchange.valuation.types import EarlierPurchase
 
-_MAX_CACHED_GAIN_COUNT = 65_536
+_MAX_CACHED_COUNT = 65_536
 
 
 @dataclass(kw_only=True)
@@ -37,38 +37,37 @@ class OwnedModels:
 
     def __post_init__(self) -> None:
         self._purchases = PurchaseStore(self.store)
-        self._gains: LRUCache[tuple[str, str], float | None] = LRUCache(_MAX_CACHED_GAIN_COUNT)
+        self._delivered: LRUCache[tuple[str, str], EarlierPurchase] = LRUCache(_MAX_CACHED_COUNT)
 
     async def list_purchases(self, task: Task) -> tuple[EarlierPurchase, ...]:
         """Return the settled purchases in the lineage of `task` whose gain on it is known."""
         lineage = await self.ledger.get_lineage(task.buyer_id, task.get_lineage_id())
-        entries = [entry for entry in lineage.entries if entry.is_settled]
-        gains = await asyncio.gather(*(self.find_gain(task, x.payment_id) for x in entries))
-        return tuple(
-            EarlierPurchase(entry.payment_id, entry.seller_ids, gain)
-            for entry, gain in zip(entries, gains, strict=True)
-            if gain is not None
-        )
+        lookups = (self.find_purchase(task, key) for key in lineage.settled_payment_ids)
+        return tuple(filter(None, await asyncio.gather(*lookups)))
 
-    async def find_gain(self, task: Task, payment_id: str) -> float | None:
-        """Return the gain on `task` of a settled payment's model, or None if it has none.
+    async def find_purchase(self, task: Task, payment_id: str) -> EarlierPurchase | None:
+        """Return a settled payment with its model's gain on `task`, or None if it has no model.
 
         Before delivery, that is the deliverable gain of its quote, if the quote was for `task`.
         """
-        if (key := (task.task_id, payment_id)) in self._gains:
-            return self._gains[key]
+        if (cached := self._delivered.get(key := (task.task_id, payment_id))) is not None:
+            return cached
         purchase = await self._purchases.get_purchase(payment_id)
         quote = purchase.decode_quote()
+        seller_ids = tuple(line.seller_id for line in quote.lines)
         is_same_task = quote.task_id == task.task_id
         if purchase.result is None:
-            return quote.deliverable_gain if is_same_task and not purchase.is_failed else None
-        gain = (
-            purchase.result.realized_gain
-            if is_same_task
-            else await self._measure_gain(task, payment_id)
-        )
-        self._gains[key] = gain
-        return gain
+            is_expected = is_same_task and not purchase.is_failed
+            return (
+                EarlierPurchase(payment_id, seller_ids, quote.deliverable_gain)
+                if is_expected
+                else None
+            )
+        realized_gain = purchase.result.realized_gain
+        gain = realized_gain if is_same_task else await self._measure_gain(task, payment_id)
+        shortfall = max(quote.deliverable_gain - realized_gain, 0.0)
+        self._delivered[key] = earlier = EarlierPurchase(payment_id, seller_ids, gain, shortfall)
+        return earlier
 
     async def _measure_gain(self, task: Task, payment_id: str) -> float:
         schema = await self.schemas.wait_for_schema()

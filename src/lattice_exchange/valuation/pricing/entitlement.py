@@ -49,6 +49,8 @@ def assess_entitlement(
     payment_ids = {key: item.payment_id for item in purchases for key in item.seller_ids}
     profiles = {key: market.profiles[key] for key in sorted(payment_ids) if key in market.profiles}
     deliverable = session.fusion.fuse_sellers(profiles.values()) if profiles else ensemble
-    if deliverable.gain - deliverable.optimism >= free.gain + _MIN_RESALE_GAIN:
+    # The same evidence would fall as short again, so that difference is nothing new.
+    quoted_gain = max([free.gain, *(item.gain + item.shortfall for item in purchases)])
+    if deliverable.gain - deliverable.optimism >= quoted_gain + _MIN_RESALE_GAIN:
         profiles, deliverable = {}, ensemble
     return Entitlement(free, payment_ids, profiles, deliverable, max(free.gain, deliverable.gain))
