@@ -21,7 +21,7 @@ class Availability(msgspec.Struct):
 
     Attributes:
         longest_gap_seconds: The longest time in which no caller received a quote.
-        wrong_omission_count: Calls that lacked a seller which the fault did not hit.
+        wrong_omission_count: Calls that lacked a seller which no fault had hit.
     """
 
     kind: str
@@ -34,7 +34,7 @@ class Availability(msgspec.Struct):
 
 
 def measure_availability(
-    samples: Sequence[QuoteSample], records: Iterable[FaultRecord]
+    samples: Sequence[QuoteSample], records: Sequence[FaultRecord]
 ) -> list[Availability]:
     """Return the figures of the time before the first fault, and of each fault under load."""
     first_start = min(sample.start for sample in samples) + LEAD_SECONDS
@@ -52,7 +52,7 @@ def measure_availability(
     ):
         end = min(next_start, max(start + WINDOW_SECONDS, *(part.end for part in parts)))
         if calls := [sample for sample in samples if start <= sample.start < end]:
-            results.append(_measure_window(parts, calls, quote_times))
+            results.append(_measure_window(parts, calls, quote_times, records))
     return results
 
 
@@ -76,13 +76,23 @@ def format_worst_runs(results: Iterable[Availability]) -> str:
 
 
 def _measure_window(
-    parts: list[FaultRecord], calls: list[QuoteSample], quote_times: np.ndarray
+    parts: list[FaultRecord],
+    calls: list[QuoteSample],
+    quote_times: np.ndarray,
+    records: Sequence[FaultRecord],
 ) -> Availability:
     start, end = min(call.start for call in calls), max(call.start for call in calls)
     first_index, last_index = np.searchsorted(quote_times, [start, end])
     # A gap that is open at the end of the window lasts until the next quote.
     times = [start, *quote_times[first_index : last_index + 1]]
-    targets = {part.target for part in parts}
+
+    def has_wrong_omission(call: QuoteSample) -> bool:
+        call_end = max(end, call.start + call.latency_seconds)
+        return not all(
+            any(x.target == seller_id and start <= x.start <= call_end for x in records)
+            for seller_id in call.unavailable_seller_ids
+        )
+
     return Availability(
         kind=parts[0].kind,
         start=parts[0].start,
@@ -90,5 +100,5 @@ def _measure_window(
         longest_gap_seconds=round(float(np.diff([*times, end]).max()), 3),
         p99_seconds=round(float(np.percentile([call.latency_seconds for call in calls], 99)), 3),
         failure_counts=dict(Counter(call.code for call in calls if call.code)),
-        wrong_omission_count=sum(not targets.issuperset(x.unavailable_seller_ids) for x in calls),
+        wrong_omission_count=sum(map(has_wrong_omission, calls)),
     )

@@ -111,7 +111,9 @@ def open_market(cluster: LocalCluster) -> None:
 
 
 def _has_finished_pilots(status: ClusterStatus) -> bool:
-    return all(seller.quotable and not seller.pending_pilot_count for seller in status.sellers)
+    """A random audit may already have delisted a cheating seller."""
+    sellers = (seller for seller in status.sellers if seller.state != "delisted")
+    return all(seller.quotable and not seller.pending_pilot_count for seller in sellers)
 
 
 def _build_record(role: str, config_file: Path) -> ProcessRecord:

@@ -43,6 +43,7 @@ class QuoteSample(msgspec.Struct, array_like=True):
     latency_seconds: float
     code: str | None = None
     unavailable_seller_ids: list[str] = []
+    omission_reasons: list[str] = []
 
 
 class QuoteLoad:
@@ -106,10 +107,13 @@ class QuoteLoad:
             )
         except LatticeError as error:
             code, omitted_ids = error.code.value, [x for x in seller_ids if x in error.message]
+            reasons = []
         else:
-            code = None
+            code, reasons = None, [*{x.reason for x in quote.omitted} & UNAVAILABILITY_REASONS]
             omitted_ids = [x.seller_id for x in quote.omitted if x.reason in UNAVAILABILITY_REASONS]
-        return QuoteSample(round(start, 3), round(read_clock() - start, 3), code, omitted_ids)
+        return QuoteSample(
+            round(start, 3), round(read_clock() - start, 3), code, omitted_ids, reasons
+        )
 
 
 @asynccontextmanager

@@ -152,7 +152,7 @@ def test_successes_refill_the_retry_budget():
     while budget.acquire_token(now=0.0):
         pass
 
-    for _ in range(50):
+    for _ in range(250):
         budget.record_success(latency_seconds=4.0, is_hedge=True)
 
     assert [budget.acquire_token(now=0.0) for _ in range(3)] == [True, True, False]
@@ -170,8 +170,25 @@ def test_rate_limited_calls_fail_over_only_within_the_retry_budget(runner):
     errors = market.run_load(10)
 
     assert {error.code for error in errors} == {"rate_limited"}
-    max_token_count = retry_policy.MAX_TOKEN_COUNT + 11 * retry_policy.TOKENS_PER_SECOND
-    assert 0 < market.count_attempts() - len(errors) <= max_token_count
+    # Each `Retry-After` period has one call that tries the other two nodes.
+    assert market.count_attempts() - len(errors) <= 2 * 10 / RATE_LIMITED.retry_after_seconds
+
+
+def test_calls_leave_the_only_node_that_limits_their_rate(runner):
+    market = SimulatedMarket(runner, retry_seconds=0)
+    market.nodes[0].failure = RATE_LIMITED
+
+    assert max(market.run_load(10)) < 0.2
+    assert len(market.nodes[0].attempt_times) < 10
+
+
+def test_calls_spill_from_a_node_whose_queue_other_clients_have_filled(market):
+    node = market.dispatcher.nodes[0]
+    node.request_count, node.quote_start_times = 1, {"attempt": -1.0}
+
+    market.run_load(1)
+
+    assert market.nodes[0].attempt_times == []
 
 
 @pytest.mark.parametrize("node_count", [1, 3])

@@ -4,8 +4,8 @@ Tasks are identified by content, payments and transfers carry an idempotency key
 changes carry a precondition, and a duplicate quote commits nobody to anything. So every call is
 safe to repeat at another node, even while an earlier attempt is outstanding.
 
-An attempt that replaces one at a slow or failed node is free. One that overload alone could cause
-needs a token of the retry budget: a hedge against a healthy node, or a failover after HTTP 429.
+Overload must not multiply the attempts. So a hedge against a healthy node needs a token of the
+retry budget, and after HTTP 429 a call moves only to a node that has refused no call recently.
 """
 
 import asyncio
@@ -24,7 +24,7 @@ from lattice_exchange.client.retry_policy import (
     iterate_backoff_delays,
 )
 from lattice_exchange.client.routing import Node, NodeHealth, select_node
-from lattice_exchange.protocol.api_routes import GET_READINESS, RANK_SELLERS
+from lattice_exchange.protocol.api_routes import CREATE_QUOTE, GET_READINESS, RANK_SELLERS
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 PROBE_TIMEOUT_SECONDS = 5.0
@@ -34,6 +34,8 @@ INITIAL_RANKING_HEDGE_DELAY_SECONDS = 15.0
 # for all calls together, a backlog would take the processor time that is needed to drain it.
 _MIN_POLL_INTERVAL_SECONDS = 0.15
 MAX_POLLS_PER_SECOND = 300
+# A longer `Retry-After` comes from a quota, which says nothing about the node.
+_MAX_RATE_LIMIT_MEMORY_SECONDS = 5.0
 _PROBE_REQUEST = Request(GET_READINESS, GET_READINESS.path)
 
 
@@ -149,11 +151,10 @@ class _Call:
 
     async def _wait_for_next_node(self) -> Node:
         """Return the next node of this round, or the first of a new round after a backoff."""
-        failure, budget = self._last_failure, self._dispatcher.budget
-        node = self._select_unused_node()
+        failure, node = self._last_failure, self._select_unused_node()
         if node and failure.code is ErrorCode.RATE_LIMITED:
             is_usable = node.health is not NodeHealth.FAILED
-            node = node if is_usable and budget.acquire_token(get_loop_time()) else None
+            node = node if is_usable and get_loop_time() >= node.rate_limited_until else None
         while node is None:
             delay_seconds = failure.retry_after_seconds + next(self._backoff_delays)
             is_untrusted = all(x.is_certificate_error for x in self._round_failures.values())
@@ -199,10 +200,11 @@ class _Call:
     def _select_unused_node(self) -> Node | None:
         used_nodes = {*self._round_failures, *(x.node for x in self._attempts.values())}
         unused_nodes = (node for node in self._dispatcher.nodes if node not in used_nodes)
-        return select_node(unused_nodes, self._affinity_key)
+        return select_node(unused_nodes, self._affinity_key, get_loop_time())
 
     def _start_attempt(self, node: Node, *, reuse_connection: bool = True) -> None:
-        def release_node(_: object) -> None:
+        def release_node(finished_task: object) -> None:
+            node.quote_start_times.pop(finished_task, None)
             node.request_count -= 1
 
         now = self._last_attempt_at = get_loop_time()
@@ -216,6 +218,8 @@ class _Call:
             )
         )
         node.request_count += 1
+        if self._request.route is CREATE_QUOTE:
+            node.quote_start_times[task] = now
         task.add_done_callback(release_node)
         self._attempts[task] = _Attempt(node, now)
 
@@ -234,7 +238,10 @@ class _Call:
         self._is_ambiguous |= failure.is_ambiguous
         if failure.code not in RETRYABLE_CODES:
             raise self._build_error()
-        if failure.code is not ErrorCode.RATE_LIMITED:
+        if failure.code is ErrorCode.RATE_LIMITED:
+            delay_seconds = min(failure.retry_after_seconds, _MAX_RATE_LIMIT_MEMORY_SECONDS)
+            node.rate_limited_until = get_loop_time() + delay_seconds
+        else:
             monitor = self._dispatcher.monitor
             monitor.degrade_node(node, NodeHealth.FAILED, is_silent=failure.is_silent)
         retry_deadline = get_loop_time() + self._dispatcher.retry_seconds

@@ -7,12 +7,12 @@ INITIAL_BACKOFF_SECONDS = 0.1
 MAX_BACKOFF_SECONDS = 2.0
 MIN_HEDGE_DELAY_SECONDS = 1.0
 MAX_TOKEN_COUNT = 10.0
-TOKENS_PER_SUCCESS = 0.05
-TOKENS_PER_SECOND = 0.2
+TOKENS_PER_SUCCESS = 0.01
+TOKENS_PER_SECOND = 0.1
 
 
 class RetryBudget:
-    """A token bucket for the attempts that overload alone could cause."""
+    """A token bucket for the hedges that overload alone could cause."""
 
     def __init__(self) -> None:
         self._token_count = MAX_TOKEN_COUNT
@@ -49,7 +49,7 @@ class LatencyEstimator:
 
     def compute_hedge_delay(self) -> float:
         """Return the seconds after which an attempt is an outlier. It grows under overload."""
-        return max(MIN_HEDGE_DELAY_SECONDS, self._mean_seconds + 4 * self._deviation_seconds)
+        return max(MIN_HEDGE_DELAY_SECONDS, 2 * self._mean_seconds + 4 * self._deviation_seconds)
 
 
 def iterate_backoff_delays() -> Iterator[float]:

@@ -4,10 +4,12 @@ import enum
 import hashlib
 import math
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 # Concurrent requests to one node above which the client prefers the next node.
 SPILL_REQUEST_COUNT = 6
+# The same for the age of its oldest outstanding quote, which also reflects the other clients' load.
+SPILL_DELAY_SECONDS = 0.75
 
 
 class NodeHealth(enum.IntEnum):
@@ -24,6 +26,8 @@ class Node:
 
     Attributes:
         request_count: The client's outstanding attempts at this node.
+        quote_start_times: When each of those that requests a quote started, oldest first.
+        rate_limited_until: The end of the node's latest `Retry-After`.
         succeeded_at: When the node last completed a call.
         degraded_at: When the node last stopped being healthy.
         degradation_count: How often that has happened since its last successful call.
@@ -33,14 +37,23 @@ class Node:
     api_url: str
     health: NodeHealth = NodeHealth.HEALTHY
     request_count: int = 0
+    quote_start_times: dict[object, float] = field(default_factory=dict)
+    rate_limited_until: float = -math.inf
     succeeded_at: float = -math.inf
     degraded_at: float = -math.inf
     connections_discarded_at: float = -math.inf
     degradation_count: int = 0
     next_check_at: float = -math.inf
 
+    def compute_load_level(self, now: float) -> int:
+        """Return 0 unless the node is busy enough to outweigh a cold cache at another."""
+        delay_seconds = now - next(iter(self.quote_start_times.values()), now)
+        return max(
+            self.request_count // SPILL_REQUEST_COUNT, int(delay_seconds / SPILL_DELAY_SECONDS)
+        )
 
-def select_node(nodes: Iterable[Node], affinity_key: str) -> Node | None:
+
+def select_node(nodes: Iterable[Node], affinity_key: str, now: float) -> Node | None:
     """Return the best of `nodes` by health, and then by rendezvous hashing with bounded load.
 
     A task goes to the node that has it cached. A task too busy for one node spills over to the
@@ -50,7 +63,8 @@ def select_node(nodes: Iterable[Node], affinity_key: str) -> Node | None:
         nodes,
         key=lambda node: (
             node.health,
-            node.request_count // SPILL_REQUEST_COUNT,
+            now < node.rate_limited_until,
+            node.compute_load_level(now),
             hashlib.sha256(f"{node.api_url} {affinity_key}".encode()).digest(),
         ),
         default=None,

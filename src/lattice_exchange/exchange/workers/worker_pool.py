@@ -78,7 +78,8 @@ class WorkerPool:
                 f"{pending_count} requests of buyer {buyer_id} are pending (limit "
                 f"{max_pending_count}), with an estimated delay of {delay_seconds:.1f} s "
                 f"(limit {self._max_queue_seconds:g} s)",
-                retry_after_seconds=delay_seconds,
+                # A caller that waited for the whole queue would lose its turn to new requests.
+                retry_after_seconds=max(1.0, delay_seconds - self._max_queue_seconds),
             )
 
     @contextmanager
@@ -154,7 +155,7 @@ class WorkerPool:
         if self._scheduler.is_queued(job) and self._scheduler.count_queued_jobs(job.flow_id) > 1:
             self._scheduler.remove_job(job)
             message = f"no worker was free within max_queue_seconds={self._max_queue_seconds:g}"
-            job.payload.outcome.set_result(RateLimitError(message, self._max_queue_seconds))
+            job.payload.outcome.set_result(RateLimitError(message, retry_after_seconds=1.0))
 
     def _dispatch_jobs(self) -> None:
         now = time.monotonic()
