@@ -8,6 +8,7 @@ import msgspec
 
 from benchmarks.changing_tables.scenario import SPLITS, Scenario
 from lattice_exchange.protocol.api_operator import SellerStatus
+from lattice_exchange.protocol.seller_messages import MAX_SEGMENT_COUNT
 from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
 from testing.waiting import wait_until
 
@@ -80,7 +81,13 @@ def open_market(
     scenario: Scenario, directory: Path, weeks: dict[str, int]
 ) -> Iterator[QuotingMarket]:
     """Run a cluster in which each clinic enrolls the table of its week in `weeks`."""
-    options = ClusterOptions(replica_count=1, node_count=1, worker_count=max(2, len(weeks)))
+    options = ClusterOptions(
+        replica_count=1,
+        node_count=1,
+        worker_count=max(2, len(weeks)),
+        # The appends of all years fall on one day of the exchange's clock.
+        exchange_settings={"market": {"max_enrollments_per_day": MAX_SEGMENT_COUNT}},
+    )
     market_directory = scenario.write_market(directory / "market", weeks)
     with (
         LocalCluster(market_directory, directory / "state", options) as cluster,
