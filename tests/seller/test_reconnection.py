@@ -5,6 +5,7 @@ import time
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
+import msgspec
 import pytest
 
 from lattice_exchange.seller.node import dialer as dialer_module
@@ -36,3 +37,19 @@ def test_only_a_lasting_session_resets_the_backoff(node, state, monkeypatch):
 
     assert max(delays[0], delays[12]) <= 0.05
     assert delays[11] >= 0.75
+
+
+@pytest.mark.parametrize(
+    ("proxy_url", "expected_url"),
+    [
+        (None, "http://user:a%23b@proxy.test:3128"),
+        ("", None),
+        ("other.test:80", "http://other.test:80"),
+    ],
+)
+def test_setting_overrides_the_proxy_of_the_environment(node, monkeypatch, proxy_url, expected_url):
+    monkeypatch.setenv("https_proxy", "user:a#b@proxy.test:3128")
+    monkeypatch.setenv("no_proxy", "fd00::/8")
+    config = msgspec.structs.replace(node.config, proxy_url=proxy_url)
+
+    assert config.find_proxy_url("wss://exchange.test:8444") == expected_url

@@ -6,7 +6,6 @@ ID of the segments that it trained on, and is evidence for each commitment that 
 """
 
 import asyncio
-import random
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from typing import Literal
@@ -19,6 +18,7 @@ from lattice_exchange.audit.manifest import decode_manifest
 from lattice_exchange.audit.release import ListingSketch
 from lattice_exchange.audit.segment import SegmentVersion, build_enrolled_version, decode_version
 from lattice_exchange.audit.sketch import Sketch
+from lattice_exchange.protocol.backoff import iterate_backoff_delays
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.seller_messages import SegmentReference, derive_table_id
 from lattice_exchange.store.base import Document, Fence, Store
@@ -257,13 +257,12 @@ class EvidenceStore:
 
     async def _append_record(self, entries: list[_Entry]) -> list[None]:
         """Claim the next record number for the new `entries`, backing off from other nodes."""
-        backoff_seconds, max_backoff_seconds = _BACKOFF_SECONDS
+        delays = iterate_backoff_delays(*_BACKOFF_SECONDS)
         await self.refresh_index()
         while new_entries := [x for x in dict.fromkeys(entries) if not self._is_indexed(x)]:
             key = _build_log_key(self.version + 1)
             if not await self._store.put_if_absent(key, msgspec.msgpack.encode(new_entries)):
-                await asyncio.sleep(random.uniform(0, backoff_seconds))
-                backoff_seconds = min(2 * backoff_seconds, max_backoff_seconds)
+                await asyncio.sleep(next(delays))
             await self.refresh_index()
         return [None] * len(entries)
 

@@ -5,11 +5,12 @@ import itertools
 import logging
 import random
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
 from contextlib import suppress
 
 from websockets.exceptions import InvalidMessage
 
+from lattice_exchange.protocol.backoff import iterate_backoff_delays
 from lattice_exchange.protocol.seller_handshake import FAILOVER_CLOSE_CODE, SECOND_NODE_MESSAGE
 from lattice_exchange.protocol.seller_messages import GatewayNotice
 from lattice_exchange.protocol.tls import create_client_context
@@ -45,7 +46,7 @@ class Dialer:
         self._state = state
         self._run_session = run_session
         self._urls = itertools.cycle(random.sample(config.gateway_urls, len(config.gateway_urls)))
-        self._delay_seconds = _MIN_RECONNECT_SECONDS
+        self._delays = self._create_delays()
         self._is_gateway_isolated = asyncio.Event()
         self._status: ConnectionStatus | None = None
         self._dial_problems: dict[str, str] = {}
@@ -59,7 +60,7 @@ class Dialer:
                 outbox = await self._serve_connection(outbox)
             if outbox is None:
                 self._record_status(ConnectionStatus(problem=self._summarize_dial_problems()))
-                await self._back_off()
+                await asyncio.sleep(next(self._delays))
 
     def apply_notice(self, outbox: Outbox, notice: GatewayNotice) -> None:
         """Act on what the gateway of `outbox` reports."""
@@ -99,7 +100,7 @@ class Dialer:
             await outbox.close(None if successor is None else FAILOVER_CLOSE_CODE)
         # A greeting that timed out also took long, and must not reset the delay.
         if outbox.has_sent_heartbeat and time.monotonic() - started_at > _MAX_RECONNECT_SECONDS:
-            self._delay_seconds = _MIN_RECONNECT_SECONDS
+            self._delays = self._create_delays()
         return successor
 
     async def _find_successor(self, current_url: str) -> Outbox:
@@ -109,7 +110,7 @@ class Dialer:
             url = next(url for url in self._urls if url != current_url)
             if outbox := await self._dial_gateway(url):
                 return outbox
-            await self._back_off()
+            await asyncio.sleep(next(self._delays))
 
     async def _dial_gateway(self, url: str) -> Outbox | None:
         try:
@@ -126,11 +127,13 @@ class Dialer:
             self._record_problem(url, problem)
             return None
 
-    async def _back_off(self) -> None:
+    def _create_delays(self) -> Iterator[float]:
+        """Return delays whose sum over one attempt at each gateway doubles."""
         url_count = len(self._config.gateway_urls)
-        await asyncio.sleep(random.uniform(0.5, 1) * self._delay_seconds / url_count)
-        self._delay_seconds = min(
-            _MAX_RECONNECT_SECONDS, self._delay_seconds * 2 ** (1 / url_count)
+        return iterate_backoff_delays(
+            _MIN_RECONNECT_SECONDS / url_count,
+            _MAX_RECONNECT_SECONDS / url_count,
+            2 ** (1 / url_count),
         )
 
     def _record_problem(self, url: str, problem: str) -> None:

@@ -9,6 +9,7 @@ from contextlib import closing, suppress
 from pathlib import Path
 
 from lattice_exchange.protocol import seller_messages as messages
+from lattice_exchange.protocol.backoff import iterate_backoff_delays
 from lattice_exchange.protocol.message_types import Message
 from lattice_exchange.protocol.seller_channel import RefusedError
 from lattice_exchange.protocol.training_messages import CloseTraining, OpenTraining, TrainingRound
@@ -180,19 +181,17 @@ class SellerNode:
 
     async def _repeat_step(self, step: Step) -> None:
         """Run `step` after each change while connected, and retry it with backoff."""
-        retry_seconds = _MIN_RETRY_SECONDS
+        delays = iterate_backoff_delays(_MIN_RETRY_SECONDS, _MAX_RETRY_SECONDS)
         while True:
             version, state_version = self._changes.version, self.state.get_version()
             try:
                 due_seconds = None if self._channel is None else await step(self._channel)
             except Exception as error:
                 _log_failure(step.__name__.strip("_"), error)
-                if isinstance(error, RefusedError):
-                    retry_seconds = max(retry_seconds, error.retry_after_seconds)
-                await asyncio.sleep(min(retry_seconds, _MAX_RETRY_SECONDS))
-                retry_seconds = min(2 * retry_seconds, _MAX_RETRY_SECONDS)
+                hint_seconds = error.retry_after_seconds if isinstance(error, RefusedError) else 0.0
+                await asyncio.sleep(min(max(next(delays), hint_seconds), _MAX_RETRY_SECONDS))
                 continue
-            retry_seconds = _MIN_RETRY_SECONDS
+            delays = iterate_backoff_delays(_MIN_RETRY_SECONDS, _MAX_RETRY_SECONDS)
             if self.state.get_version() != state_version:
                 self._changes.notify_waiters()
             await self._changes.wait_for_change(version, due_seconds)
