@@ -1,4 +1,4 @@
-"""The delays between a node's connection attempts, on a simulated clock."""
+"""The delays between a node's rounds of connection attempts, on a simulated clock."""
 
 import asyncio
 import time
@@ -35,8 +35,8 @@ def test_only_a_lasting_session_resets_the_backoff(node, state, monkeypatch):
     with pytest.raises(asyncio.CancelledError):
         asyncio.run(dialer.keep_connected())
 
-    assert max(delays[0], delays[12]) <= 0.05
-    assert delays[11] >= 0.75
+    assert max(delays[0], delays[12]) <= 0.1
+    assert delays[11] >= 1.5
 
 
 @pytest.mark.parametrize(
@@ -53,3 +53,27 @@ def test_setting_overrides_the_proxy_of_the_environment(node, monkeypatch, proxy
     config = msgspec.structs.replace(node.config, proxy_url=proxy_url)
 
     assert config.find_proxy_url("wss://exchange.test:8444") == expected_url
+
+
+def test_silent_gateway_delays_no_other_and_a_failed_one_is_dialled_last(node, state, monkeypatch):
+    config = msgspec.structs.replace(node.config, gateway_urls=("wss://a", "wss://b", "wss://c"))
+    dialled_urls, session_urls = [], []
+
+    async def dial_gateway(url):
+        dialled_urls.append(url)
+        if url == dialled_urls[0]:
+            await asyncio.Future()
+        return AsyncMock(gateway_url=url, get_gateway_time=time.time)
+
+    async def run_session(outbox):
+        session_urls.append(outbox.gateway_url)
+        raise ConnectionError if len(session_urls) == 1 else asyncio.CancelledError
+
+    dialer = dialer_module.Dialer(config, state, run_session)
+    monkeypatch.setattr(dialer, "_dial_gateway", dial_gateway)
+    monkeypatch.setattr(dialer_module, "_DIAL_STAGGER_SECONDS", 0.2)
+
+    with pytest.raises(asyncio.CancelledError):
+        asyncio.run(dialer.keep_connected())
+
+    assert {dialled_urls[0], *session_urls} == set(config.gateway_urls)

@@ -223,7 +223,10 @@ class Channel:
         except Exception as error:
             on_error(error)
             reply = Refusal(RefusalCode.INTERNAL_ERROR)
-        await self._send_reply(frame, reply)
+        try:
+            await self._send_reply(frame, reply)
+        except Exception as error:  # A seller with a full disk cannot log, and so cannot send.
+            on_error(error)
 
     async def _send_reply(self, frame: Frame, reply: Message) -> None:
         if frame.kind != "request":

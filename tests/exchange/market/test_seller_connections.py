@@ -319,3 +319,17 @@ async def test_restriction_holds_while_a_copy_of_the_node_is_connected(market, n
     await copy.connection.wait_closed()
     await copy.connect_to_gateway(node_index)
     await market.wait_for_reason(copy, None)
+
+
+@run_with_market(node_count=2)
+async def test_failover_during_an_audit_does_not_withhold_the_seller(market):
+    seller = await market.add_listed_seller()
+    answer_allowed = seller.block_requests(messages.PossessionChallenge)
+    await market.nodes[0].challenger.store_seed(seller.seller_id, seller.commitment_id, "random")
+
+    await seller.connect_to_gateway(node_index=1)
+    await wait_until(lambda: seller.list_requests(messages.PossessionChallenge))
+
+    presence = market.nodes[1].presence
+    assert presence.get_unavailable_reason(seller.seller_id, seller.commitment_id) is None
+    answer_allowed.set()

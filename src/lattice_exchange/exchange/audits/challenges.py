@@ -34,11 +34,16 @@ AUDIT_FAILED_REASON = "audit_failed"
 
 
 class PendingAudit(msgspec.Struct, frozen=True):
-    """A challenge that has no verdict yet. It also applies to the successors of its commitment."""
+    """A challenge that has no verdict yet. It also applies to the successors of its commitment.
+
+    Attributes:
+        due_at: Until this Unix time, a seller that changes its gateway is not late.
+    """
 
     challenge: PossessionChallenge
     kind: str
     format_version: int = 1
+    due_at: float = 0.0
 
 
 class StoredAudit(msgspec.Struct, frozen=True):
@@ -72,16 +77,19 @@ class Challenger:
         )
 
     async def refresh_overdue_flag(self, session: SellerSession) -> None:
-        """Withhold the seller from quotes exactly if its listing has an unanswered seed."""
+        """Withhold a seller whose unanswered seed is late, or predates its listed commitment."""
         listing = (await self.ledger.get_catalogue()).listings.get(session.seller_id)
-        session.set_audit_overdue(
-            listing is not None
-            and await self.store.get_document(_build_pending_key(session.seller_id)) is not None
-        )
+        key = _build_pending_key(session.seller_id)
+        if listing is None or (pending := await self.store.get_object(key, PendingAudit)) is None:
+            session.set_audit_overdue(False)
+            return
+        is_superseded = pending.challenge.commitment_id != listing.commitment_id
+        session.set_audit_overdue(is_superseded or self.clock() > pending.due_at)
+        session.has_pending_audit = True
 
     async def store_seed(self, seller_id: str, commitment_id: str, kind: str) -> StoredAudit:
         """Return the seller's unanswered audit, storing a new one if it has none."""
-        fresh = _draw_audit(commitment_id, kind)
+        fresh = _draw_audit(commitment_id, kind, self.clock() + self.config.audit_timeout_seconds)
         store, key = self.store, _build_pending_key(seller_id)
         while True:
             if revision := await store.compare_and_swap(key, None, msgspec.msgpack.encode(fresh)):
@@ -155,9 +163,9 @@ class Challenger:
         }
 
 
-def _draw_audit(commitment_id: str, kind: str) -> PendingAudit:
+def _draw_audit(commitment_id: str, kind: str, due_at: float = 0.0) -> PendingAudit:
     challenge = PossessionChallenge(commitment_id, create_audit_id(), os.urandom(SEED_SIZE))
-    return PendingAudit(challenge, kind)
+    return PendingAudit(challenge, kind, due_at=due_at)
 
 
 def _find_proof_error(

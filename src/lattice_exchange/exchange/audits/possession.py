@@ -100,7 +100,7 @@ class PossessionAuditor:
                 continue
             is_drawn = _random.random() < SCHEDULE_INTERVAL_SECONDS / interval_seconds
             commitment_id = presence.heartbeat.commitment_id
-            if commitment_id is not None and (is_drawn or presence.is_audit_overdue):
+            if commitment_id is not None and (is_drawn or session.has_pending_audit):
                 self._start_audit(seller_id, self._get_progress(commitment_id), "random")
 
     async def close(self) -> None:
@@ -154,7 +154,8 @@ class PossessionAuditor:
         try:
             answer = await self.challenger.request_proof(session, audit)
         except SellerUnresponsiveError as error:
-            session.set_audit_overdue(True)
+            if error.cause != ConnectionError.__name__:  # Then its next greeting decides.
+                session.set_audit_overdue(True)
             return "replaced" if error.cause == RefusalCode.SUPERSEDED else "unresponsive"
         finally:
             progress.is_waiting_for_seller = False

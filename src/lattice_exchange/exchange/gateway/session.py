@@ -88,7 +88,7 @@ class SellerSession:
         self._notice = GatewayNotice()
         self.presence: Presence | None = None
         self.silent_seconds = 0.0
-        self.is_audit_overdue = False
+        self.is_audit_overdue = self.has_pending_audit = False
         self.is_closed = False
         self._encoded_heartbeat = b""
         self._request_tokens = TokenBucket(_REQUESTS_PER_SECOND, _MAX_REQUEST_BURST)
@@ -123,7 +123,7 @@ class SellerSession:
 
     def set_audit_overdue(self, is_overdue: bool) -> None:
         """Withhold the seller from quotes, or offer it again."""
-        self.is_audit_overdue = is_overdue
+        self.is_audit_overdue = self.has_pending_audit = is_overdue
         self.update_presence(is_audit_overdue=is_overdue)
 
     def update_presence(self, **changes: Any) -> None:

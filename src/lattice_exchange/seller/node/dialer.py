@@ -1,11 +1,11 @@
 """Keeps a node connected to one gateway, and records the state of that connection."""
 
 import asyncio
-import itertools
 import logging
 import random
 import time
-from collections.abc import Awaitable, Callable, Iterator
+from collections import deque
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
 from websockets.exceptions import InvalidMessage
@@ -22,6 +22,8 @@ from lattice_exchange.seller.state.database import SellerState
 
 _MIN_RECONNECT_SECONDS = 0.1
 _MAX_RECONNECT_SECONDS = 3.0
+# A gateway that has not answered by then may be dead, so the next one is dialled beside it.
+_DIAL_STAGGER_SECONDS = 1.5
 
 _logger = logging.getLogger(__name__)
 
@@ -45,8 +47,8 @@ class Dialer:
         self._config = config
         self._state = state
         self._run_session = run_session
-        self._urls = itertools.cycle(random.sample(config.gateway_urls, len(config.gateway_urls)))
-        self._delays = self._create_delays()
+        self._urls = random.sample(urls := list(set(config.gateway_urls)), len(urls))
+        self._delays = iterate_backoff_delays(_MIN_RECONNECT_SECONDS, _MAX_RECONNECT_SECONDS)
         self._is_gateway_isolated = asyncio.Event()
         self._status: ConnectionStatus | None = None
         self._dial_problems: dict[str, str] = {}
@@ -56,7 +58,7 @@ class Dialer:
         self._record_status(ConnectionStatus())
         outbox = None
         while True:
-            if outbox := outbox or await self._dial_gateway(next(self._urls)):
+            if outbox := outbox or await self._dial_any_gateway(self._urls):
                 outbox = await self._serve_connection(outbox)
             if outbox is None:
                 self._record_status(ConnectionStatus(problem=self._summarize_dial_problems()))
@@ -64,7 +66,7 @@ class Dialer:
 
     def apply_notice(self, outbox: Outbox, notice: GatewayNotice) -> None:
         """Act on what the gateway of `outbox` reports."""
-        if notice.is_isolated and len(set(self._config.gateway_urls)) > 1:
+        if notice.is_isolated and len(self._urls) > 1:
             self._is_gateway_isolated.set()
         else:
             self._is_gateway_isolated.clear()
@@ -79,10 +81,11 @@ class Dialer:
         """Run a session until it fails, or until another connection is open, which is returned."""
         _logger.info("connected to %s", outbox.gateway_url)
         self._dial_problems.clear()
+        self._urls.sort(key=lambda url: url == outbox.gateway_url)  # If it fails, try it last.
         self.apply_notice(outbox, GatewayNotice())
         started_at, successor = time.monotonic(), None
         session = asyncio.ensure_future(self._run_session(outbox))
-        failover = asyncio.create_task(self._find_successor(outbox.gateway_url))
+        failover = asyncio.create_task(self._find_successor())
         try:
             await asyncio.wait([session, failover], return_when=asyncio.FIRST_COMPLETED)
             if failover.done():
@@ -100,17 +103,40 @@ class Dialer:
             await outbox.close(None if successor is None else FAILOVER_CLOSE_CODE)
         # A greeting that timed out also took long, and must not reset the delay.
         if outbox.has_sent_heartbeat and time.monotonic() - started_at > _MAX_RECONNECT_SECONDS:
-            self._delays = self._create_delays()
+            self._delays = iterate_backoff_delays(_MIN_RECONNECT_SECONDS, _MAX_RECONNECT_SECONDS)
         return successor
 
-    async def _find_successor(self, current_url: str) -> Outbox:
+    async def _find_successor(self) -> Outbox:
         """Return a connection to another gateway, opened while the current one is isolated."""
         while True:
             await self._is_gateway_isolated.wait()
-            url = next(url for url in self._urls if url != current_url)
-            if outbox := await self._dial_gateway(url):
+            if outbox := await self._dial_any_gateway(self._urls[:-1]):
                 return outbox
             await asyncio.sleep(next(self._delays))
+
+    async def _dial_any_gateway(self, urls: list[str]) -> Outbox | None:
+        """Dial `urls` in order, and return the first connection that opens."""
+        remaining_urls, outbox = deque(urls), None
+        attempts: list[asyncio.Task[Outbox | None]] = []
+        try:
+            while outbox is None and (remaining_urls or not all(x.done() for x in attempts)):
+                if remaining_urls:
+                    attempts.append(
+                        asyncio.create_task(self._dial_gateway(remaining_urls.popleft()))
+                    )
+                await asyncio.wait(
+                    [attempt for attempt in attempts if not attempt.done()],
+                    timeout=_DIAL_STAGGER_SECONDS,
+                    return_when=asyncio.FIRST_COMPLETED,
+                )
+                outbox = next(filter(None, (x.result() for x in attempts if x.done())), None)
+            return outbox
+        finally:
+            for attempt in attempts:
+                attempt.cancel()
+            for result in await asyncio.gather(*attempts, return_exceptions=True):
+                if isinstance(result, Outbox) and result is not outbox:
+                    await result.close()
 
     async def _dial_gateway(self, url: str) -> Outbox | None:
         try:
@@ -126,15 +152,6 @@ class Dialer:
                 problem = diagnosis.find_certificate_problem(self._config) or problem
             self._record_problem(url, problem)
             return None
-
-    def _create_delays(self) -> Iterator[float]:
-        """Return delays whose sum over one attempt at each gateway doubles."""
-        url_count = len(self._config.gateway_urls)
-        return iterate_backoff_delays(
-            _MIN_RECONNECT_SECONDS / url_count,
-            _MAX_RECONNECT_SECONDS / url_count,
-            2 ** (1 / url_count),
-        )
 
     def _record_problem(self, url: str, problem: str) -> None:
         if self._dial_problems.get(url) != problem:
