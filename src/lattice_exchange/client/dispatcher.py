@@ -19,12 +19,14 @@ from lattice_exchange.client.event_loop import get_loop_time
 from lattice_exchange.client.health import PROMPT_RESPONSE_SECONDS, HealthMonitor
 from lattice_exchange.client.messages import RETRYABLE_CODES, Failure, Request, build_final_error
 from lattice_exchange.client.retry_policy import (
+    INITIAL_BACKOFF_SECONDS,
+    MAX_BACKOFF_SECONDS,
     LatencyEstimator,
     RetryBudget,
-    iterate_backoff_delays,
 )
 from lattice_exchange.client.routing import Node, NodeHealth, select_node
 from lattice_exchange.protocol.api_routes import CREATE_QUOTE, GET_READINESS, RANK_SELLERS
+from lattice_exchange.protocol.backoff import iterate_backoff_delays
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 PROBE_TIMEOUT_SECONDS = 5.0
@@ -123,7 +125,7 @@ class _Call:
         self._round_failures: dict[Node, Failure] = {}
         self._last_failure = Failure(ErrorCode.UNAVAILABLE, "timeout_seconds elapsed")
         self._is_ambiguous = False
-        self._backoff_delays = iterate_backoff_delays()
+        self._backoff_delays = iterate_backoff_delays(INITIAL_BACKOFF_SECONDS, MAX_BACKOFF_SECONDS)
 
     async def run(self) -> bytes:
         try:

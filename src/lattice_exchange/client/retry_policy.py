@@ -1,8 +1,5 @@
 """When a call may send another attempt: backoff, the retry budget and the hedging delay."""
 
-import random
-from collections.abc import Iterator
-
 INITIAL_BACKOFF_SECONDS = 0.1
 MAX_BACKOFF_SECONDS = 2.0
 MIN_HEDGE_DELAY_SECONDS = 1.0
@@ -50,11 +47,3 @@ class LatencyEstimator:
     def compute_hedge_delay(self) -> float:
         """Return the seconds after which an attempt is an outlier. It grows under overload."""
         return max(MIN_HEDGE_DELAY_SECONDS, 2 * self._mean_seconds + 4 * self._deviation_seconds)
-
-
-def iterate_backoff_delays() -> Iterator[float]:
-    """Yield exponentially growing delays in seconds, with jitter."""
-    delay_seconds = INITIAL_BACKOFF_SECONDS
-    while True:
-        yield random.uniform(delay_seconds / 2, delay_seconds)
-        delay_seconds = min(2 * delay_seconds, MAX_BACKOFF_SECONDS)
