@@ -72,7 +72,7 @@ gets a freshly initialized student. Points against the teacher, as validation / 
 | --- | --- |
 | **2,000 steps on real rows and noisy copies (kept)** | 0.0 / -0.1 |
 | Temperature 2; with partial whitening; also in 192 directions of the teacher's weights | 0.0 / -0.2; 0.0 / -0.2; -0.1 / -0.2 |
-| The last at temperature 4 | +0.1 / 0.0, not worth a decomposition |
+| The last at temperature 4 | +0.1 / 0.0, but equal to the kept one on twenty tasks |
 | More noise; a lower learning rate; 100 times the decay | 0.0 / -0.4; 0.0 / -0.3; -0.1 / -0.5 |
 | 32; 16; 8 hidden units for every task | -0.6 / -1.3; -2.0 / -3.4; -5.6 / -7.0 |
 
