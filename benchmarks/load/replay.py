@@ -22,6 +22,7 @@ import numpy as np
 from benchmarks.load import workload
 from lattice_exchange.datasets.transform import fit_transform
 from lattice_exchange.exchange.workers.shared_cache import (
+    LOCAL_CACHE_BYTES,
     SharedCache,
     TaskResultCache,
     create_cache_memory,
@@ -116,7 +117,8 @@ def main() -> None:
     market = build_simulated_market(context, load_evidence(directory, context))
     generator = workload.RequestGenerator(list(market.profiles), random)
     with create_cache_memory(_CACHE_BYTES) as memory:
-        replay = Replay(context, market, generator, SharedCache(memory.fileno()))
+        cache = SharedCache(memory.fileno(), LOCAL_CACHE_BYTES)
+    replay = Replay(context, market, generator, cache)
     buyer_ids = arguments.buyers or directory.list_buyer_ids()[:6]
     for slot in workload.create_slots(directory, buyer_ids, random):
         replay.run_task(slot, arguments.quotes, arguments.ranked)

@@ -8,7 +8,11 @@ from typing import Any, cast
 from lattice_exchange.exchange.market.mapped_market import map_market_files
 from lattice_exchange.exchange.workers.cache_files import FilePath, load_object
 from lattice_exchange.exchange.workers.scheduler import AFFINITY_CACHE_SIZE
-from lattice_exchange.exchange.workers.shared_cache import SharedCache, TaskResultCache
+from lattice_exchange.exchange.workers.shared_cache import (
+    LOCAL_CACHE_BYTES,
+    SharedCache,
+    TaskResultCache,
+)
 from lattice_exchange.valuation.market.market import Market
 from lattice_exchange.valuation.tasks.task import PreparedTask
 from lattice_exchange.valuation.valuator import Valuator
@@ -32,7 +36,7 @@ class MarketFiles:
 def attach_shared_cache(descriptor: int) -> None:
     """Make the valuators of this process share their results through the file `descriptor`."""
     global _shared_cache
-    _shared_cache = SharedCache(descriptor)
+    _shared_cache = SharedCache(descriptor, LOCAL_CACHE_BYTES)
 
 
 @lru_cache(maxsize=4)

@@ -14,7 +14,10 @@ import tempfile
 import zlib
 from collections.abc import Callable
 from dataclasses import dataclass
+from operator import itemgetter
 from typing import BinaryIO, cast
+
+from cachetools import LRUCache
 
 from lattice_exchange.valuation.result_cache import CacheKey, ValueT
 
@@ -22,6 +25,9 @@ from lattice_exchange.valuation.result_cache import CacheKey, ValueT
 # so that they do not evict the small and expensive estimates.
 MAX_SMALL_ENTRY_BYTES = 64 << 10
 _SMALL_ENTRY_CAPACITY_DIVISOR = 4
+# Holds the arrays of a typical request, which reads each of them several times.
+LOCAL_CACHE_BYTES = 12 << 20
+_OBJECT_OVERHEAD_BYTES = 1_024
 
 _DIGEST_BYTES = 16
 _HEADER = struct.Struct(f"<{_DIGEST_BYTES}sII")
@@ -88,24 +94,35 @@ class RingBuffer:
 
 
 class SharedCache:
-    """Pickled values by key, in the zero-initialized memory of the file `descriptor`."""
+    """Pickled values by key, in the zero-initialized memory of the file `descriptor`.
 
-    def __init__(self, descriptor: int) -> None:
+    The process also keeps up to `local_bytes` of recent values, which it need not copy again.
+    """
+
+    def __init__(self, descriptor: int, local_bytes: int = 0) -> None:
         memory = memoryview(mmap.mmap(descriptor, 0, _MAP_FLAGS))
         boundary = len(memory) // _SMALL_ENTRY_CAPACITY_DIVISOR
         self._small_entries = RingBuffer(memory[:boundary])
         self._large_entries = RingBuffer(memory[boundary:])
+        self._local_entries: LRUCache[CacheKey, tuple[object, int]] = LRUCache(
+            local_bytes, getsizeof=itemgetter(1)
+        )
 
     def get_or_compute(self, key: CacheKey, compute: Callable[[], ValueT]) -> ValueT:
         """Return the value of `key`, calling `compute` if no worker has stored it."""
+        if (entry := self._local_entries.get(key)) is not None:
+            return cast(ValueT, entry[0])
         digest = hashlib.blake2b(repr(key).encode(), digest_size=_DIGEST_BYTES).digest()
         payload = self._small_entries.read_entry(digest) or self._large_entries.read_entry(digest)
-        if payload is not None:
-            return cast(ValueT, pickle.loads(payload))
-        value = compute()
-        payload = pickle.dumps(value, protocol=pickle.HIGHEST_PROTOCOL)
-        is_small = len(payload) <= MAX_SMALL_ENTRY_BYTES
-        (self._small_entries if is_small else self._large_entries).write_entry(digest, payload)
+        if payload is None:
+            value = compute()
+            payload = pickle.dumps(value, protocol=pickle.HIGHEST_PROTOCOL)
+            is_small = len(payload) <= MAX_SMALL_ENTRY_BYTES
+            (self._small_entries if is_small else self._large_entries).write_entry(digest, payload)
+        else:
+            value = pickle.loads(payload)
+        if (size_bytes := len(payload) + _OBJECT_OVERHEAD_BYTES) <= self._local_entries.maxsize:
+            self._local_entries[key] = value, size_bytes
         return value
 
 
