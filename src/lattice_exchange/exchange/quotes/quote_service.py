@@ -14,8 +14,8 @@ from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.exchange.quotes import quote_jobs
 from lattice_exchange.exchange.quotes.quote_store import QuoteStore, generate_quote_id
-from lattice_exchange.exchange.quotes.seller_selection import SellerSelector
-from lattice_exchange.exchange.tasks.task_service import TaskService
+from lattice_exchange.exchange.quotes.seller_selection import SellerSelection, SellerSelector
+from lattice_exchange.exchange.tasks.task_service import CachedTask, TaskService
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.protocol.api_quotes import (
     MAX_MIX_SIZE,
@@ -35,6 +35,7 @@ from lattice_exchange.valuation.valuator import ESTIMATOR_VERSION
 
 # A search of the whole market names this many unavailable sellers, and counts the rest.
 _MAX_NAMED_UNAVAILABLE_COUNT = 16
+_SELLERS_PER_RANKING_JOB = 12
 
 
 @dataclass(frozen=True)
@@ -87,16 +88,7 @@ class QuoteService:
         """Value each available seller alone."""
         cached = await self.tasks.load_task(buyer_id, request.task_id)
         selection = await self.selector.select_sellers(buyer_id, request.seller_ids)
-        results = await self.workers.run_for_buyer(
-            buyer_id,
-            os.fspath(cached.file),
-            quote_jobs.rank_sellers,
-            selection.snapshot.files,
-            cached.file,
-            selection.available_ids,
-            self._get_tariff(),
-            await self.list_purchases(cached.task),
-        )
+        results = await self._value_sellers(cached, selection)
         sellers = [
             RankedSeller(
                 seller_id=seller_id,
@@ -113,6 +105,32 @@ class QuoteService:
         ]
         sellers.sort(key=lambda seller: -seller.predicted_gain)
         return Ranking(request.task_id, results[0][0].baseline_score, sellers, selection.omitted)
+
+    async def _value_sellers(
+        self, cached: CachedTask, selection: SellerSelection
+    ) -> list[tuple[Valuation, float]]:
+        """Use jobs about as long as a quote's, on a quarter of the workers at once."""
+        tariff, purchases = self._get_tariff(), await self.list_purchases(cached.task)
+
+        async def run_job(start: int) -> list[tuple[Valuation, float]]:
+            return await self.workers.run_for_buyer(
+                cached.task.buyer_id,
+                os.fspath(cached.file),
+                quote_jobs.rank_sellers,
+                selection.snapshot.files,
+                cached.file,
+                selection.available_ids[start : start + _SELLERS_PER_RANKING_JOB],
+                tariff,
+                purchases,
+            )
+
+        starts = range(0, len(selection.available_ids), _SELLERS_PER_RANKING_JOB)
+        job_count = math.ceil(self.workers.worker_count / 4)
+        results = []
+        for index in range(0, len(starts), job_count):
+            for part in await asyncio.gather(*map(run_job, starts[index : index + job_count])):
+                results += part
+        return results
 
     async def _find_purchases(
         self, task: Task, request: QuoteRequest
