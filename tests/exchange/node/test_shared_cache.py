@@ -42,6 +42,20 @@ def test_second_mapping_reads_the_value_and_tasks_do_not_share_keys(descriptor):
     assert TaskResultCache(reader, "second").get_or_compute(("gain", 1), lambda: 7.0) == 7.0
 
 
+def test_process_keeps_recent_values_within_its_limit(descriptor):
+    cache = SharedCache(descriptor, local_bytes=50_000)
+    values = [cache.get_or_compute((index,), lambda: bytearray(20_000)) for index in range(3)]
+
+    copies = [cache.get_or_compute((index,), fail_on_computation) for index in (2, 1, 0)][::-1]
+
+    assert copies == values
+    assert [copy is value for copy, value in zip(copies, values, strict=True)] == [
+        False,
+        True,
+        True,
+    ]
+
+
 def test_all_memory_is_allocated_before_the_first_entry(descriptor):
     SharedCache(descriptor)
 

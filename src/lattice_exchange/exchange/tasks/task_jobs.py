@@ -29,8 +29,13 @@ class TaskUpload:
 
     def decode_request(self) -> tuple[TaskData, list[str]]:
         """Return the task's data and its subgroup names."""
-        request = msgspec.msgpack.decode(Path(self.request_file).read_bytes(), type=TaskRequest)
+        request = decode_task_request(Path(self.request_file).read_bytes())
         return decode_task(request, self.input_width, self.class_names)
+
+
+def decode_task_request(encoded_request: bytes) -> TaskRequest:
+    """Return the request that a node encoded."""
+    return msgspec.msgpack.decode(encoded_request, type=TaskRequest)
 
 
 def fit_model(upload: TaskUpload, fit: TaskFit, networks_file: FilePath) -> None:

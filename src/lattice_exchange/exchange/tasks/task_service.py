@@ -15,6 +15,7 @@ from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.exchange.tasks.lineage import derive_lineage_id
 from lattice_exchange.exchange.tasks.prepared_tasks import PreparedTaskStore
+from lattice_exchange.exchange.tasks.task_jobs import decode_task_request
 from lattice_exchange.exchange.tasks.task_preparation import TaskPreparer
 from lattice_exchange.exchange.tasks.task_quota import TaskQuota
 from lattice_exchange.exchange.tasks.task_store import (
@@ -183,7 +184,7 @@ class TaskService:
         key, file = build_task_key(buyer_id, task_id), self._cache_directory.allocate_file("task")
         if not await self._prepared_tasks.fetch_file(key, file):
             encoded_request = await self._task_store.get_request(task)
-            request = msgspec.msgpack.decode(encoded_request, type=TaskRequest)
+            request = decode_task_request(encoded_request)
             file, _ = await self._preparer.prepare_task(buyer_id, request, encoded_request)
             await self._prepared_tasks.publish_file(key, file)
         return self._cache_task(CachedTask(task, file))
