@@ -21,10 +21,11 @@ Action = Literal[
 DISK_LOSS_ACTIONS = ("old_disk", "empty_disk")
 # These affect the whole machine, so they need one that runs nothing else.
 HOST_ACTIONS = ("full_disk", "clock_ahead", "clock_behind")
-# From the end of one fault to the start of the next.
-GAP_SECONDS = 12.0
-# The same after a fault that stops all service. At 80% load, its backlog takes long to drain.
-OUTAGE_GAP_SECONDS = 45.0
+# From the end of one fault to the start of the next. At 80% load, a backlog drains slowly, and a
+# restarted node needs time to fill its caches.
+GAP_SECONDS = 10.0
+NODE_LOSS_GAP_SECONDS = 30.0
+OUTAGE_GAP_SECONDS = 75.0
 
 
 class Step(NamedTuple):
@@ -167,12 +168,21 @@ def iterate_faults(kinds: Sequence[str], seed: int) -> Iterator[Fault]:
             )
 
 
+def get_gap_seconds(kind: str) -> float:
+    """Return the time that the market gets to recover from a fault of `kind`."""
+    if kind in OUTAGE_KINDS or kind in SITE_FAULTS:
+        return OUTAGE_GAP_SECONDS
+    restart_actions = ("kill", "crash", "empty_disk")
+    is_node_lost = any(
+        x.target == "node" and x.action in restart_actions for x in FAULT_KINDS[kind]
+    )
+    return NODE_LOSS_GAP_SECONDS if is_node_lost else GAP_SECONDS
+
+
 def schedule_faults(kinds: Sequence[str], cycle_count: int, seed: int) -> list[tuple[float, Fault]]:
     """Return each of `kinds` `cycle_count` times, one at a time, with its start in seconds."""
     schedule, start_seconds = [], 0.0
     for fault in itertools.islice(iterate_faults(kinds, seed), cycle_count * len(kinds)):
         schedule.append((start_seconds, fault))
-        has_backlog = fault.kind in OUTAGE_KINDS or fault.kind in SITE_FAULTS
-        start_seconds += fault.duration_seconds
-        start_seconds += OUTAGE_GAP_SECONDS if has_backlog else GAP_SECONDS
+        start_seconds += fault.duration_seconds + get_gap_seconds(fault.kind)
     return schedule

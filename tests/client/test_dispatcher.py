@@ -11,6 +11,7 @@ from lattice_exchange.client.dispatcher import Dispatcher
 from lattice_exchange.client.event_loop import get_loop_time
 from lattice_exchange.client.health import CHECK_INTERVAL_SECONDS
 from lattice_exchange.client.messages import Failure, Request
+from lattice_exchange.client.routing import Node, select_node
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.errors import ErrorCode
 from testing.virtual_time import VirtualTimeLoop
@@ -180,6 +181,32 @@ def test_calls_leave_the_only_node_that_limits_their_rate(runner):
 
     assert max(market.run_load(10)) < 0.2
     assert len(market.nodes[0].attempt_times) < 10
+
+
+def test_backlog_at_every_node_keeps_a_task_at_its_node():
+    nodes = [Node(str(index)) for index in range(3)]
+    preferred_node = select_node(nodes, "task", now=0.0)
+    for node in nodes:
+        node.request_count = 40 if node is preferred_node else 30
+
+    assert select_node(nodes, "task", now=0.0) is preferred_node
+
+
+def test_finished_quote_ends_the_backoff_of_the_oldest_refused_one(runner):
+    async def measure_refused_calls():
+        calls = asyncio.gather(*map(market.measure_call, range(3)))
+        await asyncio.sleep(1)
+        market.update_nodes(failure=None)
+        await market.measure_call()
+        return await calls
+
+    market = SimulatedMarket(runner, node_count=1)
+    market.update_nodes(failure=RATE_LIMITED)
+
+    latencies = market.run(measure_refused_calls())
+
+    assert latencies == sorted(latencies)
+    assert latencies[-1] < RATE_LIMITED.retry_after_seconds
 
 
 def test_calls_spill_from_a_node_whose_queue_other_clients_have_filled(market):

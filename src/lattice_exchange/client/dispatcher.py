@@ -22,6 +22,7 @@ from lattice_exchange.client.retry_policy import (
     INITIAL_BACKOFF_SECONDS,
     MAX_BACKOFF_SECONDS,
     LatencyEstimator,
+    RefusedCalls,
     RetryBudget,
 )
 from lattice_exchange.client.routing import Node, NodeHealth, select_node
@@ -57,6 +58,7 @@ class Dispatcher:
         self.retry_seconds = retry_seconds
         self.monitor = HealthMonitor(self.nodes, self._probe_node, connections.discard_connections)
         self.budget = RetryBudget()
+        self.refused_quotes = RefusedCalls()
         self._latencies: dict[tuple[str, str], LatencyEstimator] = {}
         self._default_affinity_key = uuid.uuid4().hex
 
@@ -162,9 +164,13 @@ class _Call:
             is_untrusted = all(x.is_certificate_error for x in self._round_failures.values())
             if is_untrusted or get_loop_time() + delay_seconds > self._retry_deadline:
                 raise self._build_error()
-            await asyncio.sleep(delay_seconds)
+            if failure.code is ErrorCode.RATE_LIMITED and self._request.route is CREATE_QUOTE:
+                refused_quotes = self._dispatcher.refused_quotes
+                node = await refused_quotes.wait_for_capacity(self._retry_deadline, delay_seconds)
+            else:
+                await asyncio.sleep(delay_seconds)
             self._round_failures.clear()
-            node = self._select_unused_node()
+            node = node or self._select_unused_node()
         return node
 
     def _hedge_attempts(self) -> None:
@@ -230,6 +236,8 @@ class _Call:
         monitor.record_success(attempt.node, elapsed_seconds)
         latency_seconds = max(0, elapsed_seconds - self._request.wait_seconds)
         self._latency.record_latency(latency_seconds)
+        if self._request.route is CREATE_QUOTE:
+            self._dispatcher.refused_quotes.offer_capacity(attempt.node)
         overtaken = [x for x in self._attempts.values() if x.started_at < attempt.started_at]
         self._dispatcher.budget.record_success(latency_seconds, is_hedge=bool(overtaken))
         for other in overtaken:

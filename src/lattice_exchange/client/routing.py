@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 SPILL_REQUEST_COUNT = 6
 # The same for the age of its oldest outstanding quote, which also reflects the other clients' load.
 SPILL_DELAY_SECONDS = 0.75
+MAX_LOAD_RATIO = 1.5
 
 
 class NodeHealth(enum.IntEnum):
@@ -45,12 +46,14 @@ class Node:
     degradation_count: int = 0
     next_check_at: float = -math.inf
 
-    def compute_load_level(self, now: float) -> int:
-        """Return 0 unless the node is busy enough to outweigh a cold cache at another."""
+    def is_preferred(self, now: float) -> bool:
+        """Return whether the node is healthy, and has refused no call recently."""
+        return self.health is NodeHealth.HEALTHY and now >= self.rate_limited_until
+
+    def compute_load(self, now: float) -> float:
+        """Return at least 1 if the node is busy enough to outweigh a cold cache at an idle one."""
         delay_seconds = now - next(iter(self.quote_start_times.values()), now)
-        return max(
-            self.request_count // SPILL_REQUEST_COUNT, int(delay_seconds / SPILL_DELAY_SECONDS)
-        )
+        return max(self.request_count / SPILL_REQUEST_COUNT, delay_seconds / SPILL_DELAY_SECONDS)
 
 
 def select_node(nodes: Iterable[Node], affinity_key: str, now: float) -> Node | None:
@@ -59,12 +62,16 @@ def select_node(nodes: Iterable[Node], affinity_key: str, now: float) -> Node | 
     A task goes to the node that has it cached. A task too busy for one node spills over to the
     next nodes in its own fixed order, so that only those few cache it too.
     """
+    loads = {node: node.compute_load(now) for node in nodes}
+    min_load = min((loads[node] for node in loads if node.is_preferred(now)), default=0.0)
+    # The bound is relative, because a backlog at every node is when cache misses hurt most.
+    max_load = 1 + MAX_LOAD_RATIO * min_load
     return min(
-        nodes,
+        loads,
         key=lambda node: (
             node.health,
             now < node.rate_limited_until,
-            node.compute_load_level(now),
+            loads[node] // max_load,
             hashlib.sha256(f"{node.api_url} {affinity_key}".encode()).digest(),
         ),
         default=None,

@@ -169,6 +169,20 @@ def test_slow_valuations_share_half_of_the_workers_and_do_not_block_short_ones()
     assert scheduler.assign_job([0], now=0.0)[0].cost_key == "small"
 
 
+@pytest.mark.parametrize(("regular_demand", "expected_count"), [(0, 7), (1, 4), (6, 0)])
+def test_large_valuations_take_only_spare_workers_and_the_low_priority_one(
+    regular_demand, expected_count
+):
+    scheduler = Scheduler(worker_count=8)
+    for flow_id in ("first", "second"):
+        record_demand(scheduler, flow_id, regular_demand / 2)
+    enqueue_jobs(scheduler, "large", 16, kind="large_valuation")
+
+    assert len(start_jobs(scheduler, now=0.0)) == expected_count
+    enqueue_jobs(scheduler, "first")
+    assert scheduler.assign_low_priority_job().flow_id == "large"
+
+
 def test_urgent_jobs_go_first():
     scheduler = Scheduler(worker_count=1)
     enqueue_jobs(scheduler, "buyer", 2)

@@ -63,6 +63,21 @@ def test_errors_propagate_and_the_worker_survives():
     run_with_pool(check_errors)
 
 
+def test_large_valuation_runs_at_low_priority_and_blocks_no_other_buyer():
+    async def run_beside_large_valuation(pool):
+        niceness = await pool.run_for_buyer("large", "task", os.nice, 0, is_large=True)
+        long_job = asyncio.create_task(
+            pool.run_for_buyer("large", "task", time.sleep, 3_600, is_large=True)
+        )
+        await asyncio.sleep(0)
+
+        assert await pool.run_for_buyer("other", "other task", abs, -1) == 1
+        assert (niceness, long_job.done()) == (19, False)
+        long_job.cancel()
+
+    run_with_pool(run_beside_large_valuation)
+
+
 def test_job_is_rerun_after_its_worker_is_killed():
     async def kill_worker(pool):
         pid = await pool.run_job(os.getpid)

@@ -8,8 +8,8 @@ for more than half of the workers is throttled: it has no allowance, and leaves 
 others' bursts.
 
 A job cannot be preempted, so long ones never get every worker. They are uploads, background work,
-and the valuations of a task whose last ones were slow. The scheduler does no I/O and is given the
-time.
+and the valuations of a task whose last ones were slow. A large task's valuations take only spare
+workers, or else the pool's low-priority one. The scheduler does no I/O and is given the time.
 """
 
 import math
@@ -19,7 +19,7 @@ from dataclasses import dataclass, field
 from typing import Generic, Literal, TypeVar
 
 PayloadT = TypeVar("PayloadT")
-JobKind = Literal["urgent", "valuation", "upload", "background"]
+JobKind = Literal["urgent", "valuation", "large_valuation", "upload", "background"]
 CostClass = Literal["short", "slow", "unmeasured"]
 
 # Valuators that a worker keeps. Each holds a few MB, and takes about 1 ms to build.
@@ -34,14 +34,14 @@ _HEADROOM_FACTOR = 2.0
 BURST_ALLOWANCE_SECONDS = 0.5
 SLOW_VALUATION_SECONDS = 1.0
 _MAX_COST_KEY_COUNT = 16_384
-_LONG_JOB_KINDS: tuple[JobKind, ...] = ("upload", "background")
+_LONG_JOB_KINDS: tuple[JobKind, ...] = ("large_valuation", "upload", "background")
 _SMOOTHING_FACTOR = 0.02
 _FLOW_SMOOTHING_FACTOR = 0.1
 
 
 @dataclass(eq=False)
 class Job(Generic[PayloadT]):
-    """A unit of work. All jobs of a flow have one `kind`; `upload` and `background` can be long.
+    """A unit of work. All jobs of a flow have one `kind`.
 
     Attributes:
         affinity_key: Among the idle workers, one that recently ran this key is preferred.
@@ -161,16 +161,14 @@ class Scheduler(Generic[PayloadT]):
         min_service_seconds = min(flow.service_seconds for flow in flows)
         self._virtual_seconds = max(self._virtual_seconds, min_service_seconds)
         flow = min(flows, key=lambda flow: self._compute_rank(flow, now))
-        job = next_jobs[flow]
-        job.cost_class = self._classify_job(job)
-        flow.running_cost_counts[job.cost_class] += 1
-        self._running_cost_counts[job.cost_class] += 1
-        flow.running_count += 1
-        self.remove_job(job)
-        job.charged_seconds = self._mean_job_seconds
-        flow.service_seconds += job.charged_seconds
-        self._running_job_counts[job.kind] += 1
+        job = self._start_job(next_jobs[flow])
         return job, self._select_worker(job.affinity_key, idle_worker_indices)
+
+    def assign_low_priority_job(self) -> Job[PayloadT] | None:
+        """Dequeue a large valuation of the least served buyer, if any is waiting."""
+        flows = (x for x in self._backlogged_flows.values() if x.kind == "large_valuation")
+        flow = min(flows, key=lambda flow: flow.service_seconds, default=None)
+        return None if flow is None else self._start_job(flow.jobs[0])
 
     def finish_job(self, job: Job[PayloadT], elapsed_seconds: float) -> None:
         """Replace the estimated charge for `job` with the `elapsed_seconds` that it took."""
@@ -189,6 +187,18 @@ class Scheduler(Generic[PayloadT]):
     def clear_worker_cache(self, worker_index: int) -> None:
         """Record that the worker restarted with an empty cache."""
         self._cached_keys[worker_index].clear()
+
+    def _start_job(self, job: Job[PayloadT]) -> Job[PayloadT]:
+        flow = self._flows[job.flow_id]
+        job.cost_class = self._classify_job(job)
+        flow.running_cost_counts[job.cost_class] += 1
+        self._running_cost_counts[job.cost_class] += 1
+        flow.running_count += 1
+        self.remove_job(job)
+        job.charged_seconds = self._mean_job_seconds
+        flow.service_seconds += job.charged_seconds
+        self._running_job_counts[job.kind] += 1
+        return job
 
     def _compute_rank(self, flow: _Flow[PayloadT], now: float) -> tuple[bool, float, float]:
         lead_seconds = flow.service_seconds - self._virtual_seconds
@@ -209,7 +219,10 @@ class Scheduler(Generic[PayloadT]):
     def _find_startable_job(self, flow: _Flow[PayloadT], now: float) -> Job[PayloadT] | None:
         """Return the first job of `flow` that the limits on long jobs let start."""
         if flow.kind in _LONG_JOB_KINDS:
-            is_first = self._running_job_counts[flow.kind] == 0
+            is_large = flow.kind == "large_valuation"
+            if is_large and self._count_spare_workers(now) <= 0:
+                return None
+            is_first = not is_large and self._running_job_counts[flow.kind] == 0
             is_reserved = now - self._last_valuation_at < RESERVATION_SECONDS
             return flow.jobs[0] if is_first or self._count_long_job_slots(is_reserved) > 0 else None
         blocked_classes = set()

@@ -1,6 +1,7 @@
 """The processes that do a node's numerical work."""
 
 import asyncio
+import os
 import time
 from collections import Counter
 from collections.abc import AsyncIterator, Callable, Iterator
@@ -26,6 +27,9 @@ ResultT = TypeVar("ResultT")
 
 _JOB_TIMEOUT_SECONDS = 600.0
 _MAX_ATTEMPT_COUNT = 3
+# A further worker for large valuations, which gets only the processor time that the others leave.
+_LOW_PRIORITY_INDEX = -1
+_LOW_PRIORITY_NICE_INCREMENT = 19
 
 _logger = structlog.get_logger()
 
@@ -48,14 +52,14 @@ class WorkerPool:
         self._scheduler: Scheduler[_Call] = Scheduler(worker_count)
         self._idle_workers: dict[int, asyncio.Future[Job[_Call]]] = {}
         self._pending_request_counts: Counter[str] = Counter()
+        self._needs_low_priority_worker = asyncio.Event()
         metrics.queued_jobs.set_function(self.count_queued_jobs)
 
     @asynccontextmanager
     async def start_workers(self, setup: WorkerSetup | None = None) -> AsyncIterator[None]:
         """Keep the worker processes running while the context is open."""
-        async with run_in_background(
-            *(self._supervise_worker(index, setup) for index in range(self.worker_count))
-        ):
+        indices = [*range(self.worker_count), _LOW_PRIORITY_INDEX]
+        async with run_in_background(*(self._supervise_worker(x, setup) for x in indices)):
             yield
 
     def count_queued_jobs(self) -> int:
@@ -114,10 +118,12 @@ class WorkerPool:
         affinity_key: str | None,
         function: Callable[[*ArgumentsT], ResultT],
         *arguments: *ArgumentsT,
+        is_large: bool = False,
     ) -> ResultT:
         """Run a valuation of the task `affinity_key`, or the work on an upload if it is None."""
-        kind: JobKind = "upload" if affinity_key is None else "valuation"
-        flow_id = f"upload/{buyer_id}" if kind == "upload" else buyer_id
+        valuation_kind: JobKind = "large_valuation" if is_large else "valuation"
+        kind: JobKind = "upload" if affinity_key is None else valuation_kind
+        flow_id = buyer_id if kind == "valuation" else f"{kind}/{buyer_id}"
         result: ResultT = await self._submit_job(function, arguments, flow_id, kind, affinity_key)
         return result
 
@@ -135,6 +141,8 @@ class WorkerPool:
             job.cost_key = f"{function.__name__}/{affinity_key}"
         self._scheduler.enqueue_job(job)
         self._dispatch_jobs()
+        if kind == "large_valuation" and self._scheduler.is_queued(job):
+            self._needs_low_priority_worker.set()
         timer = asyncio.get_running_loop().call_later(self._max_queue_seconds, self._shed_job, job)
         try:
             outcome = await call.outcome
@@ -159,18 +167,26 @@ class WorkerPool:
 
     def _dispatch_jobs(self) -> None:
         now = time.monotonic()
-        while self._idle_workers and (
-            assignment := self._scheduler.assign_job(list(self._idle_workers), now)
+        while (indices := [x for x in self._idle_workers if x != _LOW_PRIORITY_INDEX]) and (
+            assignment := self._scheduler.assign_job(indices, now)
         ):
             job, worker_index = assignment
             self._idle_workers.pop(worker_index).set_result(job)
+        if _LOW_PRIORITY_INDEX in self._idle_workers and (
+            large_job := self._scheduler.assign_low_priority_job()
+        ):
+            self._idle_workers.pop(_LOW_PRIORITY_INDEX).set_result(large_job)
 
     async def _supervise_worker(self, worker_index: int, setup: WorkerSetup | None) -> None:
+        if worker_index == _LOW_PRIORITY_INDEX:
+            await self._needs_low_priority_worker.wait()
         while True:
             worker = await WorkerProcess.start(() if setup is None else setup.descriptors)
             try:
                 if setup is not None:
                     await worker.run_setup(setup)
+                if worker_index == _LOW_PRIORITY_INDEX:
+                    await worker.call_function(os.nice, (_LOW_PRIORITY_NICE_INCREMENT,))
                 while True:
                     await self._execute_job(worker, await self._wait_for_job(worker_index))
             except WorkerExitedError:
