@@ -38,6 +38,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--state", type=Path, required=True)
     add("--rate", type=float, nargs="+", required=True, help="quotes an hour; one period each")
     add("--seconds", type=float, nargs="+", default=[600.0], help="length of each or all periods")
+    add("--drain-seconds", type=float, default=180, help="later answers count as unfinished")
     add("--quotes-per-task", type=int, default=QUOTES_PER_TASK, help="0 never replaces a task")
     add("--retry-seconds", type=float, help="replaces the SDK's default; 0 reports each HTTP 429")
     add("--reissue-rate", type=float, default=240, help="commitments replaced an hour")
@@ -64,8 +65,8 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-async def run_periods(arguments: argparse.Namespace, state: ClusterState) -> LoadDriver:
-    """Run one period for each rate, and print its summary."""
+async def run_periods(arguments: argparse.Namespace, state: ClusterState) -> bool:
+    """Print the summary of each period, and then the checks. Return whether all of them passed."""
     with closing(MarketClients(state, arguments.retry_seconds)) as clients:
         # The workload creates far more tasks than the default daily quota allows.
         update = SettingsUpdate(default_quota=Quota(tasks_per_day=1_000_000))
@@ -93,7 +94,16 @@ async def run_periods(arguments: argparse.Namespace, state: ClusterState) -> Loa
         await driver.observe_catalogue()
         for shard in shards:
             driver.checker.add_checker(await shard.call_method("finish_run"))
-    return driver
+    driver.checker.check_commitments()
+    result = {"violations": dict(driver.checker.violations)}
+    if arguments.truth_samples:
+        from benchmarks.load.truth import compare_with_truth
+
+        result["truth"] = compare_with_truth(
+            driver.samples, market, arguments.state / "truth", arguments.truth_samples
+        )
+    print(json.dumps(result), flush=True)
+    return not driver.checker.violations
 
 
 async def run_period(
@@ -119,9 +129,9 @@ async def run_period(
     own_rates, *shard_rates = compute_rates(arguments, state, index, has_flood=event == "flood")
     _, observations, *shard_observations = await asyncio.gather(
         kill_after_a_third(),
-        driver.run_period(own_rates, seconds),
+        driver.run_period(own_rates, seconds, arguments.drain_seconds),
         *(
-            shard.call_method("run_period", rates, seconds)
+            shard.call_method("run_period", rates, seconds, arguments.drain_seconds)
             for shard, rates in zip(shards, shard_rates, strict=True)
         ),
     )
@@ -165,18 +175,7 @@ def main() -> int:
     state = read_state(arguments.state)
     if arguments.seller_nice is not None:
         set_seller_priority(state, arguments.seller_nice)
-    driver = uvloop.run(run_periods(arguments, state))
-    driver.checker.check_commitments()
-    result = {"violations": dict(driver.checker.violations)}
-    if arguments.truth_samples:
-        from benchmarks.load.truth import compare_with_truth
-
-        market, cache_directory = MarketDirectory(arguments.market), arguments.state / "truth"
-        result["truth"] = compare_with_truth(
-            driver.samples, market, cache_directory, arguments.truth_samples
-        )
-    print(json.dumps(result))
-    return int(bool(driver.checker.violations))
+    return 0 if uvloop.run(run_periods(arguments, state)) else 1
 
 
 if __name__ == "__main__":

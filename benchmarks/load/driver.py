@@ -6,6 +6,7 @@ import time
 from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import cycle
@@ -98,6 +99,9 @@ class _Period:
         except LatticeError as error:
             observations.misses[":".join([name, *_describe_error(error)])] += 1
             labels = [f"{name}_miss"]
+        except asyncio.CancelledError:
+            observations.misses[f"{name}:unfinished"] += 1
+            raise
         for label in labels:
             observations.latencies[label].append(time.monotonic() - scheduled_at)
         if time.monotonic() <= self._started_at + self._duration_seconds:
@@ -155,14 +159,17 @@ class LoadDriver:
             client = next(iter(self._clients.buyers.values()))
             self.checker.observe_catalogue(await asyncio.to_thread(client.list_sellers))
 
-    async def run_period(self, rates: Rates, duration_seconds: float) -> Observations:
-        """Send all streams for `duration_seconds`, and wait for the last answer."""
+    async def run_period(
+        self, rates: Rates, duration_seconds: float, drain_seconds: float
+    ) -> Observations:
+        """Send all streams for `duration_seconds`, and wait up to `drain_seconds` for answers."""
         weights = np.array([slot.weight for slot in self._slots])
         quote_rate = rates.quotes / weights.sum()
         is_flooding = np.array([slot.buyer_id == self._slots[-1].buyer_id for slot in self._slots])
         if rates.flood:
             # The regular stream then measures the other buyers only.
             weights[is_flooding] = 0
+        quote_rate *= weights.sum()
 
         async def send_quote(slot_weights: np.ndarray) -> list[str]:
             index = self._random.choice(len(self._slots), p=slot_weights / slot_weights.sum())
@@ -176,12 +183,14 @@ class LoadDriver:
             await send_quote(is_flooding)
             return ["flood"]
 
-        async with asyncio.TaskGroup() as group:
-            period = _Period(group, duration_seconds, self._random)
-            period.start_stream("quote", quote_rate * weights.sum(), partial(send_quote, weights))
-            period.start_stream("flood", rates.flood, send_flood_quote)
-            period.start_stream("reissue", rates.reissues, self._reissue_commitment)
-            period.start_stream("purchase", rates.purchases, self._purchase_quote)
+        timeout = asyncio.timeout(duration_seconds + drain_seconds)
+        with suppress(TimeoutError):
+            async with timeout, asyncio.TaskGroup() as group:
+                period = _Period(group, duration_seconds, self._random)
+                period.start_stream("quote", quote_rate, partial(send_quote, weights))
+                period.start_stream("flood", rates.flood, send_flood_quote)
+                period.start_stream("reissue", rates.reissues, self._reissue_commitment)
+                period.start_stream("purchase", rates.purchases, self._purchase_quote)
         return period.observations
 
     async def finish_run(self) -> AnswerChecker:

@@ -40,7 +40,7 @@ def compare_with_truth(
                 for _, request, quote in eligible_for_model[: sample_count // len(MODELS)]
             ]
             for model in MODELS
-            if (eligible_for_model := [item for item in eligible if item[0].model == model])
+            if (eligible_for_model := [item for item in eligible if item[0] == model])
         }
         return {
             kind: _summarize_errors(
