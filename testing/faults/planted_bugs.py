@@ -23,7 +23,7 @@ from lattice_exchange.ledger.reader import LedgerReader
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.models import export
 from lattice_exchange.simulation.cluster.processes import ROLE_MODULES
-from lattice_exchange.store import mongodb
+from lattice_exchange.store import mongodb, mongodb_quorum
 from lattice_exchange.store.replication.supervisor import Supervisor
 
 STALE_READ_SECONDS = 0.5
@@ -34,6 +34,7 @@ def acknowledge_from_one_replica() -> None:
     """The store answers as soon as the primary alone has a write."""
     patch.object(mongodb, "_MAJORITY", WriteConcern(w=1, j=True)).start()
     patch.object(mongodb, "ReadConcern", lambda _: ReadConcern("local")).start()
+    patch.object(mongodb_quorum, "QuorumMongoStore", mongodb.MongoStore).start()
 
 
 def omit_idempotency_check() -> None:

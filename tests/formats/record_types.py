@@ -8,7 +8,7 @@ from lattice_exchange.datasets.schema import Schema
 from lattice_exchange.exchange.audits import challenges, reports
 from lattice_exchange.exchange.enrollment import checkpoints, listings
 from lattice_exchange.exchange.enrollment.enrollment import Enrollment
-from lattice_exchange.exchange.gateway import presence
+from lattice_exchange.exchange.gateway import liveness, presence
 from lattice_exchange.exchange.market import evidence, market_cache
 from lattice_exchange.exchange.parties import directory
 from lattice_exchange.exchange.quotes import valuation_jobs
@@ -20,7 +20,7 @@ from lattice_exchange.protocol.api import Dataset
 from lattice_exchange.protocol.api_operator import NodeStatus
 from lattice_exchange.protocol.api_quotes import Task, TaskRequest
 from lattice_exchange.protocol.signatures import SignedDocument
-from lattice_exchange.store import blobs
+from lattice_exchange.store import base, blobs
 from lattice_exchange.valuation.pilots.coordinator import PilotResult
 
 # None marks a document whose value is empty.
@@ -30,6 +30,7 @@ DOCUMENT_TYPES = {
     "blob/*": blobs._Manifest,
     "directory/action/*": directory._HistoryEntry,
     "directory/log/*": directory._LogEntry,
+    "feed/*": base._Feed,
     "directory/logged/*": None,
     "enrollment/*": Enrollment,
     "evidence/log/*": list[evidence._Entry],
@@ -47,6 +48,7 @@ DOCUMENT_TYPES = {
     "ledger/statement/*": list[tuple[int, ledger_types.StatementLine]],
     "market/prior-sample": market_cache._PriorSample,
     "node/*": NodeStatus,
+    "presence/heartbeat/*": liveness._NodeHeartbeat,
     "presence/roster/*": presence._Roster,
     "presence/seller/*": presence.Presence,
     "purchase/*": Purchase,

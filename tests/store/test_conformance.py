@@ -8,6 +8,7 @@ import pytest
 from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.store.base import (
     MAX_VALUE_BYTES,
+    FeedChanges,
     LeaseLostError,
     Put,
     RowChanges,
@@ -269,10 +270,10 @@ async def test_wait_for_the_store_is_not_silence_of_a_lease_holder(store, other_
     await LeaseManager(store, "a").try_acquire("job", duration_seconds=5)
     await candidate.try_acquire("job")
 
-    async def read_after_election(keys):
+    async def read_after_election(keys, **options):
         monkeypatch.undo()
         clock.now += 6
-        return await get_many(keys)
+        return await get_many(keys, **options)
 
     monkeypatch.setattr(other_store, "get_many", read_after_election)
 
@@ -291,6 +292,28 @@ async def test_follower_applies_each_acknowledged_log_entry_once(store, other_st
     await follower.resolve_undecided()
 
     assert len(documents) == len(keys)
+
+
+async def read_feed_until(store, name, after_version, expected_version):
+    while (changes := await store.read_feed(name, after_version)).version < expected_version:
+        pass
+    return changes
+
+
+async def test_feed_returns_only_changes_and_every_entry_after_a_removal(store, other_store):
+    keys = [f"node.{index}/$" for index in range(10)]
+    assert await other_store.read_feed("feed", 0) == FeedChanges(0)
+    await asyncio.gather(*[store.set_feed_entry("feed", key, 1) for key in keys])
+    assert (await read_feed_until(other_store, "feed", 0, 10)).values == dict.fromkeys(keys, 1)
+
+    for value in (2, 3):
+        await store.set_feed_entry("feed", keys[0], value)
+    assert await read_feed_until(other_store, "feed", 10, 12) == FeedChanges(12, {keys[0]: 3})
+    await store.set_feed_entry("feed", keys[0], None)
+
+    expected = FeedChanges(13, dict.fromkeys(keys[1:], 1), is_complete=True)
+    assert await read_feed_until(other_store, "feed", 12, 13) == expected
+    assert await other_store.read_feed("feed", 13) == FeedChanges(13)
 
 
 async def test_immutable_document_is_visible_and_keeps_an_existing_expiry(store, other_store):

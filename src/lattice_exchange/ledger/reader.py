@@ -33,6 +33,8 @@ class LedgerReader:
     def __init__(self, store: Store) -> None:
         self._store = store
         self._is_head_checked = False
+        # The latest result, and the head row that preceded its read.
+        self._undelivered: tuple[Document | None, list[Payment]] = (None, [])
 
     async def get_head(self) -> LedgerHead:
         """Return the journal position, the pause switch and the totals."""
@@ -73,7 +75,12 @@ class LedgerReader:
 
     async def list_undelivered_payments(self) -> list[Payment]:
         """Return the settled payments whose credits are still pending, oldest first."""
-        payments = await self._read_index(keys.UNDELIVERED_PREFIX)
+        head = await self._store.get_monotonic(keys.HEAD_KEY)
+        previous_head, payments = self._undelivered
+        if head != previous_head:
+            # A settled payment changes only when it leaves the index.
+            payments = await self._read_index(keys.UNDELIVERED_PREFIX, payments)
+            self._undelivered = (head, payments)
         return [payment for payment in payments if not payment.is_released]
 
     async def list_payments(
@@ -128,10 +135,12 @@ class LedgerReader:
         documents = await store.scan_documents(prefix, after=after, limit=limit + 1, reverse=True)
         return [document.value for document in documents]
 
-    async def _read_index(self, prefix: str) -> list[Payment]:
+    async def _read_index(self, prefix: str, unchanged: Sequence[Payment] = ()) -> list[Payment]:
         store = await self._get_checked_store()
         payment_ids = [document.decode(str) async for document in store.iterate_documents(prefix)]
-        payments = await self._get_payments(payment_ids)
+        known = {payment.payment_id: payment for payment in unchanged}
+        payments = [known[key] for key in payment_ids if key in known]
+        payments += await self._get_payments([key for key in payment_ids if key not in known])
         return sorted(payments, key=lambda payment: payment.hold_sequence)
 
     async def _get_payments(self, payment_ids: Sequence[str]) -> list[Payment]:

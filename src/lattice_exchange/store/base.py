@@ -15,6 +15,7 @@ STORE_FORMAT_VERSION = 1
 MAX_VALUE_BYTES = 15 * 1024 * 1024
 # Keys under this prefix change only through `Store.run_transaction`.
 TRANSACTION_PREFIX = "ledger/"
+_FEED_PREFIX = "feed/"
 
 T = TypeVar("T")
 
@@ -90,6 +91,27 @@ class LogTail(msgspec.Struct, frozen=True):
     committed: Sequence[Document] = ()
     undecided: Sequence[Document] = ()
     is_truncated: bool = False
+
+
+class FeedChanges(msgspec.Struct, frozen=True):
+    """The entries of a feed that changed up to `version`, each with its latest value.
+
+    Attributes:
+        is_complete: Whether `values` has every entry, as it does after a removal.
+    """
+
+    version: int
+    values: dict[str, int] = {}
+    is_complete: bool = False
+
+
+class _Feed(msgspec.Struct, frozen=True):
+    """`entries` holds the version of each key's latest change, and its value."""
+
+    version: int = 0
+    removal_version: int = 0
+    entries: dict[str, tuple[int, int]] = {}
+    format_version: int = 1
 
 
 class TransactionProgram(Protocol):
@@ -244,6 +266,33 @@ class Store(ABC):
 
     async def flush_insertions(self, prefix: str = "") -> None:  # noqa: B027
         """Make every client's finished `insert_immutable` under `prefix` visible to all reads."""
+
+    async def set_feed_entry(self, name: str, key: str, value: int | None) -> None:
+        """Set one entry of the feed `name`, or remove it if `value` is None.
+
+        A feed is a small map of recomputable state, which many nodes write and follow.
+        """
+
+        def apply_change(stored: _Feed | None) -> _Feed:
+            feed = stored or _Feed()
+            version, entries = feed.version + 1, dict(feed.entries)
+            if value is None:
+                entries.pop(key, None)
+                return _Feed(version, version, entries)
+            return _Feed(version, feed.removal_version, entries | {key: (version, value)})
+
+        await self.update_object(_FEED_PREFIX + name, _Feed, apply_change)
+
+    async def read_feed(self, name: str, after_version: int) -> FeedChanges:
+        """Return the changes that follow `after_version`, however old. The read may be stale."""
+        feed = await self.get_object(_FEED_PREFIX + name, _Feed) or _Feed()
+        is_complete = feed.removal_version > after_version
+        values = {
+            key: value
+            for key, (version, value) in feed.entries.items()
+            if is_complete or version > after_version
+        }
+        return FeedChanges(feed.version, values, is_complete)
 
     async def write_documents(
         self,

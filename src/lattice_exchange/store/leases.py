@@ -15,7 +15,7 @@ from collections.abc import Awaitable, Callable
 
 import msgspec
 
-from lattice_exchange.store.base import Fence, LeaseLostError, Put, Store, StoreError
+from lattice_exchange.store.base import Document, Fence, LeaseLostError, Put, Store, StoreError
 
 LEASE_PREFIXES = ("lease/", "heartbeat-of-lease/")
 
@@ -47,12 +47,9 @@ class LeaseManager:
         """
         owner_key = f"lease/{name}"
         heartbeat_key = _build_heartbeat_key(owner_key)
-        read_start_time = self._clock()
-        try:
-            documents = await self._store.get_many([owner_key, heartbeat_key])
-        finally:
-            self._discount_silence(name, self._clock() - read_start_time)
-        owner, heartbeat = documents.get(owner_key), documents.get(heartbeat_key)
+        if name in self._observations and await self._is_renewed(name, owner_key):
+            return None
+        owner, heartbeat = await self._read_lease(name, owner_key, allow_stale=False)
         expected_revisions: dict[str, str | None] = {owner_key: None}
         if owner is not None and heartbeat is not None:
             silence_seconds = self._measure_silence(name, heartbeat.revision)
@@ -111,10 +108,28 @@ class LeaseManager:
             with contextlib.suppress(StoreError):
                 await self.renew_lease(fence)
 
-    def _discount_silence(self, name: str, read_seconds: float) -> None:
-        if name in self._observations:
-            revision, first_seen = self._observations[name]
-            self._observations[name] = (revision, first_seen + read_seconds)
+    async def _is_renewed(self, name: str, owner_key: str) -> bool:
+        """Return whether any replica shows a recent heartbeat, which spares the primary a read."""
+        owner, heartbeat = await self._read_lease(name, owner_key, allow_stale=True)
+        if owner is None or heartbeat is None:
+            return False
+        silence_seconds = self._measure_silence(name, heartbeat.revision)
+        return silence_seconds < owner.decode(_Owner).duration_seconds / 2
+
+    async def _read_lease(
+        self, name: str, owner_key: str, *, allow_stale: bool
+    ) -> tuple[Document | None, Document | None]:
+        """Return the ownership and heartbeat documents. The read's duration is not silence."""
+        heartbeat_key, start_time = _build_heartbeat_key(owner_key), self._clock()
+        try:
+            documents = await self._store.get_many(
+                [owner_key, heartbeat_key], allow_stale=allow_stale
+            )
+        finally:
+            if name in self._observations:
+                revision, first_seen = self._observations[name]
+                self._observations[name] = (revision, first_seen + self._clock() - start_time)
+        return documents.get(owner_key), documents.get(heartbeat_key)
 
     def _measure_silence(self, name: str, heartbeat_revision: str) -> float:
         now = self._clock()

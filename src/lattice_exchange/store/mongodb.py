@@ -20,6 +20,7 @@ from lattice_exchange.protocol.formats import require_format_version
 from lattice_exchange.store.base import (
     STORE_FORMAT_VERSION,
     Document,
+    FeedChanges,
     Put,
     ReplicaRole,
     Store,
@@ -47,6 +48,12 @@ from lattice_exchange.store.mongodb_client import (
     insert_absent_rows,
     run_driver_call,
 )
+from lattice_exchange.store.mongodb_feeds import (
+    FEED_COLLECTION_NAME,
+    build_feed_query,
+    build_feed_update,
+    decode_feed_changes,
+)
 from lattice_exchange.store.mongodb_rows import (
     TOUCH,
     build_batch_operations,
@@ -59,6 +66,7 @@ from lattice_exchange.store.mongodb_rows import (
     is_single_put,
 )
 from lattice_exchange.store.replica_group import ReplicaGroup
+from lattice_exchange.store.replica_link import ReplicaLink
 
 T = TypeVar("T")
 
@@ -159,6 +167,19 @@ class MongoStore(Store):
 
     async def insert_immutable(self, put: Put) -> None:
         await self._insertions.submit_request([encode_put(put, create_revision())])
+
+    async def set_feed_entry(self, name: str, key: str, value: int | None) -> None:
+        feeds = self._database[FEED_COLLECTION_NAME]
+        write = feeds.update_one({"_id": name}, build_feed_update(key, value), upsert=True)
+        await self._run_operation(write, ErrorCode.OUTCOME_UNKNOWN)
+
+    async def read_feed(self, name: str, after_version: int) -> FeedChanges:
+        async def read_rows(link: ReplicaLink) -> list[BsonDocument]:
+            feeds = link.committed.database[FEED_COLLECTION_NAME]
+            return await (await feeds.aggregate(build_feed_query(name, after_version))).to_list()
+
+        await self._require_format()
+        return decode_feed_changes(await self._replicas.call_any(read_rows), after_version)
 
     async def purge_expired(self, now: float) -> int:
         total_count = 0

@@ -170,5 +170,5 @@ class ReplicaLink:
             self.probe_history.record_reply(time.monotonic() - start_time)
 
     def _get_documents(self, level: str) -> AsyncCollection[BsonDocument]:
-        database = self._client[DATABASE_NAME]
-        return database.get_collection(COLLECTION_NAME, read_concern=ReadConcern(level))
+        database = self._client.get_database(DATABASE_NAME, read_concern=ReadConcern(level))
+        return database[COLLECTION_NAME]

@@ -5,8 +5,8 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from lattice_exchange.exchange.gateway import interval_timer, presence
-from lattice_exchange.exchange.gateway.presence import NODE_TIMEOUT_FACTOR
+from lattice_exchange.exchange.gateway import interval_timer, liveness, presence
+from lattice_exchange.exchange.gateway.liveness import NODE_TIMEOUT_FACTOR
 from lattice_exchange.exchange.gateway.session import SellerSession
 from lattice_exchange.exchange.gateway.token_bucket import TokenBucket
 from lattice_exchange.protocol import seller_messages as messages
@@ -89,8 +89,8 @@ async def test_store_that_takes_no_writes_is_not_the_silence_of_a_node(market, c
     seller = await market.add_seller()
     await market.wait_for_reason(seller, None)
     for node in market.nodes:
-        node.store.put_object = AsyncMock(side_effect=StoreError(ErrorCode.OUTCOME_UNKNOWN, ""))
-    for _ in range(2 * presence._MAX_UNCHANGED_POLL_COUNT):
+        node.store.put_many = AsyncMock(side_effect=StoreError(ErrorCode.OUTCOME_UNKNOWN, ""))
+    for _ in range(2 * liveness._MAX_UNCHANGED_POLL_COUNT):
         await market.nodes[1].presence.poll_rosters()
 
     for _ in range(5 * NODE_TIMEOUT_FACTOR):

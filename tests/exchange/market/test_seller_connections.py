@@ -107,7 +107,7 @@ async def serve_proxy(market):
 
 
 def refuse_writes(node):
-    node.store.put_object = AsyncMock(side_effect=StoreError(ErrorCode.OUTCOME_UNKNOWN, "injected"))
+    node.store.put_many = AsyncMock(side_effect=StoreError(ErrorCode.OUTCOME_UNKNOWN, "injected"))
 
 
 @pytest.fixture

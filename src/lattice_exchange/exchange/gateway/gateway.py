@@ -24,8 +24,8 @@ from lattice_exchange.exchange.gateway import relay_messages
 from lattice_exchange.exchange.gateway.connection import ANONYMOUS_FRAME_BYTES, GatewayConnection
 from lattice_exchange.exchange.gateway.interval_timer import IntervalTimer
 from lattice_exchange.exchange.gateway.listener import TlsAcceptor
+from lattice_exchange.exchange.gateway.liveness import NODE_TIMEOUT_FACTOR
 from lattice_exchange.exchange.gateway.presence import (
-    NODE_TIMEOUT_FACTOR,
     POLL_INTERVAL_SECONDS,
     PresenceView,
 )

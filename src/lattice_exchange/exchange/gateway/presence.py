@@ -1,10 +1,12 @@
 """Which sellers can be reached now, and through which node.
 
-Each node writes a roster of its connections about once a second, and a seller's `Presence` only
-when it changes. Presence decides who is offered in a quote and where a request is routed. No
-payment's correctness depends on it, so it is allowed to lag.
+A node writes its roster of connections and a seller's `Presence` when they change, and announces
+the roster in a feed. The other nodes fetch only what is announced, and remove a stopped node from
+the feed. Presence decides who is offered in a quote and where a request is routed. No payment's
+correctness depends on it, so it is allowed to lag.
 """
 
+import asyncio
 import math
 import secrets
 import time
@@ -14,20 +16,18 @@ from functools import reduce
 import msgspec
 from cachetools import TTLCache
 
-from lattice_exchange.exchange.gateway.interval_timer import IntervalTimer
+from lattice_exchange.exchange.gateway.liveness import RETENTION_SECONDS, LivenessMonitor
 from lattice_exchange.protocol.seller_handshake import REFUSAL_MESSAGES, SECOND_NODE_MESSAGE
 from lattice_exchange.protocol.seller_messages import DENY_ALL, Heartbeat, Policy
 from lattice_exchange.store.base import Put, Store
 
 POLL_INTERVAL_SECONDS = 0.25
 
-_PUBLISH_INTERVAL_SECONDS = 1.0
-_ROSTER_RETENTION_SECONDS = 600.0
+_HEARTBEAT_INTERVAL_SECONDS = 1.0
+# An unchanged roster is written again, in case a delayed write has replaced it or its entry.
+_ROSTER_RENEWAL_SECONDS = 60.0
+_FEED_NAME = "rosters"
 _ROSTER_PREFIX = "presence/roster/"
-# A node's silence says nothing about its sellers, which need up to two timeouts to fail over.
-NODE_TIMEOUT_FACTOR = 3
-# After this many polls without a change of its own roster, a node distrusts the others' silence.
-_MAX_UNCHANGED_POLL_COUNT = 12
 # How long a roster names a refused seller, or a node to which a request was relayed.
 _ANNOUNCEMENT_SECONDS = 30.0
 
@@ -77,20 +77,22 @@ class _Roster(msgspec.Struct, frozen=True):
     Attributes:
         refusals: The `ConnectionRefusal` of each seller that the node has recently refused.
         relay_node_ids: The nodes for which it has recently stored a request.
+        number: Increases with each change. It is the roster's value in the feed.
     """
 
     node_id: str
-    published_at: float
     change_numbers: dict[str, int]
     format_version: int = 1
     refusals: dict[str, str] = {}
     relay_node_ids: frozenset[str] = frozenset()
+    number: int = 0
+    published_at: float = 0.0
 
 
 @dataclass
 class _RemoteNode:
-    roster: _Roster
-    silent_seconds: float = 0.0
+    roster: _Roster = field(default_factory=lambda: _Roster("", {}))
+    applied_roster: _Roster | None = None
     change_numbers: dict[str, int] = field(default_factory=dict)
     sellers: dict[str, Presence] = field(default_factory=dict)
 
@@ -100,7 +102,7 @@ class PresenceView:
 
     Attributes:
         sellers: The presence of each connected seller, by seller ID.
-        published_at: Monotonic time of the latest roster that the store acknowledged.
+        published_at: Monotonic time of the latest heartbeat that the store acknowledged.
     """
 
     def __init__(
@@ -109,9 +111,6 @@ class PresenceView:
         self._store = store
         self.node_id = node_id
         self.gateway_url = gateway_url
-        self._node_timeout_seconds = NODE_TIMEOUT_FACTOR * timeout_seconds
-        # After a store outage, the other nodes need most of the timeout to write again.
-        self._poll_timer = IntervalTimer(timeout_seconds / 4)
         self._local: dict[str, Presence] = {}
         self._published: dict[str, tuple[Presence, int]] = {}
         self.published_at = -math.inf
@@ -122,9 +121,15 @@ class PresenceView:
         self._refusals: TTLCache[str, str] = TTLCache(math.inf, _ANNOUNCEMENT_SECONDS)
         self._relay_node_ids: TTLCache[str, None] = TTLCache(math.inf, _ANNOUNCEMENT_SECONDS)
         # A restarted node must not overwrite the roster of the sellers that are still failing over.
-        self._roster_key = f"{_ROSTER_PREFIX}{node_id}/{secrets.token_hex(4)}"
-        self._own_revision = ""
-        self._unchanged_poll_count = 0
+        self._process_id = f"{node_id}/{secrets.token_hex(4)}"
+        self._liveness = LivenessMonitor(store, self._process_id, timeout_seconds)
+        self._roster = _Roster(node_id, {})
+        self._roster_count = 0
+        self._roster_written_at = -math.inf
+        self._is_announced = False
+        self._feed_version = 0
+        self._announced_numbers: dict[str, int] = {}
+        self._poll_lock = asyncio.Lock()
 
     def get_unavailable_reason(
         self, seller_id: str, commitment_id: str, buyer_id: str | None = None
@@ -196,7 +201,7 @@ class PresenceView:
         self._merge_seller(seller_id)
 
     async def publish_roster(self) -> None:
-        """Write this node's changes, and its roster if there are any or it is due."""
+        """Write and announce this node's changes, and write its heartbeat if that is due."""
         change_number = time.time_ns()
         current = {
             seller_id: previous
@@ -204,74 +209,88 @@ class PresenceView:
             else (presence, change_number)
             for seller_id, presence in self._local.items()
         }
-        is_due = time.monotonic() - self.published_at >= _PUBLISH_INTERVAL_SECONDS
-        if current == self._published and not is_due:
-            return
-        await self._store.put_many(
-            [
-                Put(
-                    _build_seller_key(self.node_id, seller_id),
-                    msgspec.msgpack.encode(msgspec.structs.replace(presence, change_number=number)),
-                )
-                for seller_id, (presence, number) in current.items()
-                if number == change_number
-            ]
-        )
-        numbers = {seller_id: number for seller_id, (_, number) in current.items()}
-        roster = _Roster(
-            self.node_id,
-            time.time(),
-            numbers,
+        roster = msgspec.structs.replace(
+            self._roster,
+            change_numbers={seller_id: number for seller_id, (_, number) in current.items()},
             refusals=dict(self._refusals),
             relay_node_ids=frozenset(self._relay_node_ids),
         )
-        await self._store.put_object(
-            self._roster_key, roster, expires_at=roster.published_at + _ROSTER_RETENTION_SECONDS
-        )
-        self._published, self.published_at = current, time.monotonic()
+        is_changed, now = roster != self._roster or not self._is_announced, time.monotonic()
+        if not is_changed and now - self.published_at < _HEARTBEAT_INTERVAL_SECONDS:
+            return
+        puts = [self._liveness.build_heartbeat()] + [
+            Put(
+                _build_seller_key(self.node_id, seller_id),
+                msgspec.msgpack.encode(msgspec.structs.replace(presence, change_number=number)),
+            )
+            for seller_id, (presence, number) in current.items()
+            if number == change_number
+        ]
+        if is_changed:
+            # A failed attempt may have been stored, so its number is never used again.
+            self._roster_count, self._is_announced = self._roster_count + 1, False
+            roster = msgspec.structs.replace(
+                roster, number=self._roster_count, published_at=time.time()
+            )
+        is_roster_due = is_changed or now - self._roster_written_at > _ROSTER_RENEWAL_SECONDS
+        if is_roster_due:
+            key, self._roster_written_at = _ROSTER_PREFIX + self._process_id, now
+            puts.append(Put(key, msgspec.msgpack.encode(roster), time.time() + RETENTION_SECONDS))
+        await self._store.put_many(puts)
+        if is_roster_due:
+            await self._store.set_feed_entry(_FEED_NAME, self._process_id, roster.number)
+            self._is_announced = True
+        self._roster, self._published, self.published_at = roster, current, time.monotonic()
 
     async def poll_rosters(self) -> None:
-        """Read the other nodes' rosters. Call it every `POLL_INTERVAL_SECONDS`."""
-        documents = await self._store.scan_documents(_ROSTER_PREFIX, allow_stale=True)
-        interval_seconds = self._poll_timer.measure_interval()
-        rosters = {document.key: document for document in documents}
-        own_document = rosters.pop(self._roster_key, None)
-        self._unchanged_poll_count += 1
-        if own_document is not None and own_document.revision != self._own_revision:
-            self._own_revision, self._unchanged_poll_count = own_document.revision, 0
-        if self._unchanged_poll_count > _MAX_UNCHANGED_POLL_COUNT:
-            interval_seconds = 0.0  # The store takes no writes, or the replica that answered lags.
-        for key in rosters.keys() | self._remote_nodes.keys():
-            roster = (
-                rosters[key].decode(_Roster) if key in rosters else self._remote_nodes[key].roster
-            )
-            await self._read_roster(key, roster, interval_seconds)
-            if key not in rosters and not self._remote_nodes[key].sellers:
-                del self._remote_nodes[key]
+        """Apply the other nodes' changes. Call it every `POLL_INTERVAL_SECONDS`."""
+        async with self._poll_lock:
+            await self._read_feed()
+            await self._read_announced_rosters()
+            stopped_ids = await self._liveness.find_stopped_peers()
+            for process_id, node in self._remote_nodes.items():
+                await self._update_node(node, self._liveness.is_live(process_id))
+        for process_id in stopped_ids[:1]:  # Its other watchers may remove the rest meanwhile.
+            await self._store.set_feed_entry(_FEED_NAME, process_id, None)
 
     def _list_live_rosters(self) -> list[_Roster]:
-        nodes = self._remote_nodes.values()
-        return [node.roster for node in nodes if node.silent_seconds < self._node_timeout_seconds]
+        nodes = self._remote_nodes.items()
+        return [node.roster for process_id, node in nodes if self._liveness.is_live(process_id)]
 
-    async def _read_roster(self, key: str, roster: _Roster, interval_seconds: float) -> None:
-        node = self._remote_nodes.get(key)
-        if node is None:
-            # If a skewed clock makes a live node seem silent, its next roster corrects that.
-            age_seconds = max(time.time() - roster.published_at, 0.0)
-            node = self._remote_nodes[key] = _RemoteNode(roster, age_seconds)
-        node.silent_seconds += interval_seconds
-        # An older roster comes from a lagging replica or, if that persists, from a corrected clock.
-        is_clock_corrected = node.silent_seconds > self._node_timeout_seconds / 2
-        if roster.published_at > node.roster.published_at or (
-            is_clock_corrected and roster.published_at != node.roster.published_at
-        ):
-            node.roster, node.silent_seconds = roster, 0.0
-        is_live = node.silent_seconds < self._node_timeout_seconds
-        await self._update_node(node, node.roster.change_numbers if is_live else {})
-
-    async def _update_node(self, node: _RemoteNode, numbers: dict[str, int]) -> None:
-        if numbers == node.change_numbers:
+    async def _read_feed(self) -> None:
+        changes = await self._store.read_feed(_FEED_NAME, self._feed_version)
+        if changes.version <= self._feed_version:
             return
+        numbers = dict(changes.values)
+        if numbers.pop(self._process_id, None) is None and changes.is_complete:
+            self._is_announced = False  # A peer has removed this node.
+        self._feed_version = changes.version
+        self._announced_numbers = (
+            numbers if changes.is_complete else self._announced_numbers | numbers
+        )
+        self._liveness.set_peers(self._announced_numbers)
+        for process_id in self._announced_numbers.keys() - self._remote_nodes.keys():
+            self._remote_nodes[process_id] = _RemoteNode()
+        for process_id in self._remote_nodes.keys() - self._announced_numbers.keys():
+            for seller_id in self._remote_nodes.pop(process_id).sellers:
+                self._merge_seller(seller_id)
+
+    async def _read_announced_rosters(self) -> None:
+        outdated = {
+            _ROSTER_PREFIX + process_id: node
+            for process_id, node in self._remote_nodes.items()
+            if node.roster.number < self._announced_numbers[process_id]
+        }
+        documents = await self._store.get_many(outdated, allow_stale=True) if outdated else {}
+        for key, document in documents.items():
+            if (roster := document.decode(_Roster)).number > outdated[key].roster.number:
+                outdated[key].roster = roster
+
+    async def _update_node(self, node: _RemoteNode, is_live: bool) -> None:
+        roster = node.roster if is_live else None
+        if roster is node.applied_roster and (is_live or not node.sellers):
+            return
+        numbers = roster.change_numbers if roster else {}
         keys = {
             seller_id: _build_seller_key(node.roster.node_id, seller_id)
             for seller_id, _ in numbers.items() - node.change_numbers.items()
@@ -287,6 +306,7 @@ class PresenceView:
                 node.sellers[seller_id] = presence
                 node.change_numbers[seller_id] = numbers[seller_id]
                 self._merge_seller(seller_id)
+        node.applied_roster = roster if node.change_numbers == numbers else None
 
     def _merge_seller(self, seller_id: str) -> None:
         """Choose the newest connection, and permit only what every process of the seller does.

@@ -1,0 +1,127 @@
+"""Finds the nodes that have stopped, without every node reading every other's heartbeat.
+
+A node watches each new peer until it has seen that peer's heartbeat advance, and afterwards only
+its successors on a ring. A process ID names one run of one node.
+"""
+
+import bisect
+import math
+import time
+import zlib
+from collections.abc import Collection
+from dataclasses import dataclass
+
+import msgspec
+
+from lattice_exchange.exchange.gateway.interval_timer import IntervalTimer
+from lattice_exchange.store.base import Put, Store
+
+# A node's silence says nothing about its sellers, which need up to two timeouts to fail over.
+NODE_TIMEOUT_FACTOR = 3
+RETENTION_SECONDS = 86_400.0
+
+_HEARTBEAT_PREFIX = "presence/heartbeat/"
+_SUCCESSOR_COUNT = 4
+# After this many polls without a change of its own heartbeat, a node distrusts the others' silence.
+_MAX_UNCHANGED_POLL_COUNT = 12
+
+
+class _NodeHeartbeat(msgspec.Struct, frozen=True):
+    number: int
+    published_at: float
+    format_version: int = 1
+
+
+@dataclass
+class _Observation:
+    """What this node has seen of one peer.
+
+    Attributes:
+        initial_age_seconds: The first heartbeat's age by the wall clock, which may be skewed. None
+            once a second one has arrived.
+    """
+
+    heartbeat_number: int = 0
+    silent_seconds: float = 0.0
+    initial_age_seconds: float | None = math.inf
+
+
+class LivenessMonitor:
+    """Builds this process's heartbeats, and measures the silence of the peers that it watches."""
+
+    def __init__(self, store: Store, process_id: str, timeout_seconds: float) -> None:
+        self._store = store
+        self._process_id = process_id
+        self._node_timeout_seconds = NODE_TIMEOUT_FACTOR * timeout_seconds
+        # After a store outage, the other nodes need most of the timeout to write again.
+        self._poll_timer = IntervalTimer(timeout_seconds / 4)
+        self._observations: dict[str, _Observation] = {}
+        self._successor_ids: set[str] = set()
+        self._heartbeat_count = 0
+        self._visible_heartbeat_number = 0
+        self._unchanged_poll_count = 0
+
+    def build_heartbeat(self) -> Put:
+        """Return the write of this process's next heartbeat."""
+        self._heartbeat_count += 1
+        heartbeat = _NodeHeartbeat(self._heartbeat_count, time.time())
+        key, value = _HEARTBEAT_PREFIX + self._process_id, msgspec.msgpack.encode(heartbeat)
+        return Put(key, value, heartbeat.published_at + RETENTION_SECONDS)
+
+    def set_peers(self, peer_ids: Collection[str]) -> None:
+        """Replace the set of other processes."""
+        if self._observations.keys() != set(peer_ids):
+            self._observations = {x: self._observations.get(x, _Observation()) for x in peer_ids}
+            ring = sorted(peer_ids, key=_compute_ring_position)
+            position = _compute_ring_position(self._process_id)
+            index = bisect.bisect(ring, position, key=_compute_ring_position)
+            self._successor_ids = set((ring[index:] + ring[:index])[:_SUCCESSOR_COUNT])
+
+    def is_live(self, peer_id: str) -> bool:
+        """Return whether this node should offer the sellers of `peer_id`."""
+        observation = self._observations[peer_id]
+        age_seconds = observation.silent_seconds + (observation.initial_age_seconds or 0.0)
+        return age_seconds < self._node_timeout_seconds
+
+    async def find_stopped_peers(self) -> list[str]:
+        """Poll the watched peers. Return those that this node itself saw silent for the timeout."""
+        watched = {
+            peer_id: observation
+            for peer_id, observation in self._observations.items()
+            if peer_id in self._successor_ids
+            or observation.initial_age_seconds is not None
+            or observation.silent_seconds
+        }
+        heartbeats = await self._read_heartbeats([self._process_id, *watched])
+        interval_seconds = self._measure_interval(heartbeats.get(self._process_id))
+        for peer_id, observation in watched.items():
+            observation.silent_seconds += interval_seconds
+            heartbeat = heartbeats.get(peer_id)
+            if heartbeat is not None and heartbeat.number > observation.heartbeat_number:
+                age_seconds = max(time.time() - heartbeat.published_at, 0.0)
+                is_first = observation.heartbeat_number == 0
+                observation.initial_age_seconds = age_seconds if is_first else None
+                observation.heartbeat_number, observation.silent_seconds = heartbeat.number, 0.0
+        return [
+            x for x, item in watched.items() if item.silent_seconds >= self._node_timeout_seconds
+        ]
+
+    async def _read_heartbeats(self, process_ids: list[str]) -> dict[str, _NodeHeartbeat]:
+        keys = [_HEARTBEAT_PREFIX + process_id for process_id in process_ids]
+        return {
+            key.removeprefix(_HEARTBEAT_PREFIX): document.decode(_NodeHeartbeat)
+            for key, document in (await self._store.get_many(keys, allow_stale=True)).items()
+        }
+
+    def _measure_interval(self, own_heartbeat: _NodeHeartbeat | None) -> float:
+        """Return 0 while the store takes no writes, or the replica that answers lags."""
+        interval_seconds = self._poll_timer.measure_interval()
+        self._unchanged_poll_count += 1
+        if own_heartbeat is not None and own_heartbeat.number > self._visible_heartbeat_number:
+            self._visible_heartbeat_number, self._unchanged_poll_count = own_heartbeat.number, 0
+        return 0.0 if self._unchanged_poll_count > _MAX_UNCHANGED_POLL_COUNT else interval_seconds
+
+
+def _compute_ring_position(process_id: str) -> int:
+    # Nodes with consecutive names tend to fail together.
+    return zlib.crc32(process_id.encode())

@@ -1,0 +1,124 @@
+"""Presence among more nodes than watch each other, stepped on a simulated clock."""
+
+import time
+from types import SimpleNamespace
+from unittest.mock import patch
+
+import pytest
+
+from lattice_exchange.exchange.gateway import interval_timer, liveness, presence
+from lattice_exchange.exchange.gateway.presence import Presence, PresenceView
+from lattice_exchange.protocol.seller_messages import Heartbeat, Policy
+from lattice_exchange.store.sqlite import SqliteStore
+from tests.exchange.market.harness import BUDGET
+
+pytestmark = pytest.mark.anyio
+
+NODE_COUNT = 16
+TIMEOUT_SECONDS = 4
+NODE_TIMEOUT_SECONDS = liveness.NODE_TIMEOUT_FACTOR * TIMEOUT_SECONDS
+ALL_SELLER_IDS = {f"s{index}" for index in range(NODE_COUNT)}
+
+
+class SteppedNodes:
+    """Node `index` holds the connection of the seller `s{index}`."""
+
+    def __init__(self, store):
+        self.store, self.seconds = store, 0.0
+
+    def create_view(self, index):
+        view = PresenceView(self.store, f"node-{index}", "wss://node", TIMEOUT_SECONDS)
+        connect_seller(view, f"s{index}")
+        return view
+
+    async def run_views(self, views, seconds):
+        for _ in range(seconds):
+            self.seconds += 1
+            for view in views:
+                await view.publish_roster()
+            for view in views:
+                await view.poll_rosters()
+
+
+def connect_seller(view, seller_id):
+    fields = {"node_id": view.node_id, "gateway_url": view.gateway_url, "connected_at": 0.0}
+    heartbeat = Heartbeat(None, Policy(), BUDGET)
+    view.set_local(seller_id, Presence(seller_id=seller_id, heartbeat=heartbeat, **fields))
+
+
+@pytest.fixture
+def anyio_backend():
+    return "asyncio"
+
+
+@pytest.fixture
+async def nodes(tmp_path, monkeypatch):
+    stepped = SteppedNodes(await SqliteStore.open(tmp_path / "store.sqlite3"))
+    clock = SimpleNamespace(
+        monotonic=lambda: stepped.seconds, time=lambda: stepped.seconds, time_ns=time.time_ns
+    )
+    for module in (interval_timer, liveness, presence):
+        monkeypatch.setattr(module, "time", clock)
+    yield stepped
+    await stepped.store.close()
+
+
+@pytest.fixture
+async def views(nodes):
+    running_views = [nodes.create_view(index) for index in range(NODE_COUNT)]
+    await nodes.run_views(running_views, seconds=3)
+    assert all(view.sellers.keys() == ALL_SELLER_IDS for view in running_views)
+    return running_views
+
+
+async def test_idle_node_reads_no_roster_and_only_its_successors_heartbeats(nodes, views):
+    with patch.object(nodes.store, "get_many", wraps=nodes.store.get_many) as get_many:
+        await nodes.run_views(views[:1], seconds=1)
+
+    keys = [key for call in get_many.call_args_list for key in call.args[0]]
+    assert [key for key in keys if "/heartbeat/" not in key] == ["feed/rosters"]
+    assert len(keys) == 2 + liveness._SUCCESSOR_COUNT
+
+
+@pytest.mark.parametrize("stopped_count", [1, NODE_COUNT - 2])
+async def test_stopped_nodes_sellers_go_offline_on_every_node(nodes, views, stopped_count):
+    survivors = views[stopped_count:]
+
+    await nodes.run_views(survivors, NODE_TIMEOUT_SECONDS - 1)
+    assert all(view.sellers.keys() == ALL_SELLER_IDS for view in survivors)
+    timeout_count = (stopped_count - 1) // liveness._SUCCESSOR_COUNT
+    await nodes.run_views(survivors, timeout_count * NODE_TIMEOUT_SECONDS + stopped_count + 1)
+
+    expected_ids = {f"s{index}" for index in range(stopped_count, NODE_COUNT)}
+    assert all(view.sellers.keys() == expected_ids for view in survivors)
+
+
+async def test_removed_node_returns_and_catches_up_with_what_it_missed(nodes, views):
+    paused, _, *running = views
+    connect_seller(running[0], "new")
+    await nodes.run_views(running, 2 * NODE_TIMEOUT_SECONDS)
+    assert "s0" not in running[0].sellers
+
+    await nodes.run_views([paused, *running], seconds=2)
+
+    expected_ids = ALL_SELLER_IDS - {"s1"} | {"new"}
+    assert all(view.sellers.keys() == expected_ids for view in [paused, *running])
+
+
+async def test_new_node_does_not_offer_the_sellers_of_long_stopped_nodes(nodes, views):
+    nodes.seconds += 10 * NODE_TIMEOUT_SECONDS
+    restarted = nodes.create_view(0)
+
+    await nodes.run_views([restarted], seconds=1)
+
+    assert restarted.sellers.keys() == {"s0"}
+
+
+async def test_new_node_with_a_fast_clock_removes_no_running_node(nodes, views):
+    skewed = nodes.create_view(NODE_COUNT)
+    with patch.object(liveness.time, "time", lambda: nodes.seconds + 3600):
+        await skewed.poll_rosters()
+
+    for _ in range(3):
+        await nodes.run_views([*views, skewed], seconds=1)
+        assert all(view.sellers.keys() >= ALL_SELLER_IDS for view in [*views, skewed])
