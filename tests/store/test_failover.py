@@ -37,20 +37,6 @@ def test_only_the_best_survivor_is_an_early_candidate(states, silence_seconds, e
     assert choose_early_candidate(voters, silence_seconds) == expected_index
 
 
-def test_killed_primary_is_replaced_without_the_election_timeout(replica_set):
-    replica_set.wait_until_healthy()
-    leader = replica_set.wait_for_primary()
-    replica_set.write_documents()
-    replica_set.override_settings(leader, electionTimeoutMillis=ONE_HOUR_MILLISECONDS)
-
-    replica_set.kill_replicas(leader)
-
-    successor = replica_set.wait_for_primary()
-    assert replica_set.list_local_keys(successor) >= replica_set.acknowledged_keys
-    assert replica_set.get_settings(successor)["electionTimeoutMillis"] < ONE_HOUR_MILLISECONDS
-    replica_set.start_replicas(leader)
-
-
 def test_successor_of_a_silent_primary_skips_catch_up_and_sends_more_heartbeats(replica_set):
     replica_set.wait_until_healthy()
     leader = replica_set.wait_for_primary()
@@ -71,6 +57,20 @@ def test_successor_of_a_silent_primary_skips_catch_up_and_sends_more_heartbeats(
     assert count_skipped_catch_ups() > initial_skip_count
     replica_set.resume_replicas(leader)
     wait_until(lambda: get_heartbeat_interval() == usual_interval, "heartbeats are as before")
+
+
+def test_killed_primary_is_replaced_without_the_election_timeout(replica_set):
+    replica_set.wait_until_healthy()
+    leader = replica_set.wait_for_primary()
+    replica_set.write_documents()
+    replica_set.override_settings(leader, electionTimeoutMillis=ONE_HOUR_MILLISECONDS)
+
+    replica_set.kill_replicas(leader)
+
+    successor = replica_set.wait_for_primary()
+    assert replica_set.list_local_keys(successor) >= replica_set.acknowledged_keys
+    assert replica_set.get_settings(successor)["electionTimeoutMillis"] < ONE_HOUR_MILLISECONDS
+    replica_set.start_replicas(leader)
 
 
 def test_silent_primary_is_replaced_by_one_candidate(replica_set):

@@ -40,9 +40,9 @@ class SteppedNodes:
                 await view.poll_rosters()
 
 
-def connect_seller(view, seller_id):
-    fields = {"node_id": view.node_id, "gateway_url": view.gateway_url, "connected_at": 0.0}
-    heartbeat = Heartbeat(None, Policy(), BUDGET)
+def connect_seller(view, seller_id, connected_at=0.0, is_paused=False):
+    fields = {"node_id": view.node_id, "gateway_url": "", "connected_at": connected_at}
+    heartbeat = Heartbeat(None, Policy(paused=is_paused), BUDGET)
     view.set_local(seller_id, Presence(seller_id=seller_id, heartbeat=heartbeat, **fields))
 
 
@@ -103,6 +103,18 @@ async def test_removed_node_returns_and_catches_up_with_what_it_missed(nodes, vi
 
     expected_ids = ALL_SELLER_IDS - {"s1"} | {"new"}
     assert all(view.sellers.keys() == expected_ids for view in [paused, *running])
+
+
+@pytest.mark.parametrize("is_first_node_running", [False, True])
+async def test_older_connection_returns_only_if_its_node_runs(nodes, views, is_first_node_running):
+    running = views if is_first_node_running else views[1:]
+    connect_seller(views[1], "s0", connected_at=1.0, is_paused=True)
+    await nodes.run_views(running, seconds=1)
+
+    views[1].set_local("s0", None)
+    await nodes.run_views(running, seconds=2)
+
+    assert {"s0" in view.sellers for view in running} == {is_first_node_running}
 
 
 async def test_new_node_does_not_offer_the_sellers_of_long_stopped_nodes(nodes, views):

@@ -195,7 +195,7 @@ class PresenceView:
         if presence == self._local.get(seller_id):
             return
         if presence is None:
-            del self._local[seller_id]
+            self._discard_outdated_connections(self._local.pop(seller_id))
         else:
             self._local[seller_id] = presence
         self._merge_seller(seller_id)
@@ -296,9 +296,11 @@ class PresenceView:
             for seller_id, _ in numbers.items() - node.change_numbers.items()
         }
         documents = await self._store.get_many(keys.values(), allow_stale=True) if keys else {}
-        for seller_id in node.sellers.keys() - numbers.keys():
-            del node.sellers[seller_id], node.change_numbers[seller_id]
-            self._merge_seller(seller_id)
+        for seller_id in node.change_numbers.keys() - numbers.keys():
+            del node.change_numbers[seller_id]
+            if (closed := node.sellers.pop(seller_id, None)) is not None:
+                self._discard_outdated_connections(closed)
+                self._merge_seller(seller_id)
         for seller_id, key in keys.items():
             presence = documents[key].decode(Presence) if key in documents else None
             # What a lagging replica lacks is read again at the next poll.
@@ -307,6 +309,19 @@ class PresenceView:
                 node.change_numbers[seller_id] = numbers[seller_id]
                 self._merge_seller(seller_id)
         node.applied_roster = roster if node.change_numbers == numbers else None
+
+    def _discard_outdated_connections(self, closed: Presence) -> None:
+        """Keep a stopped node's older report of a seller from replacing that of `closed`.
+
+        If the older connection is in fact open, its node publishes it again.
+        """
+        for table in [self._local, *(node.sellers for node in self._remote_nodes.values())]:
+            other = table.get(closed.seller_id, closed)
+            if other.connected_at < closed.connected_at and other.heartbeat != closed.heartbeat:
+                if table is self._local:
+                    table[closed.seller_id] = msgspec.structs.replace(other)
+                else:
+                    del table[closed.seller_id]
 
     def _merge_seller(self, seller_id: str) -> None:
         """Choose the newest connection, and permit only what every process of the seller does.
