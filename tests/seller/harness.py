@@ -165,6 +165,7 @@ class ScriptedGateway:
         self.channel = self.heartbeat = self.checkpoint = self.commitment_id = None
         self.versions, self.segments = {}, ()
         self.stores_checkpoints, self.is_locked = True, False
+        self.is_rate_limited = False
         self.schema, self.redirect_url = SCHEMA, None
         self.certificate_lifetime = SELLER_LIFETIME
         self._loop = asyncio.new_event_loop()
@@ -332,6 +333,8 @@ class ScriptedGateway:
                 self.heartbeat = message
             case messages.ManifestOffer() | messages.PublishListing() if self.is_locked:
                 raise RefusedError(messages.RefusalCode.NOT_APPROVED)
+            case messages.ManifestOffer() if self.is_rate_limited:
+                raise RefusedError(messages.RefusalCode.RATE_LIMITED, 3_600)
             case messages.ManifestOffer():
                 self.manifests.append(message.manifest)
             case messages.SegmentUpdate():

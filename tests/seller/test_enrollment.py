@@ -107,17 +107,22 @@ def test_segment_retired_before_its_verdict_is_listed_only_by_the_next_commit(no
     assert gateway.list_segment_ids() == [verdict.segment_id]
 
 
-def test_lockout_is_named_and_a_repeated_commit_offers_the_same_manifest(node, gateway):
-    gateway.is_locked = True
+@pytest.mark.parametrize(
+    ("flag", "problem"), [("is_locked", "locked out"), ("is_rate_limited", "again in 60 minutes")]
+)
+def test_lockout_is_named_and_a_repeated_commit_offers_the_same_manifest(
+    node, gateway, flag, problem
+):
+    setattr(gateway, flag, True)
     node.start()
     gateway.wait_for_heartbeat(lambda heartbeat: heartbeat.has_enrollment_problem)
     with node.open_clinic() as clinic:
         clinic.request_commit()
         status = clinic.wait_for_listing(300)
-        assert "locked out" in status.enrollment_problem
+        assert problem in status.enrollment_problem
         assert not status.is_enrolling
 
-        gateway.is_locked = False
+        setattr(gateway, flag, False)
         clinic.request_commit()
 
     assert gateway.enroll_node(1)

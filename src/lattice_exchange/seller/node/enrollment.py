@@ -193,6 +193,12 @@ class Enroller:
         except RefusedError as error:
             if error.code is RefusalCode.NOT_APPROVED:
                 segments.record_lockout(self._state)
+            elif error.retry_after_seconds > OFFER_INTERVAL_SECONDS:
+                segments.record_lockout(
+                    self._state,
+                    "the exchange's daily limit on manifests is reached; run `lattice seller "
+                    f"commit` again in {error.retry_after_seconds / 60:.0f} minutes",
+                )
             elif error.code in (RefusalCode.INVALID_REQUEST, RefusalCode.CONFLICT):
                 self._reject_segment(segment, f"the exchange refused the manifest: {error.code}")
             else:

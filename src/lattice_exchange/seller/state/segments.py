@@ -68,11 +68,11 @@ def select_reported_batches(state: SellerState) -> dict[int, int]:
     )
 
 
-def record_lockout(state: SellerState) -> None:
+def record_lockout(state: SellerState, problem: str | None = None) -> None:
     """Stop enrolling until the next `commit`, since the exchange refuses every manifest."""
     with state.edit_settings() as settings:
         settings.is_locked_out = True
-        settings.enrollment_problem = (
+        settings.enrollment_problem = problem or (
             "locked out after failed audits or too many manifests; ask the operator to review "
             "them, and then run `lattice seller commit`"
         )
