@@ -1,8 +1,9 @@
 """Compares the quotes of changed listings with those of fresh enrollments of the same tables."""
 
+import multiprocessing
 import tempfile
 from collections.abc import Callable, Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -37,9 +38,9 @@ def replay_clinics(
             timeline = scenario.timelines[seller_ids[clinic_index]]
             indices = range(clinic_index, len(scenario.purchaser_ids), len(seller_ids))
             weeks = np.linspace(0, timeline.spec.week_count, len(indices), dtype=int).tolist()
-            return replay_timeline(
-                market, timeline, dict(zip(weeks, indices, strict=True)), report_progress
-            )
+            purchase_indices = dict(zip(weeks, indices, strict=True))
+            with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as process:
+                return replay_timeline(market, timeline, purchase_indices, process, report_progress)
 
         runs = dict(
             zip(seller_ids, executor.map(replay_clinic, range(len(seller_ids))), strict=True)

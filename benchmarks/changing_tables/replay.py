@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Callable
+from concurrent.futures import Executor
 from pathlib import Path
 from typing import Any
 
@@ -11,7 +12,7 @@ import numpy as np
 from benchmarks.changing_tables.quoting import Estimate, QuotingMarket
 from benchmarks.changing_tables.scenario import write_export
 from benchmarks.changing_tables.timeline import Timeline
-from testing.cli import run_lattice_json
+from testing.cli import call_lattice
 
 
 class Snapshot(msgspec.Struct, frozen=True):
@@ -42,15 +43,23 @@ def replay_timeline(
     market: QuotingMarket,
     timeline: Timeline,
     purchase_indices: dict[int, int],
+    command_process: Executor,
     report_progress: Callable[[str], None],
 ) -> ClinicRun:
-    """Run each week's commands. `purchase_indices` selects the purchaser, by week."""
+    """Run each week's commands in `command_process`, which saves starting an interpreter for each.
+
+    `purchase_indices` selects the purchaser, by week.
+    """
     spec, seller_id = timeline.spec, timeline.spec.seller_id
     config_file = Path(market.cluster.state.get_process(seller_id).config_file)
     export_file = config_file.with_name("export.npz")
 
     def run_command(*arguments: object) -> Any:
-        return run_lattice_json("seller", *arguments, "--config", config_file)
+        command = ("seller", *arguments, "--config", config_file, "--json")
+        result = command_process.submit(call_lattice, *command).result()
+        if result.returncode:
+            raise RuntimeError(f"{command=} failed: {result.stderr}")
+        return msgspec.json.decode(result.stdout)
 
     def change_records(week: int) -> None:
         if week in timeline.erasures:
