@@ -1,86 +1,195 @@
-"""The estimator's evidence on each simulated mix, beside the true outcome."""
+"""The estimator's inputs for the mixes of a corpus market, beside their ground truth."""
 
-import dataclasses
-import pickle
-from dataclasses import dataclass
-from pathlib import Path
+import zlib
+from collections.abc import Iterator
+from dataclasses import dataclass, replace
+from typing import get_args
 
 import numpy as np
 
-from calibration.markets import Request
-from calibration.simulate import SimulatedMarket
-from lattice_exchange.protocol.arrays import FloatArray, IntArray
-from lattice_exchange.valuation.estimation.estimator import Evidence
-from lattice_exchange.valuation.estimation.session import TaskSession
+from calibration.corpus.market import LARGE_SELLER_ROW_COUNT, Split
+from calibration.corpus.tasks import CorpusTask, list_tasks
+from calibration.corpus.truth import TrueScores, load_outcomes
+from calibration.simulate import EvidenceLevel, MarketSimulation
+from lattice_exchange.models.metrics import Scorer
+from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.protocol.specs import Metric, OperatingPoint
+from lattice_exchange.valuation.estimation.classifiers import (
+    FINAL_STAGES,
+    SCREENING_STAGES,
+    ClassifierBuilder,
+    Stage,
+)
+from lattice_exchange.valuation.estimation.covariates import Covariates, describe_mix
+from lattice_exchange.valuation.estimation.row_model import RowTerms, build_row_terms
+from lattice_exchange.valuation.estimation.scores import (
+    ClassifierScores,
+    compute_baseline_variance,
+    score_classifiers,
+)
 from lattice_exchange.valuation.market.mix import Mix
+from lattice_exchange.valuation.market.prior import fit_market_prior
 from lattice_exchange.valuation.market.profile import SellerProfile, build_seller_profile
+from lattice_exchange.valuation.result_cache import LocalResultCache
+from lattice_exchange.valuation.tasks.task import prepare_task
 
-# Quotes are also served before pilots finish, so one task in this many is seen without them too.
-_TASKS_PER_PILOT_FREE_TASK = 6
+_MAX_MIX_COUNT = 12
+# The shares of the tasks that are also valued on 600 rows, and with a mix that has no pilots.
+_SMALL_VALIDATION_SHARE, _UNPILOTED_SHARE = 0.15, 0.4
+
+_Request = tuple[tuple[str, ...], EvidenceLevel]
 
 
 @dataclass(frozen=True)
 class Sample:
-    """One mix on one task. Probabilities have shape (class_count, row_count)."""
+    """One mix on one task at one stage. Scores are in [0, 1].
 
-    family: str
-    seed: int
+    Attributes:
+        is_large: Whether every seller has at least `LARGE_SELLER_ROW_COUNT` rows.
+        terms: In half precision.
+        true_accuracies: The share of the seeds of real training that classify each row correctly.
+        true_scores: With and without the sellers.
+    """
+
+    market_name: str
     task_index: int
-    evidence: Evidence
-    labels: IntArray
-    baseline_probabilities: FloatArray
-    true_probabilities: FloatArray
-    projection_covariates: FloatArray
+    split: Split
+    level: EvidenceLevel
+    is_large: bool
+    stage: Stage
+    covariates: Covariates
+    terms: RowTerms
+    scores: dict[Metric, ClassifierScores]
+    baseline_variances: dict[Metric, float]
+    operating_point: OperatingPoint
+    true_accuracies: FloatArray
+    true_scores: dict[Metric, tuple[float, float]]
+
+    @property
+    def is_standard(self) -> bool:
+        """Whether the targets for the error apply, besides that for the coverage."""
+        return self.is_large and self.split == "validation" and self.level == "full"
+
+    def restore_terms(self) -> RowTerms:
+        """Return `terms` with the element types that the row model takes."""
+        return _convert_terms(self.terms, np.float32, np.intp)
+
+    def build_scorer(self, metric: Metric) -> Scorer:
+        """Return the scorer of the validation rows."""
+        return Scorer.from_sorted_labels(self.terms.candidates[0], metric, self.operating_point)
 
 
-def build_samples(path: Path) -> list[Sample]:
-    """Run the estimator's evidence gathering on the market that `simulate` wrote to `path`."""
-    market: SimulatedMarket = pickle.loads(path.read_bytes())
-    seed = int(path.stem)
-    profiles = {
-        seller_id: build_seller_profile(
-            market.context,
-            market.prior,
-            seller_id=seller_id,
-            commitment_id=seller_id,
-            listing_sequence=0,
-            sketch=sketch,
-            pilots=pilots,
-        )
-        for seller_id, (sketch, pilots) in market.evidence.items()
-    }
-    bare_profiles = {
-        seller_id: dataclasses.replace(profile, logistic_pilot=None, mlp_pilot=None)
-        for seller_id, profile in profiles.items()
-    }
-    samples = []
-    for index, task in enumerate(market.tasks):
-        is_also_bare = (seed + index // 2) % _TASKS_PER_PILOT_FREE_TASK == 0
-        for variant in [profiles, bare_profiles][: 1 + is_also_bare]:
-            session = TaskSession(task)
-            samples += [
-                Sample(
-                    market.family,
-                    seed,
-                    index,
-                    _gather_evidence(session, variant, request),
-                    task.scorer.labels,
-                    task.baseline_probabilities,
-                    outcome,
-                    task.projection_covariates,
-                )
-                for request, outcome in zip(market.requests, market.outcomes, strict=True)
-                if request.task_index == index
-            ]
-    return samples
-
-
-def _gather_evidence(
-    session: TaskSession, profiles: dict[str, SellerProfile], request: Request
-) -> Evidence:
-    mix = Mix.from_profiles(
-        (profiles[key] for key in request.seller_ids), len(session.task.train.labels)
+def _convert_terms(terms: RowTerms, float_type: type, integer_type: type) -> RowTerms:
+    """Return `terms` with other element types for the arrays that have an entry for each row."""
+    return replace(
+        terms,
+        candidates=terms.candidates.astype(integer_type),
+        votes={name: votes.astype(float_type) for name, votes in terms.votes.items()},
+        buyer_influence=terms.buyer_influence.astype(float_type),
+        teacher_accuracies=terms.teacher_accuracies.astype(float_type),
+        baseline_accuracies=terms.baseline_accuracies.astype(float_type),
     )
-    if request.buyer_share is not None:
-        mix = mix.reweight_sources(np.asarray(mix.row_counts), request.buyer_share)
-    return session.gather_evidence(mix, is_final=True)
+
+
+class SampleBuilder:
+    """Runs the estimator's measurements on one market."""
+
+    def __init__(self, simulation: MarketSimulation, true_scores: TrueScores) -> None:
+        self._simulation, self._market, self._truth = simulation, simulation.market, true_scores
+        self._random = np.random.default_rng(zlib.crc32(simulation.name.encode()))
+        sketches = {key: simulation.get_evidence(key)[0] for key in self._market.sellers}
+        self._sketches = {key: sketch for key, sketch in sketches.items() if sketch.counts.any()}
+        self._prior = fit_market_prior(simulation.context, list(self._sketches.values()))
+        self._profiles: dict[tuple[str, EvidenceLevel], SellerProfile] = {}
+
+    def build_samples(self) -> list[Sample]:
+        """Value some mixes of each task, also with fewer validation rows and less evidence."""
+        samples: list[Sample] = []
+        for index, task in enumerate(list_tasks(self._market)):
+            mixes = [mix for mix in task.mixes if self._can_compare(task, mix)]
+            mixes.sort(key=lambda mix: self._random.random() * (len(mix) < _MAX_MIX_COUNT))
+            requests: list[_Request] = [(mix, "full") for mix in mixes[:_MAX_MIX_COUNT]]
+            if self._random.random() < _SMALL_VALIDATION_SHARE:
+                samples += self._value_task(index, task, "small_validation", requests[:6])
+            if self._random.random() < _UNPILOTED_SHARE:
+                requests += [(mix, "sketch") for mix in mixes[:1]]
+            second_seller = tuple(self._market.sellers)[1:2]
+            requests += [(mix, "projected") for mix in mixes if mix == second_seller]
+            samples += self._value_task(index, task, "validation", requests)
+        return samples
+
+    def _can_compare(self, task: CorpusTask, seller_ids: tuple[str, ...]) -> bool:
+        """Return whether every seller has a listed class, and the true gain is known."""
+        trainings = task.baseline, task.get_training(seller_ids)
+        return self._sketches.keys() >= set(seller_ids) and all(
+            self._truth.has_scores(self._market, training) for training in trainings
+        )
+
+    def _value_task(
+        self, task_index: int, corpus_task: CorpusTask, split: Split, requests: list[_Request]
+    ) -> Iterator[Sample]:
+        simulation, market, baseline = self._simulation, self._market, corpus_task.baseline
+        data, point = simulation.build_task_data(baseline, split), baseline.operating_point
+        try:
+            task = prepare_task(
+                simulation.context, data, simulation.get_task_models(baseline, split)
+            )
+        except LatticeError as error:
+            print(f"{market.name}: the exchange refuses task {task_index}: {error}")
+            return
+        builder = ClassifierBuilder(task, LocalResultCache())
+        labels, order = task.scorer.labels, np.argsort(data.validation_labels, kind="stable")
+        scorers = [Scorer.from_sorted_labels(labels, metric, point) for metric in get_args(Metric)]
+        stages = SCREENING_STAGES[task.model.kind], FINAL_STAGES[task.model.kind]
+        baseline_variances = {
+            x.metric: compute_baseline_variance(x, task.baseline_probabilities) for x in scorers
+        }
+        for seller_ids, level in requests:
+            training = corpus_task.get_training(seller_ids)
+            predictions = load_outcomes(simulation.corpus_directory, market, training).predictions
+            profiles = [self._get_profile(seller_id, level) for seller_id in seller_ids]
+            mix = Mix.from_profiles(profiles, len(data.train_labels))
+            if training.buyer_share is not None:
+                mix = mix.reweight_sources(mix.row_counts, training.buyer_share)
+            true_scores = {
+                scorer.metric: (
+                    self._truth.get_score(market, training, scorer.metric, split) / 100,
+                    self._truth.get_score(market, baseline, scorer.metric, split) / 100,
+                )
+                for scorer in scorers
+            }
+            min_row_count = min(len(market.sellers[key].labels) for key in seller_ids)
+            for stage in stages:
+                classifiers = builder.build_classifiers(mix, stage)
+                covariates, class_covariates = describe_mix(task, mix, classifiers)
+                terms = build_row_terms(task, classifiers, class_covariates)
+                yield Sample(
+                    market_name=market.name,
+                    task_index=task_index,
+                    split=split,
+                    level=level,
+                    is_large=min_row_count >= LARGE_SELLER_ROW_COUNT,
+                    stage=stage,
+                    covariates=covariates,
+                    terms=_convert_terms(terms, np.float16, np.uint8),
+                    scores={x.metric: score_classifiers(x, classifiers)[0] for x in scorers},
+                    baseline_variances=baseline_variances,
+                    operating_point=point,
+                    true_accuracies=np.mean(predictions[:, order] == labels, 0, np.float16),
+                    true_scores=true_scores,
+                )
+
+    def _get_profile(self, seller_id: str, level: EvidenceLevel) -> SellerProfile:
+        if (seller_id, level) not in self._profiles:
+            sketch, pilots = self._simulation.get_evidence(seller_id, level)
+            self._profiles[seller_id, level] = build_seller_profile(
+                self._simulation.context,
+                self._prior,
+                seller_id=seller_id,
+                commitment_id=f"{seller_id}-{level}",
+                listing_sequence=0,
+                sketch=sketch,
+                pilots=pilots,
+            )
+        return self._profiles[seller_id, level]

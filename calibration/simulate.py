@@ -1,118 +1,150 @@
-"""Simulate small markets, with each seller's evidence and the per-row outcome of real training.
+"""What an exchange would hold for a corpus market: sellers' evidence and buyers' own models.
 
-Usage: python -m calibration.simulate OUTPUT_DIRECTORY --real FEATURES.npz
-
-Outcomes do not depend on the estimator, so they are kept in `outcomes/` for later runs.
+Both are costly and independent of the estimator, so they are cached in a directory.
 """
 
-import argparse
 import functools
 import pickle
-import tempfile
-from dataclasses import dataclass
-from multiprocessing import Pool
+import zlib
+from collections.abc import Callable
+from dataclasses import dataclass, replace
 from pathlib import Path
+from typing import Literal, TypeVar
 
+import msgspec
 import numpy as np
 
-from calibration.markets import (
-    FIRST_SEED,
-    LAST_SEED,
-    CalibrationMarket,
-    Request,
-    draw_market,
-    is_projected,
+from calibration.corpus.catalogue import load_market
+from calibration.corpus.market import LARGE_SELLER_ROW_COUNT, CorpusMarket, Split
+from calibration.corpus.tasks import Training
+from lattice_exchange.datasets.transform import fit_transform
+from lattice_exchange.simulation.evidence import (
+    PILOT_RHO,
+    SellerEvidence,
+    select_enrolled_rows,
+    simulate_pilot,
+    simulate_sketch,
 )
-from calibration.outcomes import train_request
-from lattice_exchange.datasets.transform import fit_transform, quantize_rows
-from lattice_exchange.protocol.arrays import FloatArray
-from lattice_exchange.simulation.evidence import simulate_evidence, simulate_sketch
-from lattice_exchange.valuation.market.prior import MarketPrior, fit_market_prior
-from lattice_exchange.valuation.pilots.coordinator import PilotResult
+from lattice_exchange.simulation.tables import Table, build_table
+from lattice_exchange.valuation.pilots.planning import (
+    PilotCandidate,
+    build_architecture,
+    plan_solo_pilots,
+)
+from lattice_exchange.valuation.pilots.start import initialize_plan
 from lattice_exchange.valuation.statistics.context import MarketContext, build_context
-from lattice_exchange.valuation.tasks.task import PreparedTask, prepare_task
-from lattice_exchange.valuation.types import ReleasedSketch
+from lattice_exchange.valuation.statistics.segments import add_sketches
+from lattice_exchange.valuation.tasks.baseline import FreeModel
+from lattice_exchange.valuation.tasks.free_alternative import TaskFit, run_task_fit
+from lattice_exchange.valuation.types import TaskData
+
+EvidenceLevel = Literal["full", "projected", "sketch"]
+"""`projected` pilots are those of format 1: without the dropped columns and label counts."""
+
+_Value = TypeVar("_Value")
+_SEGMENT_COUNT = 3
+_SEGMENTED_SELLER_SHARE = 0.2
 
 
 @dataclass(frozen=True)
-class SimulatedMarket:
-    """What the exchange would know about one market, and the true outcome of each request."""
+class MarketSimulation:
+    """The corpus market `name`. Results are cached under `cache_directory`."""
 
-    family: str
-    context: MarketContext
-    prior: MarketPrior
-    evidence: dict[str, tuple[ReleasedSketch, list[PilotResult]]]
-    tasks: list[PreparedTask]
-    requests: list[Request]
-    outcomes: FloatArray
+    corpus_directory: Path
+    cache_directory: Path
+    name: str
 
+    @functools.cached_property
+    def market(self) -> CorpusMarket:
+        """The parties' tables."""
+        return load_market(self.corpus_directory, self.name)
 
-def simulate_market(seed: int, real_path: Path, outcome_path: Path) -> SimulatedMarket:
-    """Simulate the market of `seed`."""
-    market = draw_market(seed, real_path)
-    if not outcome_path.exists():
-        np.save(outcome_path, [train_request(market, request) for request in market.requests])
-    transform = fit_transform(*market.reference, max_dimension=market.max_dimension)
-    context = build_context(transform, *market.reference, market.class_count)
-    random = np.random.default_rng([seed, 1])
-    evidence = {
-        seller_id: simulate_evidence(
-            context, seller_id, (quantize_rows(transform.project_rows(features)), labels), random
+    @functools.cached_property
+    def context(self) -> MarketContext:
+        """The public transform and reference set."""
+        reference = self.market.reference.load_rows()
+        return build_context(fit_transform(*reference), *reference, self.market.class_count)
+
+    def get_evidence(self, seller_id: str, level: EvidenceLevel = "full") -> SellerEvidence:
+        """Return the sketch and pilots of `seller_id`. The sketch may list no class."""
+        is_projected = level == "projected" and self.context.transform.has_dropped_columns
+        sketch, pilots = self._get_or_compute(
+            f"{seller_id}-projected" if is_projected else seller_id,
+            lambda: self._simulate_seller(seller_id, is_projected=is_projected),
         )
-        for seller_id, (features, labels) in market.sellers.items()
-    }
-    prior = simulate_prior(seed, market, context, [sketch for sketch, _ in evidence.values()])
-    tasks = [prepare_task(context, task) for task in market.tasks]
-    return SimulatedMarket(
-        market.family, context, prior, evidence, tasks, market.requests, np.load(outcome_path)
-    )
+        if level == "projected":
+            pilots = [msgspec.structs.replace(pilot, label_counts=None) for pilot in pilots]
+        return sketch, [] if level == "sketch" else pilots
+
+    def build_task_data(self, baseline: Training, split: Split = "validation") -> TaskData:
+        """Return the task of `baseline` as a buyer would upload it, with accuracy as the metric."""
+        buyer = self.market.buyers[baseline.buyer_id]
+        train, validation = buyer.train.load_rows(), buyer.get_split(split).load_rows()
+        return TaskData(
+            train[0],
+            baseline.map_labels(train[1]),
+            validation[0],
+            baseline.map_labels(validation[1]),
+            baseline.model,
+            class_groups=None if baseline.class_groups is None else np.array(baseline.class_groups),
+        )
+
+    def get_task_models(self, baseline: Training, split: Split) -> dict[TaskFit, FreeModel]:
+        """Return the argument `models` of `prepare_task`, with only the fits that estimates read.
+
+        The logistic search is tuned for accuracy on all validation rows.
+        """
+        task = self.build_task_data(baseline)
+        row_count = len(self.market.buyers[baseline.buyer_id].get_split(split).labels)
+        is_in_split = np.argsort(task.validation_labels, kind="stable") < row_count
+        search = TaskFit(has_reference=True, tuned_kind="logistic_regression")
+        models = {}
+        # The search depends on no setting of the model, so a buyer's tasks share it.
+        for fit, settings in ((search, None), (TaskFit(has_reference=False), baseline.model)):
+            identity = msgspec.json.encode((baseline.class_groups, settings))
+            trained = self._get_or_compute(
+                f"{baseline.buyer_id}-{zlib.crc32(identity):08x}",
+                functools.partial(run_task_fit, self.context, task, fit),
+            )
+            models[fit] = replace(trained, logits=trained.logits.compress(is_in_split, axis=1))
+        return models | {TaskFit(has_reference=True): models[search]}
+
+    def _simulate_seller(self, seller_id: str, *, is_projected: bool) -> SellerEvidence:
+        """Some large sellers have several segments, and pilots on half of their rows."""
+        context, seed = self.context, zlib.crc32(f"{self.name} {seller_id}".encode())
+        random = np.random.default_rng(seed)
+        table = build_table(context.transform, *self.market.sellers[seller_id].load_rows())
+        segments = [table]
+        if random.random() < _SEGMENTED_SELLER_SHARE and len(table[1]) >= LARGE_SELLER_ROW_COUNT:
+            segments, table = _split_table(table, _SEGMENT_COUNT), _split_table(table, 2)[0]
+        sketch = add_sketches([simulate_sketch(x, context.class_count, random) for x in segments])
+        if not sketch.counts.any():
+            return sketch, []
+        table = select_enrolled_rows(table, sketch)
+        architecture = build_architecture(context.transform, context.class_count)
+        if is_projected:
+            architecture = msgspec.structs.replace(architecture, residual_width=0)
+        row_count = min(sketch.credited_row_count, len(table[1]))
+        candidate = PilotCandidate(seller_id, seller_id, row_count, PILOT_RHO)
+        return sketch, [
+            simulate_pilot(initialize_plan(context, plan, sketch), {seller_id: table}, random)
+            for plan in plan_solo_pilots(candidate, architecture)
+        ]
+
+    def _get_or_compute(self, key: str, compute_value: Callable[[], _Value]) -> _Value:
+        return get_or_compute(self.cache_directory / self.name / f"{key}.pickle", compute_value)
 
 
-def simulate_prior(
-    seed: int, market: CalibrationMarket, context: MarketContext, sketches: list[ReleasedSketch]
-) -> MarketPrior:
-    """Fit the prior of a market that has too few sellers for one, these, or up to 40 more."""
-    random = np.random.default_rng([seed, 2])
-    further_count = 0 if is_projected(seed) else random.choice([-1, 0, 0, 8, 16, 20, 24, 40])
-    if further_count < 0:
-        return fit_market_prior(context, [])
-    max_copy_count = random.choice([2, 4, 12])
-    for _ in range(further_count):
-        features, labels = market.draw_table(12_000)
-        rows = quantize_rows(context.transform.project_rows(features))
-        # Copies stand in for further rows: privacy noise far exceeds sampling noise at this size.
-        indices = np.tile(np.arange(len(rows)), random.integers(2, max_copy_count + 1))
-        table = (rows[indices], labels[indices])
-        sketches = [*sketches, simulate_sketch(table, market.class_count, random)]
-    return fit_market_prior(context, sketches)
-
-
-def write_market(real_path: Path, output_directory: Path, seed: int) -> None:
-    """Simulate one market into `output_directory`, unless it is already there."""
-    path = output_directory / f"{seed}.pickle"
+def get_or_compute(path: Path, compute_value: Callable[[], _Value]) -> _Value:
+    """Return the value that is pickled at `path`, after writing it if the file is absent."""
     if not path.exists():
-        market = simulate_market(seed, real_path, output_directory / "outcomes" / f"{seed}.npy")
-        with tempfile.NamedTemporaryFile(dir=output_directory, delete=False) as file:
-            pickle.dump(market, file)
-        Path(file.name).replace(path)
+        path.parent.mkdir(parents=True, exist_ok=True)
+        partial_path = path.with_suffix(".partial")
+        partial_path.write_bytes(pickle.dumps(compute_value()))
+        partial_path.replace(path)
+    value: _Value = pickle.loads(path.read_bytes())
+    return value
 
 
-def main() -> None:
-    """Run the command."""
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("output_directory", type=Path)
-    parser.add_argument("--real", type=Path, required=True)
-    parser.add_argument("--count", type=int, default=LAST_SEED + 1 - FIRST_SEED)
-    parser.add_argument("--processes", type=int)
-    options = parser.parse_args()
-    (options.output_directory / "outcomes").mkdir(parents=True, exist_ok=True)
-    write = functools.partial(write_market, options.real, options.output_directory)
-    with Pool(options.processes) as pool:
-        pool.map(write, range(FIRST_SEED, FIRST_SEED + options.count), 1)
-
-
-if __name__ == "__main__":
-    # Imported by name, so that the pickled classes resolve outside this script.
-    from calibration import simulate
-
-    simulate.main()
+def _split_table(table: Table, part_count: int) -> list[Table]:
+    return list(zip(*(np.array_split(column, part_count) for column in table), strict=True))

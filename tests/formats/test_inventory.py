@@ -69,7 +69,7 @@ RAW_DECODER_COUNTS = {
     "seller.node.worker": 1,
     "seller.worker_main": 1,
     "simulation.truth_cache": 3,
-    "valuation.estimation.calibration": 1,
+    "valuation.estimation.constants": 1,
     # No version of this project: a user's NumPy file.
     "datasets.memory_arrays": 1,
 }

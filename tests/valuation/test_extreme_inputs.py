@@ -97,9 +97,9 @@ def test_a_pilot_of_zeros_gains_nothing_and_fails_an_outcome_audit(evidence, mon
     monkeypatch.setattr("lattice_exchange.valuation.pilots.shortfall._MIN_EFFECTIVE_SIZE", 0)
     sketch, pilots = simulate_seller(lambda _, __, request, *___: bytes(len(request.parameters)))
 
-    gains = build_profile(sketch, pilots).operator_gains
+    valuation = value_task((sketch, pilots), TRAIN, LOGISTIC)
 
-    assert gains["mlp"] == gains["logistic_regression"]
+    assert valuation.price_cents <= value_task((sketch, []), TRAIN, LOGISTIC).price_cents
     assert has_operator_shortfall(CONTEXT, pilots[-1], evidence[1][-1])
 
 
@@ -115,12 +115,8 @@ def test_a_pilot_that_ended_early_changes_the_prediction_little(evidence, round_
     assert build_profile(sketch, truncated).evidence_id != build_profile(*evidence).evidence_id
 
 
-def test_the_evidence_id_covers_the_covariances_and_the_noise_of_the_prior(evidence):
-    moments = dataclasses.replace(PRIOR.moments, covariances=2 * PRIOR.moments.covariances)
-    priors = [
-        PRIOR,
-        *(dataclasses.replace(PRIOR, **c) for c in ({"moments": moments}, {"noise": 9})),
-    ]
+def test_the_evidence_id_covers_the_covariances_of_the_prior(evidence):
+    priors = [PRIOR, dataclasses.replace(PRIOR, covariances=1.5 * PRIOR.covariances)]
 
     assert len({build_profile(*evidence, prior).evidence_id for prior in priors}) == len(priors)
 

@@ -1,4 +1,4 @@
-"""Pilot plans, the coordinator's handling of untrusted updates, and the scaling law."""
+"""Pilot plans, and the coordinator's handling of untrusted updates."""
 
 import numpy as np
 import pytest
@@ -6,12 +6,6 @@ import pytest
 from lattice_exchange.models.network import Architecture
 from lattice_exchange.privacy.accounting import compute_training_rho
 from lattice_exchange.protocol.errors import LatticeError
-from lattice_exchange.valuation.estimation.scaling_law import (
-    EPOCH_FACTOR,
-    EXPONENT,
-    JointCurve,
-    fit_scaling_law,
-)
 from lattice_exchange.valuation.pilots.coordinator import (
     apply_round,
     decode_parameters,
@@ -95,24 +89,3 @@ def test_an_oversized_update_is_scaled_to_what_training_can_produce():
     step = decode_parameters(apply_round(PLAN, state, updates).parameters) - previous
 
     assert 0 < np.linalg.norm(step) < PLAN.steps_per_round * PLAN.learning_rate * PLAN.clip_norm
-
-
-def test_the_law_recovers_a_power_law_and_saturates():
-    def get_score(size):
-        return 80 - 300 * size**-EXPONENT
-
-    law = fit_scaling_law([get_score(size) for size in (5e3, 1e4, 2e4)], 2e4, 3.0, [])
-
-    expected_gain = get_score(EPOCH_FACTOR * 1e5) - get_score(2e4)
-    assert law.project_gain(1e5) == pytest.approx(expected_gain)
-    assert law.project_gain(1e30) == pytest.approx(80 - get_score(2e4))
-
-
-def test_only_near_joint_pilots_move_the_law_and_never_far():
-    near, far = JointCurve("near", 500.0, 2e4, 3.0), JointCurve("far", -500.0, 2e4, 12.0)
-    alone = fit_scaling_law([70, 71, 72], 2e4, 3.0, [])
-
-    law = fit_scaling_law([70, 71, 72], 2e4, 3.0, [near, far])
-
-    assert law.joint_pilot_ids == ("near",)
-    assert law.deficit == pytest.approx(alone.deficit + 0.5)

@@ -14,7 +14,7 @@ from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.simulation.evidence import simulate_sketch
 from lattice_exchange.valuation.market.prior import fit_market_prior
 from lattice_exchange.valuation.statistics.distance import compute_distance, embed_moments
-from lattice_exchange.valuation.statistics.moments import measure_moments, pool_moments
+from lattice_exchange.valuation.statistics.moments import measure_moments
 from lattice_exchange.valuation.statistics.sketch import decode_sketch, denoise_moments
 from lattice_exchange.valuation.statistics.surrogate import ObservedRows, train_surrogate
 
@@ -73,19 +73,6 @@ def test_distance_refuses_non_finite_moments():
         compute_distance(embedding, broken, SHARES)
 
 
-def test_pooled_moments_equal_the_moments_of_the_union():
-    (rows, labels), (other_rows, other_labels) = draw_rows(300, 1), draw_rows(600, 2)
-    is_kept = other_labels > 0
-    sources = [(rows, labels), (other_rows[is_kept] + 1, other_labels[is_kept])]
-    expected = measure_moments(*map(np.concatenate, zip(*sources, sources[1], strict=True)), 3)
-
-    pooled = pool_moments([measure_moments(*source, 3) for source in sources], [1, 2])
-
-    np.testing.assert_allclose(pooled.counts, expected.counts)
-    np.testing.assert_allclose(pooled.means, expected.means, atol=1e-5)
-    np.testing.assert_allclose(pooled.covariances, expected.covariances, atol=1e-5)
-
-
 def draw_sketch(row_count, seed, dimension=DIMENSION):
     rows, labels = draw_rows(row_count, seed, dimension=dimension, distortion=0.02)
     table = quantize_rows(rows / get_input_scale(dimension))
@@ -130,8 +117,8 @@ def test_one_seller_that_claims_no_noise_barely_moves_the_market_prior():
         second_moments=honest.second_moments * 2000,
     )
 
-    before = fit_market_prior(context, sketches).moments
-    after = fit_market_prior(context, [*sketches, outlier]).moments
+    before = fit_market_prior(context, sketches)
+    after = fit_market_prior(context, [*sketches, outlier])
 
     assert np.abs(after.means - before.means).max() < 0.02
     assert np.abs(after.covariances - before.covariances).max() < 0.03

@@ -194,7 +194,9 @@ def test_a_search_prefers_near_sellers_and_obeys_its_limits(market, task):
 def test_declared_copies_do_not_raise_a_price(market, task):
     honest = market.profiles["good"]
     moments = dataclasses.replace(honest.moments, counts=8 * honest.moments.counts)
-    padded = dataclasses.replace(honest, evidence_id="padded", moments=moments)
+    padded = dataclasses.replace(
+        honest, evidence_id="padded", moments=moments, class_row_counts=moments.counts
+    )
 
     honest_cents, padded_cents = (
         value_sellers(build_market([profile], []), task, "good").price_cents
@@ -205,9 +207,9 @@ def test_declared_copies_do_not_raise_a_price(market, task):
 
 
 def test_an_interval_holds_only_possible_scores(market, task):
-    wide_task = dataclasses.replace(task, projection_covariates=np.array([300.0, 0, 0]))
+    model = ModelSpec(task.model.kind, task.model.hidden_units, l2_penalty=1e12)
 
-    valuation = value_sellers(market, wide_task, "flipped")
+    valuation = value_sellers(market, dataclasses.replace(task, model=model), "flipped")
 
     lower, upper = (valuation.baseline_score + gain for gain in valuation.gain_interval)
     assert -0.1 < lower < upper < 100.1
@@ -271,8 +273,8 @@ def test_a_crafted_validation_set_is_detected_and_raises_the_reserve(
 
 def test_a_pilot_from_a_table_with_other_class_shares_is_not_priced(market):
     good, task = market.profiles["good"], prepare_task(CONTEXT, TaskData(*TRAIN, *VALIDATION, MLP))
-    pilot = market.profiles["low_classes"].mlp_pilot
-    error = compute_share_error(good.moments, pilot.architecture, pilot.parameters[-1])
+    pilot = market.profiles["low_classes"].pilots.mlp
+    error = compute_share_error(good.moments, pilot.architecture, pilot.parameters)
     flagged = dataclasses.replace(good, pilot_share_errors={"mlp": error})
     flagged_market = dataclasses.replace(market, profiles={**market.profiles, "good": flagged})
 

@@ -7,13 +7,14 @@ from dataclasses import replace
 from lattice_exchange.protocol.api_quotes import NoSaleReason, OmittedSeller, PurchasedSeller
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.valuation.estimation.breakdown import compute_class_gains, compute_group_gains
+from lattice_exchange.valuation.estimation.constants import load_constants
 from lattice_exchange.valuation.estimation.estimator import Estimate
 from lattice_exchange.valuation.estimation.nearest import find_later_copies, select_nearest_ids
 from lattice_exchange.valuation.estimation.session import TaskSession
 from lattice_exchange.valuation.market.market import Market
 from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.pricing.delivered_interval import predict_delivered_interval
-from lattice_exchange.valuation.pricing.offers import Offer, OfferBuilder
+from lattice_exchange.valuation.pricing.offers import Offer, OfferBuilder, remove_pilots
 from lattice_exchange.valuation.pricing.prices import round_figure
 from lattice_exchange.valuation.pricing.reserve import find_validation_defect, get_repeated_rows
 from lattice_exchange.valuation.pricing.search import NEAREST_COUNT, search_mixes
@@ -21,7 +22,7 @@ from lattice_exchange.valuation.result_cache import ResultCache
 from lattice_exchange.valuation.tasks.task import PreparedTask
 from lattice_exchange.valuation.types import EarlierPurchase, Tariff, Valuation, ValuationRequest
 
-ESTIMATOR_VERSION = "3"
+ESTIMATOR_VERSION = load_constants().estimator_version
 
 
 class Valuator:
@@ -70,7 +71,7 @@ class Valuator:
         reasons = _find_ineligible_sellers(builder, request.seller_ids)
         shares = builder.compute_shares([p for p in profiles if p.seller_id not in reasons])
         valuation = self._describe_offer(builder, builder.build_offer(shares, is_final=is_final))
-        valuation = self._add_prediction(valuation, builder.market, profiles, is_final=is_final)
+        valuation = self._add_prediction(valuation, profiles, is_final=is_final)
         return _add_omissions(valuation, builder, request, reasons, default_reason="no_gain")
 
     def _value_best_mix(self, builder: OfferBuilder, request: ValuationRequest) -> Valuation:
@@ -85,7 +86,7 @@ class Valuator:
         offer = builder.build_offer(result.shares, is_final=True, selection_bias=bias)
         valuation = self._describe_offer(builder, offer, bias)
         if profiles := _get_profiles(market, result.shares):
-            valuation = self._add_prediction(valuation, market, profiles, bias, is_final=True)
+            valuation = self._add_prediction(valuation, profiles, bias, is_final=True)
         valuation = replace(valuation, cheapest_price_cents=result.cheapest_price_cents)
         return _add_omissions(
             valuation, builder, request, reasons | result.reasons, default_reason="not_selected"
@@ -103,7 +104,8 @@ class Valuator:
         )
         if offer is None:
             return valuation
-        estimate = offer.entry.estimate
+        estimate, fusion = offer.entry.estimate, self.session.fusion
+        sketch_terms = (fusion.get_terms(remove_pilots(x)) for x in offer.entry.mix.profiles)
         return replace(
             valuation,
             offered_gain=round_figure(estimate.predicted_gain),
@@ -113,7 +115,7 @@ class Valuator:
                 *predict_delivered_interval(task, offer.deliverable, selection_bias)
             ),
             priced_gain=offer.priced_gain,
-            surrogate_gain=round_figure(estimate.surrogate_gain),
+            surrogate_gain=round_figure(fusion.score_terms(sum(sketch_terms, fusion.free_terms))),
             price_cents=offer.price_cents,
             lines=offer.lines,
             purchased_sellers=tuple(
@@ -125,13 +127,12 @@ class Valuator:
     def _add_prediction(
         self,
         valuation: Valuation,
-        market: Market,
         profiles: Sequence[SellerProfile],
         selection_bias: float = 0.0,
         *,
         is_final: bool,
     ) -> Valuation:
-        estimate = self.session.estimate_mix(market, profiles, is_final=is_final).estimate
+        estimate = self.session.estimate_mix(profiles, is_final=is_final).estimate
         valuation = replace(
             valuation,
             predicted_gain=round_figure(estimate.predicted_gain),

@@ -96,7 +96,7 @@ async def test_a_profile_keeps_its_pilots_after_a_reissue_of_its_commitment(mark
 
     profile = load_object(snapshot.profiles[seller.seller_id].file)
     assert profile.commitment_id != (await market.get_status(seller)).commitment_id
-    assert None not in (profile.logistic_pilot, profile.mlp_pilot)
+    assert None not in (profile.pilots.linear, profile.pilots.mlp)
 
 
 @run_with_market()

@@ -45,8 +45,6 @@ def decode_task(
     request: TaskRequest, input_width: int, class_names: Sequence[str]
 ) -> tuple[TaskData, list[str]]:
     """Return the data of the untrusted `request`, and its subgroup names by group index."""
-    if request.model.class_weight or request.label_groups or request.metric == "sensitivity":
-        raise LatticeError(ErrorCode.INVALID_REQUEST, "the estimator does not support this task")
     labels = _TaskLabels.from_request(request, class_names)
 
     def decode_rows(dataset: Dataset, parameter: str) -> tuple[FloatArray, IntArray]:

@@ -1,125 +1,270 @@
-"""The inputs of the calibration. Each describes the evidence, never a particular market."""
+"""Dimensionless measurements of one mix on one task. None identifies a market."""
 
 import math
+from typing import NamedTuple
 
 import numpy as np
 
-from lattice_exchange.models.metrics import Scorer
-from lattice_exchange.models.network import Architecture, compute_softmax
-from lattice_exchange.protocol.arrays import FloatArray
-from lattice_exchange.valuation.estimation.predictors import Predictions
+from lattice_exchange.models.logistic import get_effective_penalty
+from lattice_exchange.models.network import compute_softmax
+from lattice_exchange.protocol.arrays import BoolArray, FloatArray, IntArray
+from lattice_exchange.valuation.estimation.classifiers import FINAL_STAGES, Classifiers
+from lattice_exchange.valuation.estimation.scaling_law import Overfitting, predict_overfitting
+from lattice_exchange.valuation.estimation.training_set import ClassCounts
+from lattice_exchange.valuation.market.label_errors import CONFIDENT_ROW_SHARE
 from lattice_exchange.valuation.market.mix import Mix
+from lattice_exchange.valuation.market.profile import SellerProfile
+from lattice_exchange.valuation.statistics.distance import compute_distance
 from lattice_exchange.valuation.tasks.task import PreparedTask
 
-_MIN_LOG_PROBABILITY = -14.0
+# Early stopping regularizes an MLP about as much as this penalty for each feature.
+_MLP_PENALTY_PER_FEATURE = 1 / 18
+# Further features add little to the rows that an MLP can memorize.
+_MAX_MEMORIZING_WIDTH = 300
+_HALF_CAPACITY_PENALTY = 10
+# The noise-free rows that a sketch alone is worth, for each of its rows.
+_SKETCH_EFFICIENCY = 0.01
+# A class with this many rows for each table column has as much privacy noise as signal.
+_HALF_NOISE_ROWS_PER_COLUMN = 4
+# A sketch omits a class below about twice this count, but real training uses its rows.
+_UNLISTED_ROW_COUNT = 40
 
 
-def describe_regime(task: PreparedTask, mix: Mix, predictions: Predictions) -> dict[str, float]:
-    """Return the sizes and settings of the training that is predicted, each of order 1."""
-    class_count, dimension = task.train_moments.means.shape
-    masses = mix.seller_masses
-    is_mlp = task.model.kind == "mlp"
-    return {
-        "pilot_reliability": 2 * predictions.reliability - 1,
-        "row_count": math.log(mix.row_counts.sum() / 5e4) / 2,
-        "l2_penalty": math.log(task.model.l2_penalty / 2) / 3,
-        "hidden_units": math.log(task.model.hidden_units / 100) if is_mlp else 0.0,
-        "class_count": math.log(class_count / 7) / 2,
-        "dimension": math.log(dimension / 64),
-        "seller_loss": predictions.seller_loss - 1,
-        "seller_count": math.log(masses.sum() ** 2 / (masses @ masses)) - 0.3,
-        "buyer_row_count": math.log(mix.buyer_row_count / 700),
-        "buyer_row_weight": math.log(mix.buyer_row_weight) / 4,
-        "prior_noise": math.log(mix.profiles[0].prior_noise / 0.3) / 2,
-        "effective_dimension": math.log(task.effective_dimension / 20) / 2,
-    }
+class Covariates(NamedTuple):
+    """Measurements of a whole mix. Means over sellers are weighted by their shares of the loss.
 
-
-def estimate_logit_noise(task: PreparedTask, mix: Mix) -> float:
-    """Return the scale of the noise that a finite training set leaves in the model's logits."""
-    class_count, dimension = task.train_moments.means.shape
-    hidden_units = task.model.hidden_units if task.model.kind == "mlp" else 0
-    parameter_count = Architecture(dimension, hidden_units, class_count).parameter_count
-    return min(max(1.5 * math.sqrt(parameter_count / mix.row_counts.sum()), 0.02), 2.0)
-
-
-def compute_noise_margin(scorer: Scorer, logits: FloatArray, noise_scale: float) -> float:
-    """Return the expected change in accuracy from adding Gumbel noise to `logits`."""
-    rows = np.arange(len(scorer.labels))
-    label_probabilities = compute_softmax(logits / noise_scale)[scorer.labels, rows]
-    changes = label_probabilities - scorer.find_correct_rows(logits)
-    return compress_points(100 * float(changes @ scorer.row_weights))
-
-
-def describe_agreement(
-    scorer: Scorer, consensus: FloatArray, models: dict[str, FloatArray]
-) -> dict[str, float]:
-    """Return how often each of `models` contradicts the consensus, and how overconfident it is."""
-    choices, rows = consensus.argmax(axis=0), np.arange(len(scorer.labels))
-    is_correct = choices == scorer.labels
-    label_probabilities = consensus[scorer.labels, rows]
-    soft_margin = 100 * float((label_probabilities - is_correct) @ scorer.row_weights)
-    covariates = {
-        "soft_margin": compress_points(soft_margin),
-        "ambiguity": float((label_probabilities * (1 - label_probabilities)) @ scorer.row_weights),
-    }
-    for name, probabilities in models.items():
-        confidences = probabilities.max(axis=0)
-        disagreement = np.mean(probabilities[choices, rows] < confidences)
-        accuracy = np.mean(scorer.find_correct_rows(probabilities))
-        covariates[f"{name}_disagreement"] = math.log(disagreement + 0.01)
-        covariates[f"{name}_overconfidence"] = float(confidences.mean() - accuracy)
-    return covariates
-
-
-def describe_class_balance(
-    scorer: Scorer, consensus: FloatArray, seller_shares: FloatArray, row_count: float
-) -> dict[str, float]:
-    """Compare the classes of the sellers, of the validation set and of the consensus's choices."""
-    class_count = len(consensus)
-    true_shares, chosen_shares = (
-        np.bincount(labels, minlength=class_count) / len(labels)
-        for labels in (scorer.labels, consensus.argmax(axis=0))
-    )
-    row_shares = seller_shares[scorer.labels]
-    return {
-        "class_balance": float(scorer.row_weights @ np.log(class_count * row_shares + 1e-2)),
-        "rare_class_share": float(scorer.row_weights @ (1 / (1 + row_count * row_shares / 500))),
-        "seller_imbalance": float(np.abs(seller_shares - true_shares).sum()),
-        "choice_imbalance": float(np.abs(chosen_shares - true_shares).sum()),
-        "majority_bias": float((chosen_shares - true_shares) @ seller_shares),
-    }
-
-
-def stack_opinions(
-    predictions: Predictions, baseline: FloatArray, network: FloatArray | None
-) -> FloatArray:
-    """Return each predictor's support for each class: shape (count, class_count, row_count).
-
-    Log probabilities are compressed, so that one overconfident model cannot veto a class.
+    Attributes:
+        log_effective_width: See `Spectrum.participation_ratio`.
+        log_seller_count: The number of equal sellers that would be as concentrated.
+        merged_class_share: The share of the schema's classes that the task's groups remove.
+        class_weighting: The root mean square of the rows' log weights.
+        log_pilot_efficiency: The noise-free rows that the linear pilots are worth, for each row.
+        unseen_column_share: `dropped_column_share` for the sellers without full-width pilots.
+        log_distance: The sellers' mean Wasserstein distance to the validation set.
+        teachers_advantage: That classifier's accuracy minus the surrogate's, in bounded log odds.
+        seller_error_rate: How often a seller's label is not its own model's prediction.
+        capacity: From 0 to 1, how far the buyer's model can fit individual rows.
+        fitted_label_errors: `capacity` times the rate of random label errors.
+        logit_noise: With `shrinkage`, the mean of `Overfitting` over the rows.
     """
 
-    def compress_logarithms(log_probabilities: FloatArray) -> FloatArray:
-        return -np.log1p(-np.clip(log_probabilities, _MIN_LOG_PROBABILITY, 0))
+    log_row_count: float
+    log_l2_penalty: float
+    log_hidden_units: float
+    log_class_count: float
+    log_feature_count: float
+    log_effective_width: float
+    log_seller_count: float
+    log_buyer_row_count: float
+    log_buyer_row_weight: float
+    buyer_row_share: float
+    merged_class_share: float
+    class_weighting: float
+    log_pilot_efficiency: float
+    log_sketch_noise: float
+    unpiloted_share: float
+    dropped_column_share: float
+    unseen_column_share: float
+    log_distance: float
+    buyer_influence: float
+    surrogate_error_rate: float
+    teachers_advantage: float
+    free_advantage: float
+    baseline_advantage: float
+    sketch_error_rate: float
+    seller_error_rate: float
+    capacity: float
+    fitted_sketch_errors: float
+    fitted_label_errors: float
+    logit_noise: float
+    shrinkage: float
 
-    models = [predictions.linear, predictions.checkpoints[-1], predictions.quadratic]
-    models += [predictions.mixture] if network is None else [predictions.mixture, network]
-    class_priors = np.log(predictions.class_shares + 1e-3)[:, None] / 3
-    return np.stack(
-        [
-            *map(compress_logarithms, models),
-            compress_logarithms(np.log(baseline + 1e-6)) * compute_buyer_influence(predictions),
-            np.exp(predictions.mixture),
-            np.broadcast_to(class_priors, baseline.shape),
-        ]
+
+class ClassCovariates(NamedTuple):
+    """Arrays with an entry for each of the task's classes.
+
+    Attributes:
+        privacy_noise: From 0 to 1, the part of the evidence about the class that noise hides.
+        unlisted_share: The expected share of its rows that are too few for a sketch to list.
+        buyer_share: The buyer's share of its rows.
+        choice_deficit: The log ratio of its validation rows to the surrogate's predictions of it.
+        fitted_loss_weight: `log_loss_weight` times the class's `Overfitting.interpolation`.
+    """
+
+    privacy_noise: FloatArray
+    unlisted_share: FloatArray
+    buyer_share: FloatArray
+    log_prior: FloatArray
+    log_loss_weight: FloatArray
+    fitted_loss_weight: FloatArray
+    choice_deficit: FloatArray
+    shrinkage: FloatArray
+
+
+def describe_mix(
+    task: PreparedTask, mix: Mix, classifiers: Classifiers
+) -> tuple[Covariates, ClassCovariates]:
+    """Measure the training that is predicted, and the evidence for it."""
+    labels, counts, models = task.scorer.labels, classifiers.counts, classifiers.log_probabilities
+    is_correct = {name: task.scorer.find_correct_rows(model) for name, model in models.items()}
+    errors = _estimate_label_errors(task, mix, classifiers, is_correct)
+    probabilities = _calibrate_probabilities(models["surrogate"], labels)
+    overfitting = _predict_overfitting(task, counts, probabilities, errors.random)
+    shares = (counts.pooled + 1) / (counts.pooled + 1).sum()
+    capacity = shares @ overfitting.interpolation
+    if task.model.kind == "mlp":
+        weight_count = task.model.hidden_units * min(task.feature_count, _MAX_MEMORIZING_WIDTH)
+        capacity = weight_count / (weight_count + counts.pooled.sum())
+        capacity /= 1 + task.model.l2_penalty / _HALF_CAPACITY_PENALTY
+    covariates = {
+        **_describe_training(task, mix),
+        **_describe_evidence(task, mix),
+        **_compare_classifiers(is_correct),
+        "class_weighting": math.sqrt(shares @ np.log(counts.loss_weights) ** 2),
+        "buyer_influence": classifiers.buyer_influence.mean(),
+        "sketch_error_rate": errors.sketch,
+        "seller_error_rate": errors.overall,
+        "capacity": capacity,
+        "fitted_sketch_errors": capacity * errors.sketch,
+        "fitted_label_errors": capacity * errors.random,
+        "logit_noise": shares @ np.log1p(overfitting.noise_variances),
+        "shrinkage": shares @ overfitting.shrinkage,
+    }
+    true_counts = np.bincount(labels, minlength=task.class_count)
+    chosen_counts = np.count_nonzero(probabilities == probabilities.max(axis=0), axis=1)
+    class_covariates = {
+        **_describe_class_evidence(task, mix, counts),
+        "log_prior": np.log(shares),
+        "log_loss_weight": np.log(counts.loss_weights),
+        "fitted_loss_weight": np.log(counts.loss_weights) * overfitting.interpolation,
+        "choice_deficit": np.log((true_counts + 3) / (chosen_counts + 3)).clip(-2, 2),
+        "shrinkage": overfitting.shrinkage,
+    }
+    return (
+        Covariates(**{name: float(value) for name, value in covariates.items()}),
+        ClassCovariates(**{name: x.astype(np.float32) for name, x in class_covariates.items()}),
     )
 
 
-def compute_buyer_influence(predictions: Predictions) -> FloatArray:
-    """Return the buyer's share of the vote on each row, at a temperature of 3."""
-    return np.asarray(1 / (1 + np.exp(predictions.seller_log_odds / 3)))
+def _describe_training(task: PreparedTask, mix: Mix) -> dict[str, float]:
+    model, shares = task.model, mix.seller_masses / mix.seller_masses.sum()
+    row_count = float(mix.row_counts.sum()) + mix.buyer_row_count
+    return {
+        "log_row_count": math.log(row_count),
+        "log_l2_penalty": math.log(model.l2_penalty + 0.1),
+        "log_hidden_units": math.log(model.hidden_units) if model.kind == "mlp" else 0.0,
+        "log_class_count": math.log(task.class_count),
+        "log_feature_count": math.log(task.feature_count),
+        "log_effective_width": math.log(task.spectrum.participation_ratio),
+        "log_seller_count": -math.log(shares @ shares),
+        "log_buyer_row_count": math.log(mix.buyer_row_count),
+        "log_buyer_row_weight": math.log(mix.buyer_row_weight),
+        "buyer_row_share": mix.buyer_row_count / row_count,
+        "merged_class_share": 1 - task.class_count / len(task.class_groups),
+    }
 
 
-def compress_points(difference: float) -> float:
-    """Keep small score differences, and shrink those beyond about 4 points logarithmically."""
-    return 4 * math.asinh(difference / 4)
+def _describe_evidence(task: PreparedTask, mix: Mix) -> dict[str, float]:
+    profiles, shares = mix.profiles, mix.seller_masses / mix.seller_masses.sum()
+    pilots = [profile.pilots.linear for profile in profiles]
+    sizes = _SKETCH_EFFICIENCY * mix.row_counts + [
+        x.effective_row_count if x else 0 for x in pilots
+    ]
+    lacks_residual = [not (pilot and len(pilot.residual_weights)) for pilot in pilots]
+    dropped_share = 1 - task.validation_rows.projected.shape[1] / task.feature_count
+    embedding, class_shares = task.validation_embedding, task.validation_moments.shares
+    distances = [compute_distance(p.embedding, embedding, class_shares) for p in profiles]
+    return {
+        "log_pilot_efficiency": -math.log(mix.row_counts.sum() * np.sum(shares**2 / sizes)),
+        "log_sketch_noise": math.log(shares @ [p.sketch_noise for p in profiles] + 0.01),
+        "unpiloted_share": shares
+        @ [task.model.kind not in p.pilots.get_models() for p in profiles],
+        "dropped_column_share": dropped_share,
+        "unseen_column_share": dropped_share * (shares @ lacks_residual),
+        "log_distance": math.log(shares @ distances + 0.1),
+    }
+
+
+def _describe_class_evidence(
+    task: PreparedTask, mix: Mix, counts: ClassCounts
+) -> dict[str, FloatArray]:
+    seller_counts, is_listed = counts.sellers.sum(axis=0), counts.sellers > 0
+    seller_shares = seller_counts / (counts.pooled + 1)
+    # The noise of several sellers adds in quadrature.
+    effective_counts = seller_counts / np.sqrt(np.maximum(is_listed.sum(axis=0), 1))
+    half_noise_count = _HALF_NOISE_ROWS_PER_COLUMN * task.validation_rows.projected.shape[1]
+    # A seller with large classes more likely lacks an unlisted class than holds a few rows of it.
+    sparsities = 1 / (1 + (mix.row_counts / task.class_count / (8 * _UNLISTED_ROW_COUNT)) ** 2)
+    unlisted_counts = _UNLISTED_ROW_COUNT * sparsities @ ~is_listed
+    return {
+        "privacy_noise": seller_shares / (1 + effective_counts / half_noise_count),
+        "unlisted_share": unlisted_counts / (unlisted_counts + counts.pooled + 1),
+        "buyer_share": 1 - seller_shares,
+    }
+
+
+def _compare_classifiers(is_correct: dict[str, BoolArray]) -> dict[str, float]:
+    accuracies = {name: float(rows.mean()) for name, rows in is_correct.items()}
+    log_odds = {name: math.log((x + 0.01) / (1.01 - x)) for name, x in accuracies.items()}
+    return {"surrogate_error_rate": 1 - accuracies["surrogate"]} | {
+        f"{name}_advantage": math.tanh(log_odds[name] - log_odds["surrogate"])
+        for name in ("teachers", "free", "baseline")
+    }
+
+
+class _LabelErrors(NamedTuple):
+    sketch: float
+    overall: float
+    random: float
+
+
+def _estimate_label_errors(
+    task: PreparedTask, mix: Mix, classifiers: Classifiers, is_correct: dict[str, BoolArray]
+) -> _LabelErrors:
+    """Count as random the confident errors that exceed those on the validation rows."""
+
+    def list_rates(profile: SellerProfile) -> tuple[float, ...]:
+        rate = profile.sketch_error_rate
+        if profile.error_rates is None or classifiers.stage not in FINAL_STAGES.values():
+            return rate, rate, rate**2
+        return rate, *profile.error_rates
+
+    rates = [list_rates(profile) for profile in mix.profiles]
+    sketch, overall, confident = np.average(rates, axis=0, weights=mix.seller_masses)
+    rank, validation_rates = int((1 - CONFIDENT_ROW_SHARE) * len(task.scorer.labels)), []
+    for name in ("surrogate", "free"):
+        rows = classifiers.log_probabilities[name].max(axis=0).argpartition(rank)[rank:]
+        validation_rates.append(1 - is_correct[name][rows].mean())
+    excess = max(confident - min(validation_rates), 0) * mix.loss_shares.sum()
+    # An error between two classes of one group is none for the task.
+    counts = np.sum([profile.class_row_counts for profile in mix.profiles], axis=0) + 1
+    shares = counts / counts.sum()
+    visible_share = (1 - np.sum(task.merge_classes(shares) ** 2)) / (1 - np.sum(shares**2))
+    return _LabelErrors(*(visible_share * rate for rate in (sketch, overall, excess)))
+
+
+def _calibrate_probabilities(logits: FloatArray, labels: IntArray) -> FloatArray:
+    """Return the softmax at the temperature with the least log loss, by Newton's method."""
+    logits, scale = logits.clip(-14, 0), 0.5
+    label_sum = logits[labels, np.arange(len(labels))].sum()
+    for _ in range(3):
+        weighted = compute_softmax(scale * logits) * logits
+        means = weighted.sum(axis=0)
+        curvature = np.vdot(weighted, logits) - means @ means
+        step = (label_sum - means.sum() + 5 * (1 - scale)) / (max(curvature, 0) + 5)
+        scale = float(np.clip(scale + step, 0.2, 3))
+    return compute_softmax(scale * logits)
+
+
+def _predict_overfitting(
+    task: PreparedTask, counts: ClassCounts, probabilities: FloatArray, label_error_rate: float
+) -> Overfitting:
+    """Let the validation rows, reweighted to the pooled classes, stand for the training rows."""
+    row_weights = ((counts.pooled + 1) / (probabilities.mean(axis=1) + 1e-3)) @ probabilities
+    row_weights *= counts.pooled.sum() / row_weights.sum()
+    informations = (probabilities * (1 - probabilities)) @ row_weights + 0.02 * counts.pooled + 0.5
+    penalty = get_effective_penalty(task.model.l2_penalty, task.class_count)
+    if task.model.kind == "mlp":
+        penalty += _MLP_PENALTY_PER_FEATURE * task.feature_count
+    error_counts = label_error_rate * counts.pooled
+    return predict_overfitting(task.spectrum, penalty, informations, error_counts)

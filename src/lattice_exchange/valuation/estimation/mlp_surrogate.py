@@ -1,12 +1,10 @@
-"""The MLP surrogate: the buyer's network, trained briefly on its rows and synthetic sellers' rows.
+"""The MLP surrogate: the buyer's network, trained briefly on the synthetic training set.
 
 Training itself shows what no mixture of separate models does: how far the buyer's few rows bend
 the network where they conflict with the sellers', and what its width and penalty cost.
 """
 
-import functools
 import math
-from dataclasses import dataclass
 
 import numpy as np
 
@@ -14,143 +12,104 @@ from lattice_exchange.models.mlp import BATCH_SIZE, train_on_batches
 from lattice_exchange.models.network import (
     Architecture,
     compute_logits,
-    compute_softmax,
     initialize_parameters,
     split_layers,
 )
 from lattice_exchange.models.pruning import prune_network
-from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.protocol.arrays import FloatArray, IntArray
+from lattice_exchange.valuation.estimation.training_set import draw_seller_rows, select_buyer_rows
 from lattice_exchange.valuation.market.mix import Mix
-from lattice_exchange.valuation.statistics.gaussian import draw_gaussian_rows
+from lattice_exchange.valuation.statistics.gaussian import sample_systematically
 from lattice_exchange.valuation.tasks.task import PreparedTask
 
-_MAX_SAMPLE_COUNT = 12_288
-_MAX_SOURCE_COUNT = 8
-_PRUNING_ROW_COUNT = 2_048
-_BUYER_BATCH_SIZE = 48
-_SELLER_BATCH_SIZE = BATCH_SIZE - _BUYER_BATCH_SIZE
+_PILOT_WIDTH = 128
+_PRUNING_STRIDE = 4
 # At the pilots' width. A narrower network takes more steps, each of them cheaper.
 _STEP_COUNT = 150
-_LEARNING_RATE = 0.02
+_LEARNING_RATE = 0.015
+# Clipping makes a pilot's logits about this much too large.
+_PILOT_OVERCONFIDENCE = 1.7
 # Full training takes more steps on a larger mix, in which the buyer's rows move the network
 # further than their share of a fixed number of steps would.
 _NEUTRAL_ROW_COUNT = 30_000
 _BUYER_MASS_EXPONENT = 0.3
+# Every batch holds this many rows of each side, weighted to its share of the loss, so that a few
+# hundred steps see a small buyer as precisely as full training does.
+_MIN_BATCH_ROW_COUNT = 48
 
 
-@dataclass(frozen=True)
-class TrainingSet:
-    """Model inputs, and class probabilities of shape (class_count, row_count)."""
-
-    inputs: FloatArray
-    targets: FloatArray
-
-
-def predict_with_surrogate(task: PreparedTask, mix: Mix, inputs: FloatArray) -> FloatArray:
-    """Return the surrogate's logits on `inputs`. They are deterministic.
-
-    It starts from the largest seller's pilot, pruned to the buyer's width, and trains in the
-    buyer's standardized coordinates on rows from the sketches that the pilots label.
-    """
+def predict_with_mlp_surrogate(
+    task: PreparedTask, mix: Mix, class_weights: FloatArray
+) -> FloatArray:
+    """Return the surrogate's logits on the projected validation rows. They are deterministic."""
     rng = np.random.default_rng(0)
-    sellers, buyer = _draw_seller_rows(mix, rng), get_buyer_set(task)
-    center = sellers.inputs.mean(axis=0)
+    sellers = draw_seller_rows(task, mix, "mlp", class_weights)
+    buyer = select_buyer_rows(task, mix, class_weights)
+    seller_masses, buyer_masses = sellers.masses.sum(axis=0), buyer.masses.sum(axis=0)
+    architecture, parameters = _initialize_network(task, mix, sellers.inputs, rng)
+    # Training runs in the buyer's standardized coordinates, where the penalty is isotropic.
+    center = seller_masses @ sellers.inputs / seller_masses.sum()
     matrix = task.standardization / np.sqrt(np.mean(np.sum(task.standardization**2, axis=0)))
-    pilot = mix.profiles[int(mix.seller_masses.argmax())].mlp_pilot
-    if pilot is None:
-        architecture = Architecture(len(center), task.model.hidden_units, len(buyer.targets))
-        parameters = initialize_parameters(architecture, rng)
-    else:
-        rows = sellers.inputs[:: max(1, len(sellers.inputs) // _PRUNING_ROW_COUNT)]
-        architecture, parameters = prune_network(
-            pilot.parameters[-1], pilot.architecture, task.model.hidden_units, rows
-        )
-        weights, biases = split_layers(parameters, architecture)[0]
-        biases += center @ weights
-        weights[:] = np.linalg.solve(matrix, weights)
-    buyer_mass = mix.buyer_mass
-    if math.isclose(mix.buyer_row_weight, 1):
-        buyer_mass *= float(mix.row_counts.sum() / _NEUTRAL_ROW_COUNT) ** _BUYER_MASS_EXPONENT
-    parameters = train_on_sources(
+    (weights, biases), (_, output_biases) = split_layers(parameters, architecture)
+    biases += center @ weights
+    weights[:] = np.linalg.solve(matrix, weights)
+    output_biases += np.log(class_weights)
+
+    totals = np.array([seller_masses.sum(), buyer_masses.sum() * _compute_buyer_factor(mix)])
+    shares = totals / totals.sum()
+    size = int(
+        np.clip(BATCH_SIZE * shares[0], _MIN_BATCH_ROW_COUNT, BATCH_SIZE - _MIN_BATCH_ROW_COUNT)
+    )
+    sizes = (size, BATCH_SIZE - size)
+    step_count = int(_STEP_COUNT * (_PILOT_WIDTH / architecture.hidden_units) ** 0.35)
+    seller_batches = _draw_batches(seller_masses, step_count, sizes[0], rng)
+    buyer_batches = _draw_batches(buyer_masses, step_count, sizes[1], rng) + len(seller_masses)
+    parameters = train_on_batches(
         parameters,
         architecture,
-        *(TrainingSet((x.inputs - center) @ matrix, x.targets) for x in (sellers, buyer)),
-        masses=(float(mix.seller_masses.sum()), buyer_mass),
-        l2_penalty=task.model.l2_penalty,
-        step_count=int(_STEP_COUNT * (128 / max(architecture.hidden_units, 16)) ** 0.35),
-        rng=rng,
+        (np.vstack([sellers.inputs, buyer.inputs]) - center) @ matrix,
+        np.hstack([sellers.masses / seller_masses, buyer.masses / buyer_masses]),
+        batches=np.hstack([seller_batches, buyer_batches]),
         learning_rate=_LEARNING_RATE,
+        weight_decay=task.model.l2_penalty / float(totals.sum()),
+        row_weights=np.repeat(shares / sizes, sizes).astype(np.float32),
     )
-    return compute_logits(parameters, architecture, (inputs - center) @ matrix)
+    inputs = (task.validation_rows.projected - center) @ matrix
+    return compute_logits(parameters, architecture, inputs)
 
 
-def get_buyer_set(task: PreparedTask) -> TrainingSet:
-    """Return the buyer's rows with one-hot targets."""
-    identity = np.eye(len(task.train_moments.counts), dtype=np.float32)
-    return TrainingSet(task.train.inputs[:, :-1], identity[:, task.train.labels])
-
-
-def train_on_sources(
-    initial_parameters: FloatArray,
-    architecture: Architecture,
-    sellers: TrainingSet,
-    buyer: TrainingSet,
-    *,
-    masses: tuple[float, float],
-    l2_penalty: float,
-    step_count: int,
-    rng: np.random.Generator,
-    learning_rate: float = 0.009,
-) -> FloatArray:
-    """Run Adam on the loss of which `sellers` and `buyer` carry `masses` rows' worth.
-
-    Every batch holds buyer rows, down-weighted to their share, so a few hundred steps see them as
-    precisely as full training does.
-    """
-    sizes = (_SELLER_BATCH_SIZE, _BUYER_BATCH_SIZE)
-    row_weights = np.repeat(np.divide(masses, sizes) / sum(masses), sizes).astype(np.float32)
-    inputs = np.vstack([sellers.inputs, buyer.inputs])
-    batches = np.hstack(
-        [
-            rng.integers(len(sellers.inputs), size=(step_count, sizes[0])),
-            rng.integers(len(sellers.inputs), len(inputs), size=(step_count, sizes[1])),
-        ]
+def _initialize_network(
+    task: PreparedTask, mix: Mix, inputs: FloatArray, rng: np.random.Generator
+) -> tuple[Architecture, FloatArray]:
+    """Return the largest seller's pilot, with the task's classes and at most its hidden units."""
+    profile = mix.profiles[int(mix.seller_masses.argmax())]
+    if (pilot := profile.pilots.mlp) is None:
+        hidden_units = min(task.model.hidden_units, _PILOT_WIDTH)
+        architecture = Architecture(inputs.shape[1], hidden_units, task.class_count)
+        return architecture, initialize_parameters(architecture, rng)
+    pruned, parameters = prune_network(
+        pilot.parameters, pilot.architecture, task.model.hidden_units, inputs[::_PRUNING_STRIDE]
     )
-    return train_on_batches(
-        initial_parameters,
-        architecture,
-        inputs,
-        np.hstack([sellers.targets, buyer.targets]),
-        batches=batches,
-        learning_rate=learning_rate,
-        weight_decay=l2_penalty / sum(masses),
-        row_weights=row_weights,
+    hidden_layer, output_layer = map(np.vstack, split_layers(parameters, pruned))
+    members = task.merge_classes(np.diag(profile.class_row_counts + 1))
+    output_layer = output_layer @ (members.T / members.sum(axis=1) / _PILOT_OVERCONFIDENCE)
+    return (
+        Architecture(pruned.dimension, pruned.hidden_units, task.class_count),
+        np.concatenate([hidden_layer, output_layer], axis=None, dtype=np.float32),
     )
 
 
-@functools.cache
-def _get_normal_rows(dimension: int) -> FloatArray:
-    """Return fixed standard normal rows. Callers must not modify them."""
-    return np.random.default_rng(0).standard_normal((_MAX_SAMPLE_COUNT, dimension), np.float32)
+def _compute_buyer_factor(mix: Mix) -> float:
+    if not math.isclose(mix.buyer_row_weight, 1):
+        return 1.0
+    row_count = float(mix.row_counts.sum())
+    # The factor vanishes for a buyer whose rows are a large part of every real batch.
+    exponent = _BUYER_MASS_EXPONENT * row_count / (row_count + 5 * mix.buyer_row_count)
+    return float((row_count / _NEUTRAL_ROW_COUNT) ** exponent)
 
 
-def _draw_seller_rows(mix: Mix, rng: np.random.Generator) -> TrainingSet:
-    """Draw rows from the largest sellers' sketches. A seller's pilot, if any, labels its rows."""
-    class_count, dimension = mix.profiles[0].moments.means.shape
-    sample_count = min(int(mix.row_counts.sum()), _MAX_SAMPLE_COUNT)
-    largest = np.argsort(-mix.seller_masses, kind="stable")[:_MAX_SOURCE_COUNT]
-    masses = mix.seller_masses[largest]
-    counts = rng.multinomial(sample_count, masses / masses.sum())
-    blocks = np.split(_get_normal_rows(dimension)[:sample_count], np.cumsum(counts)[:-1])
-    inputs, targets = [], []
-    for index, normals in zip(largest, blocks, strict=True):
-        moments, pilot = mix.profiles[index].moments, mix.profiles[index].mlp_pilot
-        class_counts = rng.multinomial(len(normals), moments.counts / moments.counts.sum())
-        labels = np.repeat(np.arange(class_count), class_counts)
-        inputs.append(rows := draw_gaussian_rows(moments, labels, normals))
-        targets.append(
-            np.eye(class_count, dtype=np.float32)[:, labels]
-            if pilot is None
-            else compute_softmax(compute_logits(pilot.parameters[-1], pilot.architecture, rows))
-        )
-    return TrainingSet(np.vstack(inputs), np.hstack(targets))
+def _draw_batches(
+    row_masses: FloatArray, step_count: int, batch_size: int, rng: np.random.Generator
+) -> IntArray:
+    indices = sample_systematically(row_masses, step_count * batch_size)
+    return rng.permutation(indices).reshape(step_count, batch_size)

@@ -1,77 +1,69 @@
-"""The saturating power law `score(size) = limit - deficit * (size / last_size) ** -exponent`."""
+"""What a finite training set costs, by its rows over the features' effective width."""
 
-import math
-from collections.abc import Sequence
-from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 
-# Three checkpoints cannot identify an exponent. This one is typical of classifiers, and the
-# calibration rescales whatever the law projects.
-EXPONENT = 0.4
-# Twelve epochs over a table teach about as much as one pass over this many times its rows.
-EPOCH_FACTOR = 4.0
-# Other sellers' pilots move a mix's deficit by at most this many points, so none can poison it.
-_MAX_JOINT_SHIFT = 0.5
-_MIN_JOINT_WEIGHT = 0.05
-_DISTANCE_BANDWIDTH = 0.2
+from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.valuation.statistics.spectrum import Spectrum
+
+# The Fisher information p * (1 - p) of a typical row near a decision boundary.
+_BOUNDARY_ROW_INFORMATION = 1 / 6
+# Class signal falls with this power of a direction's variance.
+_SIGNAL_EXPONENT = 0.7
+_ITERATION_COUNT = 25
+_CURVE_SHARES = (0.125, 0.25, 0.5, 1.0)
+_CURVE_EXPONENT = 0.3
 
 
-@dataclass(frozen=True)
-class JointCurve:
-    """A joint pilot or a finished training job, scored on one task.
+class Overfitting(NamedTuple):
+    """The state of a linear model's fit, for each class.
 
     Attributes:
-        distance: Its sellers' mean Wasserstein distance to the validation set.
+        noise_variances: Of the logit, relative to a calibrated model.
+        interpolation: From 0 to 1, where the rows near the boundary can just be fitted exactly.
+        shrinkage: The share of the signal that explicit and implicit regularization remove.
     """
 
-    pilot_id: str
-    deficit: float
-    effective_size: float
-    distance: float
+    noise_variances: FloatArray
+    interpolation: FloatArray
+    shrinkage: FloatArray
 
 
-@dataclass(frozen=True)
-class ScalingLaw:
-    """A fitted law. `deficit` is what remains to be gained at `effective_size`, in points."""
+def predict_overfitting(
+    spectrum: Spectrum, l2_penalty: float, informations: FloatArray, error_counts: FloatArray
+) -> Overfitting:
+    """Treat each class as a ridge regression on the rows near its boundary or mislabelled.
 
-    deficit: float
-    effective_size: float
-    joint_pilot_ids: tuple[str, ...]
+    In high dimensions, that regression acts on the population with a larger ridge, which is the
+    fixed point of `ridge = l2_penalty / curvature + ridge * df(ridge) / row_count`.
 
-    def project_gain(self, row_count: float) -> float:
-        """Return what training on `row_count` rows gains over the pilot's last checkpoint."""
-        ratio = EPOCH_FACTOR * row_count / self.effective_size
-        return float(self.deficit * (1 - ratio**-EXPONENT))
-
-
-def fit_scaling_law(
-    scores: Sequence[float],
-    effective_size: float,
-    distance: float,
-    joint_curves: Sequence[JointCurve],
-) -> ScalingLaw:
-    """Fit the law to a mix's checkpoint `scores`, steadied by the joint pilots that resemble it.
-
-    A joint pilot's weight falls with its difference from the mix in log distance and in log size.
+    Args:
+        informations: Each class's sum of p * (1 - p) over the training rows, with correct labels.
+        error_counts: Each class's number of random label errors.
     """
-    size = max(effective_size, 1.0)
-    own_deficit = fit_deficit(scores)
-    shifts, weights, pilot_ids = [0.0], [1.0], []
-    for curve in joint_curves:
-        distance_gap = math.log((curve.distance + 0.1) / (distance + 0.1)) / _DISTANCE_BANDWIDTH
-        size_ratio = curve.effective_size / size
-        weight = math.exp(-(distance_gap**2 + math.log(size_ratio) ** 2) / 2)
-        if weight >= _MIN_JOINT_WEIGHT:
-            shifts.append(curve.deficit * size_ratio**EXPONENT - own_deficit)
-            weights.append(weight)
-            pilot_ids.append(curve.pilot_id)
-    shift = np.clip(np.average(shifts, weights=weights), -_MAX_JOINT_SHIFT, _MAX_JOINT_SHIFT)
-    return ScalingLaw(own_deficit + float(shift), size, tuple(pilot_ids))
+    variances, multiplicities = spectrum.variances, spectrum.multiplicities
+    curvatures = informations + error_counts
+    row_counts = curvatures / _BOUNDARY_ROW_INFORMATION
+    explicit_ridges = l2_penalty / curvatures
+    ridges = explicit_ridges + spectrum.total_variance / row_counts
+    for _ in range(_ITERATION_COUNT):
+        filters = variances / (variances + ridges[:, None])
+        ridges = explicit_ridges + ridges * (filters @ multiplicities) / row_counts
+    effective_widths = filters**2 @ multiplicities
+    signals = multiplicities * variances**_SIGNAL_EXPONENT
+    return Overfitting(
+        noise_variances=effective_widths * curvatures / informations**2,
+        interpolation=effective_widths / row_counts,
+        shrinkage=1 - filters @ signals / signals.sum(),
+    )
 
 
-def fit_deficit(scores: Sequence[float]) -> float:
-    """Fit the law to the `scores` of checkpoints at doubling sizes, by least squares."""
-    deficit_factors = 2.0 ** (EXPONENT * np.arange(len(scores))[::-1])
-    centered = deficit_factors - deficit_factors.mean()
-    return float(-(centered @ scores) / (centered @ centered))
+def interpolate_learning_curve(
+    buyer_row_count: int, seller_row_count: float, gain: float
+) -> tuple[tuple[int, float], ...]:
+    """Return (row_count, gain) on the power law from no seller rows and no gain to all of both."""
+    row_counts = seller_row_count * np.array(_CURVE_SHARES)
+    progress = 1 - (1 + row_counts / buyer_row_count) ** -_CURVE_EXPONENT
+    gains = gain * progress / progress[-1]
+    return tuple(zip(map(int, row_counts), gains.tolist(), strict=True))

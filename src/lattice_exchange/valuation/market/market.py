@@ -7,7 +7,7 @@ from functools import cached_property
 import numpy as np
 
 from lattice_exchange.protocol.arrays import IntArray
-from lattice_exchange.valuation.market.profile import PilotCurve, SellerProfile
+from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.market.profile_blocks import ProfileBlock, split_into_blocks
 from lattice_exchange.valuation.pilots.coordinator import PilotResult
 from lattice_exchange.valuation.statistics.clones import find_copy_pairs, group_clones
@@ -30,7 +30,7 @@ class MarketSummary:
 
     original_ids: dict[str, str]
     reference_copy_ids: frozenset[str]
-    joint_pilots: tuple[PilotCurve, ...]
+    joint_pilots: tuple[PilotResult, ...]
 
 
 @dataclass(frozen=True)
@@ -106,9 +106,7 @@ def summarize_market(
     return MarketSummary(
         original_ids=original_ids,
         reference_copy_ids=reference_copy_ids,
-        joint_pilots=tuple(
-            PilotCurve.from_result(result) for result in joint_pilots if result.checkpoints
-        ),
+        joint_pilots=tuple(result for result in joint_pilots if result.checkpoints),
     )
 
 

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable
 from dataclasses import dataclass
+from functools import cached_property
 from typing import Self
 
 import numpy as np
@@ -36,6 +37,12 @@ class Mix:
         return cls(ordered, (1.0,) * len(ordered), buyer_row_count)
 
     @property
+    def key(self) -> tuple[object, ...]:
+        """Identifies the evidence and the weights in a task's cache."""
+        evidence_ids = tuple(profile.evidence_id for profile in self.profiles)
+        return evidence_ids, self.row_weights, self.buyer_row_weight
+
+    @cached_property
     def row_counts(self) -> FloatArray:
         """Each seller's number of rows, by its sketch."""
         return np.array([profile.moments.counts.sum() for profile in self.profiles])

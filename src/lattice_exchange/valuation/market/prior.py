@@ -1,7 +1,6 @@
 """The market prior: what a class typically looks like, towards which noisy sketches shrink."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
 
 import numpy as np
 
@@ -22,24 +21,11 @@ MAX_SELLER_COUNT = 64
 _REWEIGHTING_COUNT = 3
 
 
-@dataclass(frozen=True)
-class MarketPrior:
-    """Typical class moments.
-
-    Attributes:
-        noise: The squared error of a row of a class's covariance, averaged over the classes. It
-            falls as the market grows, and a small seller's denoised sketch inherits it.
-    """
-
-    moments: ClassMoments
-    noise: float
-
-
-def fit_market_prior(context: MarketContext, sketches: Sequence[ReleasedSketch]) -> MarketPrior:
+def fit_market_prior(context: MarketContext, sketches: Sequence[ReleasedSketch]) -> ClassMoments:
     """Average `sketches` robustly, then shrink the average towards the reference set."""
     reference = context.reference_moments
     if len(sketches) < MIN_SELLER_COUNT:
-        return _build_prior(reference, reference.counts)
+        return reference
     stride = -(-len(sketches) // MAX_SELLER_COUNT)
     sellers = [decode_sketch(sketch) for sketch in sketches[::stride]]
     counts = np.zeros(context.class_count)
@@ -59,14 +45,9 @@ def fit_market_prior(context: MarketContext, sketches: Sequence[ReleasedSketch])
             np.array([seller.covariance_variances[label] for seller in holders]),
         )
     if not counts.any():
-        return _build_prior(reference, reference.counts)
+        return reference
     average = NoisyMoments(counts, means, covariances, mean_variances, covariance_variances)
-    precisions = reference.counts + 1 / covariance_variances
-    return _build_prior(denoise_moments(average, reference), precisions)
-
-
-def _build_prior(moments: ClassMoments, precisions: FloatArray) -> MarketPrior:
-    return MarketPrior(moments, float(np.mean(moments.means.shape[1] / (precisions + 1))))
+    return denoise_moments(average, reference)
 
 
 def _compute_robust_mean(

@@ -76,9 +76,7 @@ class OfferBuilder:
         self, profiles: Iterable[SellerProfile], *, is_final: bool = False
     ) -> EstimatedMix:
         """Estimate full-scale training with `profiles` and the purchased sellers."""
-        return self.session.estimate_mix(
-            self.market, self._add_purchased(profiles), is_final=is_final
-        )
+        return self.session.estimate_mix(self._add_purchased(profiles), is_final=is_final)
 
     def fuse_sellers(self, profiles: Iterable[SellerProfile]) -> Fusion:
         """Return the model from `profiles` and the purchased sellers."""
@@ -159,7 +157,7 @@ class OfferBuilder:
         return gain - (self.entitlement.unpriced_gain - self.entitlement.deliverable.optimism)
 
     def _passes_solo_test(self, profile: SellerProfile) -> bool:
-        estimate = self.session.estimate_mix(self.market, [profile]).estimate
+        estimate = self.session.estimate_mix([profile]).estimate
         return _compute_lower_bound(estimate) > _MIN_SOLO_GAIN
 
     def _are_complementary(self, named: list[SellerProfile], eligible: list[SellerProfile]) -> bool:
@@ -192,4 +190,9 @@ def _get_priced_profile(profile: SellerProfile) -> SellerProfile:
     """Return `profile`, without its pilots if they do not fit its audited sketch."""
     if max(profile.pilot_share_errors.values(), default=0.0) <= _MAX_SHARE_ERROR:
         return profile
+    return remove_pilots(profile)
+
+
+def remove_pilots(profile: SellerProfile) -> SellerProfile:
+    """Return `profile` as a fusion that may use only its audited sketch sees it."""
     return replace(profile, evidence_id=f"{profile.evidence_id}-sketch", pilots=SellerPilots())

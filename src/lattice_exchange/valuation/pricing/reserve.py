@@ -49,7 +49,7 @@ def compute_reserve_gain(
     reserve_share: float,
 ) -> float:
     """Return the points that `profiles` cost at least. More lines do not add to it."""
-    sketch_gain = max(profile.operator_gains["logistic_regression"] for profile in profiles)
+    sketch_gain = max(profile.operator_gain for profile in profiles)
     operator_gain = min(max(sketch_gain, 0.0), _MAX_OPERATOR_GAIN)
     if reserve_share == 0 or find_validation_defect(session) is None:
         return reserve_share * operator_gain

@@ -1,5 +1,6 @@
 """Class Gaussians: samples, and log densities up to a constant that depends on the dimension."""
 
+import functools
 from dataclasses import dataclass
 from typing import Self
 
@@ -12,7 +13,7 @@ from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.valuation.statistics.moments import ClassMoments
 from lattice_exchange.valuation.statistics.sketch import MIN_VARIANCE
 
-_ABSENT_LOG_DENSITY = -1e12
+_NORMAL_ROW_COUNT = 12_288
 
 
 @dataclass(frozen=True)
@@ -40,17 +41,18 @@ class SiteDensity:
         return log_density
 
 
-def compute_class_log_densities(moments: ClassMoments, inputs: FloatArray) -> FloatArray:
-    """Return the joint log density of (class, row), with each class's own covariance."""
-    densities = np.full((len(moments.counts), len(inputs)), _ABSENT_LOG_DENSITY, dtype=np.float32)
-    for label in np.flatnonzero(moments.counts):
-        whitening, log_scale = _compute_whitening(moments.covariances[label])
-        whitened = _multiply_triangular(inputs, whitening)
-        whitened -= moments.means[label] @ whitening
-        densities[label] = (
-            np.log(moments.shares[label]) + log_scale - np.vecdot(whitened, whitened) / 2
-        )
-    return densities
+def sample_systematically(weights: FloatArray, row_count: int) -> IntArray:
+    """Return `row_count` sorted indices in the proportions of `weights`, by systematic sampling."""
+    bounds = np.cumsum(weights, dtype=np.float64)
+    points: FloatArray = (np.arange(row_count) + 0.5) * (bounds[-1] / row_count)
+    return np.searchsorted(bounds, points)
+
+
+def draw_fixed_rows(moments: ClassMoments, labels: IntArray, first_index: int = 0) -> FloatArray:
+    """Apply `draw_gaussian_rows` to a fixed cycle of normal rows, from `first_index` on."""
+    indices = np.arange(first_index, first_index + len(labels))
+    normals = _get_normal_rows(moments.means.shape[1]).take(indices, axis=0, mode="wrap")
+    return draw_gaussian_rows(moments, labels, normals)
 
 
 def draw_gaussian_rows(moments: ClassMoments, labels: IntArray, normals: FloatArray) -> FloatArray:
@@ -64,6 +66,11 @@ def draw_gaussian_rows(moments: ClassMoments, labels: IntArray, normals: FloatAr
         block = slice(start, start + count)
         rows[block] = _multiply_triangular(normals[block], factor.T) + moments.means[label]
     return rows
+
+
+@functools.cache
+def _get_normal_rows(dimension: int) -> FloatArray:
+    return np.random.default_rng(0).standard_normal((_NORMAL_ROW_COUNT, dimension), np.float32)
 
 
 def _multiply_triangular(rows: FloatArray, upper: FloatArray) -> FloatArray:

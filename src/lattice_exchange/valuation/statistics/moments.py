@@ -1,6 +1,5 @@
 """Per-class Gaussian summaries of a table, in model-input units."""
 
-from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -61,22 +60,6 @@ def measure_moments(
         counts[:, None, None] + prior_counts
     )
     return ClassMoments(counts, means.astype(np.float32), covariances.astype(np.float32))
-
-
-def pool_moments(sources: Sequence[ClassMoments], row_weights: Sequence[float]) -> ClassMoments:
-    """Return the moments of the union of `sources`, counting each row with its source's weight."""
-    counts = np.stack([source.counts for source in sources]) * np.array(row_weights)[:, None]
-    total_counts = counts.sum(axis=0)
-    if len(sources) == 1:
-        return ClassMoments(total_counts, sources[0].means, sources[0].covariances)
-    shares = ((counts + 1e-9) / (counts + 1e-9).sum(axis=0)).astype(np.float32)
-    source_means = np.stack([source.means for source in sources], axis=1)
-    means = (shares.T[:, None, :] @ source_means)[:, 0]
-    offsets = (source_means - means[:, None, :]) * np.sqrt(shares.T)[:, :, None]
-    covariances = offsets.transpose(0, 2, 1) @ offsets
-    for source, source_shares in zip(sources, shares, strict=True):
-        covariances += source_shares[:, None, None] * source.covariances
-    return ClassMoments(total_counts, means, covariances)
 
 
 def rebuild_matrices(eigenvalues: FloatArray, eigenvectors: FloatArray) -> FloatArray:

@@ -43,9 +43,7 @@ def decode_sketch(sketch: ReleasedSketch) -> NoisyMoments:
     scale = get_input_scale(sketch.sums.shape[1])
     counts = np.maximum(sketch.counts, 0).astype(np.float64)
     inverse_counts = 1 / np.maximum(sketch.sample_counts, 1)
-    means = sketch.sums * (scale * inverse_counts[:, None])
-    radius = MAX_ROW_NORM * scale
-    means *= radius / np.maximum(np.linalg.norm(means, axis=1, keepdims=True), radius)
+    means = clip_inputs(sketch.sums * (scale * inverse_counts[:, None]))
     covariances = sketch.second_moments * (scale**2 * inverse_counts[:, None, None])
     covariances -= means[:, :, None] * means[:, None, :]
     return NoisyMoments(
@@ -56,6 +54,13 @@ def decode_sketch(sketch: ReleasedSketch) -> NoisyMoments:
         covariance_variances=sketch.moment_noise_variance * (scale**2 * inverse_counts) ** 2,
         sample_counts=sketch.sample_counts,
     )
+
+
+def clip_inputs(inputs: FloatArray) -> FloatArray:
+    """Scale each of the model `inputs` into the ball that holds a committed table's rows."""
+    radius = MAX_ROW_NORM * get_input_scale(inputs.shape[1])
+    scales: FloatArray = radius / np.maximum(np.sqrt(np.vecdot(inputs, inputs)), radius)
+    return inputs * scales[:, None]
 
 
 def denoise_moments(noisy: NoisyMoments, prior: ClassMoments) -> ClassMoments:

@@ -5,7 +5,6 @@ whatever the dimension. Stein's lemma turns the same quadrature into the gradien
 """
 
 import functools
-from collections.abc import Callable
 from dataclasses import dataclass
 
 import numpy as np
@@ -17,18 +16,11 @@ from lattice_exchange.models.network import compute_softmax_pair
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.valuation.statistics.moments import ClassMoments
-
-Eigenbasis = tuple[FloatArray, FloatArray]
+from lattice_exchange.valuation.statistics.solver import minimize_objective
 
 _POINTS_PER_CLASS = 16
 _MIN_POINT_COUNT = 192
-_MAX_BACKTRACK_COUNT = 6
-_MAX_ITERATION_COUNT = 40
-_HISTORY_LENGTH = 10
-_DAMPING = 0.2
-_MAX_LOSS_RISE = 2e-3
-# Stop when the quadratic model promises less than this many nats a row.
-_LOSS_TOLERANCE = 2e-5
+_MAX_POINT_COUNT = 512
 
 
 @dataclass(frozen=True)
@@ -76,30 +68,19 @@ def compute_gaussian_loss(
 
 
 def train_surrogate(
-    moments: ClassMoments,
-    rows: ObservedRows,
-    initial_weights: FloatArray,
-    *,
-    row_weight: float = 1.0,
-    offsets: FloatArray | float = 0.0,
+    moments: ClassMoments, rows: ObservedRows, initial_weights: FloatArray
 ) -> FloatArray:
     """Minimize the penalized loss on `rows` plus the rows that `moments` stand for.
-
-    The solver is L-BFGS from a Kronecker-factored Hessian, and typically needs 10 to 20 gradients.
-
-    Args:
-        row_weight: The weight of one of `rows`, relative to one count of `moments`.
-        offsets: How far the optimum on the real rows is from the optimum on their Gaussians.
 
     Raises:
         LatticeError: `numerical_failure` if the weights are not finite.
     """
-    total_count = float(moments.counts.sum()) + row_weight * len(rows.labels)
-    gaussian_share, row_share = float(moments.counts.sum()) / total_count, row_weight / total_count
+    total_count = float(moments.counts.sum()) + len(rows.labels)
+    gaussian_share, row_share = float(moments.counts.sum()) / total_count, 1 / total_count
     penalty = rows.penalty / total_count
 
     def compute_objective(weights: FloatArray) -> tuple[float, FloatArray, FloatArray]:
-        loss, gradient, hessian = compute_gaussian_loss(weights - offsets, moments)
+        loss, gradient, hessian = compute_gaussian_loss(weights, moments)
         row_loss, row_gradient = compute_summed_loss(weights, rows.inputs, rows.labels)
         penalty_gradient = weights @ penalty
         return (
@@ -109,81 +90,12 @@ def train_surrogate(
         )
 
     row_counts = np.bincount(rows.labels, minlength=len(initial_weights))
-    class_counts = moments.counts + row_weight * row_counts
-    return _minimize_objective(
+    return minimize_objective(
         compute_objective,
-        (initial_weights - initial_weights.mean(axis=0)).astype(np.float32),
+        initial_weights,
         feature_basis=eigh(penalty, _compute_second_moment(moments), check_finite=False),
-        damping=np.diag(_DAMPING * (class_counts + 1) / total_count).astype(np.float32),
+        class_shares=(moments.counts + row_counts + 1) / total_count,
     )
-
-
-def _minimize_objective(
-    compute_objective: Callable[[FloatArray], tuple[float, FloatArray, FloatArray]],
-    weights: FloatArray,
-    *,
-    feature_basis: Eigenbasis,
-    damping: FloatArray,
-) -> FloatArray:
-    """Run L-BFGS from `weights`, keeping their mean over the classes at zero.
-
-    Args:
-        compute_objective: Returns the loss, its gradient, and its Hessian in the logits.
-        damping: Added to that Hessian, which is singular.
-    """
-    loss, gradient, hessian = compute_objective(weights)
-    history: list[tuple[FloatArray, FloatArray]] = []
-    for _ in range(_MAX_ITERATION_COUNT):
-        step = -_apply_inverse_hessian(
-            gradient, history, np.linalg.eigh(hessian + damping), feature_basis
-        )
-        step -= step.mean(axis=0)
-        decrement = -float(np.vdot(step, gradient))
-        if not decrement > 2 * _LOSS_TOLERANCE:
-            break
-        # The Stein gradient is closer to the truth than the quadrature loss, and not exactly its
-        # derivative. So the search accepts a small rise in loss, and tests the slope instead.
-        for _ in range(_MAX_BACKTRACK_COUNT):
-            new_loss, new_gradient, hessian = compute_objective(weights + step)
-            if new_loss < loss + _MAX_LOSS_RISE and np.vdot(step, new_gradient + gradient) < 0:
-                break
-            step *= 0.3
-        else:
-            break
-        if np.vdot(step, new_gradient - gradient) > 0:
-            history = [*history[1 - _HISTORY_LENGTH :], (step, new_gradient - gradient)]
-        weights, loss, gradient = weights + step, new_loss, new_gradient
-    return weights
-
-
-def _apply_inverse_hessian(
-    gradient: FloatArray,
-    history: list[tuple[FloatArray, FloatArray]],
-    class_basis: Eigenbasis,
-    feature_basis: Eigenbasis,
-) -> FloatArray:
-    """Run the two-loop recursion (Nocedal, 1980) on (step, gradient change) pairs.
-
-    The initial Hessian is (class Hessian) x (second moment) + (identity) x (penalty). It is
-    diagonal in the class Hessian's eigenvectors and the generalized eigenvectors of the others.
-    """
-    direction: FloatArray = gradient.copy()
-    coefficients = []
-    for step, change in reversed(history):
-        curvature = np.vdot(step, change)
-        coefficients.append((np.vdot(step, direction) / curvature, curvature))
-        direction -= coefficients[-1][0] * change
-    (class_values, class_vectors), (feature_values, feature_vectors) = class_basis, feature_basis
-    curvatures = np.maximum(class_values, 1e-9)[:, None] + np.maximum(feature_values, 0)
-    if history:
-        step, change = history[-1]
-        rotated_change = class_vectors.T @ change @ feature_vectors
-        curvatures *= max(1, np.sum(rotated_change**2 / curvatures) / np.vdot(step, change))
-    direction = class_vectors.T @ direction @ feature_vectors / curvatures
-    direction = class_vectors @ direction @ feature_vectors.T
-    for (step, change), (coefficient, curvature) in zip(history, coefficients[::-1], strict=True):
-        direction += (coefficient - np.vdot(change, direction) / curvature) * step
-    return np.asarray(direction)
 
 
 def _compute_second_moment(moments: ClassMoments) -> FloatArray:
@@ -197,7 +109,7 @@ def _compute_second_moment(moments: ClassMoments) -> FloatArray:
 def _get_quadrature_points(class_count: int) -> FloatArray:
     """Return fixed antithetic, stratified standard normal points of shape (class_count, count)."""
     rng = np.random.default_rng(0)
-    half_count = max(_MIN_POINT_COUNT, _POINTS_PER_CLASS * class_count) // 2
+    half_count = min(max(_MIN_POINT_COUNT, _POINTS_PER_CLASS * class_count), _MAX_POINT_COUNT) // 2
     quantiles = ndtri((np.arange(half_count) + 0.5) / half_count)
     points = rng.permuted(np.tile(quantiles, (class_count, 1)), axis=1)
     points = np.linalg.solve(np.linalg.cholesky(points @ points.T / half_count), points)

@@ -19,6 +19,7 @@ from lattice_exchange.valuation.statistics.moments import (
     measure_moments,
     rebuild_matrices,
 )
+from lattice_exchange.valuation.statistics.spectrum import Spectrum, estimate_spectrum
 from lattice_exchange.valuation.statistics.surrogate import ObservedRows
 from lattice_exchange.valuation.tasks.baseline import (
     FreeModel,
@@ -36,10 +37,11 @@ from lattice_exchange.valuation.tasks.free_alternative import (
     run_task_fit,
     select_free_models,
 )
-from lattice_exchange.valuation.tasks.projection import describe_projection
 from lattice_exchange.valuation.tasks.task_limits import validate_task
 from lattice_exchange.valuation.tasks.validation_checks import compare_with_training_rows
 from lattice_exchange.valuation.types import TaskData
+
+_MAX_SPECTRUM_ROW_COUNT = 1_000
 
 
 @dataclass(frozen=True)
@@ -54,12 +56,13 @@ class PreparedTask:
         train: The buyer's rows, and the task's L2 penalty as a quadratic form in those units.
         validation_inputs: Shape (row_count, dimension + 1), with a bias column.
         validation_residuals: What the projection drops of those rows.
+        validation_classes: Their classes in the schema. See `infer_schema_classes`.
         baseline_probabilities: Shape (seed_count, class_count, row_count), from the buyer's model
             trained on the buyer's rows alone.
         reference_probabilities: Shape (class_count, row_count), from the same model trained on the
             buyer's rows and the public reference set.
         reference_gain: What adding the public reference set to the buyer's rows gains.
-        projection_covariates: See `describe_projection`.
+        spectrum: That of the features at full width, standardized as the buyer's model sees them.
         free_models: See `select_free_models`.
         validation_defect: See `compare_with_training_rows`.
     """
@@ -68,9 +71,9 @@ class PreparedTask:
     weighting: Weighting
     class_groups: IntArray
     train: ObservedRows
-    train_moments: ClassMoments
     validation_inputs: FloatArray
     validation_residuals: FloatArray
+    validation_classes: IntArray
     validation_groups: IntArray | None
     validation_moments: ClassMoments
     validation_embedding: Embedding
@@ -79,7 +82,7 @@ class PreparedTask:
     baseline_score: float
     reference_probabilities: FloatArray
     reference_gain: float
-    projection_covariates: FloatArray
+    spectrum: Spectrum
     free_models: tuple[FreeModel, ...]
     validation_defect: ValidationDefect | None
 
@@ -87,6 +90,11 @@ class PreparedTask:
     def class_count(self) -> int:
         """The number of the task's classes."""
         return int(self.class_groups.max()) + 1
+
+    @property
+    def feature_count(self) -> int:
+        """The width of the original features."""
+        return max(len(part.T) for part in self.validation_rows)
 
     def merge_classes(self, values: FloatArray) -> FloatArray:
         """Sum the leading axis of `values` from the schema's classes to the task's."""
@@ -115,12 +123,6 @@ class PreparedTask:
         scales = np.sqrt(penalty / np.maximum(eigenvalues, 1e-6 * eigenvalues[-1]))
         return rebuild_matrices(scales, eigenvectors).astype(np.float32)
 
-    @functools.cached_property
-    def effective_dimension(self) -> float:
-        """The participation ratio of the variances of the buyer's standardized features."""
-        covariance = self.standardization @ self.standardization
-        return float(np.trace(covariance) ** 2 / np.sum(covariance**2))
-
 
 def prepare_task(
     context: MarketContext, task: TaskData, models: Mapping[TaskFit, FreeModel] | None = None
@@ -145,30 +147,22 @@ def prepare_task(
     baseline_score = float(
         np.mean([scorer.compute_score(probabilities) for probabilities in baseline])
     )
-    train_moments, validation_moments = (
-        measure_moments(
-            inputs,
-            infer_schema_classes(context, task.class_groups, inputs, labels),
-            context.class_count,
-            shrinkage_row_count=context.dimension,
-        )
-        for inputs, labels in [
-            (train_inputs, task.train_labels),
-            (validation_inputs, scorer.labels),
-        ]
+    classes = infer_schema_classes(context, task.class_groups, validation_inputs, scorer.labels)
+    validation_moments = measure_moments(
+        validation_inputs, classes, context.class_count, shrinkage_row_count=context.dimension
     )
-    deviations = Scaler.from_features(task.train_features).deviations
+    scaler = Scaler.from_features(task.train_features)
     class_groups = get_class_groups(context, task)
     l2_penalty = get_effective_penalty(task.model.l2_penalty, int(class_groups.max()) + 1)
-    penalty = _build_penalty(context, deviations, l2_penalty)
+    penalty = _build_penalty(context, scaler.deviations, l2_penalty)
     return PreparedTask(
         model=task.model,
         weighting=task.weighting,
         class_groups=class_groups,
         train=ObservedRows(append_bias_column(train_inputs), task.train_labels, penalty),
-        train_moments=train_moments,
         validation_inputs=append_bias_column(validation_inputs),
         validation_residuals=context.transform.compute_residuals(task.validation_features),
+        validation_classes=classes,
         validation_groups=task.validation_groups,
         validation_moments=validation_moments,
         validation_embedding=embed_moments(validation_moments),
@@ -177,16 +171,25 @@ def prepare_task(
         baseline_score=baseline_score,
         reference_probabilities=with_reference,
         reference_gain=scorer.compute_score(with_reference) - baseline_score,
-        projection_covariates=describe_projection(
-            np.vstack([task.train_features, task.validation_features], dtype=np.float32),
-            np.vstack([train_inputs, validation_inputs]),
-            np.concatenate([task.train_labels, task.validation_labels]),
-        ),
+        spectrum=_estimate_task_spectrum(context, task, scaler),
         free_models=select_free_models(models.values()),
         validation_defect=compare_with_training_rows(
             FreeRows.from_task(context, task, has_reference=True), len(task.train_labels)
         ),
     )
+
+
+def _estimate_task_spectrum(context: MarketContext, task: TaskData, scaler: Scaler) -> Spectrum:
+    """Use validation rows, and reference rows for other sites, each about its own class means."""
+    tables = [
+        (task.validation_features, task.validation_labels),
+        (context.reference_features, context.reference_labels.astype(int) + context.class_count),
+    ]
+    features, labels = (
+        np.concatenate([part[:: -(-len(part) // _MAX_SPECTRUM_ROW_COUNT)] for part in column])
+        for column in zip(*tables, strict=True)
+    )
+    return estimate_spectrum(scaler.standardize_features(features), labels)
 
 
 def _build_penalty(context: MarketContext, deviations: FloatArray, l2_penalty: float) -> FloatArray:

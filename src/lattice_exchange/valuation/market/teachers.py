@@ -1,0 +1,144 @@
+"""A seller's label distribution given the features, from its pilots and its audited sketch.
+
+A pilot has the best decision boundaries, but gradient clipping makes it overconfident and biased
+towards frequent classes. Rows drawn from the sketch restore the temperature and the class shares.
+"""
+
+import math
+from dataclasses import dataclass
+
+import numpy as np
+
+from lattice_exchange.models.full_width import FullWidthModel
+from lattice_exchange.models.network import (
+    Architecture,
+    InputRows,
+    compute_logits,
+    compute_softmax,
+    split_layers,
+)
+from lattice_exchange.models.stacking import fit_stack
+from lattice_exchange.protocol.arrays import FloatArray, IntArray
+from lattice_exchange.protocol.specs import ModelKind
+from lattice_exchange.valuation.pilots.models import SellerPilots
+from lattice_exchange.valuation.statistics.gaussian import draw_fixed_rows, sample_systematically
+from lattice_exchange.valuation.statistics.moments import ClassMoments
+
+_SAMPLE_ROW_COUNT = 8_192
+_ABSENT_CLASS_LOGIT = -40.0
+# The sketch's logistic model has the rest. Its errors are independent of the pilot's.
+_LINEAR_PILOT_SHARE = 0.85
+# The linear teacher has the rest. Under a projection its pilot gets most of the privacy budget.
+_MLP_PILOT_SHARE, _PROJECTED_MLP_PILOT_SHARE = 0.9, 0.5
+# An MLP pilot that is worth this many noise-free rows gets half of its share.
+_HALF_SHARE_ROW_COUNT = 300
+# Gaussians understate an MLP's accuracy, so its scale is the geometric mean of theirs and this.
+_TYPICAL_MLP_SCALE = 0.7
+_MIN_SCALE = 1e-3
+
+
+@dataclass(frozen=True)
+class Teacher:
+    """The softmax of the summed logits of `models`, over the classes that the seller lists.
+
+    Attributes:
+        class_offsets: Shape (class_count, 1). Zero for a listed class.
+    """
+
+    models: tuple[FullWidthModel, ...]
+    class_offsets: FloatArray
+
+    def compute_projected_logits(self, inputs: FloatArray) -> FloatArray:
+        """Return logits of shape (class_count, row_count) for rows whose residual is zero."""
+        return sum((_compute_logits(model, inputs) for model in self.models), self.class_offsets)
+
+    def compute_residual_logits(self, rows: InputRows) -> FloatArray | None:
+        """Return what the dropped columns add to those logits, or None if no model reads them."""
+        weights = [model.residual_weights for model in self.models if len(model.residual_weights)]
+        return np.sum(weights, axis=0).T @ rows.residual.T if weights else None
+
+    def predict(self, inputs: FloatArray) -> FloatArray:
+        """Return the probabilities of `compute_projected_logits`."""
+        return compute_softmax(self.compute_projected_logits(inputs))
+
+
+def build_teachers(
+    moments: ClassMoments, sketch_weights: FloatArray, pilots: SellerPilots
+) -> dict[ModelKind, Teacher]:
+    """Return the teacher for each kind of task. Either pilot may be missing.
+
+    Args:
+        sketch_weights: The logistic model of `moments`, of shape (class_count, dimension + 1).
+    """
+    class_count, dimension = moments.means.shape
+    labels = sample_systematically(moments.counts, _SAMPLE_ROW_COUNT)
+    offsets = np.where(moments.counts > 0, 0, _ABSENT_CLASS_LOGIT).astype(np.float32)[:, None]
+    sample = _SketchSample(draw_fixed_rows(moments, labels), labels, moments.shares, offsets)
+    linear = FullWidthModel(
+        Architecture(dimension, 0, class_count),
+        sketch_weights.T.ravel(),
+        np.zeros((0, class_count), np.float32),
+    )
+    if pilots.linear is not None:
+        pilot = sample.normalize_model(pilots.linear, _LINEAR_PILOT_SHARE)
+        sketch = sample.normalize_model(linear, 1 - _LINEAR_PILOT_SHARE)
+        parameters = pilot.parameters + sketch.parameters
+        linear = FullWidthModel(pilot.architecture, parameters, pilot.residual_weights)
+    linear = sample.scale_model(linear, *sample.fit_calibration(linear))
+    mlp_models: tuple[FullWidthModel, ...] = (linear,)
+    if (mlp := pilots.mlp) is not None:
+        share = _PROJECTED_MLP_PILOT_SHARE if len(mlp.residual_weights) else _MLP_PILOT_SHARE
+        share *= mlp.effective_row_count / (mlp.effective_row_count + _HALF_SHARE_ROW_COUNT)
+        scale, intercepts = sample.fit_calibration(mlp)
+        scale = math.sqrt(scale * min(_TYPICAL_MLP_SCALE, 4 * scale))
+        mlp_models = (
+            sample.scale_model(linear, 1 - share),
+            sample.scale_model(mlp, share * scale, share * intercepts / 2),
+        )
+    return {"logistic_regression": Teacher((linear,), offsets), "mlp": Teacher(mlp_models, offsets)}
+
+
+def measure_error_rate(teacher: Teacher, moments: ClassMoments) -> float:
+    """Return the error rate of `teacher` on rows drawn from `moments`."""
+    labels = sample_systematically(moments.counts, _SAMPLE_ROW_COUNT)
+    logits = teacher.compute_projected_logits(draw_fixed_rows(moments, labels))
+    return float(np.mean(logits.argmax(axis=0) != labels))
+
+
+@dataclass(frozen=True)
+class _SketchSample:
+    inputs: FloatArray
+    labels: IntArray
+    class_shares: FloatArray
+    class_offsets: FloatArray
+
+    def scale_model(
+        self, model: FullWidthModel, scale: float, intercepts: FloatArray | float = 0.0
+    ) -> FullWidthModel:
+        """Center the logits of `model`, scale them and add `intercepts`. Absent classes get 0."""
+        is_listed = self.class_shares > 0
+        identity = np.eye(len(is_listed), dtype=np.float32)
+        matrix = (identity - self.class_shares[:, None]) * is_listed * np.float32(scale)
+        parameters = model.parameters.copy()
+        weights, biases = split_layers(parameters, model.architecture)[-1]
+        weights[:], biases[:] = weights @ matrix, biases @ matrix + intercepts * is_listed
+        return FullWidthModel(model.architecture, parameters, model.residual_weights @ matrix)
+
+    def normalize_model(self, model: FullWidthModel, deviation: float) -> FullWidthModel:
+        """Scale `model` so that its logits have the standard `deviation` on these rows."""
+        return self.scale_model(model, deviation * self._standardize_logits(model)[1])
+
+    def fit_calibration(self, model: FullWidthModel) -> tuple[float, FloatArray]:
+        """Return the arguments of `scale_model` with the least log loss on these rows."""
+        logits, scale = self._standardize_logits(model)
+        stack = fit_stack(logits + self.class_offsets, [logits], self.labels)
+        return scale * max(1 + float(stack.weights[0]), _MIN_SCALE), stack.intercepts
+
+    def _standardize_logits(self, model: FullWidthModel) -> tuple[FloatArray, float]:
+        logits = _compute_logits(self.scale_model(model, 1), self.inputs)
+        scale = 1 / math.sqrt(self.class_shares @ logits.var(axis=1, dtype=np.float64) + 1e-2)
+        return logits * np.float32(scale), scale
+
+
+def _compute_logits(model: FullWidthModel, inputs: FloatArray) -> FloatArray:
+    return compute_logits(model.parameters, model.architecture, inputs)

@@ -1,0 +1,79 @@
+"""The shipped constants, their manifest, and their use outside the validated range."""
+
+from typing import get_args
+
+import msgspec
+import pytest
+
+from calibration.corpus.catalogue import HELD_OUT_SOURCES
+from lattice_exchange.valuation.estimation.classifiers import Stage
+from lattice_exchange.valuation.estimation.constants import (
+    compute_digest,
+    decode_constants,
+    load_constants,
+)
+from lattice_exchange.valuation.estimation.covariates import Covariates
+from lattice_exchange.valuation.estimation.error_sources import ErrorSources
+from lattice_exchange.valuation.estimation.prediction import Prediction
+from lattice_exchange.valuation.valuator import ESTIMATOR_VERSION
+
+
+@pytest.fixture
+def document():
+    return msgspec.to_builtins(load_constants())
+
+
+def decode_with_new_digest(document):
+    document["manifest"]["digest"] = compute_digest(document["stages"])
+    return decode_constants(msgspec.json.encode(document))
+
+
+def test_an_edited_constant_is_refused_until_the_version_changes_with_it(document):
+    document["stages"]["mlp"]["settings"]["label_bonus"]["intercept"] += 0.01
+
+    with pytest.raises(ValueError, match="digest must have"):
+        decode_constants(msgspec.json.encode(document))
+    assert decode_with_new_digest(document).estimator_version != ESTIMATOR_VERSION
+
+
+def test_the_order_of_the_names_has_no_effect(document):
+    constants = decode_constants(msgspec.json.encode(document, order="sorted"))
+
+    assert constants == load_constants()
+    assert constants.estimator_version == ESTIMATOR_VERSION
+
+
+@pytest.mark.parametrize("field", ["covariates", "settings", "ranking_shifts", "intervals"])
+def test_constants_that_lack_a_name_are_refused(document, field):
+    name, _ = document["stages"]["logistic"][field].popitem()
+
+    with pytest.raises(ValueError, match=rf"logistic {field} must have \['{name}'\]"):
+        decode_with_new_digest(document)
+
+
+def test_constants_of_another_method_version_are_refused(document):
+    document["manifest"]["method_version"] -= 1
+
+    with pytest.raises(ValueError, match="method_version must have"):
+        decode_with_new_digest(document)
+
+
+def test_no_held_out_source_was_fitted():
+    assert set(load_constants().manifest.sources).isdisjoint(HELD_OUT_SOURCES)
+
+
+@pytest.mark.parametrize("stage", get_args(Stage))
+def test_beyond_the_validated_range_the_settings_are_held_and_the_interval_widens(stage):
+    constants = load_constants().stages[stage]
+    typical = Covariates(**{name: values.mean for name, values in constants.covariates.items()})
+    lower, _, upper = constants.covariates["log_row_count"]
+    inside, outside = (typical._replace(log_row_count=x) for x in (upper, 2 * upper - lower))
+
+    def compute_half_width(covariates):
+        sources = ErrorSources(*[1e-4] * len(ErrorSources._fields))
+        prediction = Prediction(0.8, sources, constants.measure_extrapolation(covariates))
+        return prediction.compute_half_width(constants.intervals["accuracy"], 1e-4)
+
+    assert constants.center_covariates(outside) == constants.center_covariates(inside)
+    assert compute_half_width(inside) == compute_half_width(typical)
+    assert compute_half_width(outside) > 2 * compute_half_width(inside)

@@ -1,0 +1,143 @@
+"""Estimates on a market that is wider than its table, against real training."""
+
+import dataclasses
+import functools
+from typing import get_args
+
+import msgspec
+import numpy as np
+import pytest
+
+from lattice_exchange.datasets.transform import fit_transform
+from lattice_exchange.models.metrics import Scorer
+from lattice_exchange.protocol.specs import Metric, ModelSpec, OperatingPoint
+from lattice_exchange.simulation.evidence import build_simulated_market, simulate_evidence
+from lattice_exchange.simulation.ground_truth import fit_models
+from lattice_exchange.simulation.tables import build_table
+from lattice_exchange.valuation.estimation.session import TaskSession
+from lattice_exchange.valuation.market.label_errors import ErrorRates
+from lattice_exchange.valuation.statistics.context import build_context
+from lattice_exchange.valuation.tasks.task import prepare_task
+from lattice_exchange.valuation.types import Tariff, TaskData, ValuationRequest
+from lattice_exchange.valuation.valuator import Valuator
+
+WIDTH, CLASS_SHARES = 160, np.array([0.4, 0.25, 0.15, 0.12, 0.08])
+CLASS_COUNT = len(CLASS_SHARES)
+LOGISTIC, MLP = ModelSpec(l2_penalty=3.0), ModelSpec("mlp", hidden_units=32, l2_penalty=10.0)
+OPERATING_POINT = OperatingPoint(positive_class=1, specificity=0.9)
+TASKS = {
+    "logistic": (LOGISTIC, None),
+    "mlp": (MLP, None),
+    "balanced": (msgspec.structs.replace(LOGISTIC, class_weight="balanced"), None),
+    "grouped": (LOGISTIC, np.array([0, 1, 0, 1, 0])),
+}
+
+
+def draw_rows(row_count, seed, *, error_rate=0.0):
+    family, rng = np.random.default_rng(0), np.random.default_rng(seed)
+    centers = family.normal(0, 0.16, (CLASS_COUNT, WIDTH))
+    encoder = (
+        np.arange(3, WIDTH + 3)[:, None] ** -0.5
+        * np.linalg.qr(family.normal(size=(WIDTH, WIDTH)))[0]
+    )
+    labels = rng.choice(CLASS_COUNT, row_count, p=CLASS_SHARES)
+    latents = centers[labels] + rng.normal(0, 0.05, WIDTH) + rng.normal(size=(row_count, WIDTH))
+    recorded_labels = np.where(rng.random(row_count) < error_rate, rng.permutation(labels), labels)
+    return (latents @ encoder).astype(np.float32), recorded_labels
+
+
+REFERENCE, TRAIN, VALIDATION = draw_rows(800, 1), draw_rows(300, 2), draw_rows(2_000, 3)
+TABLES = {
+    "clean": draw_rows(20_000, 4),
+    "noisy": draw_rows(20_000, 5, error_rate=0.3),
+    "small": draw_rows(2_000, 6),
+}
+CONTEXT = build_context(fit_transform(*REFERENCE, max_dimension=32), *REFERENCE, CLASS_COUNT)
+
+
+@pytest.fixture(scope="module")
+def market():
+    rng = np.random.default_rng(0)
+    evidence = {
+        seller_id: simulate_evidence(CONTEXT, seller_id, build_table(CONTEXT.transform, *rows), rng)
+        for seller_id, rows in TABLES.items()
+    }
+    return build_simulated_market(CONTEXT, evidence | {"unpiloted": (evidence["clean"][0], [])})
+
+
+def map_labels(rows, class_groups):
+    return rows if class_groups is None else (rows[0], class_groups[rows[1]])
+
+
+@functools.cache
+def get_task(name):
+    model, groups = TASKS[name]
+    rows = (*map_labels(TRAIN, groups), *map_labels(VALIDATION, groups))
+    return prepare_task(CONTEXT, TaskData(*rows, model, class_groups=groups))
+
+
+@functools.cache
+def measure_true_scores(name, *seller_ids):
+    model, groups = TASKS[name]
+    sellers = [map_labels(TABLES[seller_id], groups) for seller_id in seller_ids]
+    models = fit_models(map_labels(TRAIN, groups), sellers, model)
+    return models.score_rows(map_labels(VALIDATION, groups), OPERATING_POINT)
+
+
+def measure_true_gain(name, seller_id, metric="accuracy"):
+    combined, baseline = measure_true_scores(name, seller_id), measure_true_scores(name)
+    return getattr(combined, metric) - getattr(baseline, metric)
+
+
+def estimate_seller(task, profile, metric="accuracy"):
+    scorer = Scorer.from_sorted_labels(task.scorer.labels, metric, OPERATING_POINT)
+    baseline_score = np.mean([*map(scorer.compute_score, task.baseline_probabilities)])
+    session = TaskSession(dataclasses.replace(task, scorer=scorer, baseline_score=baseline_score))
+    return session.estimate_mix([profile], is_final=True).estimate
+
+
+def test_intervals_hold_the_true_gain_for_every_kind_of_task_and_metric(market):
+    ratios, half_widths = [], []
+    for name in TASKS:
+        for seller_id in TABLES:
+            for metric in get_args(Metric):
+                estimate = estimate_seller(get_task(name), market.profiles[seller_id], metric)
+                error = estimate.predicted_gain - measure_true_gain(name, seller_id, metric)
+                ratios.append(abs(error) / estimate.half_width)
+                half_widths.append(estimate.half_width)
+
+    # The errors of one market are correlated, so its coverage varies around 90%.
+    assert np.mean(np.less(ratios, 1)) >= 0.8
+    assert max(ratios) < 2
+    assert np.median(half_widths) < 3
+
+
+def test_fewer_validation_rows_widen_the_interval(market):
+    small_task = prepare_task(CONTEXT, TaskData(*TRAIN, *(x[:150] for x in VALIDATION), LOGISTIC))
+
+    small, large = (
+        estimate_seller(x, market.profiles["clean"]) for x in (small_task, get_task("logistic"))
+    )
+
+    assert small.half_width > 1.5 * large.half_width
+
+
+def test_label_counts_show_the_rate_of_random_label_errors(market):
+    clean, noisy = (market.profiles[key].error_rates for key in ("clean", "noisy"))
+
+    expected_rate = 0.3 * (1 - CLASS_SHARES @ CLASS_SHARES)
+    assert noisy.confident - clean.confident == pytest.approx(expected_rate, abs=0.04)
+
+
+@pytest.mark.parametrize("name", ["logistic", "mlp"])
+def test_forged_label_counts_change_the_prediction_but_not_the_price(market, name):
+    forged = dataclasses.replace(market.profiles["noisy"], error_rates=ErrorRates(0.0, 0.0))
+    forged_market = dataclasses.replace(market, profiles={**market.profiles, "noisy": forged})
+
+    honest, dishonest = (
+        Valuator(get_task(name)).value_request(x, ValuationRequest(("clean", "noisy")), Tariff())
+        for x in (market, forged_market)
+    )
+
+    assert dishonest.gain_interval != honest.gain_interval
+    assert dishonest.lines == honest.lines != ()
