@@ -13,7 +13,7 @@ from benchmarks.accuracy.records import read_run
 from benchmarks.accuracy.report import MarketResult, format_report, write_plot
 from benchmarks.accuracy.runs import ResultDirectory, run_cluster, run_projektor
 from benchmarks.accuracy.workload import MARKET_NAMES, build_tasks, is_supported_by_first_release
-from calibration.corpus.catalogue import load_market
+from calibration.corpus.catalogue import HELD_OUT_SOURCES, get_source, load_market
 from calibration.corpus.tasks import list_tasks
 
 app = typer.Typer(help=__doc__, add_completion=False, pretty_exceptions_enable=False)
@@ -31,16 +31,26 @@ def collect_quotes(
     release_python: Annotated[
         Path | None, typer.Option(help="Run release 0.1.0, installed for this interpreter.")
     ] = None,
+    left_out: Annotated[
+        Path | None,
+        typer.Option(help="The calibration's cache. Use its constants without a market's source."),
+    ] = None,
     workers: Annotated[int, typer.Option(help="Valuation processes.")] = 4,
 ) -> None:
     """Start a fresh cluster on each market, and store its quotes and purchases."""
+    if release_python and left_out:
+        raise typer.BadParameter("--left-out does not apply to --release-python")
     results = ResultDirectory(corpus_directory)
     for name in names or MARKET_NAMES:
         market, path = load_market(corpus_directory, name), results.get_run_path(label, name)
         tasks = build_tasks(market)
         if release_python is not None:
             tasks = list(filter(is_supported_by_first_release, tasks))
-        run_cluster(market, tasks, path, release_python or Path(sys.executable), workers)
+        constants_path = None
+        if left_out is not None and get_source(name) not in HELD_OUT_SOURCES:
+            constants_path = left_out / f"constants-without-{get_source(name)}.json"
+        interpreter = release_python or Path(sys.executable)
+        run_cluster(market, tasks, path, interpreter, workers, constants_path)
         results.train_weighted_mixes(market, run := read_run(path))
         print(f"{name}: {sum(len(record.failures) for record in run)} failed requests", flush=True)
 

@@ -1,5 +1,7 @@
 """Runs one corpus market on a cluster or through projektor, and stores the results."""
 
+import os
+import shutil
 import subprocess
 import tempfile
 from dataclasses import dataclass
@@ -14,6 +16,7 @@ from calibration.corpus.catalogue import load_market
 from calibration.corpus.market import LARGE_SELLER_ROW_COUNT, CorpusMarket
 from calibration.corpus.tasks import list_tasks
 from calibration.corpus.truth import SCORES_PATH, TrueScores, append_scores, run_training
+from lattice_exchange.valuation.estimation.constants import CONSTANTS_FILE_NAME
 
 _REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
 # Its quadratic form has four coefficients a seller, which 66 pilots must determine.
@@ -87,8 +90,12 @@ def run_cluster(
     output_path: Path,
     interpreter: Path,
     worker_count: int,
+    constants_path: Path | None = None,
 ) -> None:
-    """Send `tasks` to a fresh cluster, whose SDK and servers are those of `interpreter`."""
+    """Send `tasks` to a fresh cluster, whose SDK and servers are those of `interpreter`.
+
+    With `constants_path`, they run a copy of this package that has those estimator constants.
+    """
     output_path.parent.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory() as directory:
         seller_ids = {seller_id for task in tasks for mix in task.mixes for seller_id in mix}
@@ -97,7 +104,13 @@ def run_cluster(
         tasks_path.write_bytes(msgspec.json.encode(tasks))
         arguments = [directory, tasks_path, output_path.resolve(), str(worker_count)]
         command = [interpreter, "-m", "benchmarks.accuracy.collection", *arguments]
-        subprocess.run(command, cwd=_REPOSITORY_DIRECTORY, check=True)
+        environment = dict(os.environ)
+        if constants_path is not None:
+            package = Path(directory) / "src" / "lattice_exchange"
+            shutil.copytree(_REPOSITORY_DIRECTORY / "src", package.parent)
+            shutil.copy(constants_path, package / "valuation" / "estimation" / CONSTANTS_FILE_NAME)
+            environment["PYTHONPATH"] = str(package.parent)
+        subprocess.run(command, cwd=_REPOSITORY_DIRECTORY, env=environment, check=True)
 
 
 def run_projektor(results: ResultDirectory, market_name: str, task_index: int) -> None:
