@@ -2,6 +2,7 @@
 
 import functools
 from dataclasses import dataclass
+from itertools import pairwise
 from typing import Self
 
 import numpy as np
@@ -58,13 +59,13 @@ def draw_fixed_rows(moments: ClassMoments, labels: IntArray, first_index: int = 
 def draw_gaussian_rows(moments: ClassMoments, labels: IntArray, normals: FloatArray) -> FloatArray:
     """Turn standard normal rows into rows of the classes `labels`, which must be sorted."""
     rows = np.empty_like(normals)
-    classes, starts, counts = np.unique(labels, return_index=True, return_counts=True)
-    covariances = moments.covariances[classes].astype(np.float64)
-    floor = 1e-4 * (1 + covariances.max(initial=0)) * np.eye(normals.shape[1])
-    factors = np.linalg.cholesky(covariances + floor).astype(np.float32)
-    for label, start, count, factor in zip(classes, starts, counts, factors, strict=True):
-        block = slice(start, start + count)
-        rows[block] = _multiply_triangular(normals[block], factor.T) + moments.means[label]
+    bounds = np.searchsorted(labels, np.arange(len(moments.means) + 1)).tolist()
+    for label, (start, stop) in enumerate(pairwise(bounds)):
+        if stop > start:
+            deviations = _multiply_triangular(
+                normals[start:stop], moments.cholesky_factors[label].T
+            )
+            np.add(deviations, moments.means[label], out=rows[start:stop])
     return rows
 
 

@@ -1,6 +1,7 @@
 """Per-class Gaussian summaries of a table, in model-input units."""
 
 from dataclasses import dataclass
+from functools import cached_property
 
 import numpy as np
 
@@ -25,6 +26,14 @@ class ClassMoments:
     def shares(self) -> FloatArray:
         """Each class's share of the rows, as float32."""
         return np.asarray(self.counts / self.counts.sum(), dtype=np.float32)
+
+    @cached_property
+    def cholesky_factors(self) -> FloatArray:
+        """The covariances' lower triangular factors. A profile is stored with them."""
+        covariances = self.covariances.astype(np.float64)
+        floor = 1e-4 * (1 + covariances[self.counts > 0].max(initial=0))
+        covariances += floor * np.eye(self.means.shape[1])
+        return np.linalg.cholesky(covariances).astype(np.float32)
 
     def compute_within_covariance(self) -> FloatArray:
         """Return the covariance of the rows about their class means."""
