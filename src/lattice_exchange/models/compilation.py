@@ -6,6 +6,7 @@ their `__pycache__` directories. Sellers and the SDK never import this module.
 """
 
 import inspect
+import math
 from collections.abc import Callable
 from typing import Annotated, Any, TypeAlias, TypeVar, cast
 
@@ -35,6 +36,7 @@ MutableMatrix: TypeAlias = Annotated[
     FloatArray, _build_array_type(numba.float32, 2, is_mutable=True)
 ]
 
+_CACHE_LINE_BYTES = 64
 # Sums may be reordered, which vectorizes them. NaN and infinity keep their meaning.
 _FAST_MATH_FLAGS = {"arcp", "contract", "nsz", "reassoc"}
 
@@ -59,3 +61,11 @@ def _compile_function(function: FunctionT, fast_math_flags: set[str]) -> Functio
 def pack_floats(values: NDArray[Any]) -> FloatArray:
     """Return `values` as a contiguous float32 array, copying only if necessary."""
     return np.ascontiguousarray(values, np.float32)
+
+
+def allocate_aligned(*shape: int) -> FloatArray:
+    """Return an uninitialized float32 array in which no vector load straddles a cache line."""
+    size = math.prod(shape)
+    memory = np.empty(size + _CACHE_LINE_BYTES, np.float32)
+    start = -memory.ctypes.data % _CACHE_LINE_BYTES // memory.itemsize
+    return memory[start : start + size].reshape(shape)

@@ -11,7 +11,7 @@ from scipy.special import expit
 from lattice_exchange.models.network import compute_log_softmax, compute_softmax
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.specs import ModelKind
-from lattice_exchange.valuation.estimation.logistic_surrogate import predict_with_logistic_surrogate
+from lattice_exchange.valuation.estimation.logistic_surrogate import LogisticSurrogate
 from lattice_exchange.valuation.estimation.mlp_surrogate import predict_with_mlp_surrogate
 from lattice_exchange.valuation.estimation.training_set import ClassCounts, count_classes
 from lattice_exchange.valuation.market.mix import Mix
@@ -68,6 +68,7 @@ class ClassifierBuilder:
 
     def __init__(self, task: PreparedTask, cache: ResultCache) -> None:
         self._task, self._cache = task, cache
+        self._logistic_surrogate = LogisticSurrogate(task)
 
     def build_classifiers(self, mix: Mix, stage: Stage) -> Classifiers:
         """Train the surrogates of `stage` on `mix`, and evaluate every classifier."""
@@ -86,7 +87,7 @@ class ClassifierBuilder:
         residual_logits = _average_residual_logits(counts, sellers)
         linear = residual_logits + self._cache.get_or_compute(
             ("logistic_surrogate", mix.key),
-            lambda: predict_with_logistic_surrogate(task, mix, weights),
+            lambda: self._logistic_surrogate.predict_logits(mix, weights),
         )
         models = {
             "surrogate": _normalize_logits(linear),

@@ -5,6 +5,8 @@ labels from the seller's own optimum give exactly the loss of its real labels, s
 only have to be right about how the sources trade off against each other.
 """
 
+import math
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -12,6 +14,7 @@ import numpy as np
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.protocol.specs import ModelKind
 from lattice_exchange.valuation.market.mix import Mix
+from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.statistics.gaussian import draw_fixed_rows, sample_systematically
 from lattice_exchange.valuation.tasks.task import PreparedTask
 
@@ -30,6 +33,26 @@ class WeightedRows:
 
     inputs: FloatArray
     masses: FloatArray
+
+
+@dataclass(frozen=True)
+class SoftLabels:
+    """The teachers' `probabilities` for the `row_counts` rows that were drawn for some sellers.
+
+    Attributes:
+        row_masses: The number of real rows that each row stands for.
+    """
+
+    probabilities: FloatArray
+    row_masses: FloatArray
+    row_counts: list[int]
+
+    def compute_masses(self, mix: Mix, class_weights: FloatArray) -> FloatArray:
+        """Return the loss weight of each (class, row), for a `mix` of those sellers."""
+        row_masses = self.row_masses * np.repeat(mix.row_weights, self.row_counts)
+        return np.asarray(
+            self.probabilities * row_masses.astype(np.float32) * class_weights[:, None]
+        )
 
 
 @dataclass(frozen=True)
@@ -72,22 +95,34 @@ def draw_seller_rows(
     task: PreparedTask, mix: Mix, kind: ModelKind, class_weights: FloatArray
 ) -> WeightedRows:
     """Return rows that stand for the sellers of `mix` in a model of `kind`. They are fixed."""
+    row_counts = allocate_seller_rows(task, mix, kind)
+    inputs, labels = draw_pooled_rows(task, mix.profiles, row_counts, kind)
+    return WeightedRows(inputs, labels.compute_masses(mix, class_weights))
+
+
+def allocate_seller_rows(task: PreparedTask, mix: Mix, kind: ModelKind) -> list[int]:
+    """Return the number of rows to draw for each seller of `mix`."""
     total_count = max(_SELLER_ROW_COUNTS[kind], _MIN_ROWS_PER_CLASS * len(task.class_groups))
     shares = mix.seller_masses**_SELLER_SAMPLING_EXPONENT
-    row_counts = np.ceil(total_count * shares / shares.sum()).astype(int)
-    inputs, masses, first_index = [], [], 0
-    for profile, weight, row_count in zip(mix.profiles, mix.row_weights, row_counts, strict=True):
+    return [math.ceil(count) for count in total_count * shares / shares.sum()]
+
+
+def draw_pooled_rows(
+    task: PreparedTask, profiles: Sequence[SellerProfile], row_counts: list[int], kind: ModelKind
+) -> tuple[FloatArray, SoftLabels]:
+    """Return the inputs and the labels of `row_counts` rows of `profiles`."""
+    inputs, probabilities, masses, first_index = [], [], [], 0
+    for profile, row_count in zip(profiles, row_counts, strict=True):
         roots = np.sqrt(profile.class_row_counts)
         labels = sample_systematically(roots, row_count)
         rows = draw_fixed_rows(profile.moments, labels, first_index)
         first_index += row_count
         if kind == "mlp":
             _insert_validation_rows(task, rows, labels, profile.moments.means)
-        row_masses = roots[labels] * (weight * profile.class_row_counts.sum() / roots[labels].sum())
-        probabilities = task.merge_classes(profile.teachers[kind].predict(rows))
         inputs.append(rows)
-        masses.append(probabilities * row_masses.astype(np.float32))
-    return WeightedRows(np.vstack(inputs), np.hstack(masses) * class_weights[:, None])
+        probabilities.append(task.merge_classes(profile.teachers[kind].predict(rows)))
+        masses.append(roots[labels] * (profile.class_row_counts.sum() / roots[labels].sum()))
+    return np.vstack(inputs), SoftLabels(np.hstack(probabilities), np.hstack(masses), row_counts)
 
 
 def _insert_validation_rows(

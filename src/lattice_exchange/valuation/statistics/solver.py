@@ -4,6 +4,14 @@ from collections.abc import Callable
 
 import numpy as np
 
+from lattice_exchange.models.compilation import (
+    Matrices,
+    Matrix,
+    Vector,
+    compile_kernel,
+    pack_floats,
+)
+from lattice_exchange.models.kernels import add_combinations, add_inner_products
 from lattice_exchange.protocol.arrays import FloatArray
 
 Eigenbasis = tuple[FloatArray, FloatArray]
@@ -31,15 +39,20 @@ def minimize_objective(
         feature_basis: The eigenvalues and vectors of the penalty, relative to the second moment.
         class_shares: Each class's share of the loss. They damp that Hessian, which is singular.
     """
-    weights: FloatArray = (initial_weights - initial_weights.mean(axis=0)).astype(np.float32)
+    weights = pack_floats(initial_weights - initial_weights.mean(axis=0))
     damping = np.diag(_DAMPING * class_shares).astype(np.float32)
     loss, gradient, hessian = compute_objective(weights)
-    history: list[tuple[FloatArray, FloatArray]] = []
+    feature_values, feature_vectors = map(pack_floats, feature_basis)
+    history, pair_count = np.empty((_MAX_ITERATION_COUNT, 2, weights.size), np.float32), 0
     for _ in range(_MAX_ITERATION_COUNT):
-        step = -_apply_inverse_hessian(
-            gradient, history, np.linalg.eigh(hessian + damping), feature_basis
+        pairs = history[:pair_count][-_HISTORY_LENGTH:]
+        step = _compute_step(
+            pack_floats(gradient),
+            pairs,
+            pack_floats(hessian + damping),
+            feature_values,
+            feature_vectors,
         )
-        step -= step.mean(axis=0)
         decrement = -float(np.vdot(step, gradient))
         if not decrement > 2 * _LOSS_TOLERANCE:
             break
@@ -52,37 +65,60 @@ def minimize_objective(
             step *= 0.3
         else:
             break
-        if np.vdot(step, new_gradient - gradient) > 0:
-            history = [*history[1 - _HISTORY_LENGTH :], (step, new_gradient - gradient)]
+        if np.vdot(step, change := new_gradient - gradient) > 0:
+            history[pair_count] = step.ravel(), change.ravel()
+            pair_count += 1
         weights, loss, gradient = weights + step, new_loss, new_gradient
     return weights
 
 
-def _apply_inverse_hessian(
-    gradient: FloatArray,
-    history: list[tuple[FloatArray, FloatArray]],
-    class_basis: Eigenbasis,
-    feature_basis: Eigenbasis,
+@compile_kernel
+def _rotate_weights(weights: Vector, class_vectors: Matrix, feature_vectors: Matrix) -> FloatArray:
+    shape = len(class_vectors), len(feature_vectors)
+    combined, rotated = np.zeros(shape, np.float32), np.zeros(shape, np.float32)
+    add_combinations(class_vectors.T.copy(), weights.reshape(shape), combined)
+    add_combinations(combined, feature_vectors, rotated)
+    return rotated
+
+
+@compile_kernel
+def _compute_step(
+    gradient: Matrix,
+    history: Matrices,
+    class_hessian: Matrix,
+    feature_values: Vector,
+    feature_vectors: Matrix,
 ) -> FloatArray:
-    """Run the two-loop recursion (Nocedal, 1980) on (step, gradient change) pairs.
+    """Run the two-loop recursion (Nocedal, 1980) on the (step, gradient change) pairs of `history`.
 
     The initial Hessian is (class Hessian) x (second moment) + (identity) x (penalty). It is
     diagonal in the class Hessian's eigenvectors and the generalized eigenvectors of the others.
     """
-    direction: FloatArray = gradient.copy()
-    coefficients = []
-    for step, change in reversed(history):
-        curvature = np.vdot(step, change)
-        coefficients.append((np.vdot(step, direction) / curvature, curvature))
-        direction -= coefficients[-1][0] * change
-    (class_values, class_vectors), (feature_values, feature_vectors) = class_basis, feature_basis
-    curvatures = np.maximum(class_values, 1e-9)[:, None] + np.maximum(feature_values, 0)
-    if history:
-        step, change = history[-1]
-        rotated_change = class_vectors.T @ change @ feature_vectors
-        curvatures *= max(1, np.sum(rotated_change**2 / curvatures) / np.vdot(step, change))
-    direction = class_vectors.T @ direction @ feature_vectors / curvatures
-    direction = class_vectors @ direction @ feature_vectors.T
-    for (step, change), (coefficient, curvature) in zip(history, coefficients[::-1], strict=True):
-        direction += (coefficient - np.vdot(change, direction) / curvature) * step
-    return np.asarray(direction)
+    direction, coefficients = gradient.flatten(), np.empty(len(history), np.float32)
+    for index in range(len(history) - 1, -1, -1):
+        step, change = history[index, 0], history[index, 1]
+        coefficients[index] = (step @ direction) / (step @ change)
+        direction = direction - coefficients[index] * change
+    class_values, eigenvectors = np.linalg.eigh(class_hessian)
+    class_vectors = np.ascontiguousarray(eigenvectors)
+    curvatures, ratio = np.empty_like(gradient), 0.0
+    for label, feature in np.ndindex(gradient.shape):
+        class_value = max(float(class_values[label]), 1e-9)
+        curvatures[label, feature] = class_value + max(float(feature_values[feature]), 0.0)
+    if len(history):
+        step, change = history[-1, 0], history[-1, 1]
+        rotated = _rotate_weights(change, class_vectors, feature_vectors)
+        ratio = np.sum(rotated * rotated / curvatures) / (step @ change)
+    rotated = _rotate_weights(direction, class_vectors, feature_vectors)
+    combined, restored = np.zeros_like(gradient), np.zeros_like(gradient)
+    add_combinations(class_vectors, rotated / (np.float32(max(ratio, 1)) * curvatures), combined)
+    add_inner_products(combined, feature_vectors, restored)
+    direction = restored.ravel()
+    for index in range(len(history)):
+        step, change = history[index, 0], history[index, 1]
+        direction = (
+            direction + (coefficients[index] - (change @ direction) / (step @ change)) * step
+        )
+    restored = direction.reshape(gradient.shape)
+    centered: FloatArray = restored.sum(axis=0) / np.float32(len(gradient)) - restored
+    return centered
