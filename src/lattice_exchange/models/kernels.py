@@ -14,6 +14,7 @@ from lattice_exchange.models.compilation import (
     compile_kernel,
 )
 from lattice_exchange.models.network import MIN_SHIFTED_LOGIT
+from lattice_exchange.protocol.arrays import FloatArray
 
 _LOG_2 = float32(np.log(2))
 _MANTISSA_BITS, _EXPONENT_BIAS = 23, 127
@@ -121,3 +122,11 @@ def add_inner_products(left: Matrix, right: Matrix, sums: MutableMatrix) -> None
                 sums[i, j + offset] += (a0, a1, a2, a3)[offset]
                 if k > i:
                     sums[k, j + offset] += (b0, b1, b2, b3)[offset]
+
+
+def compute_probabilities(logits: FloatArray) -> tuple[FloatArray, FloatArray]:
+    """Return the softmax of each column of `logits` and its logarithm, in float32."""
+    log_probabilities = np.array(logits, np.float32, order="C")
+    probabilities = np.empty_like(log_probabilities)
+    normalize_logits(log_probabilities, probabilities)
+    return probabilities, log_probabilities

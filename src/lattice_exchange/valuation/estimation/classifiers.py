@@ -8,7 +8,8 @@ from typing import Literal, NamedTuple
 import numpy as np
 from scipy.special import expit
 
-from lattice_exchange.models.network import compute_log_softmax, compute_softmax
+from lattice_exchange.models.kernels import compute_probabilities
+from lattice_exchange.models.network import compute_softmax
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.specs import ModelKind
 from lattice_exchange.valuation.estimation.logistic_surrogate import LogisticSurrogate
@@ -169,4 +170,4 @@ def _blend_without_training(models: dict[str, FloatArray], influence: FloatArray
 
 
 def _normalize_logits(logits: FloatArray) -> FloatArray:
-    return compute_log_softmax(logits).clip(_MIN_LOG_PROBABILITY, 0)
+    return compute_probabilities(logits)[1].clip(_MIN_LOG_PROBABILITY, 0)

@@ -5,8 +5,8 @@ from typing import NamedTuple
 
 import numpy as np
 
+from lattice_exchange.models.kernels import compute_probabilities
 from lattice_exchange.models.logistic import get_effective_penalty
-from lattice_exchange.models.network import compute_softmax
 from lattice_exchange.protocol.arrays import BoolArray, FloatArray, IntArray
 from lattice_exchange.valuation.estimation.classifiers import FINAL_STAGES, Classifiers
 from lattice_exchange.valuation.estimation.scaling_law import Overfitting, predict_overfitting
@@ -248,12 +248,12 @@ def _calibrate_probabilities(logits: FloatArray, labels: IntArray) -> FloatArray
     logits, scale = logits.clip(-14, 0), 0.5
     label_sum = logits[labels, np.arange(len(labels))].sum()
     for _ in range(3):
-        weighted = compute_softmax(scale * logits) * logits
+        weighted = compute_probabilities(scale * logits)[0] * logits
         means = weighted.sum(axis=0)
         curvature = np.vdot(weighted, logits) - means @ means
         step = (label_sum - means.sum() + 5 * (1 - scale)) / (max(curvature, 0) + 5)
         scale = float(np.clip(scale + step, 0.2, 3))
-    return compute_softmax(scale * logits)
+    return compute_probabilities(scale * logits)[0]
 
 
 def _predict_overfitting(

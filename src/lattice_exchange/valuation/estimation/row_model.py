@@ -12,6 +12,8 @@ from dataclasses import dataclass
 import numpy as np
 from scipy.special import expit
 
+from lattice_exchange.models.compilation import pack_floats
+from lattice_exchange.models.kernels import find_top_classes
 from lattice_exchange.models.network import compute_softmax
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.valuation.estimation.classifiers import Classifiers, Stage
@@ -52,8 +54,7 @@ def build_row_terms(
     labels, models = task.scorer.labels, classifiers.log_probabilities
     rows, counts = np.arange(len(labels)), classifiers.counts
     support = np.exp(models["surrogate"] / 2) + sum(np.exp(x / 2) for x in models.values())
-    support[labels, rows] = np.inf
-    candidates = np.argsort(-support.T, axis=1)[:, :_CANDIDATE_COUNT].T.copy()
+    candidates = _select_candidates(pack_floats(support), labels)
     indices = candidates * len(rows) + rows
     baselines = [task.scorer.find_correct_rows(x) for x in task.baseline_probabilities]
     return RowTerms(
@@ -68,6 +69,15 @@ def build_row_terms(
         baseline_accuracies=np.mean(baselines, axis=0, dtype=np.float32),
         baseline_weight=float(counts.buyer.sum() / counts.pooled.sum()) ** _BASELINE_SHARE_EXPONENT,
     )
+
+
+def _select_candidates(support: FloatArray, labels: IntArray) -> IntArray:
+    """Return each row's label, then its other classes of most `support`. That is overwritten."""
+    candidates, rows = [labels], np.arange(len(labels))
+    while len(candidates) < min(_CANDIDATE_COUNT, len(support)):
+        support[candidates[-1], rows] = -1
+        candidates.append(find_top_classes(support))
+    return np.array(candidates)
 
 
 def list_setting_names(stage: Stage) -> list[str]:
