@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
 
+from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.estimation.estimator import Estimate
 from lattice_exchange.valuation.estimation.session import EstimatedMix, TaskSession
 from lattice_exchange.valuation.estimation.task_fusion import Fusion
@@ -16,6 +17,7 @@ from lattice_exchange.valuation.pricing.prices import (
     round_figure,
 )
 from lattice_exchange.valuation.pricing.reserve import compute_reserve_gain
+from lattice_exchange.valuation.result_cache import CacheKey
 from lattice_exchange.valuation.types import EarlierPurchase, Tariff, ValuationLine
 
 # A smaller margin is within the rounding of the gains, and below the default reserve.
@@ -64,11 +66,16 @@ class OfferBuilder:
         self.base_terms = sum(purchased_terms, session.fusion.free_terms)
         self._fusions: dict[frozenset[str], Fusion] = {}
 
+    def build_cache_key(self, profiles: Iterable[SellerProfile]) -> CacheKey:
+        """Identify the evidence of the purchased sellers and of `profiles`, in their order."""
+        groups = self.entitlement.profiles.values(), profiles
+        return tuple(tuple(profile.evidence_id for profile in group) for group in groups)
+
     def get_proxy_gain(self, profile: SellerProfile) -> float:
         """Return the deliverable gain of `profile`, without fitting the weights of its mix."""
-        fusion, sellers = self.session.fusion, self._add_purchased([profile])
+        fusion = self.session.fusion
         return self.session.cache.get_or_compute(
-            ("fused_proxy_gain", *(seller.evidence_id for seller in sellers)),
+            ("fused_proxy_gain", self.build_cache_key([profile])),
             lambda: fusion.score_terms(self.base_terms + fusion.get_terms(profile)),
         )
 
@@ -94,8 +101,7 @@ class OfferBuilder:
         players = named if self._are_complementary(named, eligible) else eligible
         if len(players) < 2:
             return {profile.seller_id: 1.0 for profile in players}
-        terms = [self.session.fusion.get_terms(_get_priced_profile(profile)) for profile in players]
-        values = compute_shapley_values(self.base_terms, terms, self.session.fusion.score_terms)
+        values = self._get_shapley_values([*map(_get_priced_profile, players)])
         rounded = {p.seller_id: round(float(v), 2) for p, v in zip(players, values, strict=True)}
         positive = {seller_id: value for seller_id, value in rounded.items() if value > 0}
         return positive or {players[int(values.argmax())].seller_id: 1.0}
@@ -143,6 +149,15 @@ class OfferBuilder:
             for profile, amount in zip(profiles, amounts, strict=True)
         )
         return Offer(lines, entry, deliverable, priced_gain)
+
+    def _get_shapley_values(self, players: Sequence[SellerProfile]) -> FloatArray:
+        fusion = self.session.fusion
+        return self.session.cache.get_or_compute(
+            ("shapley_values", self.build_cache_key(players)),
+            lambda: compute_shapley_values(
+                self.base_terms, [*map(fusion.get_terms, players)], fusion.score_terms
+            ),
+        )
 
     def _add_purchased(self, profiles: Iterable[SellerProfile]) -> list[SellerProfile]:
         return [*self.entitlement.profiles.values(), *profiles]

@@ -5,7 +5,7 @@ only a few finalists get an estimate and a price.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -71,10 +71,14 @@ def search_mixes(
     ranked = sorted(candidates, key=lambda p: abs(max_gain - builder.get_proxy_gain(p)))
     shortlist = ranked[: max(_SHORTLIST_COUNT, request.max_seller_count or 0)]
     selection = _FinalistSelection(builder, budget_cents)
+    proposals = session.cache.get_or_compute(
+        ("proposals", builder.build_cache_key(shortlist), max_gain),
+        lambda: _BeamSearch(builder, shortlist, max_gain).propose_mixes(),
+    )
     selection.add_proposals(
-        _BeamSearch(builder, shortlist, max_gain).propose_mixes(
-            request.max_seller_count or len(shortlist)
-        )
+        (objective, [shortlist[index] for index in members])
+        for members, objective in proposals
+        if len(members) <= (request.max_seller_count or len(shortlist))
     )
     if not selection.finalists:
         # An empty quote states its cause and the cheapest price, so it has to price every seller.
@@ -134,7 +138,7 @@ class _FinalistSelection:
         self.reasons: dict[str, str] = {}
         self.excess_prices: list[int] = []
 
-    def add_proposals(self, proposals: Sequence[tuple[float, list[SellerProfile]]]) -> None:
+    def add_proposals(self, proposals: Iterable[tuple[float, list[SellerProfile]]]) -> None:
         """Take `proposals` with their objectives by the proxy, best first."""
         attempt_count = 0
         for proxy_objective, profiles in proposals:
@@ -186,11 +190,11 @@ class _BeamSearch:
             ]
         )
 
-    def propose_mixes(self, max_seller_count: int) -> list[tuple[float, list[SellerProfile]]]:
+    def propose_mixes(self) -> list[tuple[_Members, float]]:
         """Return every mix that the search visits with its objective, best first."""
         objectives: dict[_Members, float] = {}
         beam: dict[_Members, FloatArray] = {(): self._builder.base_terms}
-        for size in range(1, min(max_seller_count, len(self._shortlist)) + 1):
+        for size in range(1, len(self._shortlist) + 1):
             best_objective = max(objectives.values(), default=-math.inf)
             level = {
                 tuple(sorted((*members, index))): mix_terms + terms
@@ -203,10 +207,7 @@ class _BeamSearch:
             if size > 2 and objectives[leaders[0]] <= best_objective:
                 break
             beam = {members: level[members] for members in leaders}
-        return [
-            (objectives[members], [self._shortlist[index] for index in members])
-            for members in sorted(objectives, key=objectives.__getitem__, reverse=True)
-        ]
+        return sorted(objectives.items(), key=lambda item: item[1], reverse=True)
 
     def _compute_objective(self, members: _Members, mix_terms: FloatArray) -> float:
         sizes = self._sizes[list(members)]
