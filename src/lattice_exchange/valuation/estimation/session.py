@@ -1,6 +1,6 @@
 """One task's estimates, with the work that its requests share cached by evidence ID."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -63,7 +63,7 @@ class TaskSession:
         stage = (FINAL_STAGES if is_final else SCREENING_STAGES)[self.task.model.kind]
         if (key := (stage, mix.key)) not in self._mixes:
             if self.task.weighting == "optimized":
-                mix = max(self._list_weightings(mix), key=self._get_screening_gain)
+                mix = self._optimize_weights(mix)
             self._mixes[key] = EstimatedMix(mix, self._get_estimate(mix, stage))
         return self._mixes[key]
 
@@ -77,17 +77,30 @@ class TaskSession:
 
         return self.cache.get_or_compute(("estimate", stage, mix.key), compute_estimate)
 
-    def _list_weightings(self, pooled: Mix) -> list[Mix]:
-        seller_shares = [pooled.row_counts]
-        if len(pooled.profiles) > 1:
-            singles = (Mix.from_profiles([p], pooled.buyer_row_count) for p in pooled.profiles)
-            gains = np.array([*map(self._get_screening_gain, singles)])
-            gain_weights = np.exp((gains - gains.max()) / _WEIGHT_TEMPERATURE) + 1e-3
-            seller_shares.append(np.sqrt(pooled.row_counts) * gain_weights)
+    def _optimize_weights(self, pooled: Mix) -> Mix:
+        """Return the best of two divisions among the sellers, each with its best buyer's share."""
         pooled_share = 1 - float(pooled.loss_shares.sum())
-        buyer_shares = [pooled_share, *(share for share in BUYER_SHARES if share > pooled_share)]
-        return [
-            pooled.reweight_sources(sellers, buyer)
-            for sellers in seller_shares
-            for buyer in buyer_shares
-        ]
+        shares = [share for share in BUYER_SHARES if share > pooled_share]
+        by_size = [pooled, *(pooled.reweight_sources(pooled.row_counts, x) for x in shares)]
+        index = self._find_local_maximum(by_size, 0)
+        if len(pooled.profiles) == 1:
+            return by_size[index]
+        singles = (Mix.from_profiles([p], pooled.buyer_row_count) for p in pooled.profiles)
+        gains = np.array([*map(self._get_screening_gain, singles)])
+        gain_weights = np.exp((gains - gains.max()) / _WEIGHT_TEMPERATURE) + 1e-3
+        seller_shares = np.sqrt(pooled.row_counts) * gain_weights
+        by_gain = [pooled.reweight_sources(seller_shares, x) for x in (pooled_share, *shares)]
+        rival = by_gain[self._find_local_maximum(by_gain, index)]
+        return max(by_size[index], rival, key=self._get_screening_gain)
+
+    def _find_local_maximum(self, mixes: Sequence[Mix], index: int) -> int:
+        """Move from `index` in the first direction in which the screening gain rises."""
+        start_index, get_gain = index, self._get_screening_gain
+        for step in (1, -1):
+            while 0 <= index + step < len(mixes) and get_gain(mixes[index]) < get_gain(
+                mixes[index + step]
+            ):
+                index += step
+            if index != start_index:
+                break
+        return index
