@@ -67,6 +67,11 @@ class TaskSession:
             self._mixes[key] = EstimatedMix(mix, self._get_estimate(mix, stage))
         return self._mixes[key]
 
+    def screen_seller(self, profile: SellerProfile) -> Estimate:
+        """Return the screening estimate of `profile` alone, under pooled weighting."""
+        mix = Mix.from_profiles([profile], len(self.task.train.labels))
+        return self._get_estimate(mix, SCREENING_STAGES[self.task.model.kind])
+
     def _get_screening_gain(self, mix: Mix) -> float:
         return self._get_estimate(mix, SCREENING_STAGES[self.task.model.kind]).predicted_gain
 
@@ -85,8 +90,7 @@ class TaskSession:
         index = self._find_local_maximum(by_size, 0)
         if len(pooled.profiles) == 1:
             return by_size[index]
-        singles = (Mix.from_profiles([p], pooled.buyer_row_count) for p in pooled.profiles)
-        gains = np.array([*map(self._get_screening_gain, singles)])
+        gains = np.array([self.screen_seller(p).predicted_gain for p in pooled.profiles])
         gain_weights = np.exp((gains - gains.max()) / _WEIGHT_TEMPERATURE) + 1e-3
         seller_shares = np.sqrt(pooled.row_counts) * gain_weights
         by_gain = [pooled.reweight_sources(seller_shares, x) for x in (pooled_share, *shares)]

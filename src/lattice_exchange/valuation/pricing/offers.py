@@ -172,8 +172,11 @@ class OfferBuilder:
         return gain - (self.entitlement.unpriced_gain - self.entitlement.deliverable.optimism)
 
     def _passes_solo_test(self, profile: SellerProfile) -> bool:
-        estimate = self.session.estimate_mix([profile]).estimate
-        return _compute_lower_bound(estimate) > _MIN_SOLO_GAIN
+        """Try pooled weighting first, because optimizing the weights takes several estimates."""
+        return (
+            _compute_lower_bound(self.session.screen_seller(profile)) > _MIN_SOLO_GAIN
+            or _compute_lower_bound(self.session.estimate_mix([profile]).estimate) > _MIN_SOLO_GAIN
+        )
 
     def _are_complementary(self, named: list[SellerProfile], eligible: list[SellerProfile]) -> bool:
         """Return whether all of `named` clearly beat `eligible`, by the proxy and by estimate."""
