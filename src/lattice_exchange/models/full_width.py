@@ -5,6 +5,7 @@ from dataclasses import dataclass
 import msgspec
 import numpy as np
 
+from lattice_exchange.models.kernels import apply_linear_model
 from lattice_exchange.models.logistic import append_bias_column
 from lattice_exchange.models.network import (
     Architecture,
@@ -44,7 +45,9 @@ class FullWidthModel:
 
     def compute_residual_logits(self, rows: InputRows) -> FloatArray:
         """Return the part of `compute_logits` that the dropped columns contribute."""
-        return (rows.residual[:, : len(self.residual_weights)] @ self.residual_weights).T
+        return apply_linear_model(
+            self.residual_weights, rows.residual[:, : len(self.residual_weights)]
+        )
 
 
 def linearize_model(model: FullWidthModel, rows: InputRows) -> FullWidthModel:

@@ -12,6 +12,7 @@ from lattice_exchange.models.compilation import (
     MutableMatrix,
     Scalar,
     compile_kernel,
+    pack_floats,
 )
 from lattice_exchange.models.network import MIN_SHIFTED_LOGIT
 from lattice_exchange.protocol.arrays import FloatArray
@@ -130,3 +131,12 @@ def compute_probabilities(logits: FloatArray) -> tuple[FloatArray, FloatArray]:
     probabilities = np.empty_like(log_probabilities)
     normalize_logits(log_probabilities, probabilities)
     return probabilities, log_probabilities
+
+
+def apply_linear_model(weights: FloatArray, rows: FloatArray) -> FloatArray:
+    """Return `(rows @ weights).T` in float32, from one pass over `rows`."""
+    if rows.shape[1] != len(weights):
+        raise ValueError(f"shape mismatch: {rows.shape=}, {weights.shape=}")
+    logits = np.zeros((weights.shape[1], len(rows)), np.float32)
+    add_inner_products(pack_floats(weights.T), pack_floats(rows), logits)
+    return logits

@@ -10,6 +10,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from lattice_exchange.models.full_width import FullWidthModel
+from lattice_exchange.models.kernels import apply_linear_model
 from lattice_exchange.models.network import (
     Architecture,
     InputRows,
@@ -55,7 +56,7 @@ class Teacher:
     def compute_residual_logits(self, rows: InputRows) -> FloatArray | None:
         """Return what the dropped columns add to those logits, or None if no model reads them."""
         weights = [model.residual_weights for model in self.models if len(model.residual_weights)]
-        return np.sum(weights, axis=0).T @ rows.residual.T if weights else None
+        return apply_linear_model(np.sum(weights, axis=0), rows.residual) if weights else None
 
     def predict(self, inputs: FloatArray) -> FloatArray:
         """Return the probabilities of `compute_projected_logits`."""
