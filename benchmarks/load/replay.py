@@ -1,12 +1,12 @@
 """Replays the workload's numerical work in one process, to time a change by itself.
 
-Run it with `OPENBLAS_NUM_THREADS=1`. The evidence is simulated once, and kept in the market
-directory. Equal arguments give equal requests, so `--compare` shows how the answers changed.
+Run it with `OPENBLAS_NUM_THREADS=1`. The sellers' evidence and the buyers' networks are computed
+once, and kept in the market directory. Equal arguments give equal requests, so `--compare` shows
+how the answers changed.
 """
 
 import argparse
 import json
-import pickle
 import time
 import zlib
 from collections import Counter
@@ -19,6 +19,7 @@ from pathlib import Path
 
 import numpy as np
 
+from benchmarks.cheating.caching import load_or_compute
 from benchmarks.load import workload
 from lattice_exchange.datasets.transform import fit_transform
 from lattice_exchange.exchange.workers.shared_cache import (
@@ -38,7 +39,6 @@ from lattice_exchange.simulation.tables import build_table
 from lattice_exchange.valuation.market.market import Market
 from lattice_exchange.valuation.statistics.context import MarketContext, build_context
 from lattice_exchange.valuation.tasks.baseline import TrainedNetworks
-from lattice_exchange.valuation.tasks.free_alternative import list_task_fits, run_task_fits
 from lattice_exchange.valuation.tasks.task import prepare_task
 from lattice_exchange.valuation.types import Tariff, TaskData, ValuationRequest
 from lattice_exchange.valuation.valuator import Valuator
@@ -55,22 +55,26 @@ class Replay:
     market: Market
     generator: workload.RequestGenerator
     cache: SharedCache
+    cache_directory: Path
     cpu_seconds: Counter[str] = field(default_factory=Counter)
     call_counts: Counter[str] = field(default_factory=Counter)
     answers: list[list[float]] = field(default_factory=list)
 
     def run_task(self, slot: workload.TaskSlot, quote_count: int, ranked_count: int) -> None:
-        """Prepare the task with and without trained networks, quote it, and rank some sellers."""
-        version, networks = slot.get_initial_task(), TrainedNetworks()
+        """Prepare the task, quote it, and rank some sellers."""
+        version = slot.get_initial_task()
         rows = (*_convert_rows(version.train), *_convert_rows(version.validation))
         data = TaskData(*rows, slot.model, version.metric, version.weighting)
-        for name in ("new_training_rows", "new_task"):
-            with self._record_time(f"{slot.model.kind}_{name}"):
-                fits = list_task_fits(data.model, data.train_features.shape[1])
-                task = prepare_task(
-                    self.context, data, run_task_fits(self.context, data, fits, networks)
-                )
-        key = f"{slot.buyer_id}/{slot.model.kind}"
+        key = f"{slot.buyer_id}-{slot.model.kind}"
+
+        def train_networks() -> TrainedNetworks:
+            with self._record_time(f"{slot.model.kind}_new_training_rows"):
+                prepare_task(self.context, data, networks=(networks := TrainedNetworks()))
+            return networks
+
+        networks = load_or_compute(self.cache_directory / f"{key}.pickle", train_networks)
+        with self._record_time(f"{slot.model.kind}_new_task"):
+            task = prepare_task(self.context, data, networks=networks)
         valuator = Valuator(task, TaskResultCache(self.cache, key))
         with self._record_time("first_search"):
             self._value_request(valuator, workload.build_first_request(""))
@@ -118,7 +122,7 @@ def main() -> None:
     generator = workload.RequestGenerator(list(market.profiles), random)
     with create_cache_memory(_CACHE_BYTES) as memory:
         cache = SharedCache(memory.fileno(), LOCAL_CACHE_BYTES)
-    replay = Replay(context, market, generator, cache)
+    replay = Replay(context, market, generator, cache, directory.root)
     buyer_ids = arguments.buyers or directory.list_buyer_ids()[:6]
     for slot in workload.create_slots(directory, buyer_ids, random):
         replay.run_task(slot, arguments.quotes, arguments.ranked)
@@ -142,12 +146,14 @@ def load_context(directory: MarketDirectory) -> MarketContext:
 
 def load_evidence(directory: MarketDirectory, context: MarketContext) -> dict[str, SellerEvidence]:
     """Return every seller's sketch and pilots, which the first call simulates."""
-    path, seller_ids = directory.root / "evidence.pickle", directory.list_seller_ids()
-    if not path.exists():
+
+    def simulate_sellers() -> dict[str, SellerEvidence]:
+        seller_ids = directory.list_seller_ids()
         with ProcessPoolExecutor() as executor:
             evidence = executor.map(partial(_simulate_seller, directory, context), seller_ids)
-            path.write_bytes(pickle.dumps(dict(zip(seller_ids, evidence, strict=True))))
-    return pickle.loads(path.read_bytes())
+            return dict(zip(seller_ids, evidence, strict=True))
+
+    return load_or_compute(directory.root / "evidence.pickle", simulate_sellers)
 
 
 def _simulate_seller(

@@ -13,7 +13,7 @@ from lattice_exchange.exchange.tasks.task_validation import decode_task
 from lattice_exchange.exchange.workers.cache_files import FilePath, load_object, save_object
 from lattice_exchange.protocol.api_quotes import TaskRequest
 from lattice_exchange.valuation.tasks.baseline import TrainedNetworks
-from lattice_exchange.valuation.tasks.free_alternative import TaskFit, list_task_fits, run_task_fits
+from lattice_exchange.valuation.tasks.free_alternative import TaskFit, run_task_fits
 from lattice_exchange.valuation.tasks.task import prepare_task
 from lattice_exchange.valuation.types import TaskData
 
@@ -62,8 +62,7 @@ def write_task(
     parts: list[TrainedNetworks] = list(map(load_object, trained_files))
     networks = {key: network for part in parts for key, network in part.items()}
     context = load_shared_object(upload.context_file)
-    models = run_task_fits(context, data, list_task_fits(data.model, upload.input_width), networks)
-    save_object(prepare_task(context, data, models), task_file)
+    save_object(prepare_task(context, data, networks=networks), task_file)
     if has_new_networks := all(len(part) < len(networks) for part in parts):
         save_object(networks, networks_file)
     return group_names, has_new_networks

@@ -25,6 +25,7 @@ from lattice_exchange.valuation.tasks.baseline import (
     FreeModel,
     FreeRows,
     Scaler,
+    TrainedNetworks,
 )
 from lattice_exchange.valuation.tasks.class_groups import (
     get_class_groups,
@@ -34,7 +35,7 @@ from lattice_exchange.valuation.tasks.class_groups import (
 from lattice_exchange.valuation.tasks.free_alternative import (
     TaskFit,
     list_task_fits,
-    run_task_fit,
+    run_task_fits,
     select_free_models,
 )
 from lattice_exchange.valuation.tasks.task_limits import validate_task
@@ -125,20 +126,25 @@ class PreparedTask:
 
 
 def prepare_task(
-    context: MarketContext, task: TaskData, models: Mapping[TaskFit, FreeModel] | None = None
+    context: MarketContext,
+    task: TaskData,
+    models: Mapping[TaskFit, FreeModel] | None = None,
+    networks: TrainedNetworks | None = None,
 ) -> PreparedTask:
     """Summarize the task and its baseline. The result is deterministic.
 
     Args:
         models: The result of `run_task_fit` for each of `list_task_fits`. By default
             they are trained here, one after another.
+        networks: Those of earlier tasks, which do not change the result. New ones are added.
 
     Raises:
         LatticeError: See `run_task_fit`.
     """
+    networks = {} if networks is None else networks
     if models is None:
         fits = list_task_fits(task.model, task.train_features.shape[1])
-        models = {fit: run_task_fit(context, task, fit) for fit in fits}
+        models = run_task_fits(context, task, fits, networks)
     task, train_inputs, validation_inputs = validate_task(context, task)
     with_reference = compute_softmax(models[TaskFit(has_reference=True)].logits)
     baseline_fits = [fit for fit in models if not (fit.has_reference or fit.tuned_kind)]
@@ -174,7 +180,7 @@ def prepare_task(
         spectrum=_estimate_task_spectrum(context, task, scaler),
         free_models=select_free_models(models.values()),
         validation_defect=compare_with_training_rows(
-            FreeRows.from_task(context, task, has_reference=True), len(task.train_labels)
+            FreeRows.from_task(context, task, networks, has_reference=True), len(task.train_labels)
         ),
     )
 
