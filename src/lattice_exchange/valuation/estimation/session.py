@@ -24,6 +24,8 @@ from lattice_exchange.valuation.tasks.task import PreparedTask
 _CACHED_MIX_COUNT = 48
 # Under optimized weighting, a seller that screens this many points lower gets 1/e of the weight.
 _WEIGHT_TEMPERATURE = 3.0
+# A division that is this many points behind the other is not tried with further buyer shares.
+_MAX_DIVISION_DEFICIT = 0.25
 
 
 @dataclass(frozen=True)
@@ -87,15 +89,16 @@ class TaskSession:
         pooled_share = 1 - float(pooled.loss_shares.sum())
         shares = [share for share in BUYER_SHARES if share > pooled_share]
         by_size = [pooled, *(pooled.reweight_sources(pooled.row_counts, x) for x in shares)]
-        index = self._find_local_maximum(by_size, 0)
         if len(pooled.profiles) == 1:
-            return by_size[index]
+            return by_size[self._find_local_maximum(by_size, 0)]
         gains = np.array([self.screen_seller(p).predicted_gain for p in pooled.profiles])
         gain_weights = np.exp((gains - gains.max()) / _WEIGHT_TEMPERATURE) + 1e-3
         seller_shares = np.sqrt(pooled.row_counts) * gain_weights
         by_gain = [pooled.reweight_sources(seller_shares, x) for x in (pooled_share, *shares)]
-        rival = by_gain[self._find_local_maximum(by_gain, index)]
-        return max(by_size[index], rival, key=self._get_screening_gain)
+        index, get_gain = self._find_local_maximum(by_gain, 0), self._get_screening_gain
+        if get_gain(by_size[index]) < get_gain(by_gain[index]) - _MAX_DIVISION_DEFICIT:
+            return by_gain[index]
+        return max(by_size[self._find_local_maximum(by_size, index)], by_gain[index], key=get_gain)
 
     def _find_local_maximum(self, mixes: Sequence[Mix], index: int) -> int:
         """Move from `index` in the first direction in which the screening gain rises."""
