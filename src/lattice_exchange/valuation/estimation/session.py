@@ -24,6 +24,8 @@ from lattice_exchange.valuation.tasks.task import PreparedTask
 _CACHED_MIX_COUNT = 48
 # Under optimized weighting, a seller that screens this many points lower gets 1/e of the weight.
 _WEIGHT_TEMPERATURE = 3.0
+# Any change of the weights redraws the surrogates' rows, so a processor's rounding must cause none.
+_GAIN_RESOLUTION = 0.5
 # A division that is this many points behind the other is not tried with further buyer shares.
 _MAX_DIVISION_DEFICIT = 0.25
 
@@ -92,6 +94,7 @@ class TaskSession:
         if len(pooled.profiles) == 1:
             return by_size[self._find_local_maximum(by_size, 0)]
         gains = np.array([self.screen_seller(p).predicted_gain for p in pooled.profiles])
+        gains = _GAIN_RESOLUTION * np.rint(gains / _GAIN_RESOLUTION)
         gain_weights = np.exp((gains - gains.max()) / _WEIGHT_TEMPERATURE) + 1e-3
         seller_shares = np.sqrt(pooled.row_counts) * gain_weights
         by_gain = [pooled.reweight_sources(seller_shares, x) for x in (pooled_share, *shares)]
