@@ -128,6 +128,22 @@ def test_jobs_that_wait_too_long_are_shed_except_a_buyers_last():
     assert asyncio.run(queue_without_workers()) == ([ErrorCode.RATE_LIMITED] * 2, 1)
 
 
+def test_admission_allows_half_the_delay_after_a_job_is_shed():
+    async def shed_job():
+        # The estimated delay behind one queued job is 0.05 s.
+        pool = WorkerPool(worker_count=1, max_queue_seconds=0.08, metrics=NodeMetrics())
+        jobs = [asyncio.create_task(pool.run_for_buyer("buyer", "task", abs, -1))]
+        await asyncio.sleep(0)
+        pool.check_admission("buyer", 1, 64)
+        jobs.append(asyncio.create_task(pool.run_for_buyer("buyer", "task", abs, -1)))
+        await asyncio.wait(jobs, return_when=asyncio.FIRST_COMPLETED)
+
+        with pytest.raises(RateLimitError, match=r"limit 0\.04 s"):
+            pool.check_admission("buyer", 1, 64)
+
+    asyncio.run(shed_job())
+
+
 def test_admission_limits_each_buyer_separately():
     pool = WorkerPool(worker_count=1, max_queue_seconds=5.0, metrics=NodeMetrics())
     with ExitStack() as stack:

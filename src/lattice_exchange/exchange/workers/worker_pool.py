@@ -1,6 +1,7 @@
 """The processes that do a node's numerical work."""
 
 import asyncio
+import math
 import os
 import time
 from collections import Counter
@@ -27,6 +28,9 @@ ResultT = TypeVar("ResultT")
 
 _JOB_TIMEOUT_SECONDS = 600.0
 _MAX_ATTEMPT_COUNT = 3
+# For this long after a queued job is refused, admission allows half of `max_queue_seconds`. Nearly
+# all refusals of a sustained overload are then immediate.
+_STRICT_ADMISSION_SECONDS = 30.0
 # A further worker for large valuations, which gets only the processor time that the others leave.
 _LOW_PRIORITY_INDEX = -1
 _LOW_PRIORITY_NICE_INCREMENT = 19
@@ -48,6 +52,7 @@ class WorkerPool:
     def __init__(self, worker_count: int, max_queue_seconds: float, metrics: NodeMetrics) -> None:
         self.worker_count = worker_count
         self._max_queue_seconds = max_queue_seconds
+        self._last_shed_at = -math.inf
         self._metrics = metrics
         self._scheduler: Scheduler[_Call] = Scheduler(worker_count)
         self._idle_workers: dict[int, asyncio.Future[Job[_Call]]] = {}
@@ -76,12 +81,14 @@ class WorkerPool:
         if not pending_count:
             return
         delay_seconds = self._scheduler.estimate_delay_seconds(buyer_id)
-        if pending_count >= max_pending_count or delay_seconds > self._max_queue_seconds:
+        is_strict = time.monotonic() < self._last_shed_at + _STRICT_ADMISSION_SECONDS
+        max_delay_seconds = self._max_queue_seconds / (2 if is_strict else 1)
+        if pending_count >= max_pending_count or delay_seconds > max_delay_seconds:
             self._scheduler.record_request(buyer_id, time.monotonic())
             raise RateLimitError(
                 f"{pending_count} requests of buyer {buyer_id} are pending (limit "
                 f"{max_pending_count}), with an estimated delay of {delay_seconds:.1f} s "
-                f"(limit {self._max_queue_seconds:g} s)",
+                f"(limit {max_delay_seconds:g} s)",
                 # A caller that waited for the whole queue would lose its turn to new requests.
                 retry_after_seconds=max(1.0, delay_seconds - self._max_queue_seconds),
             )
@@ -162,6 +169,7 @@ class WorkerPool:
             return
         if self._scheduler.is_queued(job) and self._scheduler.count_queued_jobs(job.flow_id) > 1:
             self._scheduler.remove_job(job)
+            self._last_shed_at = time.monotonic()
             message = f"no worker was free within max_queue_seconds={self._max_queue_seconds:g}"
             job.payload.outcome.set_result(RateLimitError(message, retry_after_seconds=1.0))
 
