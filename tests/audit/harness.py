@@ -126,13 +126,12 @@ class Segment:
     rows: np.ndarray
     update: bytes = b""
 
-    def erase_rows(self, indices, erasure_level=1):
+    def erase_rows(self, indices):
         result = prove_erasure(
             self.version,
             self.opening,
             self.rows,
             indices,
-            erasure_level=erasure_level,
             random_bytes=create_random_bytes(list(self.opening.blinding_key)),
         )
         return Segment(
@@ -149,7 +148,7 @@ class Segment:
         return verify_erasure(self.version, update, random_bytes=create_random_bytes(1))
 
     def build_witness(self, *, changed, masked):
-        layout = ErasureLayout(self.version, 1)
+        layout = ErasureLayout(self.version)
         new_rows = ErasedRows(self.rows, changed)
         return ErasureWitness(
             erasure_prover.build_flags(layout, masked),
@@ -162,7 +161,6 @@ class Segment:
             erasure_prover.build_unchecked_update(
                 self.version,
                 witness,
-                erasure_level=1,
                 previous_key=self.opening.blinding_key,
                 blinding_key=SEED,
                 random_bytes=create_random_bytes(2),

@@ -46,8 +46,8 @@ def get_updated_segment():
     return get_enrolled_segment().erase_rows([3, 700, 2_000])
 
 
-def get_first_limit(erasure_level=1):
-    return compute_erasure_limits(get_enrolled_segment().version.header, erasure_level)[0]
+def get_first_limit():
+    return compute_erasure_limits(get_enrolled_segment().version.header)[0]
 
 
 def split_points(encoded):
@@ -95,18 +95,19 @@ def test_update_changes_every_commitment_and_has_a_fixed_size():
     )
 
 
-def test_limit_is_cumulative_and_a_higher_level_is_credited_less():
+def test_limit_is_cumulative_and_is_deducted_from_the_credited_size():
     enrolled, limit = get_enrolled_segment(), get_first_limit()
     full = enrolled.erase_rows(range(limit))
 
     with pytest.raises(LatticeError) as raised:
         full.erase_rows([limit])
-    extended = full.erase_rows([limit], erasure_level=2)
 
     assert raised.value.code is ErrorCode.LIMIT_EXCEEDED
-    row_counts = np.array([item.version.credited_row_count for item in (enrolled, full, extended)])
+    row_counts = np.array(
+        [item.version.credited_row_count for item in (enrolled, get_updated_segment(), full)]
+    )
     assert row_counts[0] == enrolled.version.header.credited_row_count
-    assert row_counts / row_counts[0] == pytest.approx([1, 0.98, 0.95], abs=0.002)
+    assert row_counts / row_counts[0] == pytest.approx([1, 0.9, 0.9], abs=0.002)
 
 
 def test_prover_refuses_a_changed_table_or_key():
@@ -120,7 +121,8 @@ def test_prover_refuses_a_changed_table_or_key():
 def test_unedited_witness_is_accepted():
     segment = get_updated_segment()
     masked = [*segment.opening.erased_indices, 9]
-    assert segment.verify_witness(segment.build_witness(changed=[9], masked=masked)).erasure_level
+    witness = segment.build_witness(changed=[9], masked=masked)
+    assert segment.verify_witness(witness).mask_commitments
 
 
 @pytest.mark.parametrize("masked", [[], [10], [9 + 256]])
@@ -170,7 +172,7 @@ def test_slack_with_a_negative_square_is_rejected(monkeypatch):
     witness = segment.build_witness(changed=indices, masked=indices)
     flags = witness.flags.astype(object)
     flags[-2, 0] = IMAGINARY_UNIT
-    assert (flags**2).sum() % GROUP_ORDER == sum(compute_erasure_limits(segment.version.header, 1))
+    assert (flags**2).sum() % GROUP_ORDER == sum(compute_erasure_limits(segment.version.header))
 
     with pytest.raises(LatticeError, match="support proof"):
         segment.verify_witness(dataclasses.replace(witness, flags=flags))
@@ -217,8 +219,7 @@ def test_update_is_bound_to_its_segment_and_previous_version():
 
 def test_edited_or_truncated_fields_are_rejected():
     update = decode_update(get_updated_segment().update)
-    edits = [{"erasure_level": level} for level in (-1, 0, 2, 4)]
-    edits += [{"support_proof": update.count_proof}, {"count_proof": update.support_proof}]
+    edits = [{"support_proof": update.count_proof}, {"count_proof": update.support_proof}]
     for name in ("commitments", "mask_commitments", "slack_commitments"):
         first, rest = getattr(update, name)[:POINT_SIZE], getattr(update, name)[POINT_SIZE:]
         edits += [{name: value} for value in (rest, rest + first, bytes(POINT_SIZE) + rest)]

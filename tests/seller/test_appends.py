@@ -10,6 +10,7 @@ from lattice_exchange.audit.verdict import compute_verdict_curve
 from lattice_exchange.privacy import accounting
 from lattice_exchange.privacy.budget import SHARES
 from lattice_exchange.protocol.training_messages import TrainingUpdate
+from lattice_exchange.seller.records.enrollment_plan import plan_enrollment
 from lattice_exchange.seller.records.projection import ExactProjection
 from lattice_exchange.seller.records.record_store import RecordStore
 from lattice_exchange.seller.records.segment_store import SegmentStore
@@ -181,3 +182,30 @@ def test_no_returning_patient_passes_the_ceiling(clinic, gateway):
     for entry in clinic.list_budgets():
         assert entry.pilot_rho + entry.training_rho < 0.01
     assert all(entry.spent_epsilon <= 10 for entry in clinic.list_budgets())
+
+
+def test_batch_that_is_left_out_pays_for_the_size_that_decided_it(clinic, gateway):
+    add_selection(clinic.state, np.arange(3_000))
+    clinic.request_commit()
+    gateway.enroll_node(1)
+    erase_selection(clinic.state, np.arange(1_000))
+    add_new_records(clinic.state, 7_000, seed=2)
+    clinic.update_policy(paused=True)
+    initial_rho = clinic.list_budgets()[0].sketch_rho
+    assert clinic.plan_commit().left_out_count == 2_000
+
+    for _ in range(2):
+        clinic.request_commit()
+
+    assert initial_rho - clinic.list_budgets()[0].sketch_rho == pytest.approx(1e-4)
+
+
+def test_noisy_size_omits_the_records_whose_budget_was_withdrawn(state):
+    add_new_records(state, 3_000, seed=1, patients=np.arange(3_000))
+    SketchAccountant(state).commit_batches([1])
+    add_new_records(state, 4_000, seed=2, patients=np.arange(4_000))
+    erase_selection(state, batch_ids=[1])
+
+    plan = plan_enrollment(RecordStore(state, SCHEMA), includes_uncommitted=True)
+
+    assert plan.noisy_count == pytest.approx(1_000, abs=500)

@@ -8,7 +8,7 @@ import psutil
 import pytest
 
 from lattice_exchange.audit.opening import decode_opening
-from lattice_exchange.audit.segment import decode_segment_opening
+from lattice_exchange.audit.segment import compute_erasure_limits, decode_segment_opening
 from lattice_exchange.privacy.accounting import compute_gaussian_curve
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.errors import LatticeError
@@ -101,11 +101,16 @@ def test_exchange_cannot_tell_whether_an_erasure_matched(node, gateway, commitme
             erase_selection(clinic.state, **fields)
             clinic.wait_for_listing(300)
             entries = clinic.state.list_sent_messages()[sent_count:]
+        credited_counts.add(gateway.versions[gateway.segments[0].version_id].credited_row_count)
         return {(e.message_type, e.byte_count) for e in entries if e.message_type != "Heartbeat"}
 
-    matched, unmatched = list_sent_sizes(indices=[7, 8]), list_sent_sizes(patient_ids=["absent"])
+    credited_counts = set()
+    unmatched, matched = (
+        list_sent_sizes(patient_ids=["absent"]),
+        list_sent_sizes(indices=np.arange(200)),
+    )
 
-    assert matched == unmatched
+    assert (matched, len(credited_counts)) == (unmatched, 1)
     assert {name for name, _ in matched} == {"Checkpoint", "SegmentUpdate", "PublishListing"}
 
 
@@ -240,19 +245,51 @@ def test_audit_and_round_that_overlap_an_erasure_are_refused_transiently(
     assert isinstance(gateway.send_request(build_round_request(1)), TrainingUpdate)
 
 
-def test_limit_rises_with_the_erased_share_and_then_the_segment_ends(node, gateway, commitment_id):
-    indices = np.flatnonzero(LABELS == 0)
+def test_segment_ends_past_its_limit_and_the_report_says_what_remains(node, gateway, commitment_id):
+    indices, (limit, _) = np.flatnonzero(LABELS == 0), compute_erasure_limits(gateway.sketch.header)
     with node.open_clinic() as clinic:
-        for stop, expected_level in ((20, 1), (60, 2), (120, 3)):
-            assert erase_selection(clinic.state, indices[:stop]).ended_segments == ()
-            clinic.wait_for_listing(300)
-            assert gateway.versions[gateway.segments[0].version_id].erasure_level == expected_level
+        assert erase_selection(clinic.state, indices[:limit]).warnings == ()
+        dry_run = erase_selection(clinic.state, indices[[limit]], is_dry_run=True)
+        assert clinic.wait_for_listing(300).listed_count == 3_000 - limit
 
-        assert erase_selection(clinic.state, indices[:200]).ended_segments == (1,)
+        report = erase_selection(clinic.state, indices[[limit]])
 
         assert "too many records" in clinic.wait_for_listing(300).enrollment_problem
-        assert (gateway.commitment_id, clinic.plan_commit().sketch_rho) == (None, 0.06)
+        plan = clinic.plan_commit()
+    assert (report, report.ended_segments, gateway.commitment_id) == (dry_run, (1,), None)
+    assert report.delisted_count == report.relistable_count == plan.listed_count == 2_999 - limit
+    cause, remedy, consequence = report.warnings
+    assert f"class '0' are erased or corrected ({limit + 1}, with a limit of {limit})" in cause
+    assert (plan.sketch_rho, remedy.split()[-2:]) == (0.06, ["rho", "0.06"])
+    assert "not quoted" in consequence
     assert not any((node.data_directory / "commitments").iterdir())
+
+
+def test_erased_batch_reports_the_other_records_that_it_delists(node, gateway):
+    node.start(initial_data_file=None)
+    gateway.wait_for_heartbeat(lambda heartbeat: True)
+    with node.open_clinic() as clinic:
+        add_new_records(clinic.state, 100, seed=1, patients=np.arange(100))
+        add_new_records(clinic.state, 3_000, seed=2, patients=np.arange(3_000))
+        clinic.request_commit()
+        gateway.enroll_node(1)
+
+        dry_run = erase_selection(clinic.state, batch_ids=[1], is_dry_run=True)
+        report = erase_selection(clinic.state, batch_ids=[1])
+
+        assert clinic.plan_commit().listed_count == report.relistable_count == 2_900
+    assert (report, report.delisted_count) == (dry_run, 3_000)
+    assert "covers batch 1" in report.warnings[0]
+    assert report.warnings[-1].startswith("100 records of later batches")
+
+
+def test_file_that_links_erased_patients_reports_the_segment_that_it_ends(node, commitment_id):
+    with node.open_clinic() as clinic:
+        erase_selection(clinic.state, patient_ids=list(map(str, range(1_000))))
+
+        report = add_selection(clinic.state, np.arange(3_000), patients=np.arange(3_000))
+
+    assert "its 2000 other records stay stored, but leave the listing" in "".join(report.warnings)
 
 
 def test_damaged_segment_ends_and_the_record_is_erased_anyway(node, gateway, commitment_id):

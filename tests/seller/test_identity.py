@@ -98,6 +98,27 @@ def test_record_id_recognizes_an_image_that_was_encoded_again(state):
     assert list_stored_indices(state, 6) == [0, 1, 2, 5]
 
 
+def test_erased_record_id_erases_the_stored_record_that_a_later_export_names(state):
+    indices = np.arange(100)
+    add_selection(state, indices)
+    assert erase_selection(state, record_ids=["3"]).unmatched_count == 1
+
+    report = add_selection(state, indices, record_id=indices)
+
+    assert "1 stored records" in report.warnings[0]
+    assert list_stored_indices(state, 5) == [0, 1, 2, 4]
+
+
+def test_unrecognized_patient_column_is_reported_and_can_be_named_afterwards(state, tmp_path):
+    source = write_csv(tmp_path / "a.csv", np.arange(6), pat_id=[1, 1, 1, 2, 2, 3])
+
+    (warning,) = ingest_file(state, source).warnings
+    report = ingest_file(state, SourceFile(source.path, ColumnNames(patient="pat_id")))
+
+    assert "--patient-column" in warning
+    assert (report.warnings, list_budget_ids(state)) == ([], [1, 1, NO_BUDGET, 1, 1, 1])
+
+
 def test_record_ids_that_name_other_records_are_refused(state, tmp_path):
     add_selection(state, np.arange(100), record_id=np.arange(100))
     by_patient = write_csv(tmp_path / "a.csv", [200, 201], record_id=["P", "P"])

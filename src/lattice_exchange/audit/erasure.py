@@ -7,11 +7,10 @@ vectors that raise each class's number of ones to its public limit. docs/audits.
 import numpy as np
 
 from lattice_exchange.audit.encoding import VersionedMessage, decode_message
-from lattice_exchange.audit.errors import build_audit_error
 from lattice_exchange.audit.layout import Layout
 from lattice_exchange.audit.parameters import MAX_UPDATE_SIZE
 from lattice_exchange.audit.scalars import GROUP_ORDER, build_scalars, compute_dot_product
-from lattice_exchange.audit.segment import MAX_ERASURE_LEVEL, SegmentVersion, compute_erasure_limits
+from lattice_exchange.audit.segment import SegmentVersion, compute_erasure_limits
 from lattice_exchange.audit.sum_of_squares import SumOfSquaresProof
 from lattice_exchange.audit.transcript import Transcript
 from lattice_exchange.audit.types import ScalarArray
@@ -26,7 +25,6 @@ class UpdateMessage(VersionedMessage, frozen=True):
 
     segment_id: Identifier
     previous_version_id: Identifier
-    erasure_level: int
     commitments: bytes
     mask_commitments: bytes
     slack_commitments: bytes
@@ -59,15 +57,11 @@ class ErasureLayout:
         previous_masks: The previous version's mask commitments, which are zero if it has none.
     """
 
-    def __init__(self, previous: SegmentVersion, erasure_level: int) -> None:
-        if not 1 <= erasure_level <= MAX_ERASURE_LEVEL:
-            raise build_audit_error(
-                f"erasure_level must be in [1, {MAX_ERASURE_LEVEL}], got {erasure_level}"
-            )
+    def __init__(self, previous: SegmentVersion) -> None:
         self.table = Layout(previous.header)
         self.block_count = len(self.table.blocks)
         self.column_commitment_count: int = self.table.table_columns.stop
-        self.limits = compute_erasure_limits(previous.header, erasure_level)
+        self.limits = compute_erasure_limits(previous.header)
         self.slack_counts = [-(-limit // self.table.vector_length) for limit in self.limits]
         self.flag_class_indices = np.concatenate(
             [

@@ -73,7 +73,6 @@ def prove_erasure(
     rows: RowSource,
     row_indices: Iterable[int],
     *,
-    erasure_level: int,
     random_bytes: RandomBytes,
 ) -> ErasureResult:
     """Commit to `rows` with zeros at `row_indices`, and prove the update, after verifying it.
@@ -85,19 +84,17 @@ def prove_erasure(
         row_indices: Indices into `rows`. An update without any looks like every other.
 
     Raises:
-        LatticeError: `limit_exceeded` if a class has more erased rows than `erasure_level` allows.
+        LatticeError: `limit_exceeded` if a class has more erased rows than its limit.
         SelfCheckError: The table or the opening does not match `previous`.
     """
-    layout = ErasureLayout(previous, erasure_level)
+    layout = ErasureLayout(previous)
     check_table(rows, layout.table, previous_opening)
     _check_blinding_key(previous, previous_opening.blinding_key, rows)
     erased_indices = tuple(sorted({*previous_opening.erased_indices, *map(int, row_indices)}))
     if not all(0 <= index < layout.table.row_count for index in erased_indices):
         raise ValueError(f"row_indices must be in [0, {layout.table.row_count})")
     if np.greater(count_erased_rows(previous.header, erased_indices), layout.limits).any():
-        raise LatticeError(
-            ErrorCode.LIMIT_EXCEEDED, f"a class has more erased rows than {erasure_level=} allows"
-        )
+        raise LatticeError(ErrorCode.LIMIT_EXCEEDED, "a class has more erased rows than its limit")
     new_rows = ErasedRows(rows, erased_indices)
     opening = SegmentOpening(random_bytes(SEED_SIZE), compute_table_hash(new_rows), erased_indices)
     witness = ErasureWitness(
@@ -108,7 +105,6 @@ def prove_erasure(
     update = build_unchecked_update(
         previous,
         witness,
-        erasure_level=erasure_level,
         previous_key=previous_opening.blinding_key,
         blinding_key=opening.blinding_key,
         random_bytes=random_bytes,
@@ -159,13 +155,12 @@ def build_unchecked_update(
     previous: SegmentVersion,
     witness: ErasureWitness,
     *,
-    erasure_level: int,
     previous_key: bytes,
     blinding_key: bytes,
     random_bytes: RandomBytes,
 ) -> bytes:
     """Return an update that is zero knowledge only if it verifies; see `prove_erasure`."""
-    layout = ErasureLayout(previous, erasure_level)
+    layout = ErasureLayout(previous)
     blindings = _derive_update_blindings(layout, previous, previous_key, blinding_key)
     flag_points = commit_integer_vectors(witness.flags, blindings[layout.flags])
     column_points = subtract_points(
@@ -174,9 +169,7 @@ def build_unchecked_update(
     )
     commitments = encode_points(column_points)
     masks, slack = map(encode_points, np.split(flag_points, [layout.block_count]))
-    version = SegmentVersion(
-        previous.segment_id, previous.header, erasure_level, commitments, masks
-    )
+    version = SegmentVersion(previous.segment_id, previous.header, commitments, masks)
     transcript = start_transcript(previous, version, slack)
     support_statement = SupportStatement(transcript, layout)
     count_statement = CountStatement(transcript, layout)
@@ -190,7 +183,6 @@ def build_unchecked_update(
         UpdateMessage(
             segment_id=previous.segment_id,
             previous_version_id=previous.version_id,
-            erasure_level=erasure_level,
             commitments=commitments,
             mask_commitments=masks,
             slack_commitments=slack,
@@ -218,7 +210,7 @@ def _derive_update_blindings(
     blindings = np.zeros(layout.commitment_count, object)
     blindings[layout.flags] = stream[column_count:]
     blindings[layout.differences] = previous_stream[:column_count] - stream[:column_count]
-    if previous.erasure_level > 0:
+    if previous.mask_commitments:
         blindings[layout.previous_masks] = previous_stream[column_count:]
     return blindings
 

@@ -35,14 +35,10 @@ def verify_erasure(
         previous.version_id,
     ):
         raise build_audit_error(f"the update must start from version {previous.version_id}")
-    layout = ErasureLayout(previous, update.erasure_level)
+    layout = ErasureLayout(previous)
     commitments = _decode_commitments(layout, previous, update)
     version = SegmentVersion(
-        previous.segment_id,
-        previous.header,
-        update.erasure_level,
-        update.commitments,
-        update.mask_commitments,
+        previous.segment_id, previous.header, update.commitments, update.mask_commitments
     )
     transcript = start_transcript(previous, version, update.slack_commitments)
     support_statement = SupportStatement(transcript, layout)
@@ -67,7 +63,7 @@ def _decode_commitments(
         decode_points("previous commitments", previous.commitments, column_count),
         decode_points("commitments", update.commitments, column_count),
     )
-    if previous.erasure_level > 0:
+    if previous.mask_commitments:
         points[layout.previous_masks] = decode_points(
             "previous mask_commitments", previous.mask_commitments, block_count
         )

@@ -13,9 +13,9 @@ from lattice_exchange.audit.manifest import Manifest
 from lattice_exchange.audit.opening import Opening
 from lattice_exchange.audit.transcript import Transcript
 
-# By erasure level: the least limit on a class's erased rows, and its percentage of the tested rows.
-_ERASURE_LIMITS = ((0, 0), (8, 2), (20, 5), (40, 10))
-MAX_ERASURE_LEVEL = len(_ERASURE_LIMITS) - 1
+# The limit never rises with the erased rows, since that would disclose their number.
+_MIN_ERASURE_LIMIT = 40
+_ERASURE_LIMIT_PERCENTAGE = 10
 _VERSION_ID_SIZE = 32
 
 
@@ -24,14 +24,12 @@ class SegmentVersion(VersionedMessage, frozen=True):
 
     Attributes:
         segment_id: The ID that the segment's enrollment derived.
-        erasure_level: Selects the limits on erased rows. It is 0 only for the enrolled version.
         commitments: The encoded commitment to each column of each block.
         mask_commitments: One for each block's erasure mask. The enrolled version has none.
     """
 
     segment_id: str
     header: ManifestHeader
-    erasure_level: int
     commitments: bytes
     mask_commitments: bytes
 
@@ -41,7 +39,7 @@ class SegmentVersion(VersionedMessage, frozen=True):
     @property
     def version_id(self) -> str:
         """A hash of all fields, or `segment_id` for the enrolled version."""
-        if self.erasure_level == 0:
+        if not self.mask_commitments:
             return self.segment_id
         transcript = Transcript("lattice-exchange/version-id/1", encode_message(self))
         return transcript.draw_bytes(_VERSION_ID_SIZE).hex()
@@ -49,8 +47,9 @@ class SegmentVersion(VersionedMessage, frozen=True):
     @property
     def credited_row_count(self) -> int:
         """The header's credited rows, less the share that may have been erased."""
-        tested_counts = self.header.tested_counts
-        limits = compute_erasure_limits(self.header, self.erasure_level)
+        if not self.mask_commitments:
+            return self.header.credited_row_count
+        tested_counts, limits = self.header.tested_counts, compute_erasure_limits(self.header)
         retained_count = sum(tested_counts) - sum(map(min, tested_counts, limits))
         return self.header.credited_row_count * retained_count // sum(tested_counts)
 
@@ -75,7 +74,7 @@ class SegmentOpening(VersionedMessage, frozen=True):
 def build_enrolled_version(manifest: Manifest, segment_id: str) -> SegmentVersion:
     """Return the first version of the segment that was enrolled with `manifest`."""
     commitments = manifest.commitments[: POINT_SIZE * Layout(manifest.header).table_columns.stop]
-    return SegmentVersion(segment_id, manifest.header, 0, commitments, b"")
+    return SegmentVersion(segment_id, manifest.header, commitments, b"")
 
 
 def build_enrolled_opening(opening: Opening) -> SegmentOpening:
@@ -93,10 +92,12 @@ def decode_segment_opening(encoded: bytes) -> SegmentOpening:
     return decode_message(encoded, SegmentOpening, max_size=sys.maxsize)
 
 
-def compute_erasure_limits(header: ManifestHeader, erasure_level: int) -> list[int]:
-    """Return the most rows of each enrolled class that may be erased at `erasure_level`."""
-    minimum, percentage = _ERASURE_LIMITS[erasure_level]
-    return [max(minimum, count * percentage // 100) for count in header.tested_counts]
+def compute_erasure_limits(header: ManifestHeader) -> list[int]:
+    """Return the most rows of each enrolled class that may be erased."""
+    return [
+        max(_MIN_ERASURE_LIMIT, count * _ERASURE_LIMIT_PERCENTAGE // 100)
+        for count in header.tested_counts
+    ]
 
 
 def count_erased_rows(header: ManifestHeader, erased_indices: Sequence[int]) -> list[int]:

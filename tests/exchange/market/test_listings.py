@@ -68,7 +68,7 @@ async def test_evidence_outlives_every_change_except_the_withdrawal_of_its_segme
     assert await wait_for_pilot_ids(market, seller) == pilot_ids
     erased_sketch = await evidence.get_sketch(seller.commitment_id)
     assert erased_sketch.segments == sketch.segments
-    assert 0.97 < erased_sketch.credited_row_count / sketch.credited_row_count <= 0.98
+    assert 0.89 < erased_sketch.credited_row_count / sketch.credited_row_count <= 0.9
 
     await seller.publish_segments(seller.segments[:1])
     assert await wait_for_pilot_ids(market, seller) == first_pilot_ids
@@ -171,7 +171,8 @@ async def test_only_verified_versions_of_the_sellers_own_segments_can_be_listed(
     (enrolled,) = seller.segments
     first = await asyncio.to_thread(enrolled.erase_rows, [0])
     second = await asyncio.to_thread(first.erase_rows, [1])
-    false_update = msgspec.structs.replace(decode_update(first.update), erasure_level=2)
+    true_update = decode_update(first.update)
+    false_update = msgspec.structs.replace(true_update, count_proof=true_update.support_proof)
 
     for sender, update, code in (
         (seller, encode_message(false_update), "invalid_request"),

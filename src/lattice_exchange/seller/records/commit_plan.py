@@ -73,7 +73,7 @@ def list_class_statuses(store: RecordStore) -> list[ClassStatus]:
     with store.state.open_transaction():
         is_listed = find_segment_rows(store, "verified") & store.state.get_listing().is_offered
         is_enrolled = find_segment_rows(store, *LIVE_STATES)
-        is_payable = _find_payable_rows(store, plan_enrollment(store, includes_uncommitted=True))
+        is_payable = find_payable_rows(store, plan_enrollment(store, includes_uncommitted=True))
         return _count_classes(store, is_listed, is_enrolled | is_payable)
 
 
@@ -88,7 +88,7 @@ def request_commit(store: RecordStore) -> None:
     state = store.state
     with state.open_transaction():
         plan = plan_enrollment(store, includes_uncommitted=True)
-        SketchAccountant(state).commit_batches(list(plan.sizes))
+        SketchAccountant(state).commit_batches(plan.measured_ids)
         request_listing(state, starts_enrollment=plan.is_due)
 
 
@@ -113,7 +113,7 @@ def compute_listing_probability(record_count: int, rho: float) -> float:
 
 def _describe_plan(store: RecordStore, plan: EnrollmentPlan) -> CommitPlan:
     labels, scope = store.map_metadata()["label"], plan.scope if plan.is_due else None
-    is_listed, is_payable = find_segment_rows(store, *LIVE_STATES), _find_payable_rows(store, plan)
+    is_listed, is_payable = find_segment_rows(store, *LIVE_STATES), find_payable_rows(store, plan)
     warnings, omissions = [], []
     for class_id, class_name in enumerate(store.schema.class_names if scope else ()):
         is_new = is_payable & ~is_listed & (labels == class_id)
@@ -139,7 +139,7 @@ def _describe_plan(store: RecordStore, plan: EnrollmentPlan) -> CommitPlan:
     if left_out_count := sum(entry.left_out_count for entry in classes):
         warnings.append(f"{left_out_count} records have no budget for another sketch")
     accountant = SketchAccountant(store.state)
-    before, after = accountant.budget, accountant.predict_budget(list(plan.sizes), scope)
+    before, after = accountant.budget, accountant.predict_budget(plan.measured_ids, scope)
     batch_ids = list(accountant.unit_limits)
     return CommitPlan(
         action=_name_action(plan, is_offered=store.state.get_listing().is_offered),
@@ -170,7 +170,7 @@ def _get_sketch_rho(budget: PrivacyBudget, batch_id: int) -> float:
     return get_rho(budget.get_spending(batch_id, "sketch").divergences, budget.order)
 
 
-def _find_payable_rows(store: RecordStore, plan: EnrollmentPlan) -> BoolArray:
+def find_payable_rows(store: RecordStore, plan: EnrollmentPlan) -> BoolArray:
     """Return the rows that can pay for the planned sketch, or for one like the latest."""
     scope = plan.scope
     if scope is None:

@@ -61,7 +61,7 @@ class Engine:
         """Commit every batch, as the clinic's `commit` would."""
         with self.state.open_transaction():
             plan = plan_enrollment(self.store, includes_uncommitted=True)
-            SketchAccountant(self.state).commit_batches(list(plan.sizes))
+            SketchAccountant(self.state).commit_batches(plan.measured_ids)
 
     def commit_records(
         self, seller_id: str, sequence_number: int, duplicate_allowance: float

@@ -38,6 +38,7 @@ class EnrollmentPlan:
         headers: Those of the live segments.
         sizes: The size of each batch that no live segment lists, and that can pay for a sketch.
         unaffordable_ids: The other batches that no live segment lists.
+        measured_ids: The batches whose sizes decide the plan, so that `commit` pays for them.
         scope: Covers `sizes`, and earlier batches with a buffered class. None without `sizes`.
         required_count: The noisy number of records at which they become a segment.
     """
@@ -45,6 +46,7 @@ class EnrollmentPlan:
     headers: list[ManifestHeader]
     sizes: dict[int, NoisySize]
     unaffordable_ids: list[int]
+    measured_ids: list[int]
     scope: SketchScope | None
     required_count: int
 
@@ -75,9 +77,16 @@ def plan_enrollment(store: RecordStore, *, includes_uncommitted: bool) -> Enroll
         }
     listed_ids = combine_segments(segments).unit_counts
     new_sizes = {key: size for key, size in all_sizes.items() if key not in listed_ids}
-    rho = _select_rho(new_sizes, accountant, compute_min_appended_rho(headers))
+    min_rho = compute_min_appended_rho(headers)
+    paying_ids = {
+        rho: [key for key in new_sizes if accountant.can_afford(key, rho)]
+        for rho in SKETCH_RHO_VALUES
+        if rho >= min_rho
+    }
+    measured_ids = sorted({key for keys in paying_ids.values() for key in keys})
+    rho = _select_rho(new_sizes, paying_ids)
     if rho is None:
-        return EnrollmentPlan(headers, {}, list(new_sizes), None, 0)
+        return EnrollmentPlan(headers, {}, list(new_sizes), measured_ids, None, 0)
     buffered_ids = [
         key
         for key in all_sizes
@@ -87,18 +96,16 @@ def plan_enrollment(store: RecordStore, *, includes_uncommitted: bool) -> Enroll
     scope = accountant.select_scope(buffered_ids, rho)
     sizes = {key: size for key, size in new_sizes.items() if key in scope.source_batch_ids}
     required_count = _compute_required_count(headers, rho, store.schema.class_count, len(sizes))
-    return EnrollmentPlan(headers, sizes, sorted(new_sizes.keys() - sizes), scope, required_count)
+    unaffordable_ids = sorted(new_sizes.keys() - sizes)
+    return EnrollmentPlan(headers, sizes, unaffordable_ids, measured_ids, scope, required_count)
 
 
-def _select_rho(
-    sizes: dict[int, NoisySize], accountant: SketchAccountant, min_rho: float
-) -> float | None:
+def _select_rho(sizes: dict[int, NoisySize], paying_ids: dict[float, list[int]]) -> float | None:
     """Return the rho that gives the class means the least noise, given who can pay for it."""
     precisions = {}
-    for rho in SKETCH_RHO_VALUES:
-        paying = [size for key, size in sizes.items() if accountant.can_afford(key, rho)]
-        unit_count = max(1, sum(size.unit_count for size in paying))
-        if paying and min_rho <= rho <= get_published_rho(unit_count):
+    for rho, batch_ids in paying_ids.items():
+        unit_count = max(1, sum(sizes[key].unit_count for key in batch_ids))
+        if batch_ids and rho <= get_published_rho(unit_count):
             precisions[rho] = unit_count**2 * rho
     return max(precisions, key=precisions.__getitem__, default=None)
 
@@ -119,17 +126,18 @@ def _draw_missing_sizes(store: RecordStore) -> None:
     """Store each size once, so that a dry run and its commit agree. `commit` pays for it."""
     batches, metadata = store.state.get_all(Batch), store.map_metadata()
     unit_limits = compute_unit_limits(batches)
+    paying_ids = [batch.batch_id for batch in batches if not batch.is_withdrawn]
     for batch in batches:
         if batch.noisy_size is not None or batch.is_withdrawn:
             continue
         record_noise, unit_noise = sample_discrete_gaussian(ROW_COUNT_VARIANCE, 2).tolist()
-        record_count = unit_count = batch.record_count + record_noise
+        entries = metadata[batch.row_range]
+        entries = entries[
+            (entries["label"] != NO_LABEL) & np.isin(entries["budget_batch_id"], paying_ids)
+        ]
+        record_count = unit_count = len(entries) + record_noise
         if unit_limits[batch.batch_id] > 1:
-            entries = metadata[batch.row_range]
-            is_paid = (entries["budget_batch_id"] == batch.batch_id) & (
-                entries["label"] != NO_LABEL
-            )
-            patients = entries["patient"][is_paid]
+            patients = entries["patient"][entries["budget_batch_id"] == batch.batch_id]
             patient_count = len(np.unique(patients[patients != NO_PATIENT]))
             unit_count = patient_count + int((patients == NO_PATIENT).sum()) + unit_noise
         batch.noisy_size = NoisySize(record_count, unit_count)

@@ -8,6 +8,7 @@ import numpy as np
 
 from lattice_exchange.protocol.arrays import BoolArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.seller.records.delisting import DelistingReporter
 from lattice_exchange.seller.records.fingerprints import fingerprint_ids
 from lattice_exchange.seller.records.matching import find_new_identities, match_records
 from lattice_exchange.seller.records.patient_links import reassign_budgets
@@ -22,12 +23,11 @@ from lattice_exchange.seller.records.record_index import (
 )
 from lattice_exchange.seller.records.record_store import RecordStore
 from lattice_exchange.seller.records.recovery import commit_index, open_store_for_writing
-from lattice_exchange.seller.records.segment_updates import list_ending_segments
 from lattice_exchange.seller.records.source_file import SourceFile, read_records
-from lattice_exchange.seller.state import segments
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.database import SellerState
-from lattice_exchange.seller.state.documents import LIVE_STATES, Batch
+from lattice_exchange.seller.state.documents import Batch
+from lattice_exchange.seller.state.segments import withdraw_batches
 
 
 @dataclass(frozen=True)
@@ -46,12 +46,16 @@ class ErasureReport(msgspec.Struct, frozen=True):
     Attributes:
         unmatched_count: Named patients, record IDs and rows that the node has never seen.
         ended_segments: The sequence numbers of the segments that leave the listing for ever.
+        delisted_count: Their records that were not erased.
+        relistable_count: Those of them that have budget for another sketch.
     """
 
     erased_count: int
     unmatched_count: int
     remaining_count: int
     ended_segments: tuple[int, ...] = ()
+    delisted_count: int = 0
+    relistable_count: int = 0
     warnings: tuple[str, ...] = ()
 
 
@@ -79,17 +83,18 @@ def erase_records(
                 index.erase_records(_select_identities(index, batch))
             else:
                 _forget_batch(index, batch)
-        live = state.list_segments(*LIVE_STATES)
-        ending = list_ending_segments(store, index.metadata["label"])
-        for batch in withdrawn:
-            ending += segments.list_segments_of_batch(live, batch.batch_id)
+        reporter = DelistingReporter(store, index.metadata["label"], request.batch_ids)
         if not is_dry_run:
             _commit_erasure(store, index, request, charged_ids)
-    ending += [item for item in live if state.get_segment(item.sequence_number).state == "ended"]
-    ended_numbers = tuple(sorted({item.sequence_number for item in ending if item.segment_id}))
-    remaining_count, warnings = _count_records(index), _list_warnings(index, request, ended_numbers)
+    remaining_count, delisting = _count_records(index), reporter.build_report()
     return ErasureReport(
-        record_count - remaining_count, unmatched_count, remaining_count, ended_numbers, warnings
+        erased_count=record_count - remaining_count,
+        unmatched_count=unmatched_count,
+        remaining_count=remaining_count,
+        ended_segments=delisting.ended_segments,
+        delisted_count=delisting.delisted_count,
+        relistable_count=delisting.relistable_count,
+        warnings=(*delisting.warnings, *_list_warnings(index, request, charged_ids)),
     )
 
 
@@ -157,14 +162,7 @@ def _commit_erasure(
     with commit_index(store, index, is_erasure=True):
         if forgotten_ids & Accountant(state).list_charged_batch_ids():
             raise LatticeError(ErrorCode.UNAVAILABLE, "a `commit` ran meanwhile; retry")
-        for batch_id in request.batch_ids:
-            for segment in segments.list_segments_of_batch(
-                state.list_segments(*LIVE_STATES), batch_id
-            ):
-                segments.end_segment(state, segment.sequence_number)
-        for batch in map(state.get_batch, request.batch_ids):
-            batch.is_withdrawn = True
-            state.put_document(batch, batch.batch_id)
+        withdraw_batches(state, request.batch_ids)
         for batch_id in removed_ids:
             state.delete_document(Batch, batch_id)
 
@@ -173,19 +171,18 @@ def _count_records(index: RecordIndex) -> int:
     return int((index.metadata["label"] != NO_LABEL).sum())
 
 
-def _list_warnings(
-    index: RecordIndex, request: ErasureRequest, ended_numbers: tuple[int, ...]
-) -> tuple[str, ...]:
-    warnings = [
-        f"segment {number} leaves the listing with its evidence; `lattice seller commit --dry-run` "
-        "then shows which of its other records can be listed again"
-        for number in ended_numbers
-    ]
-    metadata = index.metadata
-    count = int(((metadata["patient"] == NO_PATIENT) & (metadata["label"] != NO_LABEL)).sum())
+def _list_warnings(index: RecordIndex, request: ErasureRequest, charged_ids: set[int]) -> list[str]:
+    metadata, warnings = index.metadata[index.metadata["label"] != NO_LABEL], []
+    withdrawn_ids = list(charged_ids.intersection(request.batch_ids))
+    if count := int(np.isin(metadata["budget_batch_id"], withdrawn_ids).sum()):
+        warnings.append(
+            f"{count} records of later batches were on the budget of an erased batch, which had "
+            "their patients: they stay stored, but no further sketch or training uses them"
+        )
+    count = int((metadata["patient"] == NO_PATIENT).sum())
     if request.patient_ids and count:
         warnings.append(
             f"{count} records have no patient, so --patient cannot find any among them; add their "
             "file again with its patient column, which erases those of erased patients"
         )
-    return tuple(warnings)
+    return warnings

@@ -12,6 +12,7 @@ from lattice_exchange.protocol.arrays import BoolArray, IntArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.seller_messages import MAX_BATCH_COUNT
 from lattice_exchange.seller.records import patient_links
+from lattice_exchange.seller.records.delisting import DelistingReporter
 from lattice_exchange.seller.records.matching import (
     find_new_identities,
     match_records,
@@ -36,7 +37,7 @@ from lattice_exchange.seller.records.record_store import (
 )
 from lattice_exchange.seller.records.recovery import commit_index, open_store_for_writing
 from lattice_exchange.seller.records.segment_store import find_segment_rows
-from lattice_exchange.seller.records.segment_updates import list_ending_segments
+from lattice_exchange.seller.records.segment_updates import find_ending_causes
 from lattice_exchange.seller.records.source_file import SourceFile, read_records
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.database import SellerState
@@ -113,7 +114,7 @@ def check_file(
 ) -> FileReport:
     """Return what `ingest_file` would do, or raise what it would raise. Nothing is stored."""
     with open_store_for_writing(state) as store:
-        return _Ingestion(store, source, options).report
+        return _Ingestion(store, source, options).complete_report()
 
 
 def ingest_file(
@@ -127,7 +128,7 @@ def ingest_file(
     with open_store_for_writing(state) as store:
         ingestion = _Ingestion(store, source, options)
         ingestion.store_changes()
-    return ingestion.report
+    return ingestion.complete_report()
 
 
 class _Ingestion:
@@ -155,6 +156,19 @@ class _Ingestion:
                 "patient's limit",
             )
         self._validate_size()
+        if report.record_count and report.privacy_unit == "record" and not options.has_no_patients:
+            report.warnings.append(
+                "found no patient column, so the ceiling holds for each record and not for each "
+                "patient. If the file has one, add it again with --patient-column before `commit`"
+            )
+        labels = self._index.metadata["label"]
+        self._delisting_reporter = DelistingReporter(store, labels) if self._is_erasure else None
+
+    def complete_report(self) -> FileReport:
+        """Return the report, with a warning for each segment that the file's erasures end."""
+        if self._delisting_reporter is not None:
+            self.report.warnings += self._delisting_reporter.build_report().warnings
+        return self.report
 
     def store_changes(self) -> None:
         """Write the rows, and then commit the index and the batches."""
@@ -292,7 +306,7 @@ class _Ingestion:
         count = self._index.erase_records(np.zeros(len(self._index.identities), bool))
         if count:
             self.report.warnings.append(
-                f"{count} stored records belong to erased patients, and are erased too"
+                f"{count} stored records have an erased patient or record ID, and are erased too"
             )
         return count
 
@@ -311,11 +325,11 @@ class _Ingestion:
                 "have another label than their record: pass --correct-labels or --keep-labels"
             )
         labels[stored_rows[is_changed]] = new_labels[is_changed]
-        if ending := list_ending_segments(self._store, labels):
+        if causes := find_ending_causes(self._store, labels):
             raise LatticeError(
                 ErrorCode.LIMIT_EXCEEDED,
                 f"correcting {is_changed.sum()} labels would take a class of segment "
-                f"{ending[0].sequence_number} past its erasure limit: correct fewer, or erase "
+                f"{min(causes)} past its erasure limit: correct fewer, or erase "
                 "these records, which ends the segment",
             )
         self.report.corrected_count = int(is_changed.sum())

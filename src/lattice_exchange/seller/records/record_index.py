@@ -65,7 +65,7 @@ class RecordIndex:
         self.patients = np.concatenate([self.patients, entries])
 
     def erase_records(self, is_selected: BoolArray) -> int:
-        """Erase the selected identities and those of erased patients, with all of their copies.
+        """Erase the selected identities and those with an erased ID, with all of their copies.
 
         Returns:
             The number of stored records that this erases.
@@ -74,6 +74,11 @@ class RecordIndex:
         patients["is_erased"] = np.isin(patients["unit"], patients["unit"][patients["is_erased"]])
         erased_ids = patients["patient"][patients["is_erased"]]
         is_selected = is_selected | np.isin(identities["patient"], erased_ids)
+        record_ids = identities["record_id"]
+        is_named = (is_selected | (identities["row_index"] == ERASED_ROW)) & (
+            record_ids != NO_RECORD_ID
+        )
+        is_selected |= np.isin(record_ids, record_ids[is_named])
         is_erased = np.isin(identities["fingerprint"], identities["fingerprint"][is_selected])
         row_indices = np.unique(identities["row_index"][is_erased & (identities["row_index"] >= 0)])
         labels[row_indices] = NO_LABEL

@@ -73,6 +73,13 @@ class SellerState:
             self._database.execute("BEGIN IMMEDIATE")
             yield
 
+    @contextmanager
+    def open_dry_run(self) -> Iterator[None]:
+        """Roll the enclosed writes back. It must not be nested in a transaction."""
+        with self.open_transaction():
+            yield
+            self._database.rollback()
+
     def get_document(self, kind: type[DocumentT], key: str | int = "") -> DocumentT | None:
         """Return the document of type `kind` stored under `key`, if there is one."""
         query = "SELECT value FROM documents WHERE kind = ? AND key = ?"

@@ -1,5 +1,6 @@
 """State transitions of segments and of the listing, shared by the node and the clinic."""
 
+from collections.abc import Collection
 from dataclasses import dataclass
 
 from lattice_exchange.privacy.accounting import add_curves
@@ -7,6 +8,7 @@ from lattice_exchange.privacy.sketch_budget import ANSWER_DELTA
 from lattice_exchange.protocol.seller_messages import SegmentReference, derive_table_id
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import (
+    LIVE_STATES,
     PENDING_STATES,
     Batch,
     Segment,
@@ -135,6 +137,18 @@ def end_segment(state: SellerState, sequence_number: int, problem: str | None = 
         _return_records_to_buffer(state, segment)
         close_sessions(state, set(segment.unit_counts))
         cancel_commit(state, list(segment.unit_counts), problem)
+
+
+def withdraw_batches(state: SellerState, batch_ids: Collection[int]) -> None:
+    """End every segment that covers one of `batch_ids`, and exclude them from later releases."""
+    live_segments = state.list_segments(*LIVE_STATES)
+    for batch_id in batch_ids:
+        for segment in list_segments_of_batch(live_segments, batch_id):
+            end_segment(state, segment.sequence_number)
+    for batch in state.get_all(Batch):
+        if batch.batch_id in batch_ids:
+            batch.is_withdrawn = True
+            state.put_document(batch, batch.batch_id)
 
 
 def cancel_commit(state: SellerState, batch_ids: list[int], problem: str | None) -> None:

@@ -1,0 +1,92 @@
+"""Tells the clinic which of its remaining records an erasure takes off the listing."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from lattice_exchange.audit.table import PADDING_INDEX
+from lattice_exchange.seller.records.commit_plan import find_payable_rows
+from lattice_exchange.seller.records.enrollment_plan import EnrollmentPlan, plan_enrollment
+from lattice_exchange.seller.records.record_index import NO_LABEL
+from lattice_exchange.seller.records.record_store import RecordStore
+from lattice_exchange.seller.records.segment_store import SegmentStore
+from lattice_exchange.seller.records.segment_updates import DAMAGE_CAUSE, find_ending_causes
+from lattice_exchange.seller.state import segments
+from lattice_exchange.seller.state.documents import LIVE_STATES
+
+
+@dataclass(frozen=True)
+class Delisting:
+    """The segments that end. `ErasureReport` describes the fields."""
+
+    ended_segments: tuple[int, ...] = ()
+    delisted_count: int = 0
+    relistable_count: int = 0
+    warnings: tuple[str, ...] = ()
+
+
+class DelistingReporter:
+    """Create it before the erasure is committed, which destroys an ended segment's files.
+
+    Args:
+        labels: Each stored row's label after the erasure.
+        batch_ids: The batches that it withdraws.
+    """
+
+    def __init__(
+        self, store: RecordStore, labels: NDArray[np.int8], batch_ids: Sequence[int] = ()
+    ) -> None:
+        self._store, self._batch_ids = store, batch_ids
+        live = [item for item in store.state.list_segments(*LIVE_STATES) if item.segment_id]
+        self._causes = find_ending_causes(store, labels) | {
+            segment.sequence_number: f"its sketch covers batch {batch_id}"
+            for batch_id in batch_ids
+            for segment in segments.list_segments_of_batch(live, batch_id)
+        }
+        self._remaining_rows = {}
+        for segment in live:
+            rows = SegmentStore(store, segment.sequence_number).read_row_indices()
+            rows = rows[rows != PADDING_INDEX]
+            self._remaining_rows[segment.sequence_number] = rows[labels[rows] != NO_LABEL]
+
+    def build_report(self) -> Delisting:
+        """Return what the erasure has done or, if it was not committed, what it would do."""
+        state = self._store.state
+        causes = {
+            number: self._causes.get(number, DAMAGE_CAUSE)
+            for number in self._remaining_rows
+            if number in self._causes or state.get_segment(number).state == "ended"
+        }
+        if not causes:
+            return Delisting()
+        with state.open_dry_run():
+            segments.withdraw_batches(state, self._batch_ids)
+            for number in causes:
+                segments.end_segment(state, number)
+            plan = plan_enrollment(self._store, includes_uncommitted=True)
+            payable_rows = np.flatnonzero(find_payable_rows(self._store, plan))
+        rows = np.concatenate([self._remaining_rows[number] for number in causes])
+        relistable_count = int(np.isin(rows, payable_rows).sum())
+        warnings = [
+            f"segment {number} ends, because {cause}: its {len(self._remaining_rows[number])} "
+            "other records stay stored, but leave the listing with their sketch and pilots"
+            for number, cause in causes.items()
+        ]
+        if len(rows):
+            warnings.append(_describe_relisting(plan, relistable_count))
+        if not plan.headers:
+            warnings.append("no segment remains, so the clinic is not quoted")
+        return Delisting(tuple(causes), len(rows), relistable_count, tuple(warnings))
+
+
+def _describe_relisting(plan: EnrollmentPlan, relistable_count: int) -> str:
+    if plan.scope is None or not relistable_count:
+        return "none of those records has budget to be listed again"
+    missing_count = plan.required_count - plan.noisy_count
+    condition = f", once about {missing_count} more are added" if missing_count > 0 else ""
+    return (
+        f"`lattice seller commit` can list {relistable_count} of those records again with a new "
+        f"sketch of rho {plan.scope.rho:g}{condition}"
+    )
