@@ -69,7 +69,7 @@ class ClassifierBuilder:
 
     def __init__(self, task: PreparedTask, cache: ResultCache) -> None:
         self._task, self._cache = task, cache
-        self._logistic_surrogate = LogisticSurrogate(task)
+        self._logistic_surrogate = LogisticSurrogate(task, cache)
 
     def build_classifiers(self, mix: Mix, stage: Stage) -> Classifiers:
         """Train the surrogates of `stage` on `mix`, and evaluate every classifier."""
@@ -86,10 +86,7 @@ class ClassifierBuilder:
         gates = densities / total_densities
         mixture = sum(gate * x.probabilities for gate, x in zip(gates, sellers, strict=True))
         residual_logits = _average_residual_logits(counts, sellers)
-        linear = residual_logits + self._cache.get_or_compute(
-            ("logistic_surrogate", mix.key),
-            lambda: self._logistic_surrogate.predict_logits(mix, weights),
-        )
+        linear = residual_logits + self._logistic_surrogate.predict_logits(mix, weights)
         models = {
             "surrogate": _normalize_logits(linear),
             "teachers": _normalize_logits(np.log(mixture * weights[:, None])),

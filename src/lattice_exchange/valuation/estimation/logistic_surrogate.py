@@ -4,6 +4,7 @@ from functools import cached_property
 from typing import NamedTuple, Self
 
 import numpy as np
+from cachetools import LRUCache
 from scipy.linalg import cholesky, eigh
 from scipy.linalg.lapack import strtri
 
@@ -25,6 +26,7 @@ from lattice_exchange.valuation.estimation.training_set import (
     select_buyer_rows,
 )
 from lattice_exchange.valuation.market.mix import Mix
+from lattice_exchange.valuation.result_cache import ResultCache
 from lattice_exchange.valuation.statistics.sketch import clip_inputs
 from lattice_exchange.valuation.statistics.solver import Eigenbasis, minimize_objective
 from lattice_exchange.valuation.tasks.task import PreparedTask
@@ -65,16 +67,26 @@ class _BlockedRows(NamedTuple):
         return np.asarray(rows.T @ rows)
 
 
+# One for the whole process, because a draw takes megabytes.
+_latest_draw: LRUCache[object, tuple[_BlockedRows, SoftLabels]] = LRUCache(1)
+
+
 class LogisticSurrogate:
     """Fits one task's surrogates. Consecutive weightings of a mix share their drawn rows."""
 
-    def __init__(self, task: PreparedTask) -> None:
-        self._task = task
-        self._latest_draw: tuple[object, _BlockedRows, SoftLabels] | None = None
+    def __init__(self, task: PreparedTask, cache: ResultCache) -> None:
+        self._task, self._cache = task, cache
         self._buyer_rows: _BlockedRows | None = None
 
     def predict_logits(self, mix: Mix, class_weights: FloatArray) -> FloatArray:
-        """Return the surrogate's logits on the projected validation rows."""
+        """Return the logits on the projected validation rows. `mix` determines `class_weights`."""
+        key = ("logistic_surrogate", mix.key)
+        weights = self._cache.get_or_compute(key, lambda: self._fit_weights(mix, class_weights))
+        logits = np.zeros((len(weights), len(self._task.validation_inputs)), np.float32)
+        add_combinations(weights, self._validation_columns, logits)
+        return logits
+
+    def _fit_weights(self, mix: Mix, class_weights: FloatArray) -> FloatArray:
         task, buyer = self._task, select_buyer_rows(self._task, mix, class_weights)
         # A sketch describes rows after clipping, so the buyer's rows are clipped too.
         self._buyer_rows = self._buyer_rows or _BlockedRows.from_inputs(clip_inputs(buyer.inputs))
@@ -93,15 +105,12 @@ class LogisticSurrogate:
             return loss, gradient, hessian
 
         moment = np.sum([rows.estimate_second_moment(masses) for rows, masses in parts], axis=0)
-        weights = minimize_objective(
+        return minimize_objective(
             compute_objective,
             _average_teachers(task, mix, class_weights),
             feature_basis=_diagonalize_penalty(penalty, moment),
             class_shares=(class_masses + 1) / total_mass,
         )
-        logits = np.zeros((len(weights), len(task.validation_inputs)), np.float32)
-        add_combinations(weights, self._validation_columns, logits)
-        return logits
 
     @cached_property
     def _validation_columns(self) -> FloatArray:
@@ -111,13 +120,13 @@ class LogisticSurrogate:
         self, mix: Mix, class_weights: FloatArray
     ) -> tuple[_BlockedRows, FloatArray]:
         row_counts = allocate_seller_rows(self._task, mix, "logistic_regression")
-        key = [profile.evidence_id for profile in mix.profiles], row_counts
-        if self._latest_draw is None or self._latest_draw[0] != key:
+        key = self, tuple(profile.evidence_id for profile in mix.profiles), tuple(row_counts)
+        if (draw := _latest_draw.get(key)) is None:
             inputs, labels = draw_pooled_rows(
                 self._task, mix.profiles, row_counts, "logistic_regression"
             )
-            self._latest_draw = key, _BlockedRows.from_inputs(inputs), labels
-        _, rows, labels = self._latest_draw
+            _latest_draw[key] = draw = _BlockedRows.from_inputs(inputs), labels
+        rows, labels = draw
         return rows, labels.compute_masses(mix, class_weights)
 
 
