@@ -2,12 +2,13 @@
 # The single-machine scenarios of docs/performance.md: campaign.sh STEP DIRECTORY [ARGUMENTS...]
 #
 #   prepare [market options]  Enroll DIRECTORY/market, which market.py generates if it is missing.
+#   periods [driver options]  Any periods.
 #   steady RATE SECONDS       One long period, and a sample against the ground truth.
 #   sweep RATE...             30 s at each rate, in quotes an hour.
 #   faults RATE               60 s each: no event, a flood, and the death of a node and the leader.
 #   soak RATE                 Six periods of 5 minutes. Prepare it with ENROLL_OPTIONS=--soak.
 #
-# Each step starts the cluster in DIRECTORY and stops it again. Its first period is a warm-up.
+# Each step starts the cluster in DIRECTORY and stops it again.
 # ENROLL_OPTIONS go to enroll.py, and LOAD_OPTIONS to the driver. The measured release, with its
 # SDK, is the one whose `python` and `lattice` are on the PATH.
 set -euo pipefail
@@ -32,8 +33,10 @@ fi
 lattice cluster up "${paths[@]}" --no-wait-for-pilots >/dev/null
 echo "{\"restart_seconds\": $SECONDS}"
 
-warm_up_rate=300000
+warm_up_rate=150000
 case $step in
+    # The driver exits only after its unfinished calls, which stopping the cluster ends.
+    periods) sed -u '/^{"violations"/q' < <(run_load "$@") ;;
     steady) run_load --rate $warm_up_rate "$1" --seconds 20 "$2" --processes 5 --truth-samples 32 ;;
     sweep) run_load --rate $warm_up_rate "$@" --seconds 20 30 --processes 9 ;;
     faults)
