@@ -44,7 +44,9 @@ class SimulatedNode:
 
     def __init__(self, store: Store, index: int) -> None:
         self.store = store
-        self.presence = PresenceView(store, f"node-{index}", "wss://node", PRESENCE_TIMEOUT_SECONDS)
+        self.presence = PresenceView(
+            store, f"exchange-{index}", "wss://gateway", PRESENCE_TIMEOUT_SECONDS
+        )
         self.max_delay_seconds = 0.0
         self._change_time = 0.0
         for seller_index in range(SELLERS_PER_NODE):

@@ -27,7 +27,7 @@ class SteppedNodes:
         self.store, self.seconds = store, 0.0
 
     def create_view(self, index):
-        view = PresenceView(self.store, f"node-{index}", "wss://node", TIMEOUT_SECONDS)
+        view = PresenceView(self.store, f"exchange-{index}", "wss://gateway", TIMEOUT_SECONDS)
         connect_seller(view, f"s{index}")
         return view
 
