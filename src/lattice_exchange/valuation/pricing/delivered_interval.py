@@ -11,7 +11,9 @@ from lattice_exchange.valuation.estimation.task_fusion import Fusion
 from lattice_exchange.valuation.tasks.task import PreparedTask
 
 # Independent rows would need 1.645. Images of one patient are not, and the model is fitted to them.
-_STANDARD_ERROR_COUNT = 2.0
+_STANDARD_ERROR_COUNT = 1.9
+# Choosing the free models on the validation rows inflates a gain by this many standard errors.
+_TUNING_BIAS = 0.3
 _NEW_ROW_COUNT = 3_000
 # A class's variance is shrunk towards that of all classes, as if it had this many further rows.
 _PRIOR_ROW_COUNT = 3
@@ -30,7 +32,7 @@ def predict_delivered_interval(
     half_width = (
         _STANDARD_ERROR_COUNT * standard_error * math.sqrt(1 + len(baseline) / _NEW_ROW_COUNT)
     )
-    center = fusion.gain - fusion.optimism - selection_bias
+    center = fusion.gain - fusion.optimism - selection_bias - _TUNING_BIAS * standard_error
     return center - half_width, center + half_width
 
 
