@@ -104,7 +104,7 @@ def test_the_price_is_the_tariff_times_the_gain_beyond_the_free_alternative(mark
     assert valuation.validation_defect is None
     assert valuation.free_alternative.gain >= max(valuation.reference_gain, 0)
     margin = valuation.deliverable_gain - valuation.free_alternative.gain
-    assert 0.8 * margin < valuation.priced_gain <= margin + 0.11
+    assert valuation.priced_gain == pytest.approx(margin, abs=0.11)
     assert valuation.price_cents == round(valuation.priced_gain * TARIFF.cents_per_point)
 
 
@@ -203,7 +203,7 @@ def test_declared_copies_do_not_raise_a_price(market, task):
         for profile in (honest, padded)
     )
 
-    assert padded_cents <= 1.1 * honest_cents
+    assert padded_cents <= honest_cents
 
 
 def test_an_interval_holds_only_possible_scores(market, task):
