@@ -10,12 +10,13 @@ import pytest
 import uvloop
 
 from lattice_exchange.exchange.enrollment import requests
-from lattice_exchange.exchange.gateway import listener
+from lattice_exchange.exchange.gateway import listener, presence
 from lattice_exchange.protocol.certificates import CertificateAuthority
+from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.seller_messages import Hello, Welcome
 from lattice_exchange.protocol.tls import create_anonymous_context, create_server_context
 from testing.waiting import await_with_timeout
-from tests.exchange.market.harness import run_with_market, wait_until
+from tests.exchange.market.harness import BUYER_ID, run_with_market, wait_until
 
 
 @run_with_market()
@@ -122,3 +123,16 @@ def test_client_hello_that_precedes_the_accept_is_answered(tmp_path, run_loop):
             return await await_with_timeout(loop.sock_recv(client, 1))
 
     assert run_loop(read_record_type()) == b"\x16"  # A TLS handshake record.
+
+
+@run_with_market()
+async def test_new_node_calls_no_seller_offline_before_it_could_redial(market, monkeypatch):
+    seller, selector = await market.add_listed_seller(), market.nodes[0].selector
+    await seller.close_connection()
+    await market.wait_for_reason(seller, "offline")
+
+    for redial_seconds, expected_code in [(1e6, "unavailable"), (0, "seller_unavailable")]:
+        monkeypatch.setattr(presence, "_REDIAL_SECONDS", redial_seconds)
+        with pytest.raises(LatticeError) as raised:
+            await selector.select_sellers(BUYER_ID, [seller.seller_id])
+        assert raised.value.code == expected_code

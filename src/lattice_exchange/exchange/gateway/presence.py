@@ -27,6 +27,8 @@ _HEARTBEAT_INTERVAL_SECONDS = 1.0
 # An unchanged roster is written again, in case a delayed write has replaced it or its entry.
 _ROSTER_RENEWAL_SECONDS = 60.0
 _FEED_NAME = "rosters"
+# A seller's longest delay between attempts to connect, and the time to greet and publish it.
+_REDIAL_SECONDS = 5.0
 _ROSTER_PREFIX = "presence/roster/"
 # How long a roster names a refused seller, or a node to which a request was relayed.
 _ANNOUNCEMENT_SECONDS = 30.0
@@ -114,6 +116,7 @@ class PresenceView:
         self._local: dict[str, Presence] = {}
         self._published: dict[str, tuple[Presence, int]] = {}
         self.published_at = -math.inf
+        self._first_published_at = math.inf
         self._remote_nodes: dict[str, _RemoteNode] = {}
         self.sellers: dict[str, Presence] = {}
         self._changed_ids: set[str] = set()
@@ -149,6 +152,10 @@ class PresenceView:
         if buyer_id is not None and self.has_declined_buyer(seller_id, buyer_id):
             return "buyer_not_approved"
         return None if presence.heartbeat.commitment_id == commitment_id else "commitment_changing"
+
+    def is_awaiting_sellers(self) -> bool:
+        """Return whether this node is so new that running sellers may not have dialled yet."""
+        return time.monotonic() < self._first_published_at + _REDIAL_SECONDS
 
     def pop_changed_ids(self) -> set[str]:
         """Return the sellers whose presence has changed since the previous call."""
@@ -241,6 +248,7 @@ class PresenceView:
             await self._store.set_feed_entry(_FEED_NAME, self._process_id, roster.number)
             self._is_announced = True
         self._roster, self._published, self.published_at = roster, current, time.monotonic()
+        self._first_published_at = min(self._first_published_at, self.published_at)
 
     async def poll_rosters(self) -> None:
         """Apply the other nodes' changes. Call it every `POLL_INTERVAL_SECONDS`."""

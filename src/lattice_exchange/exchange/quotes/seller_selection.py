@@ -76,6 +76,10 @@ class SellerSelector:
                 async with asyncio.timeout(_EVIDENCE_TIMEOUT_SECONDS):
                     snapshot = await self._market_cache.refresh_snapshot()
             selection = await self._split_sellers(buyer_id, seller_ids, excluded_ids, snapshot)
+        if self._presence.is_awaiting_sellers() and any(
+            seller.reason == "offline" for seller in selection.omitted
+        ):
+            raise LatticeError(ErrorCode.UNAVAILABLE, "the node is waiting for sellers to connect")
         if not selection.available_ids:
             raise selection.build_refusal()
         return selection
