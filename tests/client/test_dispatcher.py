@@ -154,7 +154,7 @@ def test_successes_refill_the_retry_budget():
         pass
 
     for _ in range(250):
-        budget.record_success(latency_seconds=4.0, is_hedge=True)
+        budget.record_success(is_hedge=False)
 
     assert [budget.acquire_token(now=0.0) for _ in range(3)] == [True, True, False]
 
@@ -226,6 +226,17 @@ def test_calls_on_dead_connections_are_hedged_although_probes_succeed(runner, no
 
     assert max(market.run_load(3)) < 2.0
     assert max(market.run_load(3)) < 0.1
+
+
+def test_more_dead_connections_than_tokens_are_hedged_at_a_busy_node(runner):
+    async def measure_calls():
+        call_count = 4 * int(retry_policy.MAX_TOKEN_COUNT)
+        return await asyncio.gather(*(market.measure_call() for _ in range(call_count)))
+
+    market = SimulatedMarket(runner, node_count=1)
+    market.update_nodes(dead_connection_count=1_000, work_seconds=1.2)
+
+    assert max(market.run(measure_calls())) < 6.0
 
 
 def test_call_at_the_last_node_returns_to_one_that_has_recovered(market):

@@ -239,7 +239,7 @@ class _Call:
         if self._request.route is CREATE_QUOTE:
             self._dispatcher.refused_quotes.offer_capacity(attempt.node)
         overtaken = [x for x in self._attempts.values() if x.started_at < attempt.started_at]
-        self._dispatcher.budget.record_success(latency_seconds, is_hedge=bool(overtaken))
+        self._dispatcher.budget.record_success(is_hedge=bool(overtaken))
         for other in overtaken:
             monitor.record_overtaken_attempt(other.node, other.started_at)
 

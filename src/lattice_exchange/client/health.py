@@ -68,9 +68,8 @@ class HealthMonitor:
         """Record that a hedge finished first. The node is stuck, or its connections may be dead."""
         if node.succeeded_at <= started_at:
             self.degrade_node(node, max(node.health, NodeHealth.SLOW), is_silent=True)
-        elif get_loop_time() - node.connections_discarded_at >= MIN_DISCARD_INTERVAL_SECONDS:
-            node.connections_discarded_at = get_loop_time()
-            self._discard_connections(node.api_url)
+        else:
+            self._renew_connections(node)
 
     def degrade_node(self, node: Node, health: NodeHealth, *, is_silent: bool) -> None:
         """Avoid `node` until it passes a check. If it `is_silent`, its connections may be dead."""
@@ -93,6 +92,10 @@ class HealthMonitor:
     async def _check_node(self, node: Node) -> None:
         probe, is_slow = self._start_probe(node), False
         await asyncio.wait([probe], timeout=PROMPT_RESPONSE_SECONDS)
+        if not probe.done():  # Its connection may be dead, and so may those of the peers' probes.
+            for other in self._nodes:
+                if other is node or get_loop_time() - other.succeeded_at > CHECK_INTERVAL_SECONDS:
+                    self._renew_connections(other)
         while not (probe.done() or (is_slow := await self._is_slower_than_peer(node, probe))):
             await asyncio.wait([probe], timeout=CHECK_INTERVAL_SECONDS)
         if is_slow:
@@ -116,6 +119,11 @@ class HealthMonitor:
                     await asyncio.wait([probe], timeout=latency_seconds)
                     return not probe.done()
         return False
+
+    def _renew_connections(self, node: Node) -> None:
+        if get_loop_time() - node.connections_discarded_at >= MIN_DISCARD_INTERVAL_SECONDS:
+            node.connections_discarded_at = get_loop_time()
+            self._discard_connections(node.api_url)
 
     def _start_probe(self, node: Node) -> _Probe:
         async def measure_latency() -> float | None:

@@ -7,7 +7,7 @@ from lattice_exchange.client.routing import Node
 INITIAL_BACKOFF_SECONDS = 0.1
 MAX_BACKOFF_SECONDS = 2.0
 MIN_HEDGE_DELAY_SECONDS = 1.0
-MAX_TOKEN_COUNT = 10.0
+MAX_TOKEN_COUNT = 20.0
 TOKENS_PER_SUCCESS = 0.01
 TOKENS_PER_SECOND = 0.1
 
@@ -19,10 +19,9 @@ class RetryBudget:
         self._token_count = MAX_TOKEN_COUNT
         self._refilled_at = 0.0
 
-    def record_success(self, latency_seconds: float, *, is_hedge: bool) -> None:
-        """Earn a fraction of a token. A hedge that won quickly met no overload, and earns one."""
-        is_refunded = is_hedge and latency_seconds < MIN_HEDGE_DELAY_SECONDS
-        self._token_count += 1 if is_refunded else TOKENS_PER_SUCCESS
+    def record_success(self, *, is_hedge: bool) -> None:
+        """Earn a fraction of a token. A hedge that won was not wasted, and returns its token."""
+        self._token_count += 1 if is_hedge else TOKENS_PER_SUCCESS
 
     def acquire_token(self, now: float) -> bool:
         """Spend one token and return True, or return False if there is none."""

@@ -65,9 +65,11 @@ def test_errors_propagate_and_the_worker_survives():
 
 def test_large_valuation_runs_at_low_priority_and_blocks_no_other_buyer():
     async def run_beside_large_valuation(pool):
-        niceness = await pool.run_for_buyer("large", "task", os.nice, 0, is_large=True)
+        niceness = await pool.run_for_buyer(
+            "large", "task", os.nice, 0, validation_row_count=200_000
+        )
         long_job = asyncio.create_task(
-            pool.run_for_buyer("large", "task", time.sleep, 3_600, is_large=True)
+            pool.run_for_buyer("large", "task", time.sleep, 3_600, validation_row_count=200_000)
         )
         await asyncio.sleep(0)
 

@@ -36,8 +36,6 @@ from lattice_exchange.valuation.valuator import ESTIMATOR_VERSION
 # A search of the whole market names this many unavailable sellers, and counts the rest.
 _MAX_NAMED_UNAVAILABLE_COUNT = 16
 _SELLERS_PER_RANKING_JOB = 12
-# From this size on, one search can hold a worker for seconds.
-_LARGE_VALIDATION_ROW_COUNT = 25_000
 
 
 @dataclass(frozen=True)
@@ -79,7 +77,7 @@ class QuoteService:
                 is_whole_market=request.seller_ids is None,
             ),
             self._get_tariff(),
-            is_large=cached.task.validation_row_count >= _LARGE_VALIDATION_ROW_COUNT,
+            validation_row_count=cached.task.validation_row_count,
         )
         quote = self._build_quote(cached.task, request, valuation, selection.omitted, purchases)
         signed = self.signer.sign_document(quote)
@@ -125,7 +123,7 @@ class QuoteService:
                 selection.available_ids[start : start + _SELLERS_PER_RANKING_JOB],
                 tariff,
                 purchases,
-                is_large=cached.task.validation_row_count >= _LARGE_VALIDATION_ROW_COUNT,
+                validation_row_count=cached.task.validation_row_count,
             )
 
         starts = range(0, len(selection.available_ids), _SELLERS_PER_RANKING_JOB)

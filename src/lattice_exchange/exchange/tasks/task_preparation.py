@@ -53,7 +53,14 @@ class TaskPreparer:
                 *(self._run_fit(buyer_id, upload, x) for x in fits)
             )
         group_names, has_new_networks = await self.workers.run_for_buyer(
-            buyer_id, None, write_task, upload, trained_files, task_file, networks_file
+            buyer_id,
+            None,
+            write_task,
+            upload,
+            trained_files,
+            task_file,
+            networks_file,
+            validation_row_count=len(request.validation.labels),
         )
         if has_new_networks:
             self._networks_files[key] = networks_file

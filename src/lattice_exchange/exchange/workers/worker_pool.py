@@ -31,6 +31,8 @@ _MAX_ATTEMPT_COUNT = 3
 # For this long after a queued job is refused, admission allows half of `max_queue_seconds`. Nearly
 # all refusals of a sustained overload are then immediate.
 _STRICT_ADMISSION_SECONDS = 30.0
+# From this size on, one job can hold a worker for seconds.
+LARGE_VALIDATION_ROW_COUNT = 25_000
 # A further worker for large valuations, which gets only the processor time that the others leave.
 _LOW_PRIORITY_INDEX = -1
 _LOW_PRIORITY_NICE_INCREMENT = 19
@@ -125,11 +127,12 @@ class WorkerPool:
         affinity_key: str | None,
         function: Callable[[*ArgumentsT], ResultT],
         *arguments: *ArgumentsT,
-        is_large: bool = False,
+        validation_row_count: int = 0,
     ) -> ResultT:
         """Run a valuation of the task `affinity_key`, or the work on an upload if it is None."""
-        valuation_kind: JobKind = "large_valuation" if is_large else "valuation"
-        kind: JobKind = "upload" if affinity_key is None else valuation_kind
+        kind: JobKind = "upload" if affinity_key is None else "valuation"
+        if validation_row_count >= LARGE_VALIDATION_ROW_COUNT:
+            kind = "large_valuation"
         flow_id = buyer_id if kind == "valuation" else f"{kind}/{buyer_id}"
         result: ResultT = await self._submit_job(function, arguments, flow_id, kind, affinity_key)
         return result
