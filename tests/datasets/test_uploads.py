@@ -128,3 +128,11 @@ def test_streamed_table_names_its_extra_columns():
 
     with pytest.raises(LatticeError, match="got 4: remove 'age'"):
         read_table(frame, expected_width=3)
+
+
+@pytest.mark.parametrize("name", ["train", "validation", "reference"])
+def test_row_limit_names_its_table(name):
+    large_table = (np.zeros((225_000, 3)), np.zeros(225_000, int))
+
+    with pytest.raises(LatticeError, match=f"{name}: the row count is 225,000"):
+        read_datasets(**{"train": FRAME, "validation": FRAME, name: large_table})

@@ -416,6 +416,15 @@ def test_remaining_hold_is_reported():
     assert list_broken_promises(history) == {"recovery"}
 
 
+@pytest.mark.parametrize("free_gain", [-3.0, 3.0])
+def test_refund_that_follows_from_a_false_free_gain_is_reported(free_gain):
+    history = build_history()
+    call = history.calls[7] = build_delivery_call(50, realized_gain=5.0 + free_gain)
+    call.delivery = replace(call.delivery, free_gain=free_gain)
+
+    assert list_broken_promises(history) == {"refund"}
+
+
 @pytest.mark.parametrize("realized_gain", [2.0, 8.0])
 def test_refund_that_differs_from_shortfall_is_reported(realized_gain):
     history = build_history()

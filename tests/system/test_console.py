@@ -7,6 +7,7 @@ from concurrent import futures
 from pathlib import Path
 
 import httpx
+import pandas as pd
 import psutil
 import pytest
 from playwright.sync_api import expect, sync_playwright
@@ -155,6 +156,43 @@ def test_invalid_upload_shows_its_cause_and_keeps_the_form(cluster, page, tmp_pa
     expect(page.get_by_role("alert")).to_contain_text("Training set")
     for label, value in [("Name", MARKUP), ("L2 penalty", ".5"), ("Metric", "auroc")]:
         expect(page.get_by_label(label)).to_have_value(value)
+
+
+@pytest.mark.parametrize(
+    ("columns", "expected_text"),
+    [
+        ({"age": 61}, "remove 'age', or use \"Excluded columns\""),
+        ({"group": "g" * 230}, "Validation set: the group of data row 1 must have at most 200"),
+    ],
+)
+def test_upload_error_uses_the_terms_of_the_form(cluster, page, tmp_path, columns, expected_text):
+    write_buyer_files(cluster.market, tmp_path)
+    path = tmp_path / "validation.csv"
+    pd.read_csv(path).assign(**columns).to_csv(path, index=False)
+    sign_in(page, cluster.state.buyer_api_keys["b0000"])
+    page.goto("/console/tasks/new")
+
+    page.get_by_label("Training set").set_input_files(tmp_path / "train.npz")
+    page.get_by_label("Validation set").set_input_files(path)
+    page.get_by_role("button", name="Create task").click()
+
+    expect(page.get_by_role("alert")).to_contain_text(expected_text)
+
+
+def test_operator_logs_show_display_names(cluster, page):
+    with cluster.create_operator_client() as operator:
+        operator.admit_party("named", "buyer", display_name="Acme")
+        operator.record_deposit("named", 100, idempotency_key="wire")
+        operator.update_party("named", status="suspended")
+    sign_in(page, cluster.state.operator_api_key)
+
+    for path, event in [
+        ("ledger", "deposit"),
+        ("ledger", "suspension"),
+        ("actions", "admit party"),
+    ]:
+        page.goto(f"/console/{path}")
+        expect(page.get_by_role("row", name=event).first).to_contain_text("Acme (named)")
 
 
 def test_quote_form_takes_a_budget_in_units_and_never_guesses_the_mode(cluster, page):

@@ -39,13 +39,11 @@ def read_task_datasets(
     columns = ColumnNames(label_column, group_column, excluded=_list_names(excluded_columns))
     with prefix_errors("train"):
         train_columns = replace(columns, optional_roles=("group",))
-        train_table = read_aligned_table(train, train_columns)
+        table = read_aligned_table(train, train_columns)
+        train_dataset = encode_dataset(table.features, table.labels)
     with prefix_errors("validation"):
         table = read_aligned_table(validation, columns)
-    return (
-        encode_dataset(train_table.features, train_table.labels),
-        encode_dataset(table.features, table.labels, table.groups),
-    )
+        return train_dataset, encode_dataset(table.features, table.labels, table.groups)
 
 
 def read_reference_dataset(
@@ -54,7 +52,7 @@ def read_reference_dataset(
     """Return a market's reference set, and the names of its features if it has any."""
     with prefix_errors("reference"):
         table = read_table(reference, columns=ColumnNames(excluded=_list_names(excluded_columns)))
-    return encode_dataset(table.features, table.labels), table.feature_names
+        return encode_dataset(table.features, table.labels), table.feature_names
 
 
 def _list_names(names: Iterable[str]) -> tuple[str, ...]:

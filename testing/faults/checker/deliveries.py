@@ -27,6 +27,10 @@ def check_deliveries(history: History, quotes: dict[str, Quote]) -> Iterator[Vio
             deliveries[call.subject].add(call.delivery)
     for call in history.list_calls("get_model", outcome="success"):
         downloads[call.subject].append(call)
+    lineages = defaultdict(set)
+    for payment in history.payments:
+        if payment.status == "settled" and (quote := quotes.get(payment.quote_id)):
+            lineages[quote.lineage_id].add(payment.payment_id)
     for payment in history.payments:
         results, calls = deliveries[payment.payment_id], downloads[payment.payment_id]
         digests, is_settled = {call.value for call in calls}, payment.status == "settled"
@@ -36,6 +40,9 @@ def check_deliveries(history: History, quotes: dict[str, Quote]) -> Iterator[Vio
             yield Violation("delivery", message)
         elif results and (quote := quotes.get(payment.quote_id)):
             yield from _check_delivery(*results, payment, quote, calls)
+            other_ids = lineages[quote.lineage_id] - {payment.payment_id}
+            if not _is_free_gain_correct(*results, quote, other_ids):
+                yield Violation("refund", f"{results} misstates the free alternative of {quote}")
 
 
 def check_deliverable_gains(history: History, quotes: dict[str, Quote]) -> Iterator[Violation]:
@@ -75,6 +82,16 @@ def _check_delivery(
         gain = call.score - quote.baseline_score
         if abs(gain - delivery.realized_gain) > ROUNDING_TOLERANCE_POINTS:
             yield Violation("delivery", f"the model of {delivery} gains {gain:.2f} points")
+
+
+def _is_free_gain_correct(delivery: Delivery, quote: Quote, other_payment_ids: set[str]) -> bool:
+    """Only another purchase of the lineage can give a better free alternative than the quote's."""
+    if delivery.free_gain not in (None, quote.free_gain):
+        is_overlapping = not other_payment_ids.issubset(quote.known_payment_ids)
+        return is_overlapping and delivery.free_gain > quote.free_gain
+    if delivery.model_source == "free_alternative" and not other_payment_ids:
+        return abs(delivery.realized_gain - quote.free_gain) <= ROUNDING_TOLERANCE_POINTS
+    return True
 
 
 def _is_refund_correct(delivery: Delivery, payment: Payment, quote: Quote) -> bool:

@@ -171,6 +171,7 @@ async def test_other_version_is_told_to_upgrade_and_keeps_its_listing(market, of
     await seller.connect_to_gateway()
 
     assert advice in repr(raised.value)  # This is what a version 1 node logs.
+    assert raised.value.response.status_code == (426 if offset < 0 else 403)
     assert seller.welcome.commitment_id == seller.commitment_id
     assert (await market.pay_quote([seller])).status == "settled"
 
@@ -333,3 +334,14 @@ async def test_failover_during_an_audit_does_not_withhold_the_seller(market):
     presence = market.nodes[1].presence
     assert presence.get_unavailable_reason(seller.seller_id, seller.commitment_id) is None
     answer_allowed.set()
+
+
+@run_with_market()
+async def test_joined_directory_can_be_moved(market):
+    await join_clinic(market)
+    directory = (market.directory / SELLER_ID).rename(market.directory / "moved")
+
+    async with run_dialer(load_config(directory / "seller.toml")):
+        await wait_until(lambda: SELLER_ID in market.nodes[0].presence.sellers)
+
+    assert not (market.directory / SELLER_ID).exists()

@@ -50,7 +50,13 @@ def parse_amount_cents(label: str, text: str) -> int | None:
 
 
 def label_error_message(message: str) -> str:
-    """Replace the parameter name that starts an API error with the label of its field."""
+    """Replace the parameter names in an API error with the terms of the form and its files."""
+    message = message.replace("--exclude-column (excluded_columns)", '"Excluded columns"')
+    message = re.sub(
+        r"\b(group|label)s\[(\d{1,9})\]",
+        lambda match: f"the {match[1]} of data row {int(match[2]) + 1}",
+        message,
+    )
     return re.sub(r"\A[a-z]\w*", lambda match: _get_label(match[0]), message)
 
 

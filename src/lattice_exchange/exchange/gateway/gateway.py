@@ -55,6 +55,11 @@ _REFUSAL_ISOLATION_SECONDS = 3.5
 _FAILOVER_ISOLATION_SECONDS = 5.5
 # How long a seller that has failed over stays offered, while its new gateway publishes it.
 _FAILOVER_LINGER_SECONDS = 3.0
+# The `join` of protocol version 1 prints only the status.
+_REFUSAL_STATUSES = {
+    ConnectionRefusal.STORE_UNAVAILABLE: HTTPStatus.SERVICE_UNAVAILABLE,
+    ConnectionRefusal.UPGRADE_REQUIRED: HTTPStatus.UPGRADE_REQUIRED,
+}
 _REFUSAL_CODES = {
     ErrorCode.INVALID_REQUEST: RefusalCode.INVALID_REQUEST,
     ErrorCode.UNAUTHENTICATED: RefusalCode.UNAUTHENTICATED,
@@ -206,8 +211,7 @@ class Gateway:
                 self.presence.record_refusal(identity.name, refusal)
         if refusal is None:
             return None
-        is_transient = refusal is ConnectionRefusal.STORE_UNAVAILABLE
-        status = HTTPStatus.SERVICE_UNAVAILABLE if is_transient else HTTPStatus.FORBIDDEN
+        status = _REFUSAL_STATUSES.get(refusal, HTTPStatus.FORBIDDEN)
         response = connection.respond(status, handshake.REFUSAL_MESSAGES[refusal])
         response.headers[handshake.REFUSAL_HEADER] = refusal
         return response

@@ -57,12 +57,13 @@ async def join_market(
     settings: dict[str, object] = {"gateway_urls": gateway_urls}
     if proxy_url is not None:
         settings["proxy_url"] = proxy_url
-    config = _prepare_directory(directory, ca_file, settings)
+    stored_config = _prepare_directory(directory, ca_file, settings)
+    config = resolve_config_paths(stored_config, directory)
     problems = []
     with closing(SellerState(Path(config.data_directory))) as state:
         for url in gateway_urls:
             try:
-                return await _join_through(url, config, state, token, directory / CONFIG_FILE_NAME)
+                return await _join_through(url, stored_config, state, token, directory)
             except (OSError, WebSocketException, RefusedError) as error:
                 if isinstance(error, RefusedError) and error.code not in TRANSIENT_REFUSALS:
                     raise _build_token_error(error.code) from None
@@ -80,12 +81,11 @@ def _build_token_error(code: RefusalCode) -> LatticeError:
 
 def _prepare_directory(directory: Path, ca_file: Path, settings: dict[str, object]) -> SellerConfig:
     """Return `settings` over those of any existing file, which may be incomplete."""
-    directory = directory.resolve()
     config_file = directory / CONFIG_FILE_NAME
     defaults = {
         "seller_id": "unassigned",
-        "data_directory": str(directory / "data"),
-        "tls": msgspec.to_builtins(certificates.get_tls_files(directory / "tls")),
+        "data_directory": "data",  # Relative, so that the directory can be moved.
+        "tls": msgspec.to_builtins(certificates.get_tls_files(Path("tls"))),
     }
     fields = read_config_file(config_file, dict[str, object]) if config_file.exists() else {}
     try:
@@ -96,14 +96,14 @@ def _prepare_directory(directory: Path, ca_file: Path, settings: dict[str, objec
     except msgspec.DecodeError as error:
         raise LatticeError(ErrorCode.INVALID_REQUEST, str(error)) from None
     require_format_version("SellerConfig", config.format_version, CONFIG_FORMAT_VERSION)
-    config = resolve_config_paths(config, directory)
-    write_private_file(Path(config.tls.ca_file), ca_file.read_bytes())
+    write_private_file(directory / config.tls.ca_file, ca_file.read_bytes())
     return config
 
 
 async def _join_through(
-    url: str, config: SellerConfig, state: SellerState, token: str, config_file: Path
+    url: str, stored_config: SellerConfig, state: SellerState, token: str, directory: Path
 ) -> SellerConfig:
+    config = resolve_config_paths(stored_config, directory)
     # Each token gets a new key, since the old one may have been stolen. A retry reuses it.
     key_file = Path(config.tls.key_file)
     token_hash = hashlib.sha256(token.encode()).hexdigest()[:16]
@@ -120,7 +120,10 @@ async def _join_through(
     for old_key_file in set(key_file.parent.glob("join-*.pem")) - {new_key_file}:
         old_key_file.unlink()
     config = msgspec.structs.replace(config, seller_id=issued.seller_id)
-    write_config(config_file, config)
+    write_config(
+        directory / CONFIG_FILE_NAME,
+        msgspec.structs.replace(stored_config, seller_id=issued.seller_id),
+    )
     if state.get_settings().schema_hash is None:
         async with _connect_to_gateway(
             config, state, url, create_client_context(config.tls)

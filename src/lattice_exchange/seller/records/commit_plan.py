@@ -140,7 +140,7 @@ def _describe_plan(store: RecordStore, plan: EnrollmentPlan) -> CommitPlan:
         warnings.append(f"{left_out_count} records have no budget for another sketch")
     accountant = SketchAccountant(store.state)
     before, after = accountant.budget, accountant.predict_budget(plan.measured_ids, scope)
-    batch_ids = list(accountant.unit_limits)
+    batch_ids = [batch.batch_id for batch in store.state.get_all(Batch) if not batch.is_withdrawn]
     return CommitPlan(
         action=_name_action(plan, is_offered=store.state.get_listing().is_offered),
         sketch_rho=scope.rho if scope else None,
