@@ -45,10 +45,10 @@ def test_creation_outlives_its_caller_and_a_retry_does_not_prepare_again(tmp_pat
         async with open_node_with_buyer(tmp_path) as node:
             run_job, is_submitted, job_names = node.workers.run_for_buyer, asyncio.Event(), []
 
-            async def record_job(*arguments):
+            async def record_job(*arguments, **options):
                 job_names.append(arguments[2].__name__)
                 is_submitted.set()
-                return await run_job(*arguments)
+                return await run_job(*arguments, **options)
 
             node.workers.run_for_buyer = record_job
             first = asyncio.create_task(node.tasks.create_task("buyer", REQUEST))
@@ -72,9 +72,9 @@ def test_only_a_buyers_tasks_with_equal_training_share_networks_and_no_result_ch
             await node.directory.admit_party(AdmissionRequest("other", "buyer"))
             run_job, job_names = node.workers.run_for_buyer, []
 
-            async def record_job(*arguments):
+            async def record_job(*arguments, **options):
                 job_names.append(arguments[2].__name__)
-                return await run_job(*arguments)
+                return await run_job(*arguments, **options)
 
             async def create_task(buyer_id, request):
                 job_names.clear()
