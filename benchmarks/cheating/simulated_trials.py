@@ -32,7 +32,7 @@ class SimulatedMarket:
     def list_identities(self, identities: dict[str, SellerEvidence]) -> Market:
         """Return the market in which `identities` are listed after the bystanders."""
         profiles = self._build_profiles(identities, first_sequence=len(self._bystanders))
-        return build_market(self._bystanders + profiles, [])
+        return build_market(self._bystanders + profiles)
 
     def quote_identities(self, identities: dict[str, SellerEvidence]) -> Outcome:
         """Quote `identities` on every task."""

@@ -87,7 +87,7 @@ class SyntheticCache:
     ) -> MarketSnapshot:
         """Return the snapshot of `profiles`, with no joint pilots."""
         builder = SnapshotBuilder(self.workers, self._directory)
-        return asyncio.run(builder.build_snapshot(previous, self._prior, profiles, []))
+        return asyncio.run(builder.build_snapshot(previous, self._prior, profiles))
 
     def prepare_task(self) -> PreparedTask:
         """Return a logistic task of a new site."""

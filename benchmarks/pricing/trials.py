@@ -165,7 +165,7 @@ class MarketTrials:
             valuation = valuator.value_request(self._market, request, Tariff())
             score = score_sellers([line.seller_id for line in valuation.lines])
             free_score = ensemble_score if valuation.free_alternative.is_ensemble else tuned_score
-            isolated = build_market([self._market.profiles[key] for key in request.seller_ids], [])
+            isolated = build_market([self._market.profiles[key] for key in request.seller_ids])
             yield Purchase(
                 task_name=f"{self._corpus.name}/{name}",
                 kind=model.kind,

@@ -58,7 +58,7 @@ def build_profile(sketch, pilots, prior=PRIOR):
 
 
 def value_task(evidence, train, model, seller_ids=("seller",)):
-    market = build_market([build_profile(*evidence)], [])
+    market = build_market([build_profile(*evidence)])
     valuator = Valuator(prepare_task(CONTEXT, TaskData(*train, *VALIDATION, model)))
     return valuator.value_request(market, ValuationRequest(seller_ids), Tariff())
 

@@ -132,7 +132,7 @@ def test_delisting_other_sellers_does_not_change_a_price(market, row_count):
     validation = [array[:row_count] for array in VALIDATION]
     expected_cents = value_crafted_task(market, *validation).price_cents
 
-    smallest_market = build_market([market.profiles["good"]], [])
+    smallest_market = build_market([market.profiles["good"]])
 
     assert value_crafted_task(smallest_market, *validation).price_cents == expected_cents > 0
 
@@ -199,7 +199,7 @@ def test_declared_copies_do_not_raise_a_price(market, task):
     )
 
     honest_cents, padded_cents = (
-        value_sellers(build_market([profile], []), task, "good").price_cents
+        value_sellers(build_market([profile]), task, "good").price_cents
         for profile in (honest, padded)
     )
 

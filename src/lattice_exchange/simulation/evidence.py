@@ -91,7 +91,7 @@ def build_simulated_market(
         )
         for sequence, (seller_id, (sketch, pilots)) in enumerate(evidence.items())
     ]
-    return build_market(profiles, [])
+    return build_market(profiles)
 
 
 def simulate_sketch(table: Table, class_count: int, rng: np.random.Generator) -> ReleasedSketch:

@@ -57,7 +57,7 @@ def test_random_changes_give_the_summary_and_nearest_sellers_of_a_full_build(cac
             profiles[seller_id], cached[seller_id] = profile, cache.save_profile(profile)
         snapshot = cache.build_snapshot(snapshot, cached)
 
-        market, expected = load_market(snapshot.files), build_market(profiles.values(), [])
+        market, expected = load_market(snapshot.files), build_market(profiles.values())
         assert market.summary == expected.summary
         assert sorted(market.seller_ids) == sorted(profiles)
         seller_ids = [key for key in profiles if random.random() < 0.8]

@@ -15,7 +15,7 @@ class RecordingPool:
     worker_count = 8
     running_count = max_running_count = 0
 
-    async def run_for_buyer(self, *arguments):
+    async def run_for_buyer(self, *arguments, is_large):
         numbers = [int(seller_id) for seller_id in arguments[5]]
         self.running_count += 1
         self.max_running_count = max(self.max_running_count, self.running_count)
@@ -30,7 +30,11 @@ def test_each_seller_keeps_its_result_and_most_workers_stay_free():
     pool = RecordingPool()
     service = QuoteService(
         **dict.fromkeys(("directory", "schemas", "signer", "quote_store", "metrics"), MagicMock()),
-        tasks=SimpleNamespace(load_task=AsyncMock(return_value=MagicMock(file="task"))),
+        tasks=SimpleNamespace(
+            load_task=AsyncMock(
+                return_value=MagicMock(file="task", task=MagicMock(validation_row_count=2_000))
+            )
+        ),
         selector=SimpleNamespace(select_sellers=AsyncMock(return_value=selection)),
         workers=pool,
         list_purchases=AsyncMock(return_value=()),

@@ -105,7 +105,6 @@ class EvidenceStore:
         self._pilots: dict[str, PilotEntry] = {}
         # By kind and first segment ID: (pilot ID, table ID).
         self._table_pilots: defaultdict[tuple[str, str], list[tuple[str, str]]] = defaultdict(list)
-        self._joint_pilot_ids: tuple[str, ...] = ()
         self._training_jobs: list[PilotEntry] = []
         self._log = LogFollower(store, _LOG_PREFIX, self._index_records)
         self._appends: Batcher[_Entry, None] = Batcher(
@@ -147,20 +146,14 @@ class EvidenceStore:
         """Return the usable solo pilots of this commitment's segments, oldest first."""
         return self._list_pilot_ids("solo", commitment_id)
 
-    def get_joint_pilot_ids(self) -> tuple[str, ...]:
-        """Return the usable joint pilots, outcome audits and training jobs, oldest first."""
-        return self._joint_pilot_ids
-
-    def select_pilots(
-        self, entries: Iterable[PilotEntry], commitment_ids: Iterable[str]
-    ) -> list[PilotEntry]:
-        """Return the `entries` that trained only on segments of these commitments."""
-        segment_ids = self._collect_segment_ids(commitment_ids)
-        return [x for x in entries if self._collect_segment_ids(x.commitment_ids) <= segment_ids]
-
     def list_training_jobs(self, commitment_ids: Iterable[str]) -> list[PilotEntry]:
         """Return the usable training jobs that ran only on these commitments, oldest first."""
-        return self.select_pilots(self._training_jobs, commitment_ids)
+        segment_ids = self._collect_segment_ids(commitment_ids)
+        return [
+            job
+            for job in self._training_jobs
+            if self._collect_segment_ids(job.commitment_ids) <= segment_ids
+        ]
 
     def has_outcome_pilot(self, commitment_id: str) -> bool:
         """Return whether segments of `commitment_id` have completed an outcome audit's pilot."""
@@ -309,8 +302,6 @@ class EvidenceStore:
         for table_id in entry.commitment_ids:
             first_segment_id = self.get_segment_ids(table_id)[0]
             self._table_pilots[entry.kind, first_segment_id].append((entry.pilot_id, table_id))
-        if entry.kind != "solo":
-            self._joint_pilot_ids += (entry.pilot_id,)
         if entry.kind == "training_job":
             self._training_jobs.append(entry)
 

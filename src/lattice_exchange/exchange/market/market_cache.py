@@ -27,12 +27,10 @@ from lattice_exchange.ledger.types import Catalogue, Listing
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.base import Store
 from lattice_exchange.store.batching import CoalescedCall
-from lattice_exchange.valuation.pilots.coordinator import PilotResult
 
 _PRIOR_SAMPLE_KEY = "market/prior-sample"
 _PRIOR_REFIT_GROWTH = 1.25
 _MAX_PRIOR_SAMPLE_SIZE = 128
-_MAX_PURCHASE_PILOT_COUNT = 32
 
 
 class _PriorSample(msgspec.Struct, frozen=True):
@@ -70,7 +68,6 @@ class MarketCache:
         self._context_lock = asyncio.Lock()
         self._prior: Prior | None = None
         self._profiles: dict[str, CachedProfile] = {}
-        self._joint_pilots: dict[str, PilotResult] = {}
         self._source_versions: tuple[int, int] | None = None
         self._retry_at = math.inf
         self._shared_rebuild = CoalescedCall(self._rebuild_snapshot)
@@ -112,7 +109,7 @@ class MarketCache:
                 )
         if profiles == snapshot.profiles:
             return snapshot
-        return await self._build_snapshot(snapshot, snapshot.prior, profiles)
+        return await self._builder.build_snapshot(snapshot, snapshot.prior, profiles)
 
     async def _rebuild_snapshot(self) -> MarketSnapshot:
         catalogue = await self._ledger.get_catalogue()
@@ -121,18 +118,13 @@ class MarketCache:
         if self.snapshot is None or is_outdated:
             prior = await self._update_prior(catalogue)
             await self._update_profiles(catalogue, prior)
-            await self._update_joint_pilots(catalogue)
-            self.snapshot = await self._build_snapshot(self.snapshot, prior, dict(self._profiles))
+            self.snapshot = await self._builder.build_snapshot(
+                self.snapshot, prior, dict(self._profiles)
+            )
             self._source_versions = versions
             self._retry_at = min((p.retry_at for p in self._profiles.values()), default=math.inf)
             self._profile_cache.delete_unclaimed_files()
         return self.snapshot
-
-    async def _build_snapshot(
-        self, previous: MarketSnapshot | None, prior: Prior, profiles: Mapping[str, CachedProfile]
-    ) -> MarketSnapshot:
-        joint_pilots = list(self._joint_pilots.values())
-        return await self._builder.build_snapshot(previous, prior, profiles, joint_pilots)
 
     async def _update_prior(self, catalogue: Catalogue) -> Prior:
         commitment_ids = (await self._select_prior_sample(catalogue)).commitment_ids
@@ -191,18 +183,3 @@ class MarketCache:
         if stored is not None and choose_sample(stored) is stored:
             return stored
         return await self._store.update_object(_PRIOR_SAMPLE_KEY, _PriorSample, choose_sample)
-
-    async def _update_joint_pilots(self, catalogue: Catalogue) -> None:
-        """Load the listed segments' joint pilots, and newest outcome audits and training jobs."""
-        evidence = self._evidence
-        entries = evidence.select_pilots(
-            filter(None, map(evidence.get_pilot_entry, evidence.get_joint_pilot_ids())),
-            (listing.commitment_id for listing in catalogue.listings.values()),
-        )
-        purchase_ids = [entry.pilot_id for entry in entries if entry.kind != "joint"]
-        pilot_ids = [entry.pilot_id for entry in entries if entry.kind == "joint"]
-        pilot_ids += purchase_ids[-_MAX_PURCHASE_PILOT_COUNT:]
-        for pilot_id in pilot_ids:
-            if pilot_id not in self._joint_pilots:
-                (self._joint_pilots[pilot_id],) = await evidence.get_pilot_results([pilot_id])
-        self._joint_pilots = {pilot_id: self._joint_pilots[pilot_id] for pilot_id in pilot_ids}

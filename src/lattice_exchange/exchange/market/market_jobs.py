@@ -84,13 +84,12 @@ def write_market(
     paths: MarketPaths,
     previous_pairs: CopyPairs,
     changed_ids: Set[str],
-    joint_pilots: Sequence[PilotResult],
     output_file: FilePath,
 ) -> CopyPairs:
     """Summarize the market, and return its pairs of copies. See `update_copy_pairs`."""
     profiles, blocks = map_market_files(paths)
     copy_pairs = update_copy_pairs(previous_pairs, changed_ids, profiles, blocks)
-    save_object((summarize_market(blocks, copy_pairs, joint_pilots), paths), output_file)
+    save_object((summarize_market(blocks, copy_pairs), paths), output_file)
     return copy_pairs
 
 

@@ -13,7 +13,6 @@ from lattice_exchange.exchange.workers.cache_files import CacheDirectory, CacheF
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.valuation.market.market import CopyPairs
 from lattice_exchange.valuation.market.profile_blocks import BLOCK_SIZE, split_into_blocks
-from lattice_exchange.valuation.pilots.coordinator import PilotResult
 
 # A change of so few profiles takes tens of milliseconds, and a quote may be waiting for it.
 MAX_URGENT_CHANGE_COUNT = 4
@@ -53,7 +52,6 @@ class SnapshotBuilder:
         previous: MarketSnapshot | None,
         prior: Prior,
         profiles: Mapping[str, CachedProfile],
-        joint_pilots: Sequence[PilotResult],
     ) -> MarketSnapshot:
         """Return the snapshot of `profiles`. `previous` saves work and does not affect results."""
         old_profiles = previous.profiles if previous else {}
@@ -81,7 +79,6 @@ class SnapshotBuilder:
             ),
             previous.copy_pairs if previous else frozenset(),
             changed_ids,
-            joint_pilots,
             market_file,
         )
         market_files = MarketFiles(prior.context_file, market_file)

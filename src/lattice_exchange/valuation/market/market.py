@@ -9,7 +9,6 @@ import numpy as np
 from lattice_exchange.protocol.arrays import IntArray
 from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.market.profile_blocks import ProfileBlock, split_into_blocks
-from lattice_exchange.valuation.pilots.coordinator import PilotResult
 from lattice_exchange.valuation.statistics.clones import find_copy_pairs, group_clones
 from lattice_exchange.valuation.statistics.fingerprints import MomentEstimates
 
@@ -25,12 +24,10 @@ class MarketSummary:
         original_ids: For each detected copy, in listing order, the seller that listed those
             records first.
         reference_copy_ids: Sellers whose table was made from the public reference set.
-        joint_pilots: Joint pilots, outcome audits and finished training jobs.
     """
 
     original_ids: dict[str, str]
     reference_copy_ids: frozenset[str]
-    joint_pilots: tuple[PilotResult, ...]
 
 
 @dataclass(frozen=True)
@@ -57,16 +54,13 @@ class Market:
         return np.argsort(np.argsort(self.seller_ids))
 
 
-def build_market(
-    profiles: Iterable[SellerProfile],
-    joint_pilots: Sequence[PilotResult],
-) -> Market:
+def build_market(profiles: Iterable[SellerProfile]) -> Market:
     """Build a whole market in memory. A node applies the same steps to what has changed."""
     listed = list(profiles)
     profiles_by_id = {profile.seller_id: profile for profile in listed}
     blocks = list(map(ProfileBlock.from_profiles, split_into_blocks(listed)))
     copy_pairs = update_copy_pairs(frozenset(), profiles_by_id.keys(), profiles_by_id, blocks)
-    return Market(profiles_by_id, summarize_market(blocks, copy_pairs, joint_pilots), blocks)
+    return Market(profiles_by_id, summarize_market(blocks, copy_pairs), blocks)
 
 
 def update_copy_pairs(
@@ -94,9 +88,7 @@ def update_copy_pairs(
     return kept_pairs | {(min(pair), max(pair)) for pair in id_pairs}
 
 
-def summarize_market(
-    blocks: Sequence[ProfileBlock], copy_pairs: CopyPairs, joint_pilots: Sequence[PilotResult]
-) -> MarketSummary:
+def summarize_market(blocks: Sequence[ProfileBlock], copy_pairs: CopyPairs) -> MarketSummary:
     """Group the copies, and decode the pilots that are evidence."""
     sequences = (sequence for block in blocks for sequence in block.listing_sequences)
     original_ids = group_clones(
@@ -106,7 +98,6 @@ def summarize_market(
     return MarketSummary(
         original_ids=original_ids,
         reference_copy_ids=reference_copy_ids,
-        joint_pilots=tuple(result for result in joint_pilots if result.checkpoints),
     )
 
 
