@@ -36,12 +36,33 @@ commit and deletion. Its model of a power loss drops all unsynced data and entri
 durability. It fails if the sync of the overwritten rows, the sync of the index's directories or the
 destruction of old keys is removed.
 
-## A noisy erasure limit
+## The erasure limit
 
-Passing a limit tells the exchange that this erasure matched. A noisy threshold must still lie below the
-proven limit. At rho 0.01 its deviation is 7k rows, so it needs about 75k rows of room, or 150 for k = 2.
-A class has that much only from 7,500 rows, and the limit of 8 belongs to the rare classes that are
-likeliest to pass it. It was not built, and the disclosure is a stated limitation.
+The first design had public levels of 2%, 5% and 10% a class, and took the least that fitted. Each step told
+the exchange, outside the budget, that this erasure had matched.
+
+| Option | Outcome |
+| --- | --- |
+| A threshold with noise that is drawn once | Not private. An erasure that matches nothing never crosses it, and one that matches sometimes does |
+| The sparse vector technique, stepping up early | At rho 0.01 its Laplace scale is about 14k rows. Stepping before the proven limit, except with probability 1e-7, needs about 250k rows of room. A rare class has 8 to 40 |
+| A level from the number of records requested | Free, but a patient with two IDs, a shared image and a file of corrected labels each change more rows than the request shows. With a rare class, a monthly erasure of one patient reaches the last level within a year anyway |
+| One limit, that of the last level | Chosen. It has no step, and is less code |
+
+It costs audited size: a table of 39,276 rows is credited 35,296 after its first erasure, instead of 38,482.
+On a cluster, eight quotes for that table (two buyers, both model kinds, alone and in a mix) had the same
+gain, interval, price and split at both sizes.
+
+A segment still ends by an exact count, once. Noise has no more room there. Ending it by the number requested
+would end every segment with a rare class after 20 patients. A limit with room for the noise would let a
+seller stop storing whole rare classes.
+
+## Reporting an ended segment
+
+`erase` said only that a segment "leaves the listing". On a cluster, `--batch` with a first batch of 2,000 rows
+delisted a clinic of 11,000, because the second segment had enrolled that batch's buffered classes.
+`erase`, its dry run and `add` now give the cause, the records that leave, and how many a `commit` can list
+again. The dry run ends the segments in a transaction that it rolls back, so both use the real planner.
+Asking for confirmation was rejected, since a script's erasure would then fail.
 
 ## When `commit` refuses
 

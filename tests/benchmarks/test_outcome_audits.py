@@ -2,14 +2,16 @@
 
 import statistics
 
+import pytest
+
 from benchmarks.cheating.audit_pilots import ENGINES_BY_BEHAVIOR, HONEST
 from benchmarks.cheating.outcome_audits import Audit, audit_market, format_report
 from lattice_exchange.simulation.generation import MarketSpec
 
 
-def test_honest_sellers_pass_and_a_seller_that_stops_training_loses_more(tmp_path):
-    # Smaller sellers get only a logistic audit, whose start from the sketch is as good as its end.
-    spec = MarketSpec(seed=1, seller_count=2, seller_row_counts=(70_000, 70_000), buyer_count=2)
+@pytest.mark.parametrize("row_count", [30_000, 70_000], ids=["logistic_only", "with_mlp"])
+def test_honest_sellers_pass_and_a_seller_that_stops_training_loses_more(tmp_path, row_count):
+    spec = MarketSpec(seed=1, seller_count=2, seller_row_counts=(row_count,) * 2, buyer_count=2)
 
     audits = audit_market(spec, tmp_path)
 

@@ -292,10 +292,16 @@ def test_file_that_links_erased_patients_reports_the_segment_that_it_ends(node, 
     assert "its 2000 other records stay stored, but leave the listing" in "".join(report.warnings)
 
 
-def test_damaged_segment_ends_and_the_record_is_erased_anyway(node, gateway, commitment_id):
+@pytest.mark.parametrize("is_file_missing", [False, True])
+def test_damaged_segment_ends_and_the_record_is_erased_anyway(
+    node, gateway, commitment_id, is_file_missing
+):
     secrets = list_secrets(node)
-    with (node.data_directory / "records" / "rows.bin").open("r+b") as file:
-        file.write(bytes(16))
+    if is_file_missing:
+        (node.data_directory / "commitments/1/row_indices.bin").unlink()
+    else:
+        with (node.data_directory / "records" / "rows.bin").open("r+b") as file:
+            file.write(bytes(16))
 
     with node.open_clinic() as clinic:
         assert erase_selection(clinic.state, [7]).ended_segments == (1,)

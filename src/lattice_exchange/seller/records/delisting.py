@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lattice_exchange.audit.table import PADDING_INDEX
+from lattice_exchange.protocol.arrays import IntArray
 from lattice_exchange.seller.records.commit_plan import find_payable_rows
 from lattice_exchange.seller.records.enrollment_plan import EnrollmentPlan, plan_enrollment
 from lattice_exchange.seller.records.record_index import NO_LABEL
@@ -45,11 +46,10 @@ class DelistingReporter:
             for batch_id in batch_ids
             for segment in segments.list_segments_of_batch(live, batch_id)
         }
-        self._remaining_rows = {}
-        for segment in live:
-            rows = SegmentStore(store, segment.sequence_number).read_row_indices()
-            rows = rows[rows != PADDING_INDEX]
-            self._remaining_rows[segment.sequence_number] = rows[labels[rows] != NO_LABEL]
+        self._remaining_rows = {
+            segment.sequence_number: _list_remaining_rows(store, segment.sequence_number, labels)
+            for segment in live
+        }
 
     def build_report(self) -> Delisting:
         """Return what the erasure has done or, if it was not committed, what it would do."""
@@ -79,6 +79,17 @@ class DelistingReporter:
         if not plan.headers:
             warnings.append("no segment remains, so the clinic is not quoted")
         return Delisting(tuple(causes), len(rows), relistable_count, tuple(warnings))
+
+
+def _list_remaining_rows(
+    store: RecordStore, sequence_number: int, labels: NDArray[np.int8]
+) -> IntArray:
+    try:
+        rows = SegmentStore(store, sequence_number).read_row_indices()
+    except FileNotFoundError:  # A damaged segment must not block the erasure.
+        return np.empty(0, int)
+    remaining_rows: IntArray = rows[(rows != PADDING_INDEX) & (labels[rows] != NO_LABEL)]
+    return remaining_rows
 
 
 def _describe_relisting(plan: EnrollmentPlan, relistable_count: int) -> str:
