@@ -329,7 +329,7 @@ def test_the_delivered_model_reaches_the_deliverable_gain(market, task):
     gain = 100 * np.mean(predictions == VALIDATION[1]) - task.baseline_score
     assert gain == pytest.approx(realized_gain, abs=0.01)
     # An MLP is distilled only at delivery, so its deliverable gain is an estimate.
-    tolerance = 1.0 if task.model.kind == "mlp" else 0.1
+    tolerance = 1.0 if task.model.kind == "mlp" else 0.05
     assert gain == pytest.approx(valuation.deliverable_gain, abs=tolerance)
 
 
