@@ -125,7 +125,8 @@ class OfferBuilder:
             return None
         entry = self.estimate_mix(profiles, is_final=is_final)
         deliverable = self.fuse_sellers(profiles)
-        gain = min(self._measure_margin(profiles) - selection_bias, _compute_lower_bound(estimate))
+        max_gain = estimate.predicted_gain - estimate.half_width
+        gain = min(self._measure_margin(profiles) - selection_bias, max_gain)
         priced_gain = max(round_figure(gain), _MIN_PRICED_GAIN)
         reserve_gain = compute_reserve_gain(
             self.session, profiles, deliverable, self.entitlement, self.tariff.reserve_share
