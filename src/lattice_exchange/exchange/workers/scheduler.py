@@ -32,7 +32,8 @@ DEMAND_WINDOW_SECONDS = 1.5
 _HEADROOM_FACTOR = 2.0
 # An unthrottled buyer may lead the least served flow by this many seconds of every worker.
 BURST_ALLOWANCE_SECONDS = 0.5
-SLOW_VALUATION_SECONDS = 1.0
+# Above the first search of an ordinary task on a node with cold caches.
+SLOW_VALUATION_SECONDS = 4.0
 _MAX_COST_KEY_COUNT = 16_384
 _LONG_JOB_KINDS: tuple[JobKind, ...] = ("large_valuation", "upload", "background")
 _SMOOTHING_FACTOR = 0.02
