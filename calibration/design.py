@@ -17,11 +17,12 @@ class StageDesign(NamedTuple):
     covariates: tuple[str, ...]
 
 
-_SHARED_SETTINGS = ("log_sharpness", "label_bonus", "privacy_label_bonus")
+_SHARED_SETTINGS = ("log_sharpness", "label_bonus", "privacy_label_bonus", "privacy_noise_bias")
 _SHARED_COVARIATES = (
     *("log_class_count", "log_feature_count", "log_effective_width", "log_buyer_row_count"),
     *("dropped_column_share", "log_pilot_efficiency", "buyer_influence", "surrogate_error_rate"),
     *("sketch_error_rate", "fitted_sketch_errors", "logit_noise", "shrinkage", "unpiloted_share"),
+    *("log_temperature", "free_disagreement", "teachers_advantage", "baseline_advantage"),
 )
 _LABEL_COUNT_COVARIATES = ("seller_error_rate", "fitted_label_errors")
 _LOGISTIC = StageDesign(
@@ -35,7 +36,7 @@ _LOGISTIC = StageDesign(
         *_SHARED_SETTINGS,
         "isolated_baseline_weight",
         "fitted_loss_weight_bias",
-        "unlisted_share_bias",
+        "shrinkage_bias",
     ),
     (
         *_SHARED_COVARIATES,
@@ -55,7 +56,7 @@ _MLP = StageDesign(
     (
         *_SHARED_COVARIATES,
         *("log_hidden_units", "log_seller_count", "log_buyer_row_weight", "merged_class_share"),
-        *("teachers_advantage", "free_advantage", "baseline_advantage"),
+        *("free_advantage", "linear_advantage", "teachers_disagreement"),
     ),
 )
 DESIGNS: dict[Stage, StageDesign] = {
@@ -67,4 +68,16 @@ DESIGNS: dict[Stage, StageDesign] = {
 RANKING_COVARIATES = (
     *("log_class_count", "log_pilot_efficiency", "dropped_column_share", "class_weighting"),
     *("capacity", "seller_error_rate", "fitted_label_errors", "surrogate_error_rate"),
+    *(
+        "log_feature_count",
+        "log_l2_penalty",
+        "logit_noise",
+        "log_temperature",
+        "merged_class_share",
+    ),
+)
+INTERVAL_COVARIATES = (
+    *("log_feature_count", "log_class_count", "log_hidden_units", "log_seller_count"),
+    *("capacity", "class_weighting", "merged_class_share", "buyer_row_share"),
+    "unpiloted_share",
 )

@@ -8,6 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from calibration.corpus.catalogue import get_source, is_real
+from calibration.design import INTERVAL_COVARIATES
 from calibration.interval_fit import IntervalData, fit_interval
 from calibration.parallel import map_in_parallel
 from calibration.ranking_fit import RankingFit, list_ranking_inputs
@@ -60,6 +61,7 @@ def fit_stage(samples: Sequence[Sample]) -> StageFit:
         rows = [
             (
                 prediction[metric].error_sources,
+                [prediction[metric].centered_covariates[name] for name in INTERVAL_COVARIATES],
                 prediction[metric].score - sample.true_scores[metric][0],
                 sample.baseline_variances[metric],
                 sample.scores[metric].scores["baseline"] - sample.true_scores[metric][1],

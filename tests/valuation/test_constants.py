@@ -71,7 +71,8 @@ def test_beyond_the_validated_range_the_settings_are_held_and_the_interval_widen
 
     def compute_half_width(covariates):
         sources = ErrorSources(*[1e-4] * len(ErrorSources._fields))
-        prediction = Prediction(0.8, sources, constants.measure_extrapolation(covariates))
+        centered = constants.center_covariates(covariates)
+        prediction = Prediction(0.8, sources, centered, constants.measure_extrapolation(covariates))
         return prediction.compute_half_width(constants.intervals["accuracy"], 1e-4)
 
     assert constants.center_covariates(outside) == constants.center_covariates(inside)

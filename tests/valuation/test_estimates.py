@@ -112,6 +112,25 @@ def test_intervals_hold_the_true_gain_for_every_kind_of_task_and_metric(market):
     assert np.median(half_widths) < 3
 
 
+def test_full_width_pilots_recover_the_gain_that_the_projection_hides(market):
+    true_gain, task = measure_true_gain("logistic", "clean"), get_task("logistic")
+
+    piloted, unpiloted = (estimate_seller(task, market.profiles[x]) for x in ("clean", "unpiloted"))
+
+    assert piloted.predicted_gain == pytest.approx(true_gain, abs=1.5)
+    assert unpiloted.predicted_gain < piloted.predicted_gain
+    assert unpiloted.half_width > 1.5 * piloted.half_width
+    assert (len(piloted.pilot_ids), unpiloted.pilot_ids) == (2, ())
+
+
+def test_a_buyer_with_far_more_rows_than_the_seller_is_quoted_almost_no_gain(market):
+    task = prepare_task(CONTEXT, TaskData(*draw_rows(40_000, 2), *VALIDATION, LOGISTIC))
+
+    estimate = estimate_seller(task, market.profiles["small"])
+
+    assert abs(estimate.predicted_gain) < min(estimate.half_width, 0.5)
+
+
 def test_fewer_validation_rows_widen_the_interval(market):
     small_task = prepare_task(CONTEXT, TaskData(*TRAIN, *(x[:150] for x in VALIDATION), LOGISTIC))
 

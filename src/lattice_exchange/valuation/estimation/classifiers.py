@@ -12,6 +12,10 @@ from lattice_exchange.models.kernels import compute_probabilities
 from lattice_exchange.models.network import compute_softmax
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.specs import ModelKind
+from lattice_exchange.valuation.estimation.dropped_columns import (
+    DroppedColumns,
+    measure_dropped_columns,
+)
 from lattice_exchange.valuation.estimation.logistic_surrogate import LogisticSurrogate
 from lattice_exchange.valuation.estimation.mlp_surrogate import predict_with_mlp_surrogate
 from lattice_exchange.valuation.estimation.training_set import ClassCounts, count_classes
@@ -19,6 +23,7 @@ from lattice_exchange.valuation.market.mix import Mix
 from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.result_cache import ResultCache
 from lattice_exchange.valuation.statistics.gaussian import SiteDensity
+from lattice_exchange.valuation.tasks.baseline import FreeModel
 from lattice_exchange.valuation.tasks.task import PreparedTask
 
 Stage = Literal["logistic_screening", "logistic", "mlp_screening", "mlp"]
@@ -50,12 +55,14 @@ class Classifiers:
             the buyer's model without sellers, and `free` the tuned logistic model with the
             reference set. An MLP task also has `linear`, the logistic surrogate.
         buyer_influence: For each row, from 0 among sellers' rows to 1 far from all of them.
+        dropped_signal: See `DroppedColumns`.
     """
 
     stage: Stage
     log_probabilities: dict[str, FloatArray]
     counts: ClassCounts
     buyer_influence: FloatArray
+    dropped_signal: float
 
 
 class _SellerPredictions(NamedTuple):
@@ -85,7 +92,7 @@ class ClassifierBuilder:
         influence = expit(np.log(buyer_density / total_densities) / _INFLUENCE_TEMPERATURE)
         gates = densities / total_densities
         mixture = sum(gate * x.probabilities for gate, x in zip(gates, sellers, strict=True))
-        residual_logits = _average_residual_logits(counts, sellers)
+        residual_logits = _average_residual_logits(counts, sellers, self._dropped_columns.logits)
         linear = residual_logits + self._logistic_surrogate.predict_logits(mix, weights)
         models = {
             "surrogate": _normalize_logits(linear),
@@ -95,12 +102,13 @@ class ClassifierBuilder:
         }
         if is_mlp:
             models["linear"] = models["surrogate"]
+            logits: FloatArray
             if stage == "mlp":
                 logits = predict_with_mlp_surrogate(task, mix, weights) + residual_logits
             else:
                 logits = _blend_without_training(models, influence)
             models["surrogate"] = _normalize_logits(logits)
-        return Classifiers(stage, models, counts, influence)
+        return Classifiers(stage, models, counts, influence, self._dropped_columns.signal)
 
     @cached_property
     def _baseline_log_probabilities(self) -> FloatArray:
@@ -116,13 +124,24 @@ class ClassifierBuilder:
         density = SiteDensity.from_moments(self._task.validation_moments)
         return density.compute_log_density(self._inputs)
 
-    def _shift_free_model(self, class_masses: FloatArray) -> FloatArray:
-        """Return the free logistic model's logits under the class prior `class_masses`."""
-        model = next(
+    @cached_property
+    def _free_model(self) -> FreeModel:
+        return next(
             model
             for model in self._task.free_models
             if model.spec.kind == "logistic_regression" and model.spec.has_reference
         )
+
+    @cached_property
+    def _dropped_columns(self) -> DroppedColumns:
+        return self._cache.get_or_compute(
+            ("dropped_columns",),
+            lambda: measure_dropped_columns(self._task, self._free_model.logits),
+        )
+
+    def _shift_free_model(self, class_masses: FloatArray) -> FloatArray:
+        """Return the free logistic model's logits under the class prior `class_masses`."""
+        model = self._free_model
         own_masses = (model.class_counts + 1) ** (1 - model.spec.class_weight_exponent)
         offsets: FloatArray = np.log(class_masses / own_masses).astype(np.float32)
         return model.logits + offsets[:, None]
@@ -147,14 +166,21 @@ class ClassifierBuilder:
 
 
 def _average_residual_logits(
-    counts: ClassCounts, sellers: list[_SellerPredictions]
-) -> FloatArray | float:
-    """Return what the dropped columns add to a surrogate, by each seller's share of each class."""
-    shares = (counts.sellers / (counts.pooled + 1)).astype(np.float32)
-    return sum(
-        class_shares[:, None] * seller.residual_logits
-        for class_shares, seller in zip(shares, sellers, strict=True)
-        if seller.residual_logits is not None
+    counts: ClassCounts, sellers: list[_SellerPredictions], free_logits: FloatArray | float
+) -> FloatArray:
+    """Return what the dropped columns add to a surrogate, by each source's share of each class.
+
+    `free_logits` stand for the buyer, and for the sellers without a full-width pilot.
+    """
+    shares = (counts.sellers / (counts.pooled + 1)).astype(np.float32)[:, :, None]
+    return np.asarray(
+        free_logits
+        + sum(
+            class_shares * (seller.residual_logits - free_logits)
+            for class_shares, seller in zip(shares, sellers, strict=True)
+            if seller.residual_logits is not None
+        ),
+        dtype=np.float32,
     )
 
 

@@ -37,11 +37,13 @@ class IntervalConstants(msgspec.Struct, frozen=True, forbid_unknown_fields=True)
 
     Attributes:
         sources: One for each field of `ErrorSources`.
+        log_scale: A factor of their sum, by centered covariate, which evens out the coverage.
         baseline: For the difference between two trainings of the baseline, relative to the
             sampling variance of its score.
     """
 
     sources: Coefficients
+    log_scale: Coefficients
     baseline: float
 
 

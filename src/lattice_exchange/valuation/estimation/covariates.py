@@ -40,8 +40,11 @@ class Covariates(NamedTuple):
         class_weighting: The root mean square of the rows' log weights.
         log_pilot_efficiency: The noise-free rows that the linear pilots are worth, for each row.
         unseen_column_share: `dropped_column_share` for the sellers without full-width pilots.
+        dropped_signal: The square root of `DroppedColumns.signal`.
+        log_temperature: The temperature that calibrates the surrogate on the validation rows.
         log_distance: The sellers' mean Wasserstein distance to the validation set.
         teachers_advantage: That classifier's accuracy minus the surrogate's, in bounded log odds.
+        teachers_disagreement: The log of how often it contradicts the surrogate, for each error.
         seller_error_rate: How often a seller's label is not its own model's prediction.
         capacity: From 0 to 1, how far the buyer's model can fit individual rows.
         fitted_label_errors: `capacity` times the rate of random label errors.
@@ -65,9 +68,14 @@ class Covariates(NamedTuple):
     unpiloted_share: float
     dropped_column_share: float
     unseen_column_share: float
+    dropped_signal: float
     log_distance: float
     buyer_influence: float
     surrogate_error_rate: float
+    log_temperature: float
+    teachers_disagreement: float
+    free_disagreement: float
+    linear_advantage: float
     teachers_advantage: float
     free_advantage: float
     baseline_advantage: float
@@ -108,7 +116,7 @@ def describe_mix(
     labels, counts, models = task.scorer.labels, classifiers.counts, classifiers.log_probabilities
     is_correct = {name: task.scorer.find_correct_rows(model) for name, model in models.items()}
     errors = _estimate_label_errors(task, mix, classifiers, is_correct)
-    probabilities = _calibrate_probabilities(models["surrogate"], labels)
+    temperature, probabilities = _calibrate_probabilities(models["surrogate"], labels)
     overfitting = _predict_overfitting(task, counts, probabilities, errors.random)
     shares = (counts.pooled + 1) / (counts.pooled + 1).sum()
     capacity = shares @ overfitting.interpolation
@@ -120,6 +128,8 @@ def describe_mix(
         **_describe_training(task, mix),
         **_describe_evidence(task, mix),
         **_compare_classifiers(is_correct),
+        "log_temperature": math.log(temperature),
+        "dropped_signal": math.sqrt(classifiers.dropped_signal),
         "class_weighting": math.sqrt(shares @ np.log(counts.loss_weights) ** 2),
         "buyer_influence": classifiers.buyer_influence.mean(),
         "sketch_error_rate": errors.sketch,
@@ -206,10 +216,15 @@ def _describe_class_evidence(
 def _compare_classifiers(is_correct: dict[str, BoolArray]) -> dict[str, float]:
     accuracies = {name: float(rows.mean()) for name, rows in is_correct.items()}
     log_odds = {name: math.log((x + 0.01) / (1.01 - x)) for name, x in accuracies.items()}
-    return {"surrogate_error_rate": 1 - accuracies["surrogate"]} | {
-        f"{name}_advantage": math.tanh(log_odds[name] - log_odds["surrogate"])
-        for name in ("teachers", "free", "baseline")
-    }
+    error_rate = 1 - accuracies["surrogate"]
+    covariates = {"surrogate_error_rate": error_rate}
+    for name in ("linear", "teachers", "free", "baseline"):
+        advantage = log_odds.get(name, log_odds["surrogate"]) - log_odds["surrogate"]
+        covariates[f"{name}_advantage"] = math.tanh(advantage)
+    for name in ("teachers", "free"):
+        share = np.mean(is_correct[name] != is_correct["surrogate"])
+        covariates[f"{name}_disagreement"] = math.log(share / (error_rate + 0.02) + 0.03)
+    return covariates
 
 
 class _LabelErrors(NamedTuple):
@@ -243,8 +258,8 @@ def _estimate_label_errors(
     return _LabelErrors(*(visible_share * rate for rate in (sketch, overall, excess)))
 
 
-def _calibrate_probabilities(logits: FloatArray, labels: IntArray) -> FloatArray:
-    """Return the softmax at the temperature with the least log loss, by Newton's method."""
+def _calibrate_probabilities(logits: FloatArray, labels: IntArray) -> tuple[float, FloatArray]:
+    """Return the temperature with the least log loss by Newton's method, and its softmax."""
     logits, scale = logits.clip(-14, 0), 0.5
     label_sum = logits[labels, np.arange(len(labels))].sum()
     for _ in range(3):
@@ -253,7 +268,7 @@ def _calibrate_probabilities(logits: FloatArray, labels: IntArray) -> FloatArray
         curvature = np.vdot(weighted, logits) - means @ means
         step = (label_sum - means.sum() + 5 * (1 - scale)) / (max(curvature, 0) + 5)
         scale = float(np.clip(scale + step, 0.2, 3))
-    return compute_probabilities(scale * logits)[0]
+    return 1 / scale, compute_probabilities(scale * logits)[0]
 
 
 def _predict_overfitting(

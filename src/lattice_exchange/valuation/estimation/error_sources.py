@@ -1,5 +1,6 @@
 """The sources of one estimate's error. Its variance is their sum, each with a fitted factor."""
 
+import math
 from typing import NamedTuple
 
 from lattice_exchange.protocol.arrays import FloatArray
@@ -24,6 +25,8 @@ class ErrorSources(NamedTuple):
         missed_signal: How far the free model exceeds the prediction.
         unlisted_classes: The share of the metric whose class may have rows that no sketch lists.
         label_errors: The share of the score that fitting wrong labels could cost.
+        unseen_signal: The signal in the dropped columns, for sellers whose pilots lack them.
+        wide_overfitting: The noise that training fits in those columns, which no surrogate has.
         model: The score's spread `score * (1 - score)`. Each remaining field is that, weighted by
             the covariate of its name.
     """
@@ -37,8 +40,11 @@ class ErrorSources(NamedTuple):
     missed_signal: float
     unlisted_classes: float
     label_errors: float
+    unseen_signal: float
+    wide_overfitting: float
     model: float
     privacy_noise: float
+    unlisted_share: float
     capacity: float
     class_weighting: float
     unpiloted_share: float
@@ -56,10 +62,11 @@ def measure_error_sources(
 ) -> ErrorSources:
     """Return the sources of error of the predicted `score`, under the metric's `row_weights`."""
     labels, classes, others = terms.candidates[0], terms.class_covariates, scores.scores
-    row_variances = row_accuracies * (1 - row_accuracies)
+    row_variances = abs(row_accuracies * (1 - row_accuracies))
     # Every error vanishes with the sellers' share of the rows.
     seller_share = 1 - covariates.buyer_row_share
-    squared_spread = (score * (1 - score) + _MIN_SPREAD) ** 2 * seller_share
+    spread = (score * (1 - score) + _MIN_SPREAD) * math.sqrt(seller_share)
+    squared_spread = spread**2
     unlisted_shares = classes.unlisted_share[labels] * (1 - row_accuracies)
     return ErrorSources(
         uncertain_rows=float(row_weights**2 @ row_variances),
@@ -68,12 +75,16 @@ def measure_error_sources(
         correction=(score - others["surrogate"]) ** 2 * seller_share,
         gain=(score - others["baseline"]) ** 2,
         conflict=max(others["baseline"] - others["teachers"], 0)
-        * max(score - others["teachers"], 0),
+        * max(score - others["teachers"], 0)
+        * seller_share,
         missed_signal=max(others["free"] - score, 0) ** 2 * seller_share,
         unlisted_classes=float(row_weights @ unlisted_shares) ** 2,
         label_errors=(score * covariates.fitted_label_errors) ** 2,
+        unseen_signal=covariates.unseen_column_share * covariates.dropped_signal**4 * seller_share,
+        wide_overfitting=(covariates.dropped_column_share * covariates.capacity) ** 2 * spread,
         model=squared_spread,
         privacy_noise=squared_spread * float(row_weights @ classes.privacy_noise[labels]),
+        unlisted_share=squared_spread * float(row_weights @ classes.unlisted_share[labels]),
         capacity=squared_spread * covariates.capacity,
         class_weighting=squared_spread * covariates.class_weighting**2,
         unpiloted_share=squared_spread * covariates.unpiloted_share**2,

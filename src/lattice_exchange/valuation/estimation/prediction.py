@@ -39,11 +39,13 @@ class Prediction:
 
     score: float
     error_sources: ErrorSources
+    centered_covariates: dict[str, float]
     extrapolation: float
 
     def compute_half_width(self, constants: IntervalConstants, baseline_variance: float) -> float:
         """Return the half-width of the gain's 90% interval. See `compute_baseline_variance`."""
         variance = apply_coefficients(constants.sources, self.error_sources._asdict())
+        variance *= math.exp(apply_coefficients(constants.log_scale, self.centered_covariates))
         variance += constants.baseline * baseline_variance + _MIN_HALF_WIDTH**2
         return math.sqrt(variance) * (1 + _EXTRAPOLATION_WIDENING * self.extrapolation)
 
@@ -68,13 +70,13 @@ def predict_score(
 ) -> Prediction:
     """Predict the metric of `scorer`, given the result of `predict_accuracies`."""
     score = float(scorer.row_weights @ row_accuracies)
+    centered = constants.center_covariates(covariates)
     if scorer.metric in RANKING_METRICS:
-        values = constants.center_covariates(covariates)
-        values |= build_ranking_terms(scores.scores, terms, row_accuracies)
+        values = centered | build_ranking_terms(scores.scores, terms, row_accuracies)
         shift = apply_coefficients(constants.ranking_shifts[scorer.metric], values)
         score = predict_ranking_score(scores.scores, terms.baseline_weight, shift)
     score = min(max(score, 0.0), 1.0)
     sources = measure_error_sources(
         score, row_accuracies, scorer.row_weights, terms=terms, scores=scores, covariates=covariates
     )
-    return Prediction(score, sources, constants.measure_extrapolation(covariates))
+    return Prediction(score, sources, centered, constants.measure_extrapolation(covariates))

@@ -31,7 +31,9 @@ def build_ranking_terms(
     log_odds = {name: _compute_log_odds(score) for name, score in scores.items()}
     surrogate = log_odds.pop("surrogate")
     margins = {f"{name}_margin": np.arcsinh(x - surrogate) for name, x in log_odds.items()}
+    unlisted_shares = terms.class_covariates.unlisted_share[labels]
     return margins | {
+        "unlisted_share": np.average(unlisted_shares, weights=weights),
         "isolated_baseline_margin": margins["baseline_margin"] * terms.buyer_influence.mean(),
         "accuracy_correction": predicted - uncorrected,
         "accuracy_loss": min(predicted - uncorrected, 0),
