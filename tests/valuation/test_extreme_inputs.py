@@ -140,3 +140,13 @@ def test_a_task_that_cannot_be_estimated_is_refused(train, model, expected_messa
 def test_an_empty_mix_is_refused(evidence):
     with pytest.raises(LatticeError, match="at least 1 seller"):
         value_task(evidence, TRAIN, LOGISTIC, seller_ids=())
+
+
+def test_untested_rows_and_declared_copies_add_little_training_weight(evidence):
+    sketch, pilots = evidence
+    untested = dataclasses.replace(sketch, counts=np.full(CLASS_COUNT, 32.0), credited_row_count=96)
+    copied = dataclasses.replace(sketch, credited_row_count=sketch.credited_row_count // 8)
+
+    counts = [build_profile(x, pilots).class_row_counts.sum() for x in (sketch, untested, copied)]
+
+    assert counts == pytest.approx([6_000, 225, 750], rel=0.02)

@@ -28,6 +28,10 @@ from lattice_exchange.valuation.statistics.sketch import decode_sketch, denoise_
 from lattice_exchange.valuation.statistics.surrogate import train_surrogate
 from lattice_exchange.valuation.types import ReleasedSketch
 
+# Noisy over tested rows in the smallest class that a sketch of the published rho lists. A seller
+# could reach far more with a low rho, and fill the untested rows with copies.
+_MAX_UNTESTED_FACTOR = 2.35
+
 
 @dataclass(frozen=True)
 class SellerProfile:
@@ -105,7 +109,7 @@ def build_seller_profile(
         moments=moments,
         fingerprint=fingerprint,
         is_reference_copy=is_reference_copy(fingerprint, context.reference_table_moments),
-        class_row_counts=np.where(moments.counts > 0, sketch.sample_counts, 0.0),
+        class_row_counts=_estimate_class_row_counts(sketch),
         sketch_noise=float(moments.shares @ np.sqrt(noisy.covariance_variances)),
         sketch_error_rate=measure_error_rate(teachers["logistic_regression"], moments),
         embedding=embed_moments(moments),
@@ -120,6 +124,13 @@ def build_seller_profile(
         pilots=seller_pilots,
         sketch_model=train_sketch_model(context, noisy),
     )
+
+
+def _estimate_class_row_counts(sketch: ReleasedSketch) -> FloatArray:
+    """Return the noisy counts, less declared duplicates, and bounded by the audited size."""
+    counts: FloatArray = np.where(sketch.counts > 0, sketch.sample_counts, 0.0)
+    untested_factor = min(counts.sum() / sketch.counts.sum(), _MAX_UNTESTED_FACTOR)
+    return counts * float(untested_factor * sketch.credited_row_count / counts.sum())
 
 
 def _hash_evidence(moments: ClassMoments, pilots: SellerPilots) -> str:
