@@ -32,7 +32,12 @@ from testing.faults.layout import Layout
 from testing.faults.quote_load import create_large_task
 from testing.faults.quote_processes import QuoteProcesses, read_quote_samples
 from testing.faults.report import summarize_history
-from testing.faults.schedule import SINGLE_SITE_FAULTS, Fault, schedule_faults
+from testing.faults.schedule import (
+    SINGLE_SITE_FAULTS,
+    Fault,
+    schedule_faults,
+    schedule_overlapping_faults,
+)
 from testing.faults.workload import Workload, WorkloadOptions
 
 CRASH_TIMEOUT_SECONDS = 5.0
@@ -139,11 +144,13 @@ def inject_faults(
     kinds: Annotated[list[str] | None, typer.Argument(help="Default: all but the sites'.")] = None,
     cycle_count: Annotated[int, typer.Option(help="Faults of each kind.")] = 1,
     seed: int = 0,
+    overlap: Annotated[bool, typer.Option(help="Add concurrent node and seller faults.")] = False,
 ) -> None:
     """Follow the seeded schedule. This sets the machine's clock and routes, and fills its disk."""
     cluster, layout = deployment.open_host(market, state), deployment.read_layout(state)
     injector = Injector(cluster, partial(append_fault, fault_log), CRASH_TIMEOUT_SECONDS, layout)
-    schedule = schedule_faults(kinds or list(SINGLE_SITE_FAULTS), cycle_count, seed)
+    build_schedule = schedule_overlapping_faults if overlap else schedule_faults
+    schedule = build_schedule(kinds or list(SINGLE_SITE_FAULTS), cycle_count, seed)
 
     async def inject_later(offset_seconds: float, fault: Fault) -> None:
         await asyncio.sleep(start_time + offset_seconds - LEAD_SECONDS - read_clock())

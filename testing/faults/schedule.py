@@ -26,6 +26,7 @@ HOST_ACTIONS = ("full_disk", "clock_ahead", "clock_behind")
 GAP_SECONDS = 10.0
 NODE_LOSS_GAP_SECONDS = 30.0
 OUTAGE_GAP_SECONDS = 75.0
+CONCURRENT_GAP_SECONDS = 5.0
 
 
 class Step(NamedTuple):
@@ -179,10 +180,24 @@ def get_gap_seconds(kind: str) -> float:
     return NODE_LOSS_GAP_SECONDS if is_node_lost else GAP_SECONDS
 
 
-def schedule_faults(kinds: Sequence[str], cycle_count: int, seed: int) -> list[tuple[float, Fault]]:
+def schedule_faults(
+    kinds: Sequence[str], cycle_count: int, seed: int, gap_seconds: float | None = None
+) -> list[tuple[float, Fault]]:
     """Return each of `kinds` `cycle_count` times, one at a time, with its start in seconds."""
     schedule, start_seconds = [], 0.0
     for fault in itertools.islice(iterate_faults(kinds, seed), cycle_count * len(kinds)):
         schedule.append((start_seconds, fault))
-        start_seconds += fault.duration_seconds + get_gap_seconds(fault.kind)
+        start_seconds += fault.duration_seconds + (gap_seconds or get_gap_seconds(fault.kind))
     return schedule
+
+
+def schedule_overlapping_faults(
+    kinds: Sequence[str], cycle_count: int, seed: int
+) -> list[tuple[float, Fault]]:
+    """Return `kinds` with short gaps, and concurrent faults of nodes and sellers until they end."""
+    schedule = schedule_faults(kinds, cycle_count, seed, GAP_SECONDS)
+    end_seconds = max(start + fault.duration_seconds for start, fault in schedule)
+    concurrent = schedule_faults(
+        list(NODE_AND_SELLER_FAULTS), len(schedule), seed, CONCURRENT_GAP_SECONDS
+    )
+    return [*schedule, *(item for item in concurrent if item[0] <= end_seconds)]
