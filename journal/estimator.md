@@ -1,6 +1,7 @@
 # The estimator
 
 Sections up to "Version 3" describe version 2, whose MLP surrogates were called twins.
+[Version 4](#version-4) is the current one.
 
 ## Problem
 
@@ -135,3 +136,92 @@ markets of that shape instead. On them the earlier fit had an MAE of 2.5 and no 
 2.6 on held-out markets, so the error is variance and more data did not lower it. They stay, so that the
 intervals are fitted on that shape too. The report markets prompted this work, and `imaging` was written
 during it by someone who had not seen the calibration. No quote on it was requested before that refit.
+
+## Version 4
+
+Version 3 read only the projected columns, was no better than a constant on real embeddings, and its
+intervals held as little as 59% of the time. It called the uncorrected score the anchor, and the
+classifiers' votes opinions. Version 4 replaces it; [intervals](intervals.md) has that half. Figures are
+MAE of accuracy for sellers of 20,000 rows or more, as real / synthetic. The corpus grew and became
+harder during the work, so compare figures only within a table.
+
+### The surrogate
+
+The logistic loss of a table equals the loss of its rows under labels from its own optimum. So a pilot
+can label Gaussian rows, and the Gaussians only decide how sources trade off. That also gives class
+weights and label groups, which pooled moments do not. Uncorrected, on the first 78 markets:
+
+| Logistic surrogate | CIFAR-10 | Fashion | GTSRB | Factors | Modes | Spherical |
+| --- | --- | --- | --- | --- | --- | --- |
+| Pooled Gaussians, no pilot | 2.68 | 1.68 | 5.33 | 2.00 | 1.29 | 0.88 |
+| Rows labelled by the sketch's model | 2.73 | 1.57 | 5.39 | 1.86 | 1.32 | 1.59 |
+| Rows labelled by the full-width pilot | 1.04 | 0.61 | 2.13 | 0.94 | 1.14 | 1.94 |
+
+The delivered model, a fusion fitted on validation rows, is a poor predictor: 3.9 / 7.5 against the
+surrogate's 1.4 / 0.9, because it ignores a seller that harms pooled training. Added to the final
+estimate it gained under 0.01.
+
+Each change alone, as the mean deviation of the uncorrected error from its median:
+
+| Change | Logistic (from 1.21 / 0.90) | MLP (from 2.21 / 2.13) |
+| --- | --- | --- |
+| Half / twice the rows | 1.32 / 0.99; 1.15 / 0.87 | |
+| A matrix instead of one temperature for the pilot (the start; dropped) | Without it 1.20 / 0.91 | |
+| The temperature from the label histogram (dropped) | 1.25 / 0.94 | Without it 2.13 / 2.16 |
+| About a quarter of the sketch's own labels | 1.27 / 0.95 | 2.31 / 1.99 |
+| Some validation rows, moved to the seller's means | 1.27 / 1.06 | 2.01 / 1.96, kept |
+| The buyer's rows clipped like a table's | 1.22 / 0.90; kept for balanced accuracy, 1.28 to 1.15 | 2.19 / 2.12 |
+| Training the dropped columns on the buyer's rows | 1.56 / 0.90 | |
+| 400 steps instead of 150 | | 2.30 / 2.04 |
+| Wider or heavy-tailed Gaussians | | 2.18 / 2.27; 2.19 / 2.20 |
+| Sampled instead of soft labels | | 2.21 / 2.97 |
+
+The free model's logits in the dropped columns gained nothing on average, so I left them out. A test
+then quoted -1.5 to a buyer with 40,000 rows of wide features. They now stand for the buyer's share of
+the rows, and for sellers without a full-width pilot.
+
+### The correction
+
+| Design, on about 80 markets | Logistic | MLP | Judged by |
+| --- | --- | --- | --- |
+| A fixed blend, and a regression of each class's recall | 1.30 / 0.85 | 1.54 / 1.67 | Left-out sources, terms chosen on all |
+| A softmax fitted to the trained model's choices, and then that regression | Diverged | 1.66 / 1.48 | The same; the softmax saw all |
+| One softmax, with terms chosen greedily | Diverged | 1.30 / 1.37 | The fitted markets |
+| The same | | 1.99 / 1.88 | Terms chosen within each of five folds |
+| The row model, with every setting linear in every covariate | 1.59 / 0.81 | 1.77 / 1.82 | Five folds, no selection |
+| That, with each penalty relative to its term's curvature (kept) | 1.64 / 0.81 | 1.71 / 1.54 | Fifteen folds |
+| The row model with constant settings | 2.24 / 1.28 | 2.62 / 2.61 | Five folds |
+
+**Choosing terms by their left-out error flatters that error**, so the first two rows are no better than
+the kept one. Boosted trees on a linear model's residuals gained under 0.2, less than interactions did. I
+then removed whole covariates and settings while the error barely rose. That selection saw all sources,
+and scoring folds on the linearized problem is optimistic too: it gave 1.55 / 1.51 for the MLP where the
+product's code gives 1.64 / 1.66.
+
+| Removed from the final design, linearized | Logistic (1.31 / 0.86) | MLP (1.55 / 1.51) |
+| --- | --- | --- |
+| Every fitted constant | 1.65 / 0.92 | 2.59 / 2.42 |
+| The scaling law | 1.43 / 0.90 | 1.58 / 1.52 |
+| The label histogram's two covariates | 1.35 / 0.85 | 1.64 / 1.52 |
+| The free model's vote | 1.34 / 0.85 | 1.57 / 1.56 |
+
+With about 50 coefficients a stage instead of 170 to 330, the logistic error rose by under 0.1 and the MLP's by 0.3.
+
+### The law
+
+I first solved the multi-class state evolution of regularized logistic regression, in 5 ms. With exact
+inputs it overstated the loss of overfitting, by up to 10 points under label errors. One scale for all
+logits is probably the fault: wrong labels flatten distant classes more than confusable ones. As a
+covariate it added 0.01 to a closed form, which treats each class as a ridge regression on the rows
+near its boundary. The closed form stayed.
+
+The learning curve's exponent of 0.3 comes from 32 sellers trained at four sizes. Given the true end
+point, it misses by 1.3 points for useful sellers and 2.1 for harmful ones; a logarithm misses by 1.8 and 2.0.
+
+### What remains
+
+All designs ended near one error, so the evidence is the limit. A sketch does not show whether a seller has
+rows where the buyer's are, nor the rows of an unlisted class, nor repeated views of one image. Not tried:
+pseudo-sellers cut from the reference set, a tuned free MLP as a voter, and real training scaled down to
+the same rows over width. The calibration imitates patient units only by segmented sellers, and tunes
+the free model for accuracy whatever the metric.

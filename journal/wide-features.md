@@ -40,3 +40,5 @@ means would be the way to narrow them.
 
 With version 3 of the estimator and 76 projected markets, letting the correction depend on the
 estimate's own covariates took the logistic error from 1.66 to 1.48, and the MLP's from 2.69 to 2.41.
+
+Version 4 removed the correction. Pilots now read every column: see [the estimator](estimator.md#version-4).
