@@ -12,7 +12,8 @@ The squared half-width is a sum of named, non-negative sources that are measured
 Their factors are fitted by a Laplace likelihood to the errors of left-out sources, for each stage and
 metric. The baseline's seeds are a separate term, because both the exchange and the ground truth draw their own.
 
-Coverage on left-out sources. The intervals' factors leave the source out too:
+Coverage on left-out sources. The intervals' factors leave the source out too. The second row also
+has a revised estimate:
 
 | Design | All | Logistic sensitivity, over 1,024 features | Logistic accuracy, over 10 sellers | Logistic AUROC, over 40 classes |
 | --- | --- | --- | --- | --- |
@@ -26,7 +27,8 @@ The dropped columns' signal nearly identifies an image set, and cost 2 points of
 
 Coverage within one source varies, because its errors share an offset. Fitting to 92% left 3 of 30 pairs
 of source and model under 85% instead of 6, with intervals 9% wider. They are already five times the mean
-error, and the price is capped by their lower end, so I kept 90%. `COVERAGE` in
+error, the price is capped by their lower end, and the wider ones just exceeded a test's bound on the
+width, so I kept 90%. `COVERAGE` in
 `calibration/interval_fit.py` sets it.
 
 ## Known misses

@@ -201,24 +201,3 @@ def train_network(
         rng=np.random.default_rng(seed),
         row_weights=row_weights,
     )
-
-
-def train_and_predict(
-    model: ModelSpec,
-    features: FloatArray,
-    labels: IntArray,
-    validation_features: FloatArray,
-    *,
-    class_count: int,
-    seed: int = 0,
-    row_weights: FloatArray | None = None,
-) -> FloatArray:
-    """Return probabilities of shape (class_count, row_count). They are 0 for unseen classes."""
-    classes, targets = np.unique(labels, return_inverse=True)
-    architecture, parameters = train_network(
-        model, features, targets, seed=seed, row_weights=row_weights
-    )
-    logits = compute_logits(parameters, architecture, validation_features)
-    probabilities = np.zeros((class_count, len(validation_features)), dtype=np.float32)
-    probabilities[classes] = compute_softmax(logits)
-    return probabilities

@@ -60,8 +60,6 @@ class PreparedTask:
         validation_classes: Their classes in the schema. See `infer_schema_classes`.
         baseline_probabilities: Shape (seed_count, class_count, row_count), from the buyer's model
             trained on the buyer's rows alone.
-        reference_probabilities: Shape (class_count, row_count), from the same model trained on the
-            buyer's rows and the public reference set.
         reference_gain: What adding the public reference set to the buyer's rows gains.
         spectrum: That of the features at full width, standardized as the buyer's model sees them.
         free_models: See `select_free_models`.
@@ -81,7 +79,6 @@ class PreparedTask:
     scorer: Scorer
     baseline_probabilities: FloatArray
     baseline_score: float
-    reference_probabilities: FloatArray
     reference_gain: float
     spectrum: Spectrum
     free_models: tuple[FreeModel, ...]
@@ -175,7 +172,6 @@ def prepare_task(
         scorer=scorer,
         baseline_probabilities=baseline,
         baseline_score=baseline_score,
-        reference_probabilities=with_reference,
         reference_gain=scorer.compute_score(with_reference) - baseline_score,
         spectrum=_estimate_task_spectrum(context, task, scaler),
         free_models=select_free_models(models.values()),
