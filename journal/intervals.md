@@ -36,3 +36,6 @@ width, so I kept 90%. `COVERAGE` in
 AUROC on GTSRB's 43 classes was covered under half of the time before the last change, which moved its
 condition by only 4 points. In the test market whose projection hides most of the signal, a seller without
 pilots is quoted 15.6, plus or minus 3.8, for a true gain of 20.5.
+
+A pilot narrows the interval, and so raises the cap on the price. Constant pilots are discarded, but a seller
+that returns its sketch's model untrained still gets the narrower interval. Its price stays within the measured margin.

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from lattice_exchange.models.full_width import FullWidthModel
+from lattice_exchange.models.network import compute_logits
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.specs import ModelKind
 from lattice_exchange.valuation.market.label_errors import ErrorRates, estimate_error_rates
@@ -14,6 +15,7 @@ from lattice_exchange.valuation.market.teachers import Teacher, build_teachers, 
 from lattice_exchange.valuation.pilots.consistency import compute_share_error
 from lattice_exchange.valuation.pilots.coordinator import PilotResult
 from lattice_exchange.valuation.pilots.models import (
+    PilotModel,
     SellerPilots,
     build_seller_pilots,
     train_sketch_model,
@@ -31,6 +33,7 @@ from lattice_exchange.valuation.types import ReleasedSketch
 # Noisy over tested rows in the smallest class that a sketch of the published rho lists. A seller
 # could reach far more with a low rho, and fill the untested rows with copies.
 _MAX_UNTESTED_FACTOR = 2.35
+_MIN_LOGIT_RANGE = 0.01
 
 
 @dataclass(frozen=True)
@@ -98,7 +101,7 @@ def build_seller_profile(
     operator_task = context.operator_task
     weights = train_surrogate(moments, operator_task.train, operator_task.baseline_weights)
     solo_results = [result for result in pilots if result.seller_ids == (seller_id,)]
-    seller_pilots = build_seller_pilots(solo_results)
+    seller_pilots = _remove_constant_pilots(build_seller_pilots(solo_results), moments.means)
     teachers = build_teachers(moments, weights, seller_pilots)
     return SellerProfile(
         seller_id=seller_id,
@@ -124,6 +127,16 @@ def build_seller_profile(
         pilots=seller_pilots,
         sketch_model=train_sketch_model(context, noisy),
     )
+
+
+def _remove_constant_pilots(pilots: SellerPilots, class_means: FloatArray) -> SellerPilots:
+    """A pilot with equal logits at all `class_means` is no evidence, and narrows no interval."""
+
+    def filter_pilot(pilot: PilotModel) -> PilotModel | None:
+        logits = compute_logits(pilot.parameters, pilot.architecture, class_means)
+        return pilot if np.ptp(logits, axis=1).max() > _MIN_LOGIT_RANGE else None
+
+    return SellerPilots(*(pilot and filter_pilot(pilot) for pilot in (pilots.linear, pilots.mlp)))
 
 
 def _estimate_class_row_counts(sketch: ReleasedSketch) -> FloatArray:
