@@ -1,14 +1,20 @@
 """Faults that leave the replica set without a primary."""
 
 import asyncio
+import os
 
 import msgspec
 import pytest
+from pymongo.errors import AutoReconnect
 
 from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.store.base import StoreError
 from lattice_exchange.store.config import open_store
+from lattice_exchange.store.replication.config import load_replica_config
+from lattice_exchange.store.replication.data_directory import DataDirectory
+from lattice_exchange.store.replication.installation import locate_mongod
 from lattice_exchange.store.replication.provisioning import provision_replica_set
+from lattice_exchange.store.replication.server import MongodServer
 from testing.cli import run_lattice, run_lattice_json
 from testing.replica_set import REPLICA_INDEXES, create_loopback_endpoints
 from testing.waiting import wait_until
@@ -60,6 +66,25 @@ def test_running_replica_and_one_that_returns_report_the_missing_third(replica_s
     wait_for_error(replica_set, f"waiting for replicas [{missing_index}]")
     assert replica_set.list_voters() == [leader]
     replica_set.start_replicas(missing_index)
+
+
+def test_inspection_survives_the_server_closing_its_connections(replica_set, monkeypatch):
+    index = replica_set.find_follower()
+    replica_set.kill_replicas(index)
+    config = load_replica_config(replica_set.files.replica_config_files[index])
+    directory = DataDirectory(replica_set.files.data_directories[index], min_free_megabytes=0)
+    server = MongodServer(config, locate_mongod(), directory)
+
+    async def lose_connection(_):
+        monkeypatch.undo()
+        raise AutoReconnect("connection is already closed")
+
+    monkeypatch.setattr(server, "_read_local_document", lose_connection)
+    try:
+        assert asyncio.run(server.inspect_disk()).position is not None
+    finally:
+        os.close(server._lock_descriptor)
+        replica_set.start_replicas(index)
 
 
 def test_two_survivors_recover_without_excluded_replica(replica_set):

@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import Any
 
 from pymongo import ReadPreference, WriteConcern
-from pymongo.errors import OperationFailure, PyMongoError
+from pymongo.errors import ConnectionFailure, OperationFailure, PyMongoError
 
 from lattice_exchange.store.mongodb_client import (
     HEALTH_COLLECTION_NAME,
@@ -140,15 +140,20 @@ class MongodServer:
         port = _find_free_port()
         try:
             await self._launch_process(_LOOPBACK_HOST, port, f"{_LOOPBACK_HOST}:{port}")
-            set_config = await self._read_local_document("system.replset")
-            if set_config is None:
-                return DiskReport()
-            await self._wait_for_log_recovery()
-            return await self._read_report(set_config)
+            while True:
+                self._require_running()
+                # The server closes its connections when it finds that it is not a member.
+                with contextlib.suppress(ConnectionFailure):
+                    return await self._read_report()
+                await asyncio.sleep(_POLL_SECONDS)
         finally:
             await self.stop()
 
-    async def _read_report(self, set_config: BsonDocument) -> DiskReport:
+    async def _read_report(self) -> DiskReport:
+        set_config = await self._read_local_document("system.replset")
+        if set_config is None:
+            return DiskReport()
+        await self._wait_for_log_recovery()
         last_entry = await self._read_local_document("oplog.rs")
         sync_state = await self._read_local_document("replset.minvalid") or {}
         if last_entry is None or sync_state.get("doingInitialSync"):
