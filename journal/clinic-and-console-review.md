@@ -73,10 +73,10 @@ Reading the code found four more faults, each now with a test:
 | Checker: a refund follows the delivery's own `free_gain` | **Weaker**: a false figure passed. It must now be the quote's, unless another purchase overlapped |
 | Checker: `commitment_replaced` during an erasure; `already_purchased`; `second_node` | By design. The first two have their own rules and negative tests |
 | Fault workload: a quarter of tasks are MLPs, not half; erasures and appends replace reissues | Justified: purchases now need new tasks |
-| Fault schedule on separate machines: one fault at a time, with gaps of 10 to 75 s | Right for latency by fault, but **weaker** for the promises: node and seller faults used to overlap replica faults |
+| Fault schedule on separate machines: one fault at a time, with gaps of 10 to 75 s | Right for latency by fault, but **weaker** for the promises: node and seller faults used to overlap replica faults. `inject --overlap` restores that |
 | An abandoned seed is no failed audit; a reissue does not wait for an audit | By design, since an erasure causes both. A limit on manifests is tested instead |
 | Duplicate verdict: jitter 0.02 to 0.05 | Closer copies can now be dropped as one record. The larger jitter is harder to detect |
 | Accuracy: a corpus market instead of seed 110 | The same bounds, but that market is not held out from the calibration |
 | Failover: two tests reordered | For speed. The earlier order passes too |
 | The SDK's probes and certificates; gradient sensitivity | Moved, with more cases |
-| Joint pilots, the scaling law, the panel, the projection terms and the old calibration | Deleted with their code. Nothing replaces the test that an interval widens outside the fitted range |
+| Joint pilots, the scaling law, the panel, the projection terms and the old calibration | Deleted with their code. A new test checks that an interval widens outside the fitted range |
