@@ -79,7 +79,8 @@ class SoloPilotScheduler:
 
     def _is_pilot_due(self, commitment_id: str, hidden_units: int) -> bool:
         evidence = self.evidence
-        row_count = evidence.get_row_count(commitment_id)
+        # An erasure lowers a commitment's credited rows, but not those of its table ID.
+        row_count = evidence.get_row_count(evidence.get_table_id(commitment_id))
         return all(
             row_count >= GENERATION_GROWTH * evidence.get_row_count(entry.commitment_ids[0])
             for entry in map(evidence.get_pilot_entry, evidence.get_solo_pilot_ids(commitment_id))
