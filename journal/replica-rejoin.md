@@ -64,6 +64,10 @@ which proves that all participants were stopped at one instant with the reported
 that fails for a reason other than the files, such as a full disk or a kill, is not reported as an
 empty disk, because that would spend the one disk that the model may lose.
 
+With replicas 40 to 80 ms apart, no round ever finished, in 3 of 3 runs. The inspected server closes its
+connections once it has asked its peers and found that it is not a member. On one machine that precedes
+the supervisor's first command, and with distant peers it interrupted it. The inspection now reconnects.
+
 ## Evidence
 
 `benchmarks.ledger.recovery` ran 21 faults with seed 1 and 35 with seed 2, with old, empty and
