@@ -137,6 +137,11 @@ when it was next elected. The regression test for the stalled disk now checks th
 
 ### What remains
 
+On separate machines at 80% of peak load, settlement still missed 5 s in 7 of 27 losses of the leader. Four
+took 5.7 to 6.0 s, and are not diagnosed. Three took 7.4 to 12.6 s, all after a secondary had been cut from
+the primary. Probably it must first copy all the quotes of that time. Letting it follow the other secondary
+while the primary finds it silent (`chainingAllowed`) is the next thing to try.
+
 A secondary that is choosing its source in the very second that the primary goes silent waits 30 s for
 it, and nothing commits meanwhile. We saw that only with replication paused by a fail point, and found
 no setting for it. Quotes continue.
