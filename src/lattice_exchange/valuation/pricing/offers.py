@@ -25,6 +25,8 @@ _MIN_PRICED_GAIN = 0.2
 # A seller is sold only if the lower bound of its gain alone exceeds this.
 _MIN_SOLO_GAIN = -1.0
 _LOWER_BOUND_HALF_WIDTHS = 0.7
+_CAP_HALF_WIDTHS = 1.05
+_MIN_CAP_SHARE = 1 / 3
 # Sellers that harm alone, such as those with few classes, are sold if together they add this much.
 _MIN_COMPLEMENT_GAIN = 1.5
 # A pilot is not priced if the class shares that it predicts differ this much from its sketch's.
@@ -125,8 +127,7 @@ class OfferBuilder:
             return None
         entry = self.estimate_mix(profiles, is_final=is_final)
         deliverable = self.fuse_sellers(profiles)
-        max_gain = estimate.predicted_gain - estimate.half_width
-        gain = min(self._measure_margin(profiles) - selection_bias, max_gain)
+        gain = min(self._measure_margin(profiles) - selection_bias, _compute_cap(estimate))
         priced_gain = max(round_figure(gain), _MIN_PRICED_GAIN)
         reserve_gain = compute_reserve_gain(
             self.session, profiles, deliverable, self.entitlement, self.tariff.reserve_share
@@ -169,8 +170,12 @@ class OfferBuilder:
     def _measure_margin(self, profiles: Sequence[SellerProfile]) -> float:
         """Return the gain beyond the entitlement that new rows will show, from priced evidence."""
         fusions = map(self.fuse_sellers, (profiles, map(_get_priced_profile, profiles)))
-        gain = min(fusion.gain - fusion.optimism for fusion in fusions)
-        return gain - (self.entitlement.unpriced_gain - self.entitlement.deliverable.optimism)
+        owned = self.entitlement.deliverable
+        return min(
+            fusion.gain
+            - max(owned.gain + fusion.optimism - owned.optimism, self.entitlement.unpriced_gain)
+            for fusion in fusions
+        )
 
     def _passes_solo_test(self, profile: SellerProfile) -> bool:
         """Try pooled weighting first, because optimizing the weights takes several estimates."""
@@ -198,6 +203,12 @@ class OfferBuilder:
                 for get_gain in (compute_proxy_gain, predict_gain)
             )
         )
+
+
+def _compute_cap(estimate: Estimate) -> float:
+    """Return the most gain to price. A wide interval still leaves a share of the prediction."""
+    gain = estimate.predicted_gain
+    return max(gain - _CAP_HALF_WIDTHS * estimate.half_width, _MIN_CAP_SHARE * gain)
 
 
 def _compute_lower_bound(estimate: Estimate) -> float:
