@@ -44,3 +44,17 @@ separated by the first rows, which had no probes.
 | 512 | asyncio | 2.7, 3.0, 4.2 | 0.03 to 0.06 | 353, 290, 181 |
 
 Hedges added at most 1% of attempts. The remaining 2.3 ms has not been profiled.
+
+## Under a backlog
+
+These followed a [trial at 80% of the peak](fault-testing.md#at-80-of-the-peak). They were measured only
+together: no quote on one site failed afterwards.
+
+- Hedges earn a token for 100 successes instead of 20, and wait for twice the mean latency plus its deviations.
+- `Retry-After` is the queue's excess over its limit, not its length, and each finished quote wakes the
+  oldest refused one. Refused calls had waited 5 s at a time while new ones took their turn.
+- The age of a client's oldest quote at a node counts as load, since its own count misses other clients.
+- The load bound is relative to the least loaded node. An absolute one ended cache affinity under a backlog.
+
+Dropped connections still had a p99 of 5.2, 5.3 and 8.8 s. Renewing the pool when a probe is late, refunding
+every hedge that wins, and 20 tokens instead of 10 together gave 2.6, 3.6 and 4.2 s.

@@ -186,6 +186,109 @@ before the final reads, so nothing was checked. Only the logs remain:
 | A new primary after a kill or power loss (4) | Within 0.4 s, against 2.1 to 2.2 s for a kill in the sixth run |
 | A new primary after a pause or partition (5) | 1.6 to 2.1 s |
 
-Still to do: a checked run of the released code, with its failover and delivery times, and with a
-replica's machine destroyed and replaced, which no run has had. The recorder should also write its
-calls as it goes, so that a run that ends early keeps them.
+## At 80% of the peak
+
+The recorder now writes as it goes, and the injector applies network faults itself through a TUN device,
+because their target is whichever replica leads. `docs/guarantees.md` has the method.
+
+| Finding | How it showed | Change |
+| --- | --- | --- |
+| The driver was the bottleneck | A p99 over 100 s beside nodes that were 90% idle. One process ran all clients, and each waiting call polled | Three processes, and a limit on a client's polls |
+| A backlog outlasted its fault by minutes | A p99 of 30 s or more with a median of 4 s, and up to 1,111 quotes `rate_limited` in a fault. About 6% of attempts were cancelled hedges, and a valuation took 112 ms instead of 98 | [Four changes to the SDK](client-routing.md#under-a-backlog) |
+| Sellers were omitted while they failed over | 41 to 89 calls in a fault | The gateway keeps them offered |
+| Every node restarted before the sellers redialled | 539 quotes ended `seller_unavailable` | A new node answers `unavailable` at first. Not repeated on separate machines |
+| **Three sites never recovered from two killed replicas**, 3 of 3 | Every disk inspection failed. The server closes its connections when it finds itself outside the set, and the slow links delayed that until the supervisor had connected | `7bc7883` reconnects |
+
+Between the trial and the campaign, the gap after a node's restart also grew from 12 to 30 s, because
+the trial had measured overlapping recoveries; the other gaps shrank to 10 s. So the SDK's changes do not
+account for all of the difference. The campaign, of `d047208`; the last gap of `no_majority_killed` was
+still open when the load ended:
+
+| Fault | Runs | Longest gap, s | p99, s | Failed quotes | Wrong omissions |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| `bridge_then_dead_leader` | 3 | 0.9 | 3.4 | 0 | 0 |
+| `clock_ahead_node` | 3 | 0.3 | 5.1 | 0 | 0 |
+| `clock_ahead_replica` | 3 | 0.3 | 3.2 | 0 | 0 |
+| `clock_ahead_seller` | 3 | 0.1 | 1.3 | 0 | 0 |
+| `clock_behind_node` | 3 | 0.2 | 1.8 | 0 | 0 |
+| `clock_behind_replica` | 3 | 0.3 | 1.4 | 0 | 0 |
+| `clock_behind_seller` | 3 | 0.4 | 2.0 | 0 | 0 |
+| `crash_after_confirm` | 3 | 0.1 | 18.0 | 0 | 0 |
+| `crash_after_deliver` | 3 | 0.1 | 1.7 | 0 | 0 |
+| `crash_after_hold` | 2 | 0.2 | 5.8 | 0 | 0 |
+| `crash_after_possession_audit` | 3 | 0.3 | 2.8 | 0 | 0 |
+| `crash_after_reserve` | 3 | 0.2 | 6.9 | 0 | 0 |
+| `crash_after_settle` | 2 | 0.2 | 1.8 | 0 | 0 |
+| `crash_after_status_change` | 2 | 0.3 | 1.2 | 0 | 0 |
+| `crash_after_verify` | 3 | 0.2 | 16.0 | 0 | 0 |
+| `destroyed_leader` | 3 | 0.5 | 2.5 | 0 | 0 |
+| `dropped_connections` | 3 | 0.5 | 8.8 | 0 | 0 |
+| `empty_disk` | 3 | 0.5 | 2.8 | 0 | 0 |
+| `empty_disk_node` | 3 | 0.1 | 1.2 | 0 | 0 |
+| `full_disk` | 3 | 0.4 | 1.8 | 0 | 0 |
+| `full_disk_node` | 3 | 0.2 | 1.7 | 0 | 0 |
+| `full_disk_seller` | 3 | 0.3 | 1.7 | 0 | 39 |
+| `isolated_follower` | 2 | 0.1 | 1.0 | 0 | 0 |
+| `isolated_leader` | 3 | 0.3 | 1.4 | 0 | 0 |
+| `isolated_node` | 3 | 0.2 | 3.8 | 0 | 0 |
+| `isolated_node_and_empty_disk` | 3 | 0.4 | 3.3 | 0 | 0 |
+| `kill_follower` | 3 | 0.2 | 1.7 | 0 | 0 |
+| `kill_leader` | 3 | 0.2 | 1.9 | 0 | 0 |
+| `kill_leader_and_node` | 3 | 0.3 | 4.0 | 0 | 0 |
+| `kill_node` | 3 | 0.2 | 2.2 | 0 | 0 |
+| `kill_seller` | 3 | 0.1 | 8.7 | 0 | 0 |
+| `large_task` | 3 | 0.2 | 8.1 | 0 | 0 |
+| `leader_cannot_receive` | 3 | 0.4 | 2.2 | 0 | 0 |
+| `leader_cannot_send` | 3 | 0.3 | 1.3 | 0 | 0 |
+| `leader_cut_from_follower` | 2 | 0.3 | 1.7 | 0 | 0 |
+| `leader_cut_from_nodes` | 3 | 0.3 | 1.5 | 0 | 0 |
+| `long_pause_leader` | 3 | 0.7 | 1.9 | 0 | 0 |
+| `lost_site_0` | 3 | 0.2 | 22.6 | 5 | 0 |
+| `lost_site_1` | 3 | 0.8 | 25.3 | 5 | 11 |
+| `lost_site_2` | 3 | 0.7 | 13.9 | 1 | 13 |
+| `no_fault` | 6 | 0.5 | 3.2 | 0 | 0 |
+| `no_majority_killed` | 3 | 59.0 | 116.8 | 8325 | 0 |
+| `no_majority_long` | 3 | 27.9 | 89.5 | 1176 | 351 |
+| `node_cannot_send` | 3 | 0.2 | 4.0 | 0 | 0 |
+| `node_cut_from_client` | 3 | 0.1 | 3.4 | 0 | 0 |
+| `node_cut_from_leader` | 3 | 0.1 | 1.1 | 0 | 0 |
+| `node_cut_from_nodes` | 3 | 0.2 | 1.6 | 0 | 0 |
+| `node_cut_from_replicas` | 3 | 0.2 | 2.1 | 0 | 0 |
+| `old_disk` | 3 | 0.6 | 1.5 | 0 | 0 |
+| `old_disk_seller` | 3 | 0.1 | 1.1 | 0 | 0 |
+| `packet_loss_leader` | 2 | 0.1 | 1.6 | 0 | 0 |
+| `packet_loss_node` | 3 | 0.4 | 1.5 | 0 | 0 |
+| `pause_follower` | 3 | 0.2 | 1.8 | 0 | 0 |
+| `pause_leader` | 3 | 0.3 | 1.5 | 0 | 0 |
+| `pause_node` | 3 | 0.4 | 4.2 | 0 | 0 |
+| `pause_seller` | 3 | 0.1 | 1.1 | 0 | 0 |
+| `power_loss_leader` | 3 | 0.3 | 1.7 | 0 | 0 |
+| `power_loss_node` | 3 | 0.3 | 1.8 | 0 | 0 |
+| `silent_connections` | 3 | 0.2 | 1.5 | 0 | 0 |
+| `slow_disk_leader` | 3 | 0.3 | 1.5 | 0 | 0 |
+| `slow_leader` | 2 | 0.4 | 3.8 | 0 | 0 |
+| `slow_node_400ms` | 3 | 0.2 | 1.8 | 0 | 0 |
+| `slow_node_800ms` | 3 | 0.1 | 8.3 | 0 | 0 |
+| `slow_node_and_paused_leader` | 2 | 0.2 | 6.5 | 0 | 0 |
+
+A fault with two runs was skipped once: a replica was still rebuilding, which took 74 s in one case, or no
+request reached the crash point. The 39 omissions were `audit_overdue`; all sellers share the disk that was
+filled. The only 8 payments voided as `audit_timeout` fell in the store's long outage.
+
+**One violation.** An honest seller ended `delisted` after an erasure. A minute before it, the machine's code
+had been replaced by mistake with a later commit that has another erasure format, while its node and the exchange
+still ran the old one. That is the probable cause; it was not reproduced. **One history is missing**: after the long outage,
+the recorder's own retries saturated its process.
+
+Open:
+
+- **A large task still slows the others** (a p99 of 2.9, 5.4 and 18.5 s at `b1e0060`). Its callers spill to every
+  node, and each prepares it and runs a low-priority worker. Those may slow the others through shared cores.
+  Not tried: keeping such a task on one node.
+- **Under a backlog the p99 is about five times the median.** A job that is refused after 5 s in the queue rejoins
+  it at the back. Not tried: sending the call's age, and queueing by it.
+- **After 25 s without a majority**, two of three markets had not drained 85 s later, and calls failed when their 30 s of
+  retries ended.
+- **Settlement takes 7 to 13 s** if a leader dies after 45 s cut off from a follower. The cause was not isolated.
+- The first saturated period overstates the peak, because the driver's processes start it at different times, so
+  it is ignored. At the end of the three single-site runs, the peak was 89 to 121% of the one at their start.

@@ -88,7 +88,7 @@ under sustained overload, which would need fewer connections, and accepting seve
 Fair shares cannot help once a buyer's searches of 200,000 validation rows hold every worker, because
 a job is not preempted. The scheduler now measures each task's valuations, and counts slow ones among
 the long jobs. A threshold on the row count would have missed wide tasks and rankings, and spare
-low-priority processes would cost a worker's memory each; neither was built.
+low-priority processes would cost a worker's memory each; neither was built at first.
 
 One node of `b372770` with 4 workers ran with the old and the new scheduler alternately. One buyer kept
 12 such searches outstanding for 12 s, while another asked for one small quote at a time:
@@ -101,6 +101,12 @@ One node of `b372770` with 4 workers ran with the old and the new scheduler alte
 The cost is that a slow task gets half of the workers beside another buyer, and all but one alone. A
 node with three workers or fewer can still be filled, because an upload, a background job and a slow
 valuation may each always run.
+
+That was not enough at 80% load on nodes of three workers: one worker of each was a third of the capacity,
+and the others had a p99 of 35 s and 89 failed quotes. Tasks of 25,000 validation rows or more now do get a
+low-priority process, started on first use, and no quote has failed in six runs. The measured threshold
+rose from 1 s, as in the table, to 4 s, so that an ordinary search on cold caches does not pass it; that change
+was not timed by itself.
 
 ## Silent connections
 
