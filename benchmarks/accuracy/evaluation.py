@@ -90,10 +90,9 @@ class MarketEvaluation:
     def measure_value(self, record: TaskRecord) -> DeliveredValue:
         """Compare the purchase of `record` with tuned pooled training on the same sellers."""
         task, metric = self._tasks[record.task.corpus_index], record.task.metric
-        free_validation_score, pooled_validation_score, free_score, pooled_score = (
-            self._scores.get_tuned_score(self.market, task, mix, metric, split)
-            for split in ("validation", "test")
-            for mix in ((), record.task.purchased_mix)
+        free_validation_score, free_score = self._tune_model(task, (), metric)
+        pooled_validation_score, pooled_score = self._tune_model(
+            task, record.task.purchased_mix, metric
         )
         is_useful = pooled_validation_score > free_validation_score
         pooled_margin = pooled_score - free_score if is_useful else None
@@ -103,6 +102,19 @@ class MarketEvaluation:
         gain = score - self._scores.get_score(self.market, task.baseline, metric, "test")
         is_covered = interval and interval[0] <= gain <= interval[1]
         return DeliveredValue(True, score - free_score, pooled_margin, is_covered)
+
+    def _tune_model(self, task: CorpusTask, mix: Mix, metric: str) -> list[float]:
+        """Return the best model's validation and test score. It may be linear for an MLP task."""
+        return max(
+            [
+                self._scores.get_tuned_score(self.market, other, mix, metric, split)
+                for split in ("validation", "test")
+            ]
+            for other in self._tasks
+            if other.tuned_mixes
+            and other.baseline.buyer_id == task.baseline.buyer_id
+            and other.baseline.model.kind in (task.baseline.model.kind, "logistic_regression")
+        )
 
     def _classify_request(self, task: BenchmarkTask, mix: Mix) -> str:
         row_counts = [self._row_counts[seller_id] for seller_id in mix]
