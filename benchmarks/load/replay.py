@@ -141,7 +141,10 @@ def load_context(directory: MarketDirectory) -> MarketContext:
     """Return the context of the market's reference set."""
     reference = _convert_rows(workload.read_rows(directory.reference_path))
     class_count = directory.read_manifest().class_count
-    return build_context(fit_transform(*reference), *reference, class_count)
+    # The evidence belongs to one transform, and another processor would fit a different one.
+    path = directory.root / "transform.pickle"
+    transform = load_or_compute(path, lambda: fit_transform(*reference))
+    return build_context(transform, *reference, class_count)
 
 
 def load_evidence(directory: MarketDirectory, context: MarketContext) -> dict[str, SellerEvidence]:
