@@ -113,3 +113,19 @@ was not timed by itself.
 Uvicorn's `limit_concurrency` answers 503 to new clients while silent ones keep their connections, and
 it does not see a connection before its TLS handshake. The node therefore accepts connections itself, and
 evicts instead of refusing.
+
+## Late refusals
+
+Admission and the queue had the same limit of 5 s, so under sustained overload many admitted jobs were refused 5 s later.
+For 30 s after such a refusal, admission now allows half the delay. One pool of 14 workers ran sleeping jobs of 0.2 s for 60
+Zipf buyers, without HTTP, once for each row. Goodput was 68 to 71 jobs a second in every run.
+
+| Admitted delay | Late refusals at twice capacity | At ten times | Served p50 and p99 at ten times |
+| --- | ---: | ---: | --- |
+| 5 s | 37% | 1.6% | 4.9 s, 5.7 s |
+| **2.5 s** | 9.5% | 0.3% | 2.9 s, 4.0 s |
+| 1.5 s | 7.3% | 0.1% | 1.9 s, 2.8 s |
+
+That did not carry over to the whole system. At 15 times capacity through the SDK, the median refusal took 17 s, with a
+send lag of 0.9 s at the p99. So requests wait before admission: in the clients' connection pools or event loops, or in the
+nodes' loops. Time the stages of one request next, with the clients on another machine.

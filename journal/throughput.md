@@ -112,10 +112,36 @@ step, when the first tasks expired, and then stayed level. We did not identify t
   p99 was 20 to 48 s, with a job taking five to ten times its CPU time. In one, six payments were voided
   by audit timeouts, two of them with healthy sellers, whose lowered priority is the likely cause.
 
-## Next, by expected gain
+## Left at release 0.1.0
 
 1. Share one result cache among the nodes of a machine. Recomputing evicted or foreign sellers'
    predictions is about a sixth of a worker's time, and it is what made routing by load lose.
 2. Train the MLP surrogate in fewer steps. It is a third of a worker's time.
 3. Size the reserve against long jobs by the buyers' demand, as the throttle does. A lightly quoted node
    now leaves half of its workers idle while deliveries wait.
+
+## A harder workload
+
+Everything above used pooled accuracy and one new task in 720 quotes. Release 0.1.0 served 518,000 of those an hour
+on the full-size market, with a p99 of 0.67 s. With a new task every 83 quotes, three metrics, both weightings and
+rankings, the same release saturates at 131,000 to 169,000.
+
+We expected task creation to dominate. It was 7 to 14 of about 500 worker milliseconds. The cost was in estimates: optimized
+weighting made four for each named seller and eight for each mix, and a task was replaced before its cache paid off.
+`valuation-cost.md` has those changes. These concern tasks and rankings:
+
+| Change | Its own gain |
+| --- | --- |
+| Cache trained networks by buyer, training rows and model, and share them through the store | CPU time of an MLP task, cold then cached, for three buyers: 2,745 to 71 ms, 3,667 to 62 and 4,584 to 78. Logistic: 184 to 28, 431 to 39 and 413 to 54. Results are identical |
+| Cache the two fits of the validation checks too | At 768 features, in separate runs on a busy machine: 1.0 to 1.5 s before, and 0.3 to 0.7 s after |
+| Split a ranking into jobs of 12 sellers, on a quarter of the workers | Saves no CPU time. Five rankings took 16 s of worker time each, and 5.8 s at the median. Not run against the unsplit code |
+
+### What is left, by expected gain
+
+1. Past capacity a quote costs 350 to 381 worker ms instead of 212 to 258. The likely cause is that a client moves a
+   task to a cold node after six concurrent requests or 0.75 s. That was not isolated.
+2. A quote costs 204 ms in the cluster and 120 in the replay. The replay has 100 sellers instead of 400, runs one task
+   at a time and evicts little. We do not know each one's share, nor the cache's hit rate.
+3. The replay is still 13 times its roofline, and its profile is flat.
+4. Numba adds 49 MiB of private memory to each worker, and the market grew from 20 to 24 GiB. Forking the workers
+   from one initialized process would share most of that.

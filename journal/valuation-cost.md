@@ -49,3 +49,49 @@ and shortens the wait. Threads in one worker would have hidden their cores from 
 - **Evaluating a network in blocks of 512 rows** gained nothing at 2,700 rows and 17% at 12,288.
 - **Training a wide baseline in the span of its rows** is not the same training, because Adam scales
   each coordinate.
+
+## The estimator with pilot-labelled surrogates
+
+`benchmarks.load.replay` ran four tasks of 25 quotes on 100 sellers. All nine versions ran side by side, three times, on
+an overloaded machine, so a difference under 10% is within the noise. Each row adds one change to the row above.
+
+| Change | CPU ms a quote | Its own gain, from the means |
+| --- | --- | ---: |
+| None | 408, 452, 430 | |
+| 12 MiB of recent results in the worker | 385, 429, 435 | 3% |
+| A seller's Cholesky factors stored with its profile | 385, 387, 415 | 5% |
+| Logistic surrogate compiled, in blocks of 512 rows that weightings share | 253, 274, 265 | 33% |
+| Compiled softmax and argmax in the row model | 228, 235, 274 | 7% |
+| Cached Shapley values and beam search | 228, 259, 270 | None; a search fell from 47 to 31 ms |
+| Hill climbing over the buyer's share | 213, 215, 216 | 15% |
+| A seller's solo test tries pooled weighting first | 159, 195, 196 | 15% |
+| The division by gain is tried first | 176, 188, 191 | None; 3.9 estimates a mix instead of 5.0 |
+
+On 267 mixes, the gain had in effect one maximum along the buyer's share: hill climbing lost at most 0.002 points on
+average for any kind of task. With twelve tasks, one run each, all changes took a quote from 281 to 120 ms, and from 540
+to 223 at 768 features.
+
+Timed alone, once: a stack of five sources fell from 7.9 to 0.8 ms, an accuracy from 81 to 10 microseconds, and an AUROC
+from 564 to 140. Adam's compiled update is bit-identical, and its gain was within the noise. So was that of
+reading the residual columns with our kernel: a first search at 768 features took 1.67, 1.08 and 0.98 s before, and
+1.29, 1.15 and 0.86 after.
+
+Ordinary Numba vectorizes a loop along the rows, but not a call to `exp` or `log`, so those are polynomials. For a
+product with eight classes, a 2 by 4 tile on blocks in cache took 118 microseconds where the BLAS took 224.
+
+### The answers
+
+The predicted gain moved by 0.065 points on average at 64 features and 0.086 at 768, **over the limit of 0.05**. The priced gain
+moved by 0.003 and 0.013. At 64 features, MLP tasks with optimized weighting moved by 0.21 and all others by 0.02.
+
+Optimized weights depend on each seller's screening gain. A change of that gain in its third decimal moved a row count by
+one, which redrew the surrogate's whole sample, as another seed would. Another processor would do the same. The gains are now
+rounded to half a point first. That rounding is itself one redraw: alone, it moved a sample of 104 quotes by 0.07.
+
+### What failed
+
+- **A fused MLP step** changed the rounding of the baselines and free models. Training amplified that to a mean change of
+  0.14 points, and 2.5 at most, for 22% of a new training set's time. It was removed. Using it for the surrogate alone
+  would need two implementations of one gradient.
+- **The first comparison of processors** showed changes of up to 3.9 points. The replay had refitted the public transform,
+  whose trailing directions depend on rounding, and then used evidence from the other one. Nodes share the published transform.
