@@ -23,6 +23,8 @@ Core-seconds for one fit and the best test accuracy over the penalties, on a loa
 - I expected to need a warm-started path with one shared eigendecomposition. Cold fits near the optimum
   were cheap enough, so the existing trainer is reused.
 - The MLP's candidates train for 400 steps. The untuned fits on the full schedule are candidates too.
+- With 768 columns, 388 training rows and the reference set, the two logistic searches take 3.7 core-seconds
+  and the two MLP searches 5.3. Each is a worker job of its own, of at most 3.1.
 - The class weights' exponent is 0, 0.5 or 1. Candidates are chosen on the validation rows, as a buyer
   would choose, which favors the buyer slightly.
 
