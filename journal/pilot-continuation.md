@@ -34,3 +34,13 @@ pilot on the same rows: just after an append, and just before one.
 More frequent pilots alone make things worse, because each has less budget. Continuing them lets the
 generations' information add up. Averaging is about as good as the shorter step, but the label counts
 would then describe another model than the stored one, so we took the shorter step.
+
+## On a cluster
+
+The same clinic first reached only 74% of the fresh price (six runs), where a simulation gave 91%. A
+generation was due at 1.15 times the last one's rows, but an erasure had lowered the credited rows by 10%,
+so the last append started none. Comparing the enrolled sizes gave 83%; the estimator was also refitted
+between the two measurements.
+
+Subtracting the count margin once instead of once a segment changed no price. One cost remains: a class of
+1% is too small for most appended segments, so about 190 of its 480 rows were in the summed sketch.
