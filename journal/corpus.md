@@ -32,3 +32,14 @@ Ground truth, projektor and the runs of 0.1.0 took about 105 core-hours in all.
   real mixes can therefore understate what independent clinics add. Only larger image sets fix this.
 - MedNIST leaves no room for a gain: tuned pooled training beats the free alternative by 0.2 points.
   It stays, because label errors cost up to tens of points there, which tests the sign of a quote.
+- An MLP task's free alternative was first tuned among MLPs only, although its delivery may be linear.
+  Both tuned alternatives now include the linear grid. On 13 markets that moved margins by at most 0.3 points.
+
+## Open faults that it found
+
+- A class without training rows gets a constant logit of -30, so its probability still varies with the
+  softmax's denominator and ranks rows better than chance. Ground truth gives it 0, and an area of 50%.
+  On four `gtsrb` tasks the baseline AUROC was 2.6 to 4.7 points too high, which is about half of
+  those quotes' error. `prepare_task` should set those probabilities to 0; the constants then need a refit.
+- `plankton` was opened once, after the constants were final. Its MLP bias of -2.0 points is
+  unexplained. A design that is chosen by it needs a new held-out set.
