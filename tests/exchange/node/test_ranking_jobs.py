@@ -15,7 +15,7 @@ class RecordingPool:
     worker_count = 8
     running_count = max_running_count = 0
 
-    async def run_for_buyer(self, *arguments, is_large):
+    async def run_for_buyer(self, *arguments, **_):
         numbers = [int(seller_id) for seller_id in arguments[5]]
         self.running_count += 1
         self.max_running_count = max(self.max_running_count, self.running_count)
