@@ -2,6 +2,10 @@
 
 import numpy as np
 import pytest
+from sklearn.linear_model import LogisticRegression
+from sklearn.metrics import roc_auc_score
+from sklearn.pipeline import make_pipeline
+from sklearn.preprocessing import StandardScaler
 
 from lattice_exchange.datasets.transform import fit_transform
 from lattice_exchange.protocol.errors import LatticeError
@@ -32,6 +36,17 @@ def test_only_the_reference_fit_learns_a_class_that_the_buyer_lacks():
     assert task.baseline_score == pytest.approx(100 * np.mean(VALIDATION[1] < 2), abs=2)
     assert task.baseline_score + task.reference_gain > 97
     assert len({seed.tobytes() for seed in task.baseline_probabilities}) == 3
+
+
+def test_class_that_the_buyer_lacks_has_a_baseline_auroc_of_one_half():
+    train, (features, labels) = draw_rows(60, 2, class_count=2), VALIDATION
+    estimator = make_pipeline(StandardScaler(), LogisticRegression()).fit(*train)
+    probabilities = np.pad(estimator.predict_proba(features), ((0, 0), (0, 1)))
+
+    task = prepare_task(CONTEXT, TaskData(*train, *VALIDATION, ModelSpec(), "auroc"))
+
+    expected_score = 100 * roc_auc_score(labels, probabilities, multi_class="ovr")
+    assert task.baseline_score == pytest.approx(expected_score, abs=0.1)
 
 
 def test_every_fit_refuses_an_invalid_task():

@@ -78,6 +78,10 @@ class FreeModel:
     score: float
     class_counts: IntArray
 
+    def compute_probabilities(self) -> FloatArray:
+        """Return exactly 0 for a class without rows, since AUROC would rank tiny probabilities."""
+        return compute_softmax(self.logits) * (self.class_counts > 0)[:, None]
+
 
 @dataclass(frozen=True)
 class FreeRows:

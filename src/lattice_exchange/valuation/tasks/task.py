@@ -9,7 +9,7 @@ import numpy as np
 from lattice_exchange.models.input_map import get_input_scale
 from lattice_exchange.models.logistic import append_bias_column, get_effective_penalty
 from lattice_exchange.models.metrics import Scorer
-from lattice_exchange.models.network import InputRows, compute_softmax
+from lattice_exchange.models.network import InputRows
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.protocol.specs import ModelSpec, ValidationDefect, Weighting
 from lattice_exchange.valuation.statistics.context import MarketContext
@@ -143,9 +143,9 @@ def prepare_task(
         fits = list_task_fits(task.model, task.train_features.shape[1])
         models = run_task_fits(context, task, fits, networks)
     task, train_inputs, validation_inputs = validate_task(context, task)
-    with_reference = compute_softmax(models[TaskFit(has_reference=True)].logits)
+    with_reference = models[TaskFit(has_reference=True)].compute_probabilities()
     baseline_fits = [fit for fit in models if not (fit.has_reference or fit.tuned_kind)]
-    baseline = np.stack([compute_softmax(models[fit].logits) for fit in baseline_fits])
+    baseline = np.stack([models[fit].compute_probabilities() for fit in baseline_fits])
     scorer = Scorer.from_sorted_labels(task.validation_labels, task.metric, task.operating_point)
     baseline_score = float(
         np.mean([scorer.compute_score(probabilities) for probabilities in baseline])
