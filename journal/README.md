@@ -1,0 +1,53 @@
+# Journal
+
+Each file records one decision: the problem, the options with their figures, and what failed. Its figures
+are those of the code at that time; `docs/` has the current ones.
+
+- [The audit protocol](audit-protocol.md)
+- [Enrollment speed](audit-speed.md)
+- [The baseline](baseline.md)
+- [How a change reaches every node](change-propagation.md)
+- [Measuring and closing cheats](cheating.md)
+- [Routing around slow nodes](client-routing.md)
+- [Review of the clinic's node, the console and the changed tests](clinic-and-console-review.md)
+- [The corpus that judges the estimator](corpus.md)
+- [Charging the duplicate test's verdict](duplicate-verdict.md)
+- [Review of the erasure proof](erasure-review.md)
+- [The estimator](estimator.md)
+- [Fault testing](fault-testing.md)
+- [The free alternative](free-alternative.md)
+- [Pilots at the encoder's full width](full-width-pilots.md)
+- [The delivered model](fusion.md)
+- [Sellers that stay reachable through a node's faults](gateway-faults.md)
+- [The SDK's retries, the local cluster and the console](interfaces.md)
+- [Intervals that hold](intervals.md)
+- [Inputs that broke similar software](known-failures.md)
+- [How the ledger commits](ledger-commit.md)
+- [MongoDB 7.0 or 8.0](mongodb-version.md)
+- [Floods, bursts and overload](overload.md)
+- [Continuing a pilot after each append](pilot-continuation.md)
+- [When pilots run, and who pays](pilot-schedule.md)
+- [Solo pilots, once a commitment](pilots.md)
+- [Pricing and search](pricing.md)
+- [Privacy accounting and noise](privacy-accounting.md)
+- [Review of the proofs and of everything that a seller releases](privacy-review.md)
+- [Serving quotes from any node](quote-serving.md)
+- [Quotes that wait for no election](quotes-without-primary.md)
+- [Recognizing records and patients across exports](record-identity.md)
+- [Repeated and later purchases](repeat-purchases.md)
+- [Resuming within 5 s of losing the primary](replica-failover.md)
+- [Safe rejoin, and recovery with two replicas](replica-rejoin.md)
+- [Scaling out to 4,000 sellers](scale-out.md)
+- [Listings as lists of segments](segments.md)
+- [The seller gateway, presence and pilots across nodes](seller-gateway.md)
+- [The seller's node](seller-node.md)
+- [Segments at the seller: budget, buffering and erasure](seller-segments.md)
+- [Settlement and delivery](settlement.md)
+- [The stores against their libraries' documentation](store-assumptions.md)
+- [What a quote costs the replicas](store-reads.md)
+- [The logistic surrogate's solver](surrogate-solver.md)
+- [Making the default market hard](synthetic-markets.md)
+- [Quote throughput](throughput.md)
+- [The cost of a valuation](valuation-cost.md)
+- [Review of the valuation and the models](valuation-review.md)
+- [Features wider than the table](wide-features.md)
