@@ -409,7 +409,8 @@ async def test_buyer_gets_the_better_of_the_job_and_the_surrogate(market, expect
     delivery, estimator = await wait_for_delivery(market, payment)
     assert delivery.model_source == expected_source
     assert estimator.score(FEATURES, labels) > 0.65
-    assert market.nodes[0].evidence.get_joint_pilot_ids() == (session.pilot_id,)
+    jobs = market.nodes[0].evidence.list_training_jobs([seller.commitment_id])
+    assert [job.pilot_id for job in jobs] == [session.pilot_id]
     # The start comes from the seller's own sketch, whichever labels the buyer's task has.
     start = np.frombuffer(seller.list_requests(TrainingRound)[0].parameters, "<f4")
     assert start @ build_step(market, LABELS) > 0
