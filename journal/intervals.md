@@ -39,3 +39,17 @@ pilots is quoted 15.6, plus or minus 3.8, for a true gain of 20.5.
 
 A pilot narrows the interval, and so raises the cap on the price. Constant pilots are discarded, but a seller
 that returns its sketch's model untrained still gets the narrower interval. Its price stays within the measured margin.
+
+## A baseline that ranked absent classes
+
+A class without training rows had the constant logit -30. Its probability then varied with the other logits, and
+AUROC credited the baseline for that ranking, where scikit-learn's model scores one half. The baseline now gives such a
+class exactly 0. Two `gtsrb` markets were quoted again from clusters, once, with the same left-out constants:
+
+| AUROC, large sellers, logistic / MLP | MAE | Bias | Coverage |
+| --- | --- | --- | --- |
+| Before | 4.49 / 2.93 | -4.43 / -2.30 | 4% / 57% |
+| After | 1.46 / 1.69 | -0.90 / -0.29 | 45% / 86% |
+
+The constants were not refitted. Sellers of 1,000 rows remain 13 points low, in 8 of 8 quotes outside their intervals.
+The probable cause is that real training learns the classes that their sketches are too small to list.
