@@ -40,6 +40,6 @@ Ground truth, projektor and the runs of 0.1.0 took about 105 core-hours in all.
 - A class without training rows gets a constant logit of -30, so its probability still varies with the
   softmax's denominator and ranks rows better than chance. Ground truth gives it 0, and an area of 50%.
   On four `gtsrb` tasks the baseline AUROC was 2.6 to 4.7 points too high, which is about half of
-  those quotes' error. `prepare_task` should set those probabilities to 0; the constants then need a refit.
+  those quotes' error. [Intervals](intervals.md#a-baseline-that-ranked-absent-classes) has the fix.
 - `plankton` was opened once, after the constants were final. Its MLP bias of -2.0 points is
   unexplained. A design that is chosen by it needs a new held-out set.
