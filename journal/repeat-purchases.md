@@ -25,7 +25,13 @@ but breaks every program that collects quotes and then pays several. The second 
 waits for the first, includes those sellers, and refunds the overlap. The first payment counts towards the
 second's reserve. Waiving the reserve instead would let a cheap concurrent purchase cancel it.
 
+## Payments of release 0.1.0
+
+Their ledger rows name no task, so at first they had no lineage, and the format fixture's buyer could pay
+3,670.00 for its seller and then buy it again. The stored purchase has the quote, and the retained task has the training rows,
+so each node now indexes those payments before its first quote or payment. A marker that ends the migration after
+one run would miss what old nodes sell during a rolling upgrade. A checkpoint in the journal does not.
+
 ## Left open
 
 - A purchased seller that has left the market is not fused into later models. Its model is still the floor.
-- Payments of release 0.1.0 have no lineage, because their ledger rows do not name a task.

@@ -12,6 +12,7 @@ from lattice_exchange.exchange.gateway import liveness, presence
 from lattice_exchange.exchange.market import evidence, market_cache
 from lattice_exchange.exchange.parties import directory
 from lattice_exchange.exchange.quotes import valuation_jobs
+from lattice_exchange.exchange.settlement import lineage_migration
 from lattice_exchange.exchange.settlement.purchases import Purchase, PurchasedModel
 from lattice_exchange.exchange.tasks import task_quota
 from lattice_exchange.ledger import types as ledger_types
@@ -42,11 +43,13 @@ DOCUMENT_TYPES = {
     "ledger/history/*": list[tuple[int, str]],
     "ledger/idempotency/*": Outcome,
     "ledger/journal/*": ledger_types.JournalEntry,
+    "ledger/lineage/*": ledger_types.Lineage,
     "ledger/listing/*": ledger_types.Listing,
     "ledger/payment/*": ledger_types.Payment,
     "ledger/retired/*": bool,
     "ledger/statement/*": list[tuple[int, ledger_types.StatementLine]],
     "market/prior-sample": market_cache._PriorSample,
+    "migration/lineages": lineage_migration._MigrationCheckpoint,
     "node/*": NodeStatus,
     "presence/heartbeat/*": liveness._NodeHeartbeat,
     "presence/roster/*": presence._Roster,

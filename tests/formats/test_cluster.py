@@ -9,7 +9,10 @@ import numpy as np
 import pytest
 
 from lattice_exchange import LatticeError
+from lattice_exchange.client import verify_quote
+from lattice_exchange.ledger.backup import read_backup
 from lattice_exchange.protocol.certificates import CertificateAuthority
+from lattice_exchange.protocol.signatures import SignedDocument
 from lattice_exchange.simulation.cluster import LocalCluster, processes
 from lattice_exchange.simulation.cluster.ports import reserve_port
 from lattice_exchange.simulation.cluster.state import read_state, write_state
@@ -20,7 +23,14 @@ from lattice_exchange.store.replication.provisioning import (
     provision_replica_set,
 )
 from testing.cli import run_lattice_json
-from tests.formats.fixture import BUYER_ID, SELLER_ID, assert_fields_preserved, collect_answers
+from testing.clusters import create_buyer_task
+from tests.formats.fixture import (
+    BUYER_ID,
+    SELLER_ID,
+    Expectations,
+    assert_fields_preserved,
+    collect_answers,
+)
 
 
 def renew_certificates(paths):
@@ -73,6 +83,39 @@ def cluster(request, paths, expectations):
         shutil.rmtree(replica.data_directory)
 
 
+def assert_repeats_are_refused(cluster, paths, buyer, payment):
+    """Quote the seller of the stored `payment` for its task, and for a new task of that lineage."""
+    account = buyer.get_account()
+    stored_task = buyer.get_task(buyer.get_quote(payment.quote_id).task_id)
+    renamed_task = create_buyer_task(cluster, buyer, model=stored_task.model, name="renamed")
+    assert renamed_task.task_id != stored_task.task_id
+    for task in (stored_task, renamed_task):
+        quote = buyer.request_quote(task, seller_ids=[SELLER_ID])
+        assert (quote.price_cents, quote.no_sale_reason) == (0, "already_purchased")
+        assert quote.free_alternative.payment_id == payment.payment_id
+        with pytest.raises(LatticeError, match="already_purchased") as raised:
+            buyer.settle_quote(quote, idempotency_key=task.task_id)
+        assert raised.value.payment_id == payment.payment_id
+
+    # The earlier release issued this quote before `payment`, and nobody has paid it.
+    paid_ids = {item.quote_id for item in buyer.iterate_payments()}
+    open_quote = next(x for x in read_stored_quotes(paths) if x.quote_id not in paid_ids)
+    with pytest.raises(LatticeError, match="already_purchased"):
+        buyer.settle_quote(open_quote, idempotency_key="open quote")
+    assert buyer.get_account() == account
+
+
+def read_stored_quotes(paths):
+    """Read the quotes from the backup, because a running node purges the unsold ones."""
+
+    async def read_documents():
+        return [x async for x in read_backup(paths.backup) if x.key.startswith("quote/")]
+
+    public_key = msgspec.json.decode(paths.expectations.read_bytes(), type=Expectations).public_key
+    documents = asyncio.run(read_documents())
+    return [verify_quote(document.decode(SignedDocument), public_key) for document in documents]
+
+
 def test_cluster_resumes_from_stored_state(cluster, paths, expectations):
     verify_command = (
         "ledger",
@@ -92,8 +135,12 @@ def test_cluster_resumes_from_stored_state(cluster, paths, expectations):
         with pytest.raises(LatticeError, match="idempotency_conflict"):
             buyer.settle_quote(old_quote, idempotency_key="refused")
 
+        assert_repeats_are_refused(cluster, paths, buyer, payment)
+
         # This values the stored task on the stored evidence, and audits the stored table.
-        quote = buyer.request_quote(old_quote.task_id, seller_ids=[SELLER_ID])
+        quote = buyer.request_quote(
+            old_quote.task_id, seller_ids=[SELLER_ID], ignore_purchases=True
+        )
         new_payment = buyer.settle_quote(quote, idempotency_key="after the upgrade")
         assert new_payment.status == "settled"
         assert buyer.wait_for_delivery(new_payment).realized_gain > 0

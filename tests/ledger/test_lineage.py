@@ -45,3 +45,19 @@ async def test_a_quote_that_accounts_for_a_payment_may_sell_its_sellers_again(le
 
     settled = await ledger.settle_payment(later.payment_id, AUDITED_IDS)
     assert settled.earlier_payment_ids == (PAYMENT_ID,)
+
+
+async def test_a_payment_without_a_lineage_is_assigned_one_exactly_once(ledger):
+    scope = PurchaseScope("task", "lineage")
+    held = await hold_payment(ledger)
+    head = await ledger.get_head()
+
+    await ledger.assign_lineage(PAYMENT_ID, scope)
+    assigned = await ledger.assign_lineage(PAYMENT_ID, PurchaseScope("task", "other"))
+
+    assert (assigned.lineage_id, assigned.updated_at) == ("lineage", held.updated_at)
+    assert await ledger.get_head() == head
+    with pytest.raises(LatticeError, match="already purchased"):
+        await hold_payment(ledger, "repeat", scope=scope)
+    await ledger.void_payment(PAYMENT_ID, "audit_failed", "x")
+    assert (await hold_payment(ledger, "after the void", scope=scope)).status == "held"

@@ -38,6 +38,10 @@ from lattice_exchange.exchange.quotes.valuation_jobs import ValuationJobService
 from lattice_exchange.exchange.settlement import suspensions
 from lattice_exchange.exchange.settlement.delivery import DeliveryService
 from lattice_exchange.exchange.settlement.delivery_reader import DeliveryReader
+from lattice_exchange.exchange.settlement.lineage_migration import (
+    MIGRATION_INTERVAL_SECONDS,
+    LineageMigration,
+)
 from lattice_exchange.exchange.settlement.model_building import ModelBuilder
 from lattice_exchange.exchange.settlement.owned_models import OwnedModels
 from lattice_exchange.exchange.settlement.payments import PaymentService
@@ -46,6 +50,7 @@ from lattice_exchange.exchange.settlement.suspensions import SuspensionService
 from lattice_exchange.exchange.settlement.training_jobs import TrainingJobService
 from lattice_exchange.exchange.tasks.prepared_tasks import PreparedTaskStore
 from lattice_exchange.exchange.tasks.task_service import TaskService
+from lattice_exchange.exchange.tasks.task_store import TaskStore
 from lattice_exchange.exchange.training import solo_pilots
 from lattice_exchange.exchange.training.runner import PilotRunner
 from lattice_exchange.exchange.training.solo_pilots import SoloPilotScheduler
@@ -109,7 +114,11 @@ class ExchangeNode:
             PreparedTaskStore(store, self.signer, config.task_lifetime_seconds),
         )
         self.quotes = QuoteStore(store, config.unsold_quote_retention_seconds)
+        self.lineage_migration = LineageMigration(
+            store=store, ledger=self.ledger, tasks=TaskStore(store, config.market.hold_seconds)
+        )
         self.owned_models = OwnedModels(
+            lineage_migration=self.lineage_migration,
             store=store,
             ledger=self.ledger,
             schemas=self.schemas,
@@ -278,6 +287,7 @@ class ExchangeNode:
             directory=self.directory,
             presence=self.presence,
             tasks=self.tasks,
+            lineage_migration=self.lineage_migration,
             possession_auditor=self.possession_auditor,
             outcome_auditor=self.outcome_auditor,
             deliveries=self.deliveries,
@@ -337,7 +347,9 @@ async def open_node(config: ExchangeConfig) -> AsyncIterator[ExchangeNode]:
         await stack.enter_async_context(node.workers.start_workers(setup))
         stack.push_async_callback(node.tasks.close)
         stack.push_async_callback(node.valuation_jobs.close)
+        stack.push_async_callback(node.lineage_migration.close)
         async with run_in_background(
+            run_periodically(node.lineage_migration.migrate_payments, MIGRATION_INTERVAL_SECONDS),
             run_periodically(node.directory.refresh_state, _REFRESH_INTERVAL_SECONDS),
             run_periodically(node.refresh_market_cache, _REFRESH_INTERVAL_SECONDS),
             run_periodically(

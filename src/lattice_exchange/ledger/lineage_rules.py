@@ -64,7 +64,7 @@ def update_lineage(state: LedgerState, payment: Payment) -> None:
     lineage = get_lineage(state, payment.buyer_id, payment.lineage_id)
     entries = {entry.payment_id: entry for entry in lineage.entries}
     if payment.status is PaymentStatus.VOIDED or 0 < payment.amount_cents == payment.refunded_cents:
-        del entries[payment.payment_id]
+        entries.pop(payment.payment_id, None)
     else:
         entries[payment.payment_id] = LineageEntry(
             payment.payment_id,

@@ -252,6 +252,27 @@ class ReleaseCredits(_PaymentCommand, frozen=True):
         return {seller_id: cents for seller_id, cents in self.refunds.items() if cents}
 
 
+class AssignLineage(_PaymentCommand, frozen=True):
+    """Add a payment that release 0.1.0 stored to the lineage of `scope`. No money moves."""
+
+    scope: PurchaseScope
+
+    def list_required_keys(self, rows: Mapping[str, bytes | None]) -> list[str]:
+        payment_key = keys.PAYMENT_PREFIX + self.payment_id
+        if (encoded := rows.get(payment_key)) is None:
+            return [payment_key]
+        buyer_id = decode_record(encoded, Payment).buyer_id
+        return [payment_key, *list_lineage_keys(buyer_id, self.scope.lineage_id)]
+
+    def apply_to_state(self, state: LedgerState) -> Payment:
+        payment = self._get_payment(state)
+        if payment.lineage_id is None:
+            payment = replace(payment, task_id=self.scope.task_id, lineage_id=self.scope.lineage_id)
+            state.put_row(keys.PAYMENT_PREFIX + self.payment_id, payment)
+            update_lineage(state, payment)
+        return payment
+
+
 def _list_party_keys(buyer_id: str, lines: Sequence[PaymentLine]) -> list[str]:
     return [
         keys.ACCOUNT_PREFIX + build_buyer_account_id(buyer_id),

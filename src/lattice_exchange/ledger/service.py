@@ -13,6 +13,7 @@ from lattice_exchange.ledger.catalogue import CatalogueReader
 from lattice_exchange.ledger.committer import MAX_BATCH_SIZE, Committer
 from lattice_exchange.ledger.listing_rules import DelistCommitment, PublishCommitment
 from lattice_exchange.ledger.payment_rules import (
+    AssignLineage,
     HoldPayment,
     ReleaseCredits,
     SettlePayment,
@@ -149,6 +150,10 @@ class Ledger(LedgerReader):
         Only the first call for a payment has an effect.
         """
         return await self._committer.submit_command(ReleaseCredits(payment_id, dict(refunds or {})))
+
+    async def assign_lineage(self, payment_id: str, scope: PurchaseScope) -> Payment:
+        """Add a payment to the lineage of `scope`, unless it already has a lineage."""
+        return await self._committer.submit_command(AssignLineage(payment_id, scope))
 
     async def publish_commitment(
         self, seller_id: str, commitment_id: str, version: int | None = None

@@ -94,7 +94,7 @@ class Task(msgspec.Struct, frozen=True):
         return tuple(sorted(self.label_groups) if self.label_groups else class_names)
 
     def get_lineage_id(self) -> str:
-        """Return `lineage_id`. A task that release 0.1.0 stored is its own lineage."""
+        """Return `lineage_id`. A task that has none is its own lineage."""
         return self.lineage_id or self.task_id
 
 

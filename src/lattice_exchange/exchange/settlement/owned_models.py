@@ -9,6 +9,7 @@ from cachetools import LRUCache
 from lattice_exchange.datasets.schema import Schema
 from lattice_exchange.exchange.market import worker_state
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
+from lattice_exchange.exchange.settlement.lineage_migration import LineageMigration
 from lattice_exchange.exchange.settlement.purchases import PurchaseStore
 from lattice_exchange.exchange.tasks.task_service import TaskService
 from lattice_exchange.exchange.tasks.task_validation import decode_task
@@ -33,6 +34,7 @@ class OwnedModels:
     ledger: LedgerReader
     schemas: SchemaRegistry
     tasks: TaskService
+    lineage_migration: LineageMigration
     workers: WorkerPool
 
     def __post_init__(self) -> None:
@@ -41,6 +43,7 @@ class OwnedModels:
 
     async def list_purchases(self, task: Task) -> tuple[EarlierPurchase, ...]:
         """Return the settled purchases in the lineage of `task` whose gain on it is known."""
+        await self.lineage_migration.wait_until_migrated()
         lineage = await self.ledger.get_lineage(task.buyer_id, task.get_lineage_id())
         lookups = (self.find_purchase(task, key) for key in lineage.settled_payment_ids)
         return tuple(filter(None, await asyncio.gather(*lookups)))
@@ -64,7 +67,9 @@ class OwnedModels:
                 else None
             )
         realized_gain = purchase.result.realized_gain
-        gain = realized_gain if is_same_task else await self._measure_gain(task, payment_id)
+        # Release 0.1.0, whose quotes have no `lineage_id`, measured gains from another baseline.
+        is_measured = is_same_task and quote.lineage_id is not None
+        gain = realized_gain if is_measured else await self._measure_gain(task, payment_id)
         shortfall = max(quote.deliverable_gain - realized_gain, 0.0)
         self._delivered[key] = earlier = EarlierPurchase(payment_id, seller_ids, gain, shortfall)
         return earlier

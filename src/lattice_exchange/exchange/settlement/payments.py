@@ -23,6 +23,7 @@ from lattice_exchange.exchange.market_config import MarketConfig
 from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.exchange.settlement.delivery import DeliveryService
+from lattice_exchange.exchange.settlement.lineage_migration import LineageMigration
 from lattice_exchange.exchange.settlement.purchases import Purchase, PurchaseStore
 from lattice_exchange.exchange.settlement.stall_detector import StallDetector
 from lattice_exchange.exchange.tasks.task_service import TaskService
@@ -32,7 +33,6 @@ from lattice_exchange.ledger.types import (
     Payment,
     PaymentLine,
     PaymentStatus,
-    PurchaseScope,
     derive_payment_id,
 )
 from lattice_exchange.protocol.api_payments import PaymentRequest
@@ -67,6 +67,7 @@ class PaymentService:
     directory: Directory
     presence: PresenceView
     tasks: TaskService
+    lineage_migration: LineageMigration
     possession_auditor: PossessionAuditor
     outcome_auditor: OutcomeAuditor
     deliveries: DeliveryService
@@ -97,6 +98,7 @@ class PaymentService:
             raise _build_empty_quote_error(quote)
         payment_id = derive_payment_id(quote.quote_id)
         await self._require_delivery_capacity(buyer_id, payment_id)
+        await self.lineage_migration.wait_until_migrated()
         # Stored first, so that a node that finds the hold after a crash also finds its quote.
         purchase = Purchase(request.quote, self.outcome_auditor.draw_selection(quote))
         await self._purchases.create_purchase(payment_id, purchase, quote)
@@ -111,9 +113,7 @@ class PaymentService:
                 for line in quote.lines
             ],
             hold_seconds=self.config.hold_seconds,
-            scope=PurchaseScope(
-                quote.task_id, quote.lineage_id or quote.task_id, frozenset(quote.known_payment_ids)
-            ),
+            scope=await self.lineage_migration.resolve_scope(quote),
         )
         if payment.status is PaymentStatus.HELD:
             self.start_settlement(payment)

@@ -101,11 +101,13 @@ class PurchaseStore:
         )
         return purchase if is_created else await self.get_purchase(payment_id)
 
+    async def find_purchase(self, payment_id: str) -> Purchase | None:
+        """Return the purchase of a payment, or None if it was purged."""
+        return await self._store.get_object(_build_key(payment_id), Purchase)
+
     async def get_purchase(self, payment_id: str) -> Purchase:
         """Return the purchase of a held or settled payment."""
-        return _require_purchase(
-            payment_id, await self._store.get_object(_build_key(payment_id), Purchase)
-        )
+        return _require_purchase(payment_id, await self.find_purchase(payment_id))
 
     async def record_job(self, payment_id: str, job: PilotJob) -> Purchase:
         """Give the purchase its training job, unless it has one or is confirmed."""

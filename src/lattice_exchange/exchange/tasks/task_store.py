@@ -1,13 +1,16 @@
 """Durable storage of tasks. A task expires and is purged, unless one of its quotes is sold."""
 
+import asyncio
 import time
 
 import msgspec
 
 from lattice_exchange.exchange.paging import scan_page
+from lattice_exchange.exchange.tasks.lineage import derive_lineage_id
 from lattice_exchange.protocol.api import Page
-from lattice_exchange.protocol.api_quotes import Task
+from lattice_exchange.protocol.api_quotes import Task, TaskRequest
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.formats import decode_record
 from lattice_exchange.store.base import Put, Store
 from lattice_exchange.store.blobs import get_blob, put_blob
 
@@ -24,8 +27,16 @@ class TaskStore:
         self._purge_delay_seconds = purge_delay_seconds
 
     async def find_task(self, buyer_id: str, task_id: str) -> Task | None:
-        """Return the task, which may have expired, or None."""
-        return await self._store.get_object(build_task_key(buyer_id, task_id), Task)
+        """Return the task, which may have expired, or None. Its `lineage_id` is always set."""
+        task = await self._store.get_object(build_task_key(buyer_id, task_id), Task)
+        if task is None or task.lineage_id is not None:
+            return task
+        # Release 0.1.0 stored no lineage.
+        if (encoded_request := await get_blob(self._store, _build_request_key(task))) is None:
+            return None
+        request = decode_record(encoded_request, TaskRequest)
+        lineage_id = await asyncio.to_thread(derive_lineage_id, request, task.label_groups)
+        return msgspec.structs.replace(task, lineage_id=lineage_id)
 
     async def get_task(self, buyer_id: str, task_id: str) -> Task:
         """Return the task, which may have expired, or raise `not_found`."""
