@@ -17,7 +17,7 @@ from lattice_exchange.client.errors import (
 )
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import ErrorResponse, RequestBody
-from lattice_exchange.protocol.api_quotes import TaskRequest, derive_task_id
+from lattice_exchange.protocol.api_quotes import TaskRequest, derive_task_id, encode_task_request
 from lattice_exchange.protocol.api_routes import ResponseT, Route
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.formats import decode_record
@@ -84,10 +84,12 @@ def encode_request(
     content, task_id = None, getattr(body, "task_id", None)
     if body is not None:
         _require_finite_fields(body)
-        encode = msgspec.msgpack.encode if route.is_upload else msgspec.json.encode
-        content = encode(body, enc_hook=_encode_array_value)
         if isinstance(body, TaskRequest):
+            content = encode_task_request(body, _encode_array_value)
             task_id = derive_task_id(content)
+        else:
+            encode = msgspec.msgpack.encode if route.is_upload else msgspec.json.encode
+            content = encode(body, enc_hook=_encode_array_value)
     target = f"{path}?{urlencode(query)}" if query else path
     wait_seconds = query.get("wait_seconds")
     if not isinstance(wait_seconds, int | float):

@@ -1,7 +1,7 @@
 """HTTP wire types for tasks, quotes, rankings and accepted valuations."""
 
 import hashlib
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Annotated, ClassVar, Literal
 
 import msgspec
@@ -58,8 +58,21 @@ class TaskRequest(RequestBody, frozen=True):
     specificity: Annotated[float, msgspec.Meta(gt=0, lt=1)] | None = None
 
 
+def encode_task_request(
+    request: TaskRequest, enc_hook: Callable[[object], object] | None = None
+) -> bytes:
+    """Return MessagePack without the null options, so that a new option changes no task's ID."""
+    fields = _get_set_fields(request) | {"model": _get_set_fields(request.model)}
+    return msgspec.msgpack.encode(fields, enc_hook=enc_hook)
+
+
+def _get_set_fields(struct: msgspec.Struct) -> dict[str, object]:
+    fields = msgspec.structs.asdict(struct)
+    return {name: value for name, value in fields.items() if value is not None}
+
+
 def derive_task_id(encoded_request: bytes) -> str:
-    """Return the ID of a MessagePack `TaskRequest`, which a client can use to choose a node."""
+    """Return the ID of an encoded `TaskRequest`, which a client can use to choose a node."""
     return f"task_{hashlib.sha256(encoded_request).hexdigest()[:32]}"
 
 
@@ -98,7 +111,7 @@ class Task(msgspec.Struct, frozen=True):
         return self.lineage_id or self.task_id
 
 
-class QuoteRequest(RequestBody, frozen=True):
+class QuoteRequest(RequestBody, frozen=True, omit_defaults=True):
     """A named mix, or a search if `max_seller_count` or `budget_cents` is set.
 
     Attributes:

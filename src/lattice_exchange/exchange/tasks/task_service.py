@@ -5,8 +5,6 @@ import time
 from collections import OrderedDict
 from dataclasses import dataclass
 
-import msgspec
-
 from lattice_exchange.datasets.label_groups import resolve_label_groups
 from lattice_exchange.exchange.config import ExchangeConfig
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
@@ -28,7 +26,12 @@ from lattice_exchange.exchange.workers.cache_files import CacheDirectory, CacheF
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.ledger.reader import LedgerReader
 from lattice_exchange.protocol.api import Page
-from lattice_exchange.protocol.api_quotes import Task, TaskRequest, derive_task_id
+from lattice_exchange.protocol.api_quotes import (
+    Task,
+    TaskRequest,
+    derive_task_id,
+    encode_task_request,
+)
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError, prefix_errors
 from lattice_exchange.store.base import Store
 
@@ -76,7 +79,7 @@ class TaskService:
 
         The work outlives a caller that times out, and a retry joins it.
         """
-        encoded_request = msgspec.msgpack.encode(request)
+        encoded_request = encode_task_request(request)
         task_id = await asyncio.to_thread(derive_task_id, encoded_request)
         creation = self._creations.start_task(
             (buyer_id, task_id), self._store_task, buyer_id, task_id, request, encoded_request
