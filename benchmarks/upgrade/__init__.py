@@ -1,0 +1,1 @@
+"""The upgrade of a loaded cluster from an earlier release."""
