@@ -1,0 +1,32 @@
+"""A training set keeps its lineage in each form in which a buyer may save it."""
+
+import numpy as np
+import pytest
+
+from lattice_exchange.exchange.tasks.lineage import derive_lineage_id
+from lattice_exchange.protocol.api import encode_dataset
+from lattice_exchange.protocol.api_quotes import TaskRequest
+
+
+def derive_table_lineage_id(features):
+    dataset = encode_dataset(features, ["0"] * len(features))
+    return derive_lineage_id(TaskRequest(dataset, dataset), None)
+
+
+def draw_tables(width):
+    rows = np.random.default_rng(0).standard_normal((10, 500, width), np.float32)
+    return rows / np.linalg.norm(rows, axis=2, keepdims=True)
+
+
+@pytest.mark.parametrize("width", [64, 768])
+def test_lineage_id_ignores_row_order_and_rounding(width):
+    for features in draw_tables(width):
+        variants = (features, features[::-1], features.round(6), features.astype(np.float16))
+
+        assert len(set(map(derive_table_lineage_id, variants))) == 1
+
+
+def test_different_tables_of_equal_shape_have_different_lineage_ids():
+    tables = draw_tables(64)
+
+    assert len(set(map(derive_table_lineage_id, tables))) == len(tables)
