@@ -96,7 +96,12 @@ def measure_enrollment(family_name: str, row_count: int, seed: int) -> dict[str,
     version = build_enrolled_version(manifest, answer.commitment_id)
     with measure_cpu_time(figures, "erasure prove s"):
         erasure = prove_erasure(
-            version, build_enrolled_opening(opening), table.rows, [0], **RANDOMNESS
+            version,
+            build_enrolled_opening(opening),
+            table.rows,
+            [0],
+            version.erased_counts,
+            **RANDOMNESS,
         )
     with measure_cpu_time(figures, "erasure verify s"):
         verify_erasure(version, erasure.update, **RANDOMNESS)

@@ -126,12 +126,13 @@ class Segment:
     rows: np.ndarray
     update: bytes = b""
 
-    def erase_rows(self, indices):
+    def erase_rows(self, indices, erased_counts=None):
         result = prove_erasure(
             self.version,
             self.opening,
             self.rows,
             indices,
+            erased_counts or self.version.erased_counts,
             random_bytes=create_random_bytes(list(self.opening.blinding_key)),
         )
         return Segment(
@@ -148,7 +149,7 @@ class Segment:
         return verify_erasure(self.version, update, random_bytes=create_random_bytes(1))
 
     def build_witness(self, *, changed, masked):
-        layout = ErasureLayout(self.version)
+        layout = ErasureLayout(self.version, self.version.erased_counts)
         new_rows = ErasedRows(self.rows, changed)
         return ErasureWitness(
             erasure_prover.build_flags(layout, masked),
@@ -161,6 +162,7 @@ class Segment:
             erasure_prover.build_unchecked_update(
                 self.version,
                 witness,
+                self.version.erased_counts,
                 previous_key=self.opening.blinding_key,
                 blinding_key=SEED,
                 random_bytes=create_random_bytes(2),

@@ -10,7 +10,7 @@ import pytest
 from lattice_exchange.audit import erasure_prover, pedersen
 from lattice_exchange.audit.curve import POINT_SIZE
 from lattice_exchange.audit.encoding import encode_message
-from lattice_exchange.audit.erasure import IMAGINARY_UNIT, decode_update
+from lattice_exchange.audit.erasure import IMAGINARY_UNIT, ErasureLayout, decode_update
 from lattice_exchange.audit.erasure_prover import ErasedRows
 from lattice_exchange.audit.errors import SelfCheckError
 from lattice_exchange.audit.possession import (
@@ -24,7 +24,6 @@ from lattice_exchange.audit.segment import (
     SegmentOpening,
     build_enrolled_opening,
     build_enrolled_version,
-    compute_erasure_limits,
     decode_segment_opening,
     decode_version,
 )
@@ -46,8 +45,13 @@ def get_updated_segment():
     return get_enrolled_segment().erase_rows([3, 700, 2_000])
 
 
+def get_limits():
+    version = get_enrolled_segment().version
+    return ErasureLayout(version, version.erased_counts).limits
+
+
 def get_first_limit():
-    return compute_erasure_limits(get_enrolled_segment().version.header)[0]
+    return get_limits()[0]
 
 
 def split_points(encoded):
@@ -95,7 +99,7 @@ def test_update_changes_every_commitment_and_has_a_fixed_size():
     )
 
 
-def test_limit_is_cumulative_and_is_deducted_from_the_credited_size():
+def test_limit_is_cumulative_and_rises_only_by_rows_that_are_no_longer_credited():
     enrolled, limit = get_enrolled_segment(), get_first_limit()
     full = enrolled.erase_rows(range(limit))
 
@@ -103,11 +107,10 @@ def test_limit_is_cumulative_and_is_deducted_from_the_credited_size():
         full.erase_rows([limit])
 
     assert raised.value.code is ErrorCode.LIMIT_EXCEEDED
-    row_counts = np.array(
-        [item.version.credited_row_count for item in (enrolled, get_updated_segment(), full)]
-    )
-    assert row_counts[0] == enrolled.version.header.credited_row_count
-    assert row_counts / row_counts[0] == pytest.approx([1, 0.9, 0.9], abs=0.002)
+    erased_counts = (1, *enrolled.version.erased_counts[1:])
+    version = full.verify_update(full.erase_rows([limit], erased_counts).update)
+    assert full.version.credited_row_count == enrolled.version.header.credited_row_count
+    assert version.credited_row_count == full.version.credited_row_count - 1
 
 
 def test_prover_refuses_a_changed_table_or_key():
@@ -172,7 +175,7 @@ def test_slack_with_a_negative_square_is_rejected(monkeypatch):
     witness = segment.build_witness(changed=indices, masked=indices)
     flags = witness.flags.astype(object)
     flags[-2, 0] = IMAGINARY_UNIT
-    assert (flags**2).sum() % GROUP_ORDER == sum(compute_erasure_limits(segment.version.header))
+    assert (flags**2).sum() % GROUP_ORDER == sum(get_limits())
 
     with pytest.raises(LatticeError, match="support proof"):
         segment.verify_witness(dataclasses.replace(witness, flags=flags))
@@ -220,6 +223,10 @@ def test_update_is_bound_to_its_segment_and_previous_version():
 def test_edited_or_truncated_fields_are_rejected():
     update = decode_update(get_updated_segment().update)
     edits = [{"support_proof": update.count_proof}, {"count_proof": update.support_proof}]
+    counts = update.erased_counts
+    edits += [
+        {"erased_counts": value} for value in (counts[1:], (1, *counts[1:]), (-1, *counts[1:]))
+    ]
     for name in ("commitments", "mask_commitments", "slack_commitments"):
         first, rest = getattr(update, name)[:POINT_SIZE], getattr(update, name)[POINT_SIZE:]
         edits += [{name: value} for value in (rest, rest + first, bytes(POINT_SIZE) + rest)]

@@ -41,7 +41,7 @@ def mutate_witness(layout, witness, generator):
 @pytest.mark.parametrize("seed", range(2))
 def test_verifier_agrees_with_the_relation(seed):
     segment, generator = get_updated_segment(), np.random.default_rng(seed)
-    layout, verdicts = ErasureLayout(segment.version), set()
+    layout, verdicts = ErasureLayout(segment.version, segment.version.erased_counts), set()
     for _ in range(25):
         witness = segment.build_witness(changed=[9], masked=[*segment.opening.erased_indices, 9])
         for _ in range(generator.integers(1, 3)):

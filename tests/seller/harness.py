@@ -165,7 +165,7 @@ class ScriptedGateway:
         self.channel = self.heartbeat = self.checkpoint = self.commitment_id = None
         self.versions, self.segments = {}, ()
         self.stores_checkpoints, self.is_locked = True, False
-        self.is_rate_limited = False
+        self.is_rate_limited = self.rejects_updates = False
         self.schema, self.redirect_url = SCHEMA, None
         self.certificate_lifetime = SELLER_LIFETIME
         self._loop = asyncio.new_event_loop()
@@ -253,6 +253,9 @@ class ScriptedGateway:
     def list_segment_ids(self):
         return [reference.segment_id for reference in self.segments]
 
+    def list_credited_counts(self):
+        return [self.versions[item.version_id].credited_row_count for item in self.segments]
+
     def audit_possession(self, segments=None):
         """Return True if the node proves possession of the listing, or its refusal code."""
         segments, seed = segments or self.segments, os.urandom(32)
@@ -337,6 +340,8 @@ class ScriptedGateway:
                 raise RefusedError(messages.RefusalCode.RATE_LIMITED, 3_600)
             case messages.ManifestOffer():
                 self.manifests.append(message.manifest)
+            case messages.SegmentUpdate() if self.rejects_updates:
+                raise RefusedError(messages.RefusalCode.INVALID_REQUEST)
             case messages.SegmentUpdate():
                 previous = self.versions[decode_update(message.update).previous_version_id]
                 version = verify_erasure(previous, message.update, random_bytes=os.urandom)

@@ -106,7 +106,7 @@ def test_repeated_counts_stop_before_the_sketch_share_is_exceeded(state):
         SketchAccountant(state).charge_answer(scope)
         count += 1
 
-    assert count == 7
+    assert count == 5
     assert 0 < Accountant(state).get_budget().compute_remaining_rho(1, "sketch") < 0.01
 
 
@@ -185,10 +185,11 @@ def test_no_returning_patient_passes_the_ceiling(clinic, gateway):
 
 
 def test_batch_that_is_left_out_pays_for_the_size_that_decided_it(clinic, gateway):
-    add_selection(clinic.state, np.arange(3_000))
+    add_selection(clinic.state, np.arange(2_000))
+    add_selection(clinic.state, np.arange(2_000, 3_000))
     clinic.request_commit()
     gateway.enroll_node(1)
-    erase_selection(clinic.state, np.arange(1_000))
+    erase_selection(clinic.state, batch_ids=[2], withdraws_evidence=True)
     add_new_records(clinic.state, 7_000, seed=2)
     clinic.update_policy(paused=True)
     initial_rho = clinic.list_budgets()[0].sketch_rho
@@ -204,7 +205,7 @@ def test_noisy_size_omits_the_records_whose_budget_was_withdrawn(state):
     add_new_records(state, 3_000, seed=1, patients=np.arange(3_000))
     SketchAccountant(state).commit_batches([1])
     add_new_records(state, 4_000, seed=2, patients=np.arange(4_000))
-    erase_selection(state, batch_ids=[1])
+    erase_selection(state, batch_ids=[1], withdraws_evidence=True)
 
     plan = plan_enrollment(RecordStore(state, SCHEMA), includes_uncommitted=True)
 

@@ -112,6 +112,7 @@ def test_every_file_of_an_erasure_is_erased(state, config_file, tmp_path):
         ("approve --purpose none --purpose pilot", "invalid_request"),
         ("erase --patient P-1 --label-column dx", "invalid_request"),
         ("erase", "invalid_request"),
+        ("erase --patient P-1 --withdraw", "invalid_request"),
         ("erase --batch 3", "not_found"),
         ("erase --patient P-1", "not_found"),
         ("commit", "empty_dataset"),

@@ -1,20 +1,22 @@
 """An erasure keeps the listing, costs nothing, and leaves nothing that could rebuild the record."""
 
+import errno
 import os
 from contextlib import closing
+from unittest.mock import Mock
 
 import numpy as np
 import psutil
 import pytest
 
 from lattice_exchange.audit.opening import decode_opening
-from lattice_exchange.audit.segment import compute_erasure_limits, decode_segment_opening
+from lattice_exchange.audit.segment import decode_segment_opening
 from lattice_exchange.privacy.accounting import compute_gaussian_curve
 from lattice_exchange.protocol import seller_messages as messages
-from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.seller_messages import RefusalCode
 from lattice_exchange.protocol.training_messages import TrainingUpdate
-from lattice_exchange.seller.records import recovery
+from lattice_exchange.seller.records import recovery, segment_updates
 from lattice_exchange.seller.records.engine import Engine
 from lattice_exchange.seller.records.record_store import RecordStore
 from lattice_exchange.seller.state.accountant import Accountant
@@ -101,16 +103,14 @@ def test_exchange_cannot_tell_whether_an_erasure_matched(node, gateway, commitme
             erase_selection(clinic.state, **fields)
             clinic.wait_for_listing(300)
             entries = clinic.state.list_sent_messages()[sent_count:]
-        credited_counts.add(gateway.versions[gateway.segments[0].version_id].credited_row_count)
         return {(e.message_type, e.byte_count) for e in entries if e.message_type != "Heartbeat"}
 
-    credited_counts = set()
     unmatched, matched = (
         list_sent_sizes(patient_ids=["absent"]),
-        list_sent_sizes(indices=np.arange(200)),
+        list_sent_sizes(indices=[7]),
     )
 
-    assert (matched, len(credited_counts)) == (unmatched, 1)
+    assert matched == unmatched
     assert {name for name, _ in matched} == {"Checkpoint", "SegmentUpdate", "PublishListing"}
 
 
@@ -245,27 +245,117 @@ def test_audit_and_round_that_overlap_an_erasure_are_refused_transiently(
     assert isinstance(gateway.send_request(build_round_request(1)), TrainingUpdate)
 
 
-def test_segment_ends_past_its_limit_and_the_report_says_what_remains(node, gateway, commitment_id):
-    indices, (limit, _) = np.flatnonzero(LABELS == 0), compute_erasure_limits(gateway.sketch.header)
+def test_large_erasures_lower_the_credited_size_by_noisy_counts_and_end_nothing(
+    node, gateway, commitment_id
+):
+    indices, spending = np.flatnonzero(LABELS == 0), gateway.checkpoint.spending
+    erased_counts, margin = [0], gateway.sketch.header.count_margin
     with node.open_clinic() as clinic:
-        assert erase_selection(clinic.state, indices[:limit]).warnings == ()
-        dry_run = erase_selection(clinic.state, indices[[limit]], is_dry_run=True)
-        assert clinic.wait_for_listing(300).listed_count == 3_000 - limit
+        for start in range(0, 1_300, 260):
+            assert erase_selection(clinic.state, indices[start : start + 260]).warnings == ()
+            assert clinic.wait_for_listing(300).listed_count == 3_000 - start - 260
+            erased_counts.append(gateway.versions[gateway.segments[0].version_id].erased_counts[0])
 
-        report = erase_selection(clinic.state, indices[[limit]])
+    noise = np.diff(erased_counts) - 260 - margin
+    assert 0 < np.abs(noise).max() <= margin
+    assert gateway.list_credited_counts()[0] < 3_000 - 1_300
+    assert (gateway.audit_possession(), gateway.checkpoint.spending) == (True, spending)
 
-        assert "too many records" in clinic.wait_for_listing(300).enrollment_problem
-        plan = clinic.plan_commit()
-    assert (report, report.ended_segments, gateway.commitment_id) == (dry_run, (1,), None)
-    assert report.delisted_count == report.relistable_count == plan.listed_count == 2_999 - limit
-    cause, remedy, consequence = report.warnings
-    assert f"class '0' are erased or corrected ({limit + 1}, with a limit of {limit})" in cause
-    assert (plan.sketch_rho, remedy.split()[-2:]) == (0.06, ["rho", "0.06"])
-    assert "not quoted" in consequence
+
+def test_segment_without_records_ends(node, gateway, commitment_id):
+    with node.open_clinic() as clinic:
+        report = erase_selection(clinic.state, np.arange(3_000))
+
+        assert clinic.wait_for_listing(300).commitment_id is gateway.commitment_id is None
+    assert "nearly all of its records are erased" in report.warnings[0]
     assert not any((node.data_directory / "commitments").iterdir())
 
 
-def test_erased_batch_reports_the_other_records_that_it_delists(node, gateway):
+def test_erasure_that_is_repeated_after_a_restore_is_paid_for_again(node, gateway, commitment_id):
+    node.back_up_disk()
+    with node.open_clinic() as clinic:
+        erase_selection(clinic.state, [7])
+        clinic.wait_for_listing(300)
+        initial_rho = clinic.list_budgets()[0].pilot_rho
+    node.restore_disk()
+    node.start()
+
+    with node.open_clinic() as clinic:
+        for index in (7, 8):
+            erase_selection(clinic.state, [index])
+        clinic.update_policy(paused=False)
+        wait_until(lambda: len(gateway.versions) == 4, "the node sends both updates")
+
+        assert initial_rho - clinic.list_budgets()[0].pilot_rho == pytest.approx(0.0225)
+        assert gateway.checkpoint.spending == Accountant(clinic.state).get_checkpoint().spending
+
+
+@pytest.mark.parametrize(
+    ("function_name", "error"),
+    [
+        ("write_private_file", OSError(errno.ENOSPC, "No space left on device")),
+        ("sample_geometric", ImportError("opendp")),
+        ("sample_geometric", FileNotFoundError(errno.ENOENT, "No such file", "libopendp.so")),
+        ("prove_erasure", MemoryError()),
+        ("prove_erasure", LatticeError(ErrorCode.UNSUPPORTED_VERSION, "version must be 1")),
+    ],
+)
+def test_failure_of_the_environment_only_delays_an_erasure(
+    node, gateway, commitment_id, monkeypatch, function_name, error
+):
+    secrets, segments = list_secrets(node), gateway.segments
+    monkeypatch.setattr(segment_updates, function_name, Mock(side_effect=error))
+
+    with closing(SellerState(node.data_directory)) as state, pytest.raises(type(error)):
+        erase_selection(state, [7])
+
+    assert gateway.audit_possession(segments) == RefusalCode.SUPERSEDED
+    wait_until(lambda: gateway.segments != segments, "the node completes the erasure")
+    wait_until(lambda: not count_stored_secrets(node.data_directory, secrets), "it has overwritten")
+    assert (gateway.list_segment_ids(), gateway.audit_possession()) == ([commitment_id], True)
+
+
+def test_update_that_an_older_exchange_rejects_is_sent_again(node, gateway, commitment_id):
+    gateway.rejects_updates = True
+    with node.open_clinic() as clinic:
+        erase_selection(clinic.state, [7])
+        problem = wait_until(lambda: clinic.get_status().enrollment_problem, "it is rejected")
+        assert "older release" in problem
+        assert gateway.audit_possession() == RefusalCode.SUPERSEDED
+
+        gateway.rejects_updates = False
+
+        status = clinic.wait_for_listing(300)
+    assert (status.listed_count, status.enrollment_problem) == (2_999, None)
+    assert gateway.audit_possession() is True
+
+
+def test_erased_batch_costs_no_other_batch_its_evidence(node, gateway):
+    node.start(initial_data_file=None)
+    gateway.wait_for_heartbeat(lambda heartbeat: True)
+    with node.open_clinic() as clinic:
+        labels = (np.arange(2_000) < 20).astype(int)  # Class 1 waits for the second segment.
+        add_new_records(clinic.state, 2_000, seed=1, labels=labels, patients=np.arange(2_000))
+        clinic.request_commit()
+        gateway.enroll_node(1)
+        add_new_records(clinic.state, 9_000, seed=2, patients=np.arange(1_000, 10_000))
+        clinic.request_commit()
+        table_id = gateway.enroll_node(2)
+        _, credited_count = gateway.list_credited_counts()
+
+        report = erase_selection(clinic.state, batch_ids=[1])
+
+        assert (report.erased_count, report.ended_segments, report.warnings) == (2_000, (), ())
+        assert clinic.wait_for_listing(300).listed_count == 9_000
+        assert gateway.list_credited_counts() == [0, pytest.approx(credited_count, rel=0.05)]
+        assert (clinic.plan_commit().action, gateway.audit_possession()) == ("none", True)
+        gateway.send_request(build_open_request(table_id))
+        (session,) = clinic.state.get_all(TrainingSession)
+        trained_labels = RecordStore(clinic.state, SCHEMA).select_labels(session.batch_ids)
+        assert (trained_labels >= 0).sum() == 9_000
+
+
+def test_withdrawn_batch_reports_the_other_records_that_it_delists(node, gateway):
     node.start(initial_data_file=None)
     gateway.wait_for_heartbeat(lambda heartbeat: True)
     with node.open_clinic() as clinic:
@@ -274,8 +364,9 @@ def test_erased_batch_reports_the_other_records_that_it_delists(node, gateway):
         clinic.request_commit()
         gateway.enroll_node(1)
 
-        dry_run = erase_selection(clinic.state, batch_ids=[1], is_dry_run=True)
-        report = erase_selection(clinic.state, batch_ids=[1])
+        request = {"batch_ids": [1], "withdraws_evidence": True}
+        dry_run = erase_selection(clinic.state, is_dry_run=True, **request)
+        report = erase_selection(clinic.state, **request)
 
         assert clinic.plan_commit().listed_count == report.relistable_count == 2_900
     assert (report, report.delisted_count) == (dry_run, 3_000)
@@ -283,13 +374,15 @@ def test_erased_batch_reports_the_other_records_that_it_delists(node, gateway):
     assert report.warnings[-1].startswith("100 records of later batches")
 
 
-def test_file_that_links_erased_patients_reports_the_segment_that_it_ends(node, commitment_id):
-    with node.open_clinic() as clinic:
-        erase_selection(clinic.state, patient_ids=list(map(str, range(1_000))))
+@pytest.mark.parametrize("erased_id", ["7", "absent"])
+def test_file_that_could_erase_or_correct_a_record_always_updates(state, erased_id):
+    add_selection(state, np.arange(100))
+    erase_selection(state, patient_ids=[erased_id])
 
-        report = add_selection(clinic.state, np.arange(3_000), patients=np.arange(3_000))
+    add_selection(state, np.arange(100), patients=np.arange(100))
+    add_selection(state, np.arange(100), {"corrects_labels": True}, patients=np.arange(100))
 
-    assert "its 2000 other records stay stored, but leave the listing" in "".join(report.warnings)
+    assert state.get_settings().erasure_count == 3
 
 
 @pytest.mark.parametrize("is_file_missing", [False, True])
@@ -316,8 +409,6 @@ def test_corrected_label_is_trained_on_and_costs_nothing(node, gateway, commitme
     with node.open_clinic() as clinic:
         with pytest.raises(LatticeError, match="--correct-labels or --keep-labels"):
             add_selection(clinic.state, [7], labels=1 - LABELS[[7]])
-        with pytest.raises(LatticeError, match="past its erasure limit"):
-            add_selection(clinic.state, np.arange(500), correction, labels=1 - LABELS[:500])
 
         report = add_selection(clinic.state, [7], correction, labels=1 - LABELS[[7]])
 
@@ -329,8 +420,11 @@ def test_corrected_label_is_trained_on_and_costs_nothing(node, gateway, commitme
     assert (gateway.audit_possession(), gateway.checkpoint.spending) == (True, spending)
 
 
+@pytest.mark.parametrize("withdraws", [False, True])
 @pytest.mark.parametrize("segment_count", [1, 2])
-def test_withdrawn_batch_leaves_the_listing_and_the_reported_budget(node, gateway, segment_count):
+def test_erased_batch_leaves_the_listing_and_the_reported_budget(
+    node, gateway, segment_count, withdraws
+):
     node.start(initial_data_file=None)
     gateway.wait_for_heartbeat(lambda heartbeat: True)
     with node.open_clinic() as clinic:
@@ -343,9 +437,10 @@ def test_withdrawn_batch_leaves_the_listing_and_the_reported_budget(node, gatewa
         clinic.request_commit()
         gateway.send_request(build_open_request(gateway.enroll_node(segment_count)))
 
-        assert erase_selection(clinic.state, batch_ids=[1]).ended_segments == (1,)
+        report = erase_selection(clinic.state, batch_ids=[1], withdraws_evidence=withdraws)
 
-        assert clinic.wait_for_listing(300).listed_count == 7_000 * (segment_count - 1)
+        assert report.ended_segments == ((1,) if withdraws else ())
+        assert clinic.wait_for_listing(300).listed_count == 7_000 * (segment_count > withdraws)
         expected = clinic.list_budgets()[1]
     budget = gateway.wait_for_heartbeat(
         lambda item: item.budget.pilot_rho == expected.pilot_rho
@@ -354,5 +449,5 @@ def test_withdrawn_batch_leaves_the_listing_and_the_reported_budget(node, gatewa
         expected.sketch_rho,
         expected.spent_epsilon,
     )
-    assert len(gateway.segments) == segment_count - 1
-    assert gateway.send_request(build_round_request(0)) == RefusalCode.UNKNOWN_PILOT
+    assert len(gateway.segments) == segment_count - withdraws
+    assert (gateway.send_request(build_round_request(0)) == RefusalCode.UNKNOWN_PILOT) == withdraws

@@ -15,6 +15,12 @@ class VersionedMessage(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
     version: int = PROTOCOL_VERSION
 
 
+class _MessageVersion(msgspec.Struct):
+    """Decodes from a message of any version, whatever its other fields."""
+
+    version: int = PROTOCOL_VERSION
+
+
 MessageType = TypeVar("MessageType", bound=VersionedMessage)
 
 
@@ -33,14 +39,15 @@ def decode_message(encoded: bytes, message_type: type[MessageType], max_size: in
     if len(encoded) > max_size:
         raise build_audit_error(f"{name} must be at most {max_size} bytes, got {len(encoded)}")
     try:
+        version = msgspec.msgpack.decode(encoded, type=_MessageVersion).version
+        if version != PROTOCOL_VERSION:
+            raise LatticeError(
+                ErrorCode.UNSUPPORTED_VERSION,
+                f"{name} version must be {PROTOCOL_VERSION}, got {version}",
+            )
         message = msgspec.msgpack.decode(encoded, type=message_type)
-    except (msgspec.DecodeError, UnicodeDecodeError):
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
         raise build_audit_error(f"{name} is not a well-formed message") from None
-    if message.version != PROTOCOL_VERSION:
-        raise LatticeError(
-            ErrorCode.UNSUPPORTED_VERSION,
-            f"{name} version must be {PROTOCOL_VERSION}, got {message.version}",
-        )
     if encode_message(message) != encoded:
         raise build_audit_error(f"{name} is not canonically encoded")
     return message

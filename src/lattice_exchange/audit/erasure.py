@@ -4,17 +4,20 @@ The proof commits to Boolean **flag vectors**: an erasure mask for each block, a
 vectors that raise each class's number of ones to its public limit. docs/audits.md specifies it.
 """
 
+from collections.abc import Sequence
+
 import numpy as np
 
 from lattice_exchange.audit.encoding import VersionedMessage, decode_message
+from lattice_exchange.audit.erasure_counts import compute_erasure_limits
 from lattice_exchange.audit.layout import Layout
 from lattice_exchange.audit.parameters import MAX_UPDATE_SIZE
 from lattice_exchange.audit.scalars import GROUP_ORDER, build_scalars, compute_dot_product
-from lattice_exchange.audit.segment import SegmentVersion, compute_erasure_limits
+from lattice_exchange.audit.segment import SegmentVersion
 from lattice_exchange.audit.sum_of_squares import SumOfSquaresProof
 from lattice_exchange.audit.transcript import Transcript
 from lattice_exchange.audit.types import ScalarArray
-from lattice_exchange.protocol.message_types import Identifier
+from lattice_exchange.protocol.message_types import Count, Identifier
 
 # A square root of -1: the group order is 1 modulo 4, and 5 is not a quadratic residue.
 IMAGINARY_UNIT = pow(5, (GROUP_ORDER - 1) // 4, GROUP_ORDER)
@@ -27,6 +30,7 @@ class UpdateMessage(VersionedMessage, frozen=True):
     previous_version_id: Identifier
     commitments: bytes
     mask_commitments: bytes
+    erased_counts: tuple[Count, ...]
     slack_commitments: bytes
     support_proof: SumOfSquaresProof
     count_proof: SumOfSquaresProof
@@ -57,11 +61,11 @@ class ErasureLayout:
         previous_masks: The previous version's mask commitments, which are zero if it has none.
     """
 
-    def __init__(self, previous: SegmentVersion) -> None:
+    def __init__(self, previous: SegmentVersion, erased_counts: Sequence[int]) -> None:
         self.table = Layout(previous.header)
         self.block_count = len(self.table.blocks)
         self.column_commitment_count: int = self.table.table_columns.stop
-        self.limits = compute_erasure_limits(previous.header)
+        self.limits = compute_erasure_limits(previous.header, erased_counts)
         self.slack_counts = [-(-limit // self.table.vector_length) for limit in self.limits]
         self.flag_class_indices = np.concatenate(
             [

@@ -72,6 +72,7 @@ def prove_erasure(
     previous_opening: SegmentOpening,
     rows: RowSource,
     row_indices: Iterable[int],
+    erased_counts: tuple[int, ...],
     *,
     random_bytes: RandomBytes,
 ) -> ErasureResult:
@@ -82,12 +83,13 @@ def prove_erasure(
     Args:
         rows: The table of `previous`, which still has the rows to erase.
         row_indices: Indices into `rows`. An update without any looks like every other.
+        erased_counts: Those of the new version, which determine its limits.
 
     Raises:
         LatticeError: `limit_exceeded` if a class has more erased rows than its limit.
         SelfCheckError: The table or the opening does not match `previous`.
     """
-    layout = ErasureLayout(previous)
+    layout = ErasureLayout(previous, erased_counts)
     check_table(rows, layout.table, previous_opening)
     _check_blinding_key(previous, previous_opening.blinding_key, rows)
     erased_indices = tuple(sorted({*previous_opening.erased_indices, *map(int, row_indices)}))
@@ -105,6 +107,7 @@ def prove_erasure(
     update = build_unchecked_update(
         previous,
         witness,
+        erased_counts,
         previous_key=previous_opening.blinding_key,
         blinding_key=opening.blinding_key,
         random_bytes=random_bytes,
@@ -154,13 +157,14 @@ def compute_differences(
 def build_unchecked_update(
     previous: SegmentVersion,
     witness: ErasureWitness,
+    erased_counts: tuple[int, ...],
     *,
     previous_key: bytes,
     blinding_key: bytes,
     random_bytes: RandomBytes,
 ) -> bytes:
     """Return an update that is zero knowledge only if it verifies; see `prove_erasure`."""
-    layout = ErasureLayout(previous)
+    layout = ErasureLayout(previous, erased_counts)
     blindings = _derive_update_blindings(layout, previous, previous_key, blinding_key)
     flag_points = commit_integer_vectors(witness.flags, blindings[layout.flags])
     column_points = subtract_points(
@@ -169,7 +173,9 @@ def build_unchecked_update(
     )
     commitments = encode_points(column_points)
     masks, slack = map(encode_points, np.split(flag_points, [layout.block_count]))
-    version = SegmentVersion(previous.segment_id, previous.header, commitments, masks)
+    version = SegmentVersion(
+        previous.segment_id, previous.header, commitments, masks, erased_counts
+    )
     transcript = start_transcript(previous, version, slack)
     support_statement = SupportStatement(transcript, layout)
     count_statement = CountStatement(transcript, layout)
@@ -185,6 +191,7 @@ def build_unchecked_update(
             previous_version_id=previous.version_id,
             commitments=commitments,
             mask_commitments=masks,
+            erased_counts=erased_counts,
             slack_commitments=slack,
             support_proof=support_proof,
             count_proof=count_proof,

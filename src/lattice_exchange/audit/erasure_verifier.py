@@ -9,7 +9,7 @@ from lattice_exchange.audit.erasure import (
     decode_update,
     start_transcript,
 )
-from lattice_exchange.audit.errors import build_audit_error
+from lattice_exchange.audit.errors import build_audit_error, check_length
 from lattice_exchange.audit.opening_batch import OpeningBatch
 from lattice_exchange.audit.segment import SegmentVersion
 from lattice_exchange.audit.sum_of_squares import verify_sum_of_squares
@@ -35,10 +35,15 @@ def verify_erasure(
         previous.version_id,
     ):
         raise build_audit_error(f"the update must start from version {previous.version_id}")
-    layout = ErasureLayout(previous)
+    check_length("erased_counts", len(update.erased_counts), len(previous.erased_counts))
+    layout = ErasureLayout(previous, update.erased_counts)
     commitments = _decode_commitments(layout, previous, update)
     version = SegmentVersion(
-        previous.segment_id, previous.header, update.commitments, update.mask_commitments
+        previous.segment_id,
+        previous.header,
+        update.commitments,
+        update.mask_commitments,
+        update.erased_counts,
     )
     transcript = start_transcript(previous, version, update.slack_commitments)
     support_statement = SupportStatement(transcript, layout)

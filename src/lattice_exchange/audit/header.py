@@ -60,6 +60,11 @@ class ManifestHeader(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return parameters.compute_count_margin(self.rho)
 
     @property
+    def class_sizes(self) -> tuple[int, ...]:
+        """The tested and spare rows of each enrolled class."""
+        return tuple(count + 2 * self.count_margin for count in self.tested_counts)
+
+    @property
     def credited_row_count(self) -> int:
         """The rows that passed the duplicate test, discounted by the declared allowance."""
         discount = parameters.DEFAULT_DUPLICATE_ALLOWANCE / self.duplicate_allowance

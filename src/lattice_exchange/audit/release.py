@@ -1,5 +1,6 @@
 """Converts an audited sketch to the valuation's input."""
 
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -11,21 +12,37 @@ from lattice_exchange.valuation.types import ReleasedSketch
 
 @dataclass(frozen=True)
 class ListingSketch:
-    """The sketches of a commitment's credited segments, and its credited size."""
+    """The sketches of a commitment's credited segments, and its credited size.
+
+    Attributes:
+        erased_counts: Those of each segment that has any, by segment ID.
+    """
 
     segments: tuple[Sketch, ...]
     credited_row_count: int
+    erased_counts: Mapping[str, Sequence[int]]
 
 
 def build_released_sketch(sketch: Sketch | ListingSketch, class_count: int) -> ReleasedSketch:
     """Expand `sketch` to the market's `class_count` classes; classes not enrolled are zero."""
-    if isinstance(sketch, ListingSketch):
-        total = add_sketches([build_released_sketch(item, class_count) for item in sketch.segments])
-        return replace(total, credited_row_count=sketch.credited_row_count)
+    if isinstance(sketch, Sketch):
+        return _expand_sketch(sketch, class_count, 0)
+    parts = [
+        _expand_sketch(item, class_count, sketch.erased_counts.get(item.commitment_id, 0))
+        for item in sketch.segments
+    ]
+    return replace(add_sketches(parts), credited_row_count=sketch.credited_row_count)
+
+
+def _expand_sketch(
+    sketch: Sketch, class_count: int, erased_counts: Sequence[int] | int
+) -> ReleasedSketch:
     header = sketch.header
     class_ids = np.array(header.class_ids)
     counts = np.zeros(class_count)
     counts[class_ids] = header.tested_counts
+    sample_counts = counts + header.count_margin
+    counts[class_ids] -= np.minimum(header.tested_counts, erased_counts)
     sums = np.zeros((class_count, header.dimension))
     sums[class_ids] = sketch.get_sums()
     second_moments = np.zeros((class_count, header.dimension, header.dimension))
@@ -35,10 +52,10 @@ def build_released_sketch(sketch: Sketch | ListingSketch, class_count: int) -> R
     noise = header.compute_noise_parameters()
     return ReleasedSketch(
         counts=counts,
-        sums=sums,
-        second_moments=second_moments,
+        sums=sums * (counts > 0)[:, None],
+        second_moments=second_moments * (counts > 0)[:, None, None],
         sum_noise_variance=float(noise.sum_variance),
         moment_noise_variance=float(noise.moment_variance),
         credited_row_count=header.credited_row_count,
-        sample_counts=counts + header.count_margin * (counts > 0),
+        sample_counts=sample_counts * (counts > 0),
     )

@@ -13,9 +13,6 @@ from lattice_exchange.audit.manifest import Manifest
 from lattice_exchange.audit.opening import Opening
 from lattice_exchange.audit.transcript import Transcript
 
-# The limit never rises with the erased rows, since that would disclose their number.
-_MIN_ERASURE_LIMIT = 40
-_ERASURE_LIMIT_PERCENTAGE = 10
 _VERSION_ID_SIZE = 32
 
 
@@ -26,12 +23,14 @@ class SegmentVersion(VersionedMessage, frozen=True):
         segment_id: The ID that the segment's enrollment derived.
         commitments: The encoded commitment to each column of each block.
         mask_commitments: One for each block's erasure mask. The enrolled version has none.
+        erased_counts: The rows of each enrolled class that are no longer credited.
     """
 
     segment_id: str
     header: ManifestHeader
     commitments: bytes
     mask_commitments: bytes
+    erased_counts: tuple[int, ...]
 
     def __repr__(self) -> str:
         return f"SegmentVersion({self.version_id})"
@@ -46,11 +45,9 @@ class SegmentVersion(VersionedMessage, frozen=True):
 
     @property
     def credited_row_count(self) -> int:
-        """The header's credited rows, less the share that may have been erased."""
-        if not self.mask_commitments:
-            return self.header.credited_row_count
-        tested_counts, limits = self.header.tested_counts, compute_erasure_limits(self.header)
-        retained_count = sum(tested_counts) - sum(map(min, tested_counts, limits))
+        """The header's credited rows, less `erased_counts`."""
+        tested_counts = self.header.tested_counts
+        retained_count = sum(tested_counts) - sum(map(min, tested_counts, self.erased_counts))
         return self.header.credited_row_count * retained_count // sum(tested_counts)
 
 
@@ -74,7 +71,8 @@ class SegmentOpening(VersionedMessage, frozen=True):
 def build_enrolled_version(manifest: Manifest, segment_id: str) -> SegmentVersion:
     """Return the first version of the segment that was enrolled with `manifest`."""
     commitments = manifest.commitments[: POINT_SIZE * Layout(manifest.header).table_columns.stop]
-    return SegmentVersion(segment_id, manifest.header, commitments, b"")
+    erased_counts = (0,) * len(manifest.header.class_ids)
+    return SegmentVersion(segment_id, manifest.header, commitments, b"", erased_counts)
 
 
 def build_enrolled_opening(opening: Opening) -> SegmentOpening:
@@ -92,16 +90,8 @@ def decode_segment_opening(encoded: bytes) -> SegmentOpening:
     return decode_message(encoded, SegmentOpening, max_size=sys.maxsize)
 
 
-def compute_erasure_limits(header: ManifestHeader) -> list[int]:
-    """Return the most rows of each enrolled class that may be erased."""
-    return [
-        max(_MIN_ERASURE_LIMIT, count * _ERASURE_LIMIT_PERCENTAGE // 100)
-        for count in header.tested_counts
-    ]
-
-
 def count_erased_rows(header: ManifestHeader, erased_indices: Sequence[int]) -> list[int]:
     """Return how many distinct table rows of each enrolled class are in `erased_indices`."""
-    class_stops = np.cumsum(np.array(header.tested_counts) + 2 * header.count_margin)
+    class_stops = np.cumsum(header.class_sizes)
     cumulative_counts = np.searchsorted(np.unique(np.array(erased_indices, int)), class_stops)
     return [int(count) for count in np.diff(cumulative_counts, prepend=0)]

@@ -72,7 +72,7 @@ def arrange_table(
     ]
     margin = compute_count_margin(rho)
     tested_counts = [
-        len(members) + _draw_count_noise(sample_noise, rho) - margin for members in class_members
+        len(members) + draw_count_noise(sample_noise, rho) - margin for members in class_members
     ]
     class_ids = [i for i, count in enumerate(tested_counts) if count >= MIN_TESTED_COUNT]
     if not class_ids:
@@ -101,6 +101,14 @@ def build_table(
     return Table(table_rows, source_indices, rho, tuple(class_members), tested_counts)
 
 
+def draw_count_noise(sample_noise: NoiseSampler, rho: float) -> int:
+    """Return the noise of a row count, which is within the count margin."""
+    while True:
+        noise = int(sample_noise(compute_count_variance(rho), 1)[0])
+        if abs(noise) <= compute_count_margin(rho):
+            return noise
+
+
 def _check_records(rows: IntArray, labels: IntArray, class_count: int) -> None:
     if rows.dtype != np.int8 or rows.ndim != 2 or labels.shape != rows.shape[:1]:
         raise LatticeError(
@@ -123,13 +131,6 @@ def _check_records(rows: IntArray, labels: IntArray, class_count: int) -> None:
 def _find_distinct_rows(rows: IntArray, indices: IntArray) -> IntArray:
     row_bytes = np.ascontiguousarray(rows[indices]).view(f"V{rows.shape[1]}").ravel()
     return indices[np.unique(row_bytes, return_index=True)[1]]
-
-
-def _draw_count_noise(sample_noise: NoiseSampler, rho: float) -> int:
-    while True:
-        noise = int(sample_noise(compute_count_variance(rho), 1)[0])
-        if abs(noise) <= compute_count_margin(rho):
-            return noise
 
 
 def _shuffle_indices(indices: IntArray, random_bytes: RandomBytes) -> IntArray:

@@ -220,9 +220,15 @@ def erase_selected_records(
     files: Annotated[
         list[Path] | None, typer.Option("--records", help="A file of records.")
     ] = None,
-    batch_ids: Annotated[
-        list[int] | None, typer.Option("--batch", help="A batch, with the segments that list it.")
-    ] = None,
+    batch_ids: Annotated[list[int] | None, typer.Option("--batch", help="A batch.")] = None,
+    withdraws_evidence: Annotated[
+        bool,
+        typer.Option(
+            "--withdraw",
+            help="Also stop selling every sketch and pilot that covers --batch. Their other "
+            "records leave the listing, so try --dry-run first.",
+        ),
+    ] = False,
     label_column: LabelOption = None,
     record_column: RecordOption = None,
     excluded_columns: ExcludedColumnsOption = None,
@@ -237,6 +243,8 @@ def erase_selected_records(
         raise LatticeError(
             ErrorCode.INVALID_REQUEST, "give --patient, --record-id, --records or --batch"
         )
+    if withdraws_evidence and not batch_ids:
+        raise LatticeError(ErrorCode.INVALID_REQUEST, "--withdraw needs --batch")
     if (label_column or record_column or excluded_columns) and not files:
         raise LatticeError(
             ErrorCode.INVALID_REQUEST,
@@ -248,7 +256,9 @@ def erase_selected_records(
     with _open_clinic(config) as clinic:
         with show_progress("Erasing") as update_progress:
             sources = [SourceFile(file, columns, update_progress) for file in files or ()]
-            request = ErasureRequest(patient_ids or (), record_ids or (), sources, batch_ids or ())
+            request = ErasureRequest(
+                patient_ids or (), record_ids or (), sources, batch_ids or (), withdraws_evidence
+            )
             report = erase_records(clinic.state, request, is_dry_run=is_dry_run)
         if not (is_dry_run or report.unmatched_count):
             _wait_for_update(clinic, timeout_seconds)

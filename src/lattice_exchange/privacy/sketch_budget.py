@@ -4,11 +4,11 @@
 # several records.
 SKETCH_RHO_VALUES = (0.25, 0.125, 0.06, 0.03, 0.015, 0.008, 0.004, 0.002)
 
-# One sketch takes at most this part of the sketch budget. The rest pays for its verdict, for
-# repeated counts of a buffered class and for abandoned manifests.
+# One sketch takes at most this part of the sketch budget. The rest pays for its verdict, its
+# erased counts, repeated counts of a buffered class and abandoned manifests.
 MAX_SKETCH_SHARE = 0.8
 
-# What a manifest and its answer take from the reserved part of delta.
+# What a manifest, and its answer with the erased counts, take from the reserved part of delta.
 COUNT_DELTA = 2e-9
 ANSWER_DELTA = 2.8e-8
 

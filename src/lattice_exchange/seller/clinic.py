@@ -121,7 +121,7 @@ class Clinic:
     def list_budgets(self) -> list[BatchBudget]:
         """Return the privacy budget of each batch."""
         accountant, is_offered = Accountant(self.state), self.state.get_listing().is_offered
-        listed = segments.combine_segments(self.state.list_segments("verified"))
+        listed_ids = segments.combine_segments(self.state.list_segments("verified")).unit_counts
         spent_budget, budget = accountant.get_budget(), accountant.get_unreserved_budget()
         return [
             BatchBudget(
@@ -129,7 +129,7 @@ class Clinic:
                 source=batch.source,
                 record_count=batch.record_count,
                 privacy_unit="patient" if batch.max_records_per_patient else "record",
-                is_listed=is_offered and batch.batch_id in listed.unit_counts,
+                is_listed=is_offered and batch.batch_id in listed_ids and not batch.is_erased,
                 spent_epsilon=spent_budget.compute_spent_epsilon(batch.batch_id),
                 sketch_rho=budget.compute_remaining_rho(batch.batch_id, "sketch"),
                 pilot_rho=budget.compute_remaining_rho(batch.batch_id, "pilot"),

@@ -7,6 +7,7 @@ import pytest
 
 from lattice_exchange.audit.encoding import encode_message
 from lattice_exchange.audit.erasure import decode_update
+from lattice_exchange.audit.release import build_released_sketch
 from lattice_exchange.exchange.audits import reports
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.api_operator import AuditReview
@@ -66,14 +67,30 @@ async def test_evidence_outlives_every_change_except_the_withdrawal_of_its_segme
     await erase_row(seller)
     assert await publish_erasure(seller) != await seller.publish_segments(seller.segments)
     assert await wait_for_pilot_ids(market, seller) == pilot_ids
-    erased_sketch = await evidence.get_sketch(seller.commitment_id)
-    assert erased_sketch.segments == sketch.segments
-    assert 0.89 < erased_sketch.credited_row_count / sketch.credited_row_count <= 0.9
+    assert await evidence.get_sketch(seller.commitment_id) == sketch
 
     await seller.publish_segments(seller.segments[:1])
     assert await wait_for_pilot_ids(market, seller) == first_pilot_ids
     assert (await evidence.get_sketch(seller.commitment_id)).segments == first_sketch.segments
     assert seller.opened_sessions.keys() == set(pilot_ids)
+
+
+@run_with_market()
+async def test_erased_counts_lower_the_weight_of_their_class(market):
+    seller = await market.add_listed_seller()
+    (enrolled,) = seller.segments
+    header = enrolled.version.header
+    seller.segments = [await asyncio.to_thread(enrolled.erase_rows, [], (header.class_sizes[0], 9))]
+
+    sketch = await market.nodes[0].evidence.get_sketch(await publish_erasure(seller))
+
+    released, expected_count = build_released_sketch(sketch, 2), header.tested_counts[1] - 9
+    assert released.counts.tolist() == [0, expected_count]
+    assert released.credited_row_count == expected_count
+    await market.wait_for_reason(seller, None)
+    seller.segments = [await asyncio.to_thread(enrolled.erase_rows, [], header.class_sizes)]
+    with pytest.raises(RefusedError, match="invalid_request"):
+        await publish_erasure(seller)
 
 
 @run_with_market(node_count=2)

@@ -147,7 +147,9 @@ class OutcomeAuditor:
 
     async def _record_verdict(self, payment: Payment, line: QuoteLine, verdict: _Verdict) -> None:
         """Log the result. A buyer chose its task, so only the operator's task marks a seller."""
-        is_marked = verdict is _Verdict.CONFIRMED_SHORTFALL
+        commitment = await self.evidence.get_commitment(line.commitment_id)
+        # An honest seller that has erased much of a class cannot repeat its earlier pilots.
+        is_marked = verdict is _Verdict.CONFIRMED_SHORTFALL and not commitment.erased_counts
         report = AuditReport(
             audit_id=derive_audit_id(payment.created_at, f"{payment.payment_id}/{line.seller_id}"),
             seller_id=line.seller_id,

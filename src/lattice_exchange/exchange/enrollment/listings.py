@@ -69,9 +69,9 @@ class ListingService:
 
     async def accept_update(self, seller_id: str, encoded_update: bytes) -> None:
         """Verify and store a segment's new version. It is not listed until it is published."""
-        await self._charge_update(seller_id, len(encoded_update))
         try:
             update = decode_update(encoded_update)
+            await self._charge_update(seller_id, len(encoded_update))
             reference = SegmentReference(update.segment_id, update.previous_version_id)
             previous = await self._get_own_version(seller_id, reference)
             version = await self.workers.run_job(_verify_update, previous, encoded_update)
@@ -115,22 +115,26 @@ class ListingService:
     async def _build_commitment(
         self, seller_id: str, previous_id: str, segments: Segments
     ) -> CommitmentEntry:
-        headers, row_counts = [], {}
-        for reference in segments:
-            version = await self._get_own_version(seller_id, reference)
-            headers.append(version.header)
-            row_counts[version.segment_id] = version.credited_row_count
+        versions = [await self._get_own_version(seller_id, reference) for reference in segments]
         try:
-            check_segment_list(headers)
+            check_segment_list([version.header for version in versions])
         except LatticeError:
             raise RefusedError(RefusalCode.INVALID_REQUEST) from None
-        copied_ids = await self._find_copied_ids(list(row_counts))
+        copied_ids = await self._find_copied_ids([version.segment_id for version in versions])
+        credited = [version for version in versions if version.segment_id not in copied_ids]
+        if not (row_count := sum(version.credited_row_count for version in credited)):
+            raise RefusedError(RefusalCode.INVALID_REQUEST)
         parts = ("lattice/commitment/2", previous_id, *(item.version_id for item in segments))
         return CommitmentEntry(
             commitment_id=hashlib.sha256("/".join(parts).encode()).hexdigest(),
             segments=segments,
-            row_count=sum(count for key, count in row_counts.items() if key not in copied_ids),
+            row_count=row_count,
             copied_segment_ids=copied_ids,
+            erased_counts=tuple(
+                (item.segment_id, item.erased_counts)
+                for item in credited
+                if any(item.erased_counts)
+            ),
         )
 
     async def _find_copied_ids(self, segment_ids: Sequence[str]) -> tuple[str, ...]:

@@ -59,12 +59,14 @@ class CommitmentEntry(msgspec.Struct, frozen=True, tag="commitment"):
     Attributes:
         row_count: The credited size.
         copied_segment_ids: The segments that repeat earlier ones. They have no size or weight.
+        erased_counts: The ID and `SegmentVersion.erased_counts` of each segment that has any.
     """
 
     commitment_id: str
     segments: tuple[SegmentReference, ...]
     row_count: int
     copied_segment_ids: tuple[str, ...] = ()
+    erased_counts: tuple[tuple[str, tuple[int, ...]], ...] = ()
     format_version: int = 2
 
     @property
@@ -171,7 +173,7 @@ class EvidenceStore:
         """Return the audited sketches of a commitment that is or was listed."""
         commitment = await self.get_commitment(commitment_id)
         sketches = [await self.get_segment_sketch(key) for key in commitment.credited_segment_ids]
-        return ListingSketch(tuple(sketches), commitment.row_count)
+        return ListingSketch(tuple(sketches), commitment.row_count, dict(commitment.erased_counts))
 
     async def get_segment_sketch(self, segment_id: str) -> Sketch:
         """Return the audited sketch of an enrolled segment."""

@@ -266,7 +266,7 @@ class Enroller:
             except LatticeError as error:
                 self._reject_segment(segment, error.message)
                 return RefusalCode.BUDGET_EXCEEDED
-            segment.segment_id = segment_id
+            segment.segment_id, segment.are_erasures_paid = segment_id, True
             self._state.put_document(segment, sequence_number)
         return None
 

@@ -2,6 +2,7 @@
 
 import logging
 
+from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.seller_channel import Channel, RefusedError
 from lattice_exchange.protocol.seller_messages import (
     TRANSIENT_REFUSALS,
@@ -14,23 +15,30 @@ from lattice_exchange.protocol.seller_messages import (
     SegmentUpdate,
 )
 from lattice_exchange.seller.node.outbox import REQUEST_TIMEOUT_SECONDS
+from lattice_exchange.seller.node.replicator import SpendingReplicator
 from lattice_exchange.seller.node.worker import Worker
 from lattice_exchange.seller.state import segments
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import Segment
 from lattice_exchange.seller.state.segment_files import SegmentFiles
+from lattice_exchange.seller.state.sketch_accountant import SketchAccountant
 
 # An update is as large as a manifest, and is verified before it is acknowledged.
 _UPDATE_TIMEOUT_SECONDS = 300.0
+_REJECTED_UPDATE_PROBLEM = (
+    "the exchange cannot verify an erasure's update, and the node keeps sending it; ask the "
+    "operator whether the exchange runs an older release"
+)
 
 _logger = logging.getLogger(__name__)
 
 
 class ListingService:
-    """Publishes appends, erasures, reissues and retirements. None of this costs privacy."""
+    """Publishes appends, erasures, reissues and retirements."""
 
-    def __init__(self, state: SellerState, worker: Worker) -> None:
+    def __init__(self, state: SellerState, replicator: SpendingReplicator, worker: Worker) -> None:
         self._state = state
+        self._replicator = replicator
         self._worker = worker
 
     def record_listing(self, published: ListingState) -> None:
@@ -49,10 +57,12 @@ class ListingService:
     async def publish_listing(self, channel: Channel) -> None:
         """Send the queued updates, and then the list of segments, until the exchange agrees."""
         while self._is_ready_to_publish():
-            if segment := self._find_unsent_segment():
+            if (segment := self._find_unsent_segment()) is None:
+                await self._send_segment_list(channel)
+            elif segment.are_erasures_paid:
                 await self._send_update(segment, channel)
             else:
-                await self._send_segment_list(channel)
+                self._charge_erasures(segment)
 
     async def answer_challenge(self, request: PossessionChallenge) -> PossessionAnswer:
         """Prove possession of each segment, or end one whose table has changed."""
@@ -92,7 +102,19 @@ class ListingService:
         )
         return next((s for s in offered if s.sent_version_number < s.version_number), None)
 
+    def _charge_erasures(self, first_unpaid: Segment) -> None:
+        try:
+            with self._state.open_transaction():
+                verified = self._state.list_segments("verified")
+                unpaid = [segment for segment in verified if not segment.are_erasures_paid]
+                SketchAccountant(self._state).charge_erasures(unpaid)
+        except LatticeError as error:
+            number = first_unpaid.sequence_number
+            problem = f"segment {number} ended, without budget to count erasures: {error.message}"
+            segments.end_segment(self._state, number, problem)
+
     async def _send_update(self, segment: Segment, channel: Channel) -> None:
+        await self._replicator.confirm_checkpoint(channel)
         version_number = segment.sent_version_number + 1
         path = SegmentFiles(self._state, segment.sequence_number).get_update_path(version_number)
         try:
@@ -102,7 +124,11 @@ class ListingService:
                 timeout_seconds=_UPDATE_TIMEOUT_SECONDS,
             )
         except RefusedError as error:
-            if error.code not in (RefusalCode.UNKNOWN_COMMITMENT, RefusalCode.INVALID_REQUEST):
+            if error.code is RefusalCode.INVALID_REQUEST:  # The node has verified it.
+                with self._state.edit_settings() as settings:
+                    settings.enrollment_problem = _REJECTED_UPDATE_PROBLEM
+                raise
+            if error.code is not RefusalCode.UNKNOWN_COMMITMENT:
                 self._handle_refusal(error)
                 return
             problem = f"the exchange refused an update of segment {segment.sequence_number}"
@@ -111,6 +137,9 @@ class ListingService:
             return
         with self._state.edit_segment(segment.sequence_number) as stored:
             stored.sent_version_number = version_number
+            with self._state.edit_settings() as settings:
+                if settings.enrollment_problem == _REJECTED_UPDATE_PROBLEM:
+                    settings.enrollment_problem = None
         path.unlink(missing_ok=True)
 
     async def _send_segment_list(self, channel: Channel) -> None:

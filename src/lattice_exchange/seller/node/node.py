@@ -64,7 +64,7 @@ class SellerNode:
         self.accountant = Accountant(state)
         self.replicator = SpendingReplicator(self.accountant, self._checkpoint_file)
         self.enroller = Enroller(config, state, self.replicator, self._enrollment_worker)
-        self.listing = ListingService(state, self._request_worker)
+        self.listing = ListingService(state, self.replicator, self._request_worker)
         self.training = TrainingService(state, self.replicator, self._request_worker)
         self._changes = ChangeSignal()
         self._channel: Outbox | None = None

@@ -13,7 +13,6 @@ from lattice_exchange.seller.records.enrollment_plan import EnrollmentPlan, plan
 from lattice_exchange.seller.records.record_index import NO_LABEL
 from lattice_exchange.seller.records.record_store import RecordStore
 from lattice_exchange.seller.records.segment_store import SegmentStore
-from lattice_exchange.seller.records.segment_updates import DAMAGE_CAUSE, find_ending_causes
 from lattice_exchange.seller.state import segments
 from lattice_exchange.seller.state.documents import LIVE_STATES
 
@@ -41,7 +40,7 @@ class DelistingReporter:
     ) -> None:
         self._store, self._batch_ids = store, batch_ids
         live = [item for item in store.state.list_segments(*LIVE_STATES) if item.segment_id]
-        self._causes = find_ending_causes(store, labels) | {
+        self._causes = {
             segment.sequence_number: f"its sketch covers batch {batch_id}"
             for batch_id in batch_ids
             for segment in segments.list_segments_of_batch(live, batch_id)
@@ -55,7 +54,7 @@ class DelistingReporter:
         """Return what the erasure has done or, if it was not committed, what it would do."""
         state = self._store.state
         causes = {
-            number: self._causes.get(number, DAMAGE_CAUSE)
+            number: self._causes.get(number) or state.get_segment(number).ending_cause
             for number in self._remaining_rows
             if number in self._causes or state.get_segment(number).state == "ended"
         }

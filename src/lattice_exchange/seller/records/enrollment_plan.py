@@ -72,7 +72,7 @@ def plan_enrollment(store: RecordStore, *, includes_uncommitted: bool) -> Enroll
             batch.batch_id: batch.noisy_size
             for batch in state.get_all(Batch)
             if batch.noisy_size is not None
-            and not batch.is_withdrawn
+            and not batch.is_erased
             and (batch.is_committed or includes_uncommitted)
         }
     listed_ids = combine_segments(segments).unit_counts
@@ -128,7 +128,7 @@ def _draw_missing_sizes(store: RecordStore) -> None:
     unit_limits = compute_unit_limits(batches)
     paying_ids = [batch.batch_id for batch in batches if not batch.is_withdrawn]
     for batch in batches:
-        if batch.noisy_size is not None or batch.is_withdrawn:
+        if batch.noisy_size is not None or batch.is_erased:
             continue
         record_noise, unit_noise = sample_discrete_gaussian(ROW_COUNT_VARIANCE, 2).tolist()
         entries = metadata[batch.row_range]

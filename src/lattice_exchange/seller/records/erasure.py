@@ -32,12 +32,18 @@ from lattice_exchange.seller.state.segments import withdraw_batches
 
 @dataclass(frozen=True)
 class ErasureRequest:
-    """The patients, records and whole batches to erase."""
+    """The patients, records and whole batches to erase.
+
+    Attributes:
+        withdraws_evidence: End every segment that covers one of `batch_ids`, although other
+            batches have paid for its sketch and pilots.
+    """
 
     patient_ids: Sequence[str] = ()
     record_ids: Sequence[str] = ()
     sources: Sequence[SourceFile] = ()
     batch_ids: Sequence[int] = ()
+    withdraws_evidence: bool = False
 
 
 class ErasureReport(msgspec.Struct, frozen=True):
@@ -65,27 +71,28 @@ def erase_records(
     """Destroy the records of `request`, and keep them from being added later.
 
     Every segment gets a new version whether or not anything matches, so that the exchange cannot
-    tell whether the node held a patient. It needs no connection and costs no privacy budget.
+    tell whether the node held a patient. It needs no connection.
 
     Raises:
         LatticeError: The node has no batch, or lacks a named one, or a file is invalid.
     """
     with open_store_for_writing(state) as store:
-        withdrawn = [state.get_batch(batch_id) for batch_id in request.batch_ids]
+        erased_batches = [state.get_batch(batch_id) for batch_id in request.batch_ids]
         if not state.get_all(Batch):
             raise LatticeError(ErrorCode.NOT_FOUND, "the node has no records")
         index = store.map_index()
         record_count = _count_records(index)
         unmatched_count = _erase_named_records(store, index, request)
         charged_ids = Accountant(state).list_charged_batch_ids()
-        for batch in withdrawn:
+        for batch in erased_batches:
             if batch.batch_id in charged_ids:
                 index.erase_records(_select_identities(index, batch))
             else:
                 _forget_batch(index, batch)
-        reporter = DelistingReporter(store, index.metadata["label"], request.batch_ids)
+        withdrawn_ids = _select_withdrawn_ids(state, request, charged_ids)
+        reporter = DelistingReporter(store, index.metadata["label"], withdrawn_ids)
         if not is_dry_run:
-            _commit_erasure(store, index, request, charged_ids)
+            _commit_erasure(store, index, request, charged_ids, withdrawn_ids)
     remaining_count, delisting = _count_records(index), reporter.build_report()
     return ErasureReport(
         erased_count=record_count - remaining_count,
@@ -94,8 +101,23 @@ def erase_records(
         ended_segments=delisting.ended_segments,
         delisted_count=delisting.delisted_count,
         relistable_count=delisting.relistable_count,
-        warnings=(*delisting.warnings, *_list_warnings(index, request, charged_ids)),
+        warnings=(
+            *delisting.warnings,
+            *_list_warnings(index, request, charged_ids & set(withdrawn_ids)),
+        ),
     )
+
+
+def _select_withdrawn_ids(
+    state: SellerState, request: ErasureRequest, charged_ids: set[int]
+) -> list[int]:
+    """Return the batches to withdraw. Unless it is requested, no other batch loses evidence."""
+    batches = [batch for batch in state.get_all(Batch) if not batch.is_withdrawn]
+    if all(batch.is_erased or batch.batch_id in request.batch_ids for batch in batches):
+        return [batch.batch_id for batch in batches]
+    return [
+        key for key in request.batch_ids if request.withdraws_evidence or key not in charged_ids
+    ]
 
 
 def _erase_named_records(store: RecordStore, index: RecordIndex, request: ErasureRequest) -> int:
@@ -146,7 +168,11 @@ def _forget_batch(index: RecordIndex, batch: Batch) -> None:
 
 
 def _commit_erasure(
-    store: RecordStore, index: RecordIndex, request: ErasureRequest, charged_ids: set[int]
+    store: RecordStore,
+    index: RecordIndex,
+    request: ErasureRequest,
+    charged_ids: set[int],
+    withdrawn_ids: list[int],
 ) -> None:
     state, batches = store.state, store.state.get_all(Batch)
     forgotten_ids = set(request.batch_ids) - charged_ids
@@ -162,7 +188,10 @@ def _commit_erasure(
     with commit_index(store, index, is_erasure=True):
         if forgotten_ids & Accountant(state).list_charged_batch_ids():
             raise LatticeError(ErrorCode.UNAVAILABLE, "a `commit` ran meanwhile; retry")
-        withdraw_batches(state, request.batch_ids)
+        for batch in map(state.get_batch, request.batch_ids):
+            batch.is_erased = True
+            state.put_document(batch, batch.batch_id)
+        withdraw_batches(state, withdrawn_ids)
         for batch_id in removed_ids:
             state.delete_document(Batch, batch_id)
 
@@ -171,10 +200,11 @@ def _count_records(index: RecordIndex) -> int:
     return int((index.metadata["label"] != NO_LABEL).sum())
 
 
-def _list_warnings(index: RecordIndex, request: ErasureRequest, charged_ids: set[int]) -> list[str]:
+def _list_warnings(
+    index: RecordIndex, request: ErasureRequest, withdrawn_ids: set[int]
+) -> list[str]:
     metadata, warnings = index.metadata[index.metadata["label"] != NO_LABEL], []
-    withdrawn_ids = list(charged_ids.intersection(request.batch_ids))
-    if count := int(np.isin(metadata["budget_batch_id"], withdrawn_ids).sum()):
+    if count := int(np.isin(metadata["budget_batch_id"], list(withdrawn_ids)).sum()):
         warnings.append(
             f"{count} records of later batches were on the budget of an erased batch, which had "
             "their patients: they stay stored, but no further sketch or training uses them"

@@ -37,7 +37,6 @@ from lattice_exchange.seller.records.record_store import (
 )
 from lattice_exchange.seller.records.recovery import commit_index, open_store_for_writing
 from lattice_exchange.seller.records.segment_store import find_segment_rows
-from lattice_exchange.seller.records.segment_updates import find_ending_causes
 from lattice_exchange.seller.records.source_file import SourceFile, read_records
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.database import SellerState
@@ -146,8 +145,14 @@ class _Ingestion:
         units = self._link_patients()
         self._is_kept = self._select_records(units)
         has_new_forms = self._add_identities()
-        self._is_erasure = self._erase_linked_records() + self._correct_labels() > 0
-        report = self.report
+        changed_count, report = self._erase_linked_records() + self._correct_labels(), self.report
+        has_links = report.linked_count > 0 or has_new_forms
+        # An update must not show whether a label differed, or whether a new ID was an erased one.
+        self._is_erasure = bool(
+            changed_count
+            or options.corrects_labels
+            or (has_links and store.state.get_settings().erasure_count)
+        )
         if not (report.record_count or report.linked_count or self._is_erasure or has_new_forms):
             raise LatticeError(
                 ErrorCode.EMPTY_DATASET,
@@ -325,13 +330,6 @@ class _Ingestion:
                 "have another label than their record: pass --correct-labels or --keep-labels"
             )
         labels[stored_rows[is_changed]] = new_labels[is_changed]
-        if causes := find_ending_causes(self._store, labels):
-            raise LatticeError(
-                ErrorCode.LIMIT_EXCEEDED,
-                f"correcting {is_changed.sum()} labels would take a class of segment "
-                f"{min(causes)} past its erasure limit: correct fewer, or erase "
-                "these records, which ends the segment",
-            )
         self.report.corrected_count = int(is_changed.sum())
         return self.report.corrected_count
 

@@ -1,98 +1,116 @@
 """Commits to each segment again, without the rows that were erased or moved to another class."""
 
+from pathlib import Path
+
 import numpy as np
 from numpy.typing import NDArray
 
+from lattice_exchange.audit.erasure_counts import ErasureCounter
 from lattice_exchange.audit.erasure_prover import prove_erasure
-from lattice_exchange.audit.segment import (
-    SegmentOpening,
-    SegmentVersion,
-    compute_erasure_limits,
-    count_erased_rows,
-)
+from lattice_exchange.audit.segment import SegmentVersion, count_erased_rows
 from lattice_exchange.audit.table import PADDING_INDEX
+from lattice_exchange.privacy.noise import sample_discrete_gaussian, sample_geometric
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.files import write_private_file
 from lattice_exchange.seller.records.random_stream import RandomStream
 from lattice_exchange.seller.records.record_store import RecordStore
-from lattice_exchange.seller.records.segment_store import OrderedRows, SegmentStore
-from lattice_exchange.seller.state.documents import LIVE_STATES, Segment, StoreVersion
-from lattice_exchange.seller.state.segments import end_segment
-
-DAMAGE_CAUSE = "its files are damaged"
-
-
-def find_ending_causes(store: RecordStore, labels: NDArray[np.int8]) -> dict[int, str]:
-    """Return, by sequence number, why a segment could not be updated if the rows had `labels`."""
-    causes = {}
-    for segment in _list_answered_segments(store):
-        try:
-            stored = SegmentStore(store, segment.sequence_number)
-            _list_erased_indices(store, *stored.read_version(segment.version_number), labels)
-        except (LatticeError, FileNotFoundError) as error:
-            causes[segment.sequence_number] = _describe_cause(error)
-    return causes
+from lattice_exchange.seller.records.segment_store import SegmentStore
+from lattice_exchange.seller.state.database import SellerState
+from lattice_exchange.seller.state.documents import LIVE_STATES, Batch, Segment, StoreVersion
+from lattice_exchange.seller.state.segment_files import SegmentFiles
+from lattice_exchange.seller.state.segments import end_segment, list_segments_of_batch
 
 
 def update_segments(store: RecordStore) -> None:
-    """Give every segment a new version, or end it if that is impossible."""
+    """Give every segment a new version. Only a damaged or a last, empty segment ends.
+
+    Any other failure is raised and changes nothing, so that the next writer repeats the step.
+    """
     state, labels = store.state, store.map_metadata()["label"]
-    version_ids, causes = {}, {}
-    for segment in _list_answered_segments(store):
+    segments = [segment for segment in state.list_segments(*LIVE_STATES) if segment.segment_id]
+    retained_numbers = {
+        segment.sequence_number
+        for batch in state.get_all(Batch)
+        if not batch.is_erased
+        for segment in list_segments_of_batch(segments, batch.batch_id)
+    }
+    credited_counts, causes = {}, {}
+    for segment in segments:
+        number = segment.sequence_number
         try:
-            version_ids[segment.sequence_number] = _write_update(store, segment, labels)
+            version = _write_update(store, segment, labels, is_empty=number not in retained_numbers)
+            credited_counts[number] = version.credited_row_count
         except (LatticeError, FileNotFoundError) as error:
-            causes[segment.sequence_number] = _describe_cause(error)
+            if not _is_damage(state, segment, error):
+                raise
+            causes[number] = "its files are damaged"
+    # An earlier empty segment stays listed, because the later ones' pilots have trained on it.
+    for number, credited_count in reversed(credited_counts.items()):
+        if credited_count:
+            break
+        causes[number] = "nearly all of its records are erased"
+    _commit_updates(state, segments, causes)
+
+
+def _commit_updates(state: SellerState, segments: list[Segment], causes: dict[int, str]) -> None:
     with state.open_transaction():
-        for sequence_number, version_id in version_ids.items():
-            with state.edit_segment(sequence_number) as segment:
-                segment.version_id, segment.version_number = version_id, segment.version_number + 1
+        for updated in segments:
+            with state.edit_segment(updated.sequence_number) as segment:  # The node edits it too.
+                segment.version_id = updated.version_id
+                segment.version_number = updated.version_number
+                segment.counted_row_counts = updated.counted_row_counts
+                segment.threshold_noise = updated.threshold_noise
+                segment.ending_cause = causes.get(segment.sequence_number)
         for sequence_number, cause in causes.items():
             end_segment(state, sequence_number, f"segment {sequence_number} ended: {cause}")
         state.put_document(StoreVersion(state.get_store_version().generation, "overwrite"))
 
 
-def _describe_cause(error: Exception) -> str:
-    if isinstance(error, LatticeError) and error.code is ErrorCode.LIMIT_EXCEEDED:
-        return error.message
-    return DAMAGE_CAUSE
+def _is_damage(
+    state: SellerState, segment: Segment, error: LatticeError | FileNotFoundError
+) -> bool:
+    if isinstance(error, LatticeError):
+        return error.code is ErrorCode.AUDIT_FAILED
+    needed_paths = SegmentFiles(state, segment.sequence_number).list_needed_paths(segment)
+    return Path(error.filename or "") in needed_paths
 
 
-def _list_answered_segments(store: RecordStore) -> list[Segment]:
-    return [segment for segment in store.state.list_segments(*LIVE_STATES) if segment.segment_id]
+def _write_update(
+    store: RecordStore, segment: Segment, labels: NDArray[np.int8], *, is_empty: bool
+) -> SegmentVersion:
+    """Durably store the next version, and advance `segment` to it in memory.
 
-
-def _write_update(store: RecordStore, segment: Segment, labels: NDArray[np.int8]) -> str:
-    """Durably store the segment's next version, and return its ID."""
+    Args:
+        is_empty: Whether all of its batches were erased as a whole, which is public.
+    """
     stored, random_bytes = SegmentStore(store, segment.sequence_number), RandomStream()
     version, opening, rows = stored.read_version(segment.version_number)
-    erased_indices = _list_erased_indices(store, version, opening, rows, labels)
-    random_bytes.bind_request(version.version_id, erased_indices)
-    result = prove_erasure(version, opening, rows, erased_indices, random_bytes=random_bytes)
-    stored.write_version(segment.version_number + 1, result.version, result.opening)
-    write_private_file(stored.files.get_update_path(segment.version_number + 1), result.update)
-    return result.version.version_id
-
-
-def _list_erased_indices(
-    store: RecordStore,
-    version: SegmentVersion,
-    opening: SegmentOpening,
-    rows: OrderedRows,
-    labels: NDArray[np.int8],
-) -> list[int]:
-    """Return the table rows that no longer have their class, or raise `limit_exceeded`."""
     header = version.header
-    class_sizes = np.array(header.tested_counts) + 2 * header.count_margin
-    is_changed = labels[rows.row_indices] != np.repeat(header.class_ids, class_sizes)
+    is_changed = labels[rows.row_indices] != np.repeat(header.class_ids, header.class_sizes)
     changed_indices = np.flatnonzero(is_changed & (rows.row_indices != PADDING_INDEX))
-    erased_indices = [*opening.erased_indices, *changed_indices.tolist()]
-    counts, limits = count_erased_rows(header, erased_indices), compute_erasure_limits(header)
-    for class_id, count, limit in zip(header.class_ids, counts, limits, strict=True):
-        if count > limit:
-            raise LatticeError(
-                ErrorCode.LIMIT_EXCEEDED,
-                f"too many records of class {store.schema.class_names[class_id]!r} are erased or "
-                f"corrected ({count}, with a limit of {limit})",
-            )
-    return erased_indices
+    indices = [*opening.erased_indices, *changed_indices.tolist()]
+    counts = header.class_sizes if is_empty else _update_erased_counts(segment, version, indices)
+    random_bytes.bind_request(version.version_id, indices, counts)
+    result = prove_erasure(version, opening, rows, indices, counts, random_bytes=random_bytes)
+    segment.version_id = result.version.version_id
+    segment.version_number += 1
+    stored.write_version(segment.version_number, result.version, result.opening)
+    write_private_file(stored.files.get_update_path(segment.version_number), result.update)
+    return result.version
+
+
+def _update_erased_counts(
+    segment: Segment, version: SegmentVersion, erased_indices: list[int]
+) -> tuple[int, ...]:
+    """Return the next version's erased counts, and advance the secrets of `segment` in memory."""
+    counter = ErasureCounter(version.header, sample_discrete_gaussian, sample_geometric)
+    erased_counts = list(version.erased_counts)
+    counted = list(segment.counted_row_counts) or [0] * len(erased_counts)
+    noise = list(segment.threshold_noise) or [counter.draw_threshold_noise() for _ in counted]
+    for index, row_count in enumerate(count_erased_rows(version.header, erased_indices)):
+        increase = counter.count_rows(index, row_count - counted[index], noise[index])
+        if increase is not None:
+            erased_counts[index] += increase
+            counted[index], noise[index] = row_count, counter.draw_threshold_noise()
+    segment.counted_row_counts, segment.threshold_noise = tuple(counted), tuple(noise)
+    return tuple(erased_counts)

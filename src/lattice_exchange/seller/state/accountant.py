@@ -19,7 +19,13 @@ from lattice_exchange.protocol.message_types import Purpose
 from lattice_exchange.protocol.seller_messages import Checkpoint, Spending
 from lattice_exchange.protocol.training_messages import Budget
 from lattice_exchange.seller.state.database import SellerState
-from lattice_exchange.seller.state.documents import PENDING_STATES, Batch, LostSpending, Reservation
+from lattice_exchange.seller.state.documents import (
+    LIVE_STATES,
+    PENDING_STATES,
+    Batch,
+    LostSpending,
+    Reservation,
+)
 from lattice_exchange.seller.state.segments import abandon_enrollment
 from lattice_exchange.seller.state.sessions import close_sessions
 
@@ -159,6 +165,10 @@ class Accountant:
             settings.decision_count = max(settings.decision_count, decision_count)
             settings.policy = replace(settings.policy, paused=True)
             settings.pause_reason = RESTORE_PAUSE_REASON
+            # The rows of a repeated erasure are counted a second time.
+            for segment in self._state.list_segments(*LIVE_STATES):
+                segment.are_erasures_paid, segment.threshold_noise = False, ()
+                self._state.put_document(segment, segment.sequence_number)
 
     def inherit_lost_spending(self, batch_id: int) -> None:
         """Raise the spending of `batch_id` to that of the batches that a restore has lost."""

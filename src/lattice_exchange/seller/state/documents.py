@@ -72,8 +72,9 @@ class Batch(msgspec.Struct):
     Attributes:
         record_count: The number of these rows that were not erased.
         max_records_per_patient: None if its records have no patients.
-        is_withdrawn: Whether the clinic erased the batch as a whole. Segments cover every other
+        is_erased: Whether the clinic erased the batch as a whole. Segments cover every other
             batch, even an empty one, because leaving it out would disclose that it is empty.
+        is_withdrawn: It is erased, no live segment covers it, and it pays for no later record.
         is_committed: Whether the clinic has asked to list it. `noisy_size` is then paid for.
         buffered_cost: What releases have cost a unit whose records are in no live segment.
         buffered_delta: The reserved delta that those releases have taken from one such record.
@@ -85,6 +86,7 @@ class Batch(msgspec.Struct):
     stop_index: int
     record_count: int
     max_records_per_patient: int | None
+    is_erased: bool = False
     is_withdrawn: bool = False
     is_committed: bool = False
     noisy_size: NoisySize | None = None
@@ -120,6 +122,10 @@ class Segment(msgspec.Struct):
         version_id: The ID of the version that the node holds.
         version_number: The number of updates since the enrollment.
         sent_version_number: The number of those that the exchange has acknowledged.
+        are_erasures_paid: False if the segment is of format 1, or a restore has lost a decision.
+        counted_row_counts: Secret. The masked rows of each class that its erased count covers.
+        threshold_noise: Secret. See `ErasureCounter`. Both are empty before the first update.
+        ending_cause: Why an update ended the segment.
     """
 
     sequence_number: int
@@ -133,6 +139,10 @@ class Segment(msgspec.Struct):
     version_id: str | None = None
     version_number: int = 0
     sent_version_number: int = 0
+    are_erasures_paid: bool = False
+    counted_row_counts: tuple[int, ...] = ()
+    threshold_noise: tuple[int, ...] = ()
+    ending_cause: str | None = None
 
     @property
     def reference(self) -> SegmentReference | None:

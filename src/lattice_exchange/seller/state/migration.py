@@ -6,6 +6,7 @@ from typing import TypeVar
 import msgspec
 
 from lattice_exchange.audit.parameters import COUNT_RHO_SHARE
+from lattice_exchange.privacy.accounting import add_curves
 from lattice_exchange.privacy.budget import PrivacyBudget
 from lattice_exchange.privacy.sketch_budget import ANSWER_DELTA, COUNT_DELTA
 from lattice_exchange.protocol.seller_messages import Checkpoint, ListingState
@@ -102,7 +103,7 @@ def _convert_batch(batch: Batch, budget: PrivacyBudget, segment: Segment | None)
         batch.is_committed, batch.noisy_size = True, NoisySize(unit_count, unit_count)
         if segment.seed is not None:
             costs = compute_sketch_costs(segment.scope.rho, batch.max_records_per_patient or 1)
-            pairs = zip(spent.divergences, costs.answer, strict=True)
+            pairs = zip(spent.divergences, add_curves(costs.verdict, costs.moments), strict=True)
             batch.buffered_cost = tuple(max(0.0, total - answer) for total, answer in pairs)
             batch.buffered_delta -= ANSWER_DELTA
     return batch

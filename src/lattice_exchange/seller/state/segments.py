@@ -38,7 +38,17 @@ def find_listed_table(state: SellerState, table_id: str) -> ListedTable | None:
     segment_ids = [reference.segment_id for reference in list_offered_references(state)]
     for count in range(len(segment_ids), 0, -1):
         if derive_table_id(segment_ids[:count]) == table_id:
-            return combine_segments(state.list_segments("verified")[:count])
+            table = combine_segments(state.list_segments("verified")[:count])
+            unit_counts = _omit_erased_batches(state, table.unit_counts)
+            # An erased batch still pays for its patients' records in later batches.
+            paying_ids = [
+                batch.batch_id
+                for batch in state.get_all(Batch)
+                if batch.is_erased and batch.max_records_per_patient and not batch.is_withdrawn
+                if batch.batch_id < max(unit_counts, default=0)
+            ]
+            unit_counts = dict.fromkeys(paying_ids, 0) | unit_counts
+            return ListedTable(table.class_ids, unit_counts) if unit_counts else None
     return None
 
 
@@ -60,12 +70,12 @@ def is_enrolling(state: SellerState) -> bool:
 def select_reported_batches(state: SellerState) -> dict[int, int]:
     """Return the noisy sizes of the batches whose budget the exchange is shown.
 
-    They are the listed batches, or else all that are not withdrawn, or else the next one.
+    They are the listed batches, or else all that are not erased, or else the next one.
     """
-    batches = state.get_all(Batch)
+    batches, table = state.get_all(Batch), combine_segments(state.list_segments("verified"))
     return (
-        combine_segments(state.list_segments("verified")).unit_counts
-        or {batch.batch_id: 1 for batch in batches if not batch.is_withdrawn}
+        _omit_erased_batches(state, table.unit_counts)
+        or {batch.batch_id: 1 for batch in batches if not batch.is_erased}
         or {max((batch.batch_id for batch in batches), default=0) + 1: 1}
     )
 
@@ -147,7 +157,7 @@ def withdraw_batches(state: SellerState, batch_ids: Collection[int]) -> None:
             end_segment(state, segment.sequence_number)
     for batch in state.get_all(Batch):
         if batch.batch_id in batch_ids:
-            batch.is_withdrawn = True
+            batch.is_erased = batch.is_withdrawn = True
             state.put_document(batch, batch.batch_id)
 
 
@@ -180,6 +190,11 @@ def list_segments_of_batch(live_segments: list[Segment], batch_id: int) -> list[
         ):
             segments.append(segment)
     return segments
+
+
+def _omit_erased_batches(state: SellerState, unit_counts: dict[int, int]) -> dict[int, int]:
+    erased_ids = {batch.batch_id for batch in state.get_all(Batch) if batch.is_erased}
+    return {key: count for key, count in unit_counts.items() if key not in erased_ids}
 
 
 def _return_records_to_buffer(state: SellerState, segment: Segment) -> None:

@@ -6,15 +6,16 @@ the records that it may pay for: its own and, if it has patients, those of every
 depends on no record, and discloses neither a returning patient nor a buffered class.
 """
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
+from functools import partial
 
 from lattice_exchange.privacy import accounting
 from lattice_exchange.privacy.accounting import ZERO_CURVE, Curve, add_curves, get_rho
-from lattice_exchange.privacy.budget import SHARES, PrivacyBudget
+from lattice_exchange.privacy.budget import PURPOSES, SHARES, PrivacyBudget
 from lattice_exchange.privacy.sketch_budget import ANSWER_DELTA, COUNT_DELTA, MAX_SKETCH_SHARE
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.database import SellerState
-from lattice_exchange.seller.state.documents import Batch, SketchScope
+from lattice_exchange.seller.state.documents import Batch, Segment, SketchScope
 from lattice_exchange.seller.state.sketch_costs import (
     SketchCosts,
     compute_size_cost,
@@ -23,6 +24,8 @@ from lattice_exchange.seller.state.sketch_costs import (
 )
 
 _RESERVED_DELTA = accounting.RESERVED_DELTA_SHARE * accounting.DEFAULT_DELTA
+# An update that predates the detection of a restore reuses the lost history's threshold noise.
+_REPEATED_ERASURE_FACTOR = 9 / 8
 
 
 class SketchAccountant:
@@ -88,9 +91,31 @@ class SketchAccountant:
         self._charge_scope(scope, costs, 0)
 
     def charge_answer(self, scope: SketchScope) -> None:
-        """Pay for the verdict and the moments. A repeated charge adds nothing."""
+        """Pay for `SketchCosts.answer`. A repeated charge adds nothing."""
         costs = {key: self._compute_costs(key, scope.rho).answer for key in scope.source_batch_ids}
         self._charge_scope(scope, costs, 0)
+
+    def charge_erasures(self, segments: Sequence[Segment]) -> None:
+        """Pay for the erased counts of `segments`, from the purpose that has the most rho left.
+
+        Raises:
+            LatticeError: A batch cannot afford them. The caller rolls the transaction back.
+        """
+        costs: dict[int, Curve] = {}
+        for scope in (segment.scope for segment in segments):
+            rho = _REPEATED_ERASURE_FACTOR * scope.rho
+            cost = self._compute_costs(max(scope.source_batch_ids), rho).erasures
+            costs |= {key: max(cost, costs.get(key, cost)) for key in scope.budget_batch_ids}
+        for batch_id, cost in costs.items():
+            purpose = max(PURPOSES, key=partial(self.budget.compute_remaining_rho, batch_id))
+            self._accountant.charge_batches({batch_id: cost}, purpose, release_count=0)
+            if purpose == "sketch":  # Otherwise a later sketch would take it for its own payment.
+                batch = self._batches[batch_id]
+                batch.buffered_cost = add_curves(batch.buffered_cost, cost)
+                self._state.put_document(batch, batch_id)
+        for segment in segments:
+            segment.are_erasures_paid = True
+            self._state.put_document(segment, segment.sequence_number)
 
     def _charge_scope(
         self, scope: SketchScope, costs: Mapping[int, Curve], release_count: int

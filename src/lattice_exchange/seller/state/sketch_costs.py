@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 from dataclasses import dataclass
 
-from lattice_exchange.audit.parameters import COUNT_RHO_SHARE
+from lattice_exchange.audit.parameters import COUNT_RHO_SHARE, ERASURE_RHO_SHARE
 from lattice_exchange.audit.verdict import compute_verdict_curve
 from lattice_exchange.privacy.accounting import Curve, add_curves, compute_gaussian_curve
 from lattice_exchange.privacy.sketch_budget import ROW_COUNT_RHO
@@ -12,16 +12,17 @@ from lattice_exchange.seller.state.documents import Batch
 
 @dataclass(frozen=True)
 class SketchCosts:
-    """The costs of a manifest's class counts, of the duplicate verdict and of the moments."""
+    """The costs of a segment's class counts, duplicate verdict, moments and erased counts."""
 
     counts: Curve
     verdict: Curve
     moments: Curve
+    erasures: Curve
 
     @property
     def answer(self) -> Curve:
-        """The cost of a verdict that passes, with its moments."""
-        return add_curves(self.verdict, self.moments)
+        """The cost of a verdict that passes, with its moments and all later erasures."""
+        return add_curves(self.verdict, self.moments, self.erasures)
 
 
 def compute_sketch_costs(rho: float, records_per_unit: int) -> SketchCosts:
@@ -32,6 +33,7 @@ def compute_sketch_costs(rho: float, records_per_unit: int) -> SketchCosts:
         compute_gaussian_curve(count_rho),
         compute_verdict_curve(unit_rho),
         compute_gaussian_curve(unit_rho - count_rho),
+        compute_gaussian_curve(float(ERASURE_RHO_SHARE) * unit_rho),
     )
 
 
