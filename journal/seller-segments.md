@@ -46,23 +46,45 @@ the exchange, outside the budget, that this erasure had matched.
 | A threshold with noise that is drawn once | Not private. An erasure that matches nothing never crosses it, and one that matches sometimes does |
 | The sparse vector technique, stepping up early | At rho 0.01 its Laplace scale is about 14k rows. Stepping before the proven limit, except with probability 1e-7, needs about 250k rows of room. A rare class has 8 to 40 |
 | A level from the number of records requested | Free, but a patient with two IDs, a shared image and a file of corrected labels each change more rows than the request shows. With a rare class, a monthly erasure of one patient reaches the last level within a year anyway |
-| One limit, that of the last level | Chosen. It has no step, and is less code |
+| One limit of 10% or 40 rows a class | Built, and replaced. The segment ended at an exact count, which was a release outside the budget and lost its sketch and pilots. The first erasure also cost 10% of the credited size |
+| Levels, with one run of the sparse vector technique each | The costs of the levels add, and one large erasure passes several |
+| **A run for each class, which restarts after each noisy count** | Chosen. A row is erased once, so it is in one run and one count, however many there are |
 
-It costs audited size: a table of 39,276 rows is credited 35,296 after its first erasure, instead of 38,482.
-On a cluster, eight quotes for that table (two buyers, both model kinds, alone and in a mix) had the same
-gain, interval, price and split at both sizes.
+Two observations made the room affordable. The counts only grow, so the noise can be one-sided. And the
+privacy loss has a bounded range, which costs under half of what its epsilon suggests. The room is 129 rows on
+each side of the threshold at rho 0.25, and a false crossing costs only a margin of credited rows.
+`tests/audit/test_erasure_counts.py` computes the exact divergences.
 
-A segment still ends by an exact count, once. Noise has no more room there. Ending it by the number requested
-would end every segment with a rare class after 20 patients. A limit with room for the noise would let a
-seller stop storing whole rare classes.
+It has three costs. The sketch share pays 0.02 more, so a record can be counted five times instead of seven, and a
+lost segment is sketched again at rho 0.03 instead of 0.06. A modified node can stop storing 258 rows a class
+instead of 40, which earns nothing. And the exchange does not learn that a class of under 129 rows was erased.
 
-## Reporting an ended segment
+## Erasing a batch
 
-`erase` said only that a segment "leaves the listing". On a cluster, `--batch` with a first batch of 2,000 rows
+`erase --batch` first ended every segment that covered the batch. On a cluster, a first batch of 2,000 rows
 delisted a clinic of 11,000, because the second segment had enrolled that batch's buffered classes.
-`erase`, its dry run and `add` now give the cause, the records that leave, and how many a `commit` can list
-again. The dry run ends the segments in a transaction that it rolls back, so both use the real planner.
-Asking for confirmation was rejected, since a script's erasure would then fail.
+
+| Option | Outcome |
+| --- | --- |
+| Report the loss, with a dry run | Built first. The loss remained the default |
+| Ask for confirmation | A script's erasure would fail |
+| End only the segments without another batch | Every later pilot has trained on them, and would end too |
+| **Erase the rows like any others** | Chosen. An empty segment stays listed without weight, unless it is the last. `--withdraw` has the old effect |
+
+The erased batch keeps paying for its returning patients, whose later records used to be dropped from training.
+
+## Failures during an erasure
+
+A fault run delisted an honest seller whose code was replaced under it. Reading found three paths, and
+tests now inject each.
+
+| Failure | Before | Now |
+| --- | --- | --- |
+| The exchange cannot decode a newer node's update | The segment ended | The node keeps sending it, and `status` says so |
+| A segment's file has a newer version | It counted as damage, which ends the segment | The step is repeated |
+| A library's file is missing during an upgrade | The same | The same |
+
+A full disk, an import error and a lack of memory already only delayed the erasure.
 
 ## When `commit` refuses
 

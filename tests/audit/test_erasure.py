@@ -174,7 +174,7 @@ def test_slack_with_a_negative_square_is_rejected(monkeypatch):
     segment, indices = get_enrolled_segment(), range(get_first_limit() + 1)
     witness = segment.build_witness(changed=indices, masked=indices)
     flags = witness.flags.astype(object)
-    flags[-2, 0] = IMAGINARY_UNIT
+    flags[len(witness.previous_masks), 0] = IMAGINARY_UNIT
     assert (flags**2).sum() % GROUP_ORDER == sum(get_limits())
 
     with pytest.raises(LatticeError, match="support proof"):

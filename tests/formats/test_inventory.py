@@ -59,7 +59,7 @@ RAW_DECODER_COUNTS = {
     "protocol.seller_channel": 1,
     "protocol.seller_messages": 1,
     # Audit messages: `tests/audit/test_parsers.py`.
-    "audit.encoding": 1,
+    "audit.encoding": 2,
     # Messages between supervisors: `tests/store/test_rejoin.py`.
     "store.replication.transport": 2,
     # No version: a pipe to a child process, a cache keyed by code or version, or package data.

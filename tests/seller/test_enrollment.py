@@ -32,7 +32,7 @@ def test_manifest_is_answered_for_one_seed_and_charged_once_across_a_crash(node,
     assert gateway.send_request(other_seed) == RefusalCode.CONFLICT
     assert gateway.send_request(challenge) == answer
     (spending,) = gateway.checkpoint.spending
-    assert get_rho(spending.divergences, 4) == pytest.approx(0.25 + 1e-4 + 0.01008, rel=1e-4)
+    assert get_rho(spending.divergences, 4) == pytest.approx(0.25 * 1.08 + 1e-4 + 0.01008, rel=1e-4)
 
 
 def test_duplicate_verdict_is_withheld_until_the_exchange_holds_its_charge(node, gateway):

@@ -21,6 +21,7 @@ from lattice_exchange.seller.records.engine import Engine
 from lattice_exchange.seller.records.record_store import RecordStore
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.database import SellerState
+from lattice_exchange.seller.state.documents import TrainingSession
 from testing.waiting import wait_until
 from tests.seller.crash_images import CrashRecorder, restore_image
 from tests.seller.harness import (

@@ -106,7 +106,7 @@ def test_patient_bears_the_squared_cost_of_its_records(node, gateway):
     opened = gateway.send_request(build_open_request(gateway.enroll_node()))
 
     assert gateway.sketch.header.rho == 0.06
-    expected_rho = 4 * 0.06 + (4 + 1) * 1e-4 + get_rho(compute_verdict_curve(4 * 0.06), 4)
+    expected_rho = 4 * 0.06 * 1.08 + (4 + 1) * 1e-4 + get_rho(compute_verdict_curve(4 * 0.06), 4)
     assert initial_rho - gateway.heartbeat.budget.sketch_rho == pytest.approx(expected_rho)
     assert opened.row_count == pytest.approx(1_500, abs=500)
     assert isinstance(gateway.send_request(build_round_request(0)), TrainingUpdate)

@@ -218,7 +218,7 @@ def test_records_ingested_again_on_an_empty_disk_keep_their_spending(node, gatew
     assert gateway.enroll_node(2) != commitment_id
     assert gateway.heartbeat.budget.pilot_rho == before.pilot_rho
     assert gateway.heartbeat.budget.sketch_rho == pytest.approx(
-        before.sketch_rho - 0.0625, abs=1e-4
+        before.sketch_rho - 0.0337, abs=1e-4
     )
 
 
@@ -246,7 +246,7 @@ def test_segment_that_the_disk_lost_is_withdrawn_and_stays_paid_for(
         if not is_added_before_backup:
             add_new_records(clinic.state, 7_000, seed=2)
         assert clinic.list_budgets()[1].sketch_rho == expected.sketch_rho
-        assert clinic.plan_commit().sketch_rho == 0.06
+        assert clinic.plan_commit().sketch_rho == 0.03
 
 
 def test_nothing_is_released_until_the_exchange_holds_the_charge(node, gateway, commitment_id):
