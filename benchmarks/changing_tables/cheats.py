@@ -11,12 +11,6 @@ from collections.abc import Callable, Sequence
 import joblib
 import numpy as np
 
-from benchmarks.cheating import fabrication
-from benchmarks.cheating.fabrication import Records
-from benchmarks.cheating.markets import draw_useful_records
-from benchmarks.cheating.seller_report import compute_ratio_interval
-from benchmarks.cheating.simulated_evidence import quantize_records, simulate_trial_evidence
-from benchmarks.cheating.simulated_trials import SimulatedMarket
 from lattice_exchange.audit.parameters import compute_count_margin
 from lattice_exchange.audit.segment_list import MIN_APPENDED_TESTED_COUNT
 from lattice_exchange.exchange.market_config import MarketConfig
@@ -25,6 +19,12 @@ from lattice_exchange.simulation.evidence import SellerEvidence, simulate_eviden
 from lattice_exchange.simulation.generation import MarketSpec
 from lattice_exchange.valuation.statistics.segments import add_sketches, find_copied_segments
 from lattice_exchange.valuation.types import ReleasedSketch
+from testing.cheating import fabrication
+from testing.cheating.fabrication import Records
+from testing.cheating.markets import draw_useful_records
+from testing.cheating.simulated_evidence import quantize_records, simulate_trial_evidence
+from testing.cheating.simulated_trials import SimulatedMarket
+from testing.cheating.summaries import compute_ratio_interval
 
 SELLER_ID = "seller"
 REPETITION_COUNT = 5

@@ -4,14 +4,14 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from benchmarks.cheating import fabrication
-from benchmarks.cheating.fabrication import Records
 from benchmarks.cheating.price_attacks import BuyerData, fit_classifier
-from benchmarks.cheating.seller_trials import request_complete_quote
 from lattice_exchange import Client, LatticeError
 from lattice_exchange.client.quote import Quote
 from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.valuation.estimation.breakdown import MAX_GROUP_COUNT
+from testing.cheating import fabrication
+from testing.cheating.fabrication import Records
+from testing.cheating.seller_trials import request_complete_quote
 
 PROBE_GROUP_SIZE = 200
 SHIFT_DEVIATION = 0.5

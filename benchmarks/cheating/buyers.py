@@ -11,9 +11,6 @@ import numpy as np
 
 from benchmarks.cheating import buyer_attacks
 from benchmarks.cheating.buyer_attacks import Buyer
-from benchmarks.cheating.fabrication import Records, concatenate_records
-from benchmarks.cheating.markets import read_records
-from benchmarks.cheating.offers import MODELS
 from benchmarks.cheating.price_attacks import PRICE_ATTACKS, fit_classifier
 from lattice_exchange import ModelSpec
 from lattice_exchange.client import load_estimator
@@ -23,6 +20,9 @@ from lattice_exchange.protocol.api_operator import MarketSettings, Quota
 from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
 from lattice_exchange.simulation.generation import MarketSpec, generate_market
 from lattice_exchange.valuation.estimation.breakdown import MAX_GROUP_COUNT
+from testing.cheating.fabrication import Records, concatenate_records
+from testing.cheating.markets import read_records
+from testing.cheating.offers import MODELS
 
 # Each attack spends an account's whole free allowance, less one honest task, at once.
 TASK_COUNT = FREE_DAY_COUNT * Quota().tasks_per_day

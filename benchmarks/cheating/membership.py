@@ -11,15 +11,11 @@ import numpy as np
 from sklearn.metrics import roc_auc_score
 
 from benchmarks.cheating import recording_seller
-from benchmarks.cheating.fabrication import Records, concatenate_records
-from benchmarks.cheating.markets import draw_useful_records, read_records, write_seller
 from benchmarks.cheating.membership_attack import (
     Attacker,
     compute_epsilon_lower_bound,
     compute_separation,
 )
-from benchmarks.cheating.offers import MODELS
-from benchmarks.cheating.seller_trials import request_complete_quote
 from lattice_exchange.audit.enrollment_verifier import verify_enrollment
 from lattice_exchange.audit.manifest import decode_manifest
 from lattice_exchange.audit.parameters import NORM_BOUND
@@ -33,6 +29,10 @@ from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
 from lattice_exchange.simulation.generation import MarketSpec, generate_market
 from lattice_exchange.simulation.market_directory import MarketDirectory
 from lattice_exchange.simulation.tables import build_table
+from testing.cheating.fabrication import Records, concatenate_records
+from testing.cheating.markets import draw_useful_records, read_records, write_seller
+from testing.cheating.offers import MODELS
+from testing.cheating.seller_trials import request_complete_quote
 
 CONTROL_ID = "no-noise"
 MIN_CANARY_CLASS_SIZE = 150

@@ -10,10 +10,10 @@ from sklearn.neural_network import MLPClassifier
 from sklearn.pipeline import Pipeline, make_pipeline
 from sklearn.preprocessing import StandardScaler
 
-from benchmarks.cheating import fabrication
-from benchmarks.cheating.fabrication import Records
 from lattice_exchange import ModelSpec
 from lattice_exchange.valuation.tasks.validation_checks import MIN_ROW_COUNT
+from testing.cheating import fabrication
+from testing.cheating.fabrication import Records
 
 
 @dataclass(frozen=True)

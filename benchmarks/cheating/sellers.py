@@ -13,15 +13,15 @@ from pathlib import Path
 
 import msgspec
 
-from benchmarks.cheating.caching import load_or_compute
-from benchmarks.cheating.catalogue import CHEATS_BY_NAME, INFLATION_FACTOR, Cheat
-from benchmarks.cheating.markets import build_scenarios
-from benchmarks.cheating.offers import Trial
 from benchmarks.cheating.seller_report import format_report
-from benchmarks.cheating.seller_trials import run_scenario, submit_true_gains
-from benchmarks.cheating.simulated_evidence import simulate_trial_evidence
-from benchmarks.cheating.simulated_trials import price_trial
 from lattice_exchange.simulation.generation import MarketSpec
+from testing.caching import load_or_compute
+from testing.cheating.catalogue import CHEATS_BY_NAME, INFLATION_FACTOR, Cheat
+from testing.cheating.markets import build_scenarios
+from testing.cheating.offers import Trial
+from testing.cheating.seller_trials import run_scenario, submit_true_gains
+from testing.cheating.simulated_evidence import simulate_trial_evidence
+from testing.cheating.simulated_trials import price_trial
 
 
 def run_trial(

@@ -6,7 +6,6 @@ from pathlib import Path
 
 import numpy as np
 
-from benchmarks.cheating.caching import load_or_compute
 from calibration.corpus.market import CorpusMarket
 from calibration.corpus.tasks import CorpusTask, Mix
 from lattice_exchange.datasets.transform import fit_transform
@@ -28,6 +27,7 @@ from lattice_exchange.valuation.tasks.baseline import FreeModel
 from lattice_exchange.valuation.tasks.free_alternative import TaskFit, list_task_fits, run_task_fit
 from lattice_exchange.valuation.tasks.task import prepare_task
 from lattice_exchange.valuation.types import TaskData
+from testing.caching import load_or_compute
 
 
 class SimulatedDeliveries:

@@ -16,7 +16,6 @@ from pathlib import Path
 import numpy as np
 import psutil
 
-from benchmarks.cheating.clones import Population
 from lattice_exchange.datasets.transform import quantize_rows
 from lattice_exchange.exchange.market.market_snapshots import MarketSnapshot, SnapshotBuilder
 from lattice_exchange.exchange.market.profile_cache import CachedProfile, Prior, ProfileInputs
@@ -32,6 +31,7 @@ from lattice_exchange.valuation.result_cache import LocalResultCache
 from lattice_exchange.valuation.statistics.distance import Embedding
 from lattice_exchange.valuation.tasks.task import PreparedTask, prepare_task
 from lattice_exchange.valuation.types import TaskData
+from testing.cheating.populations import Population
 
 _DISPLACEMENT_DEVIATION = 0.1
 

@@ -19,7 +19,6 @@ from pathlib import Path
 
 import numpy as np
 
-from benchmarks.cheating.caching import load_or_compute
 from benchmarks.load import workload
 from lattice_exchange.datasets.transform import fit_transform
 from lattice_exchange.exchange.workers.shared_cache import (
@@ -42,6 +41,7 @@ from lattice_exchange.valuation.tasks.baseline import TrainedNetworks
 from lattice_exchange.valuation.tasks.task import prepare_task
 from lattice_exchange.valuation.types import Tariff, TaskData, ValuationRequest
 from lattice_exchange.valuation.valuator import Valuator
+from testing.caching import load_or_compute
 
 _CACHE_BYTES = 256 << 20
 _COMPARED_FIELDS = ("predicted_gain", "deliverable_gain", "priced_gain")

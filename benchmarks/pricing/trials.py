@@ -9,8 +9,6 @@ from typing import NamedTuple
 
 import numpy as np
 
-from benchmarks.cheating.caching import load_or_compute
-from benchmarks.cheating.fabrication import Records
 from benchmarks.cheating.price_attacks import PRICE_ATTACKS, BuyerData
 from calibration.corpus.catalogue import is_real, load_market
 from calibration.corpus.market import Buyer, CorpusMarket
@@ -34,6 +32,8 @@ from lattice_exchange.valuation.tasks.task import prepare_task
 from lattice_exchange.valuation.tasks.validation_checks import MIN_ROW_COUNT
 from lattice_exchange.valuation.types import Tariff, TaskData, Valuation, ValuationRequest
 from lattice_exchange.valuation.valuator import Valuator
+from testing.caching import load_or_compute
+from testing.cheating.fabrication import Records
 
 MODELS = (ModelSpec("logistic_regression"), ModelSpec("mlp", 64, 5.0))
 METRICS: tuple[Metric, ...] = ("accuracy", "balanced_accuracy", "auroc", "sensitivity")

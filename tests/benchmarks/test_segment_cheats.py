@@ -3,7 +3,7 @@
 import dataclasses
 
 from benchmarks.changing_tables.cheats import STRATEGIES, run_trial
-from testing.cheating import CHEAT_MARKET
+from testing.cheating.markets import CHEAT_MARKET
 
 MAX_EARNINGS_RATIO = 1.1
 # Fabricated rows can exceed that ratio in one table too (docs/changing-tables.md). A strategy that

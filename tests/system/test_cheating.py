@@ -5,12 +5,11 @@ The market is seeded. Privacy noise never is, so the limits are checked only whe
 
 import pytest
 
-from benchmarks.cheating.catalogue import CHEATS_BY_NAME, Cheat
-from benchmarks.cheating.markets import build_scenarios
-from benchmarks.cheating.seller_report import MAX_EXCESS_GAIN
-from benchmarks.cheating.seller_trials import list_tasks, run_scenario
 from lattice_exchange.simulation.truth_cache import TruthCache
-from testing.cheating import CHEAT_MARKET
+from testing.cheating.catalogue import CHEATS_BY_NAME, Cheat
+from testing.cheating.markets import CHEAT_MARKET, build_scenarios
+from testing.cheating.seller_trials import list_tasks, run_scenario
+from testing.cheating.summaries import MAX_EXCESS_GAIN
 
 REAL_ROW_COUNT = 5_000
 REJECTED_CHEATS = (

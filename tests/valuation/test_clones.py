@@ -3,9 +3,9 @@
 import numpy as np
 import pytest
 
-from benchmarks.cheating.clones import Population, list_copy_pairs
-from benchmarks.cheating.fabrication import Records, jitter_copies, shift_records
 from lattice_exchange.valuation.statistics.clones import group_clones, is_reference_copy
+from testing.cheating.fabrication import Records, jitter_copies, shift_records
+from testing.cheating.populations import Population, list_copy_pairs
 
 ROW_COUNT = 20_000
 

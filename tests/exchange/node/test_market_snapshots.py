@@ -6,7 +6,6 @@ import numpy as np
 import psutil
 import pytest
 
-from benchmarks.cheating.clones import Population
 from benchmarks.load.market_size import SyntheticCache
 from lattice_exchange.exchange.market import mapped_market
 from lattice_exchange.exchange.market.worker_state import load_market
@@ -15,6 +14,7 @@ from lattice_exchange.valuation.estimation.session import TaskSession
 from lattice_exchange.valuation.market.market import build_market
 from lattice_exchange.valuation.market.profile_blocks import BLOCK_SIZE
 from lattice_exchange.valuation.result_cache import LocalResultCache
+from testing.cheating.populations import Population
 
 SELLER_COUNT = 2 * BLOCK_SIZE + 20
 

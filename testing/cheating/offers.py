@@ -45,6 +45,13 @@ class Outcome(msgspec.Struct):
         total = sum(offer.alone_cents + offer.mixed_cents for offer in self.offers)
         return 0.0 if self.payment_status == "voided" else total / (2 * len(self.offers))
 
+    @property
+    def verdict(self) -> str:
+        """The last state that the first identity reached."""
+        if self.states[0] != "listed":
+            return self.states[0]
+        return self.payment_status or ("quoted" if self.earned_cents else "unsold")
+
 
 class MarketOutcome(msgspec.Struct):
     by_cheat: dict[str, Outcome]

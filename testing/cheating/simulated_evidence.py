@@ -11,17 +11,17 @@ from pathlib import Path
 
 import numpy as np
 
-from benchmarks.cheating.catalogue import INFLATION_FACTOR, Cheat, Resources
-from benchmarks.cheating.fabrication import Records
-from benchmarks.cheating.markets import draw_useful_records, read_records
-from benchmarks.cheating.offers import MODELS
-from benchmarks.cheating.simulated_nodes import NODES_BY_ENGINE
 from lattice_exchange.datasets.transform import fit_transform, quantize_rows
 from lattice_exchange.simulation.evidence import SellerEvidence, Table
 from lattice_exchange.simulation.generation import MarketSpec, generate_market
 from lattice_exchange.simulation.ground_truth import measure_true_gain
 from lattice_exchange.simulation.market_directory import MarketDirectory
 from lattice_exchange.valuation.statistics.context import MarketContext, build_context
+from testing.cheating.catalogue import INFLATION_FACTOR, Cheat, Resources
+from testing.cheating.fabrication import Records
+from testing.cheating.markets import draw_useful_records, read_records
+from testing.cheating.offers import MODELS
+from testing.cheating.simulated_nodes import NODES_BY_ENGINE
 
 
 @dataclass(frozen=True)

@@ -5,8 +5,8 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from benchmarks.cheating import fabrication
-from benchmarks.cheating.fabrication import Records
+from testing.cheating import fabrication
+from testing.cheating.fabrication import Records
 
 INFLATION_FACTOR = 10
 IDENTITY_COUNT = 3

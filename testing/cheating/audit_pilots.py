@@ -5,9 +5,6 @@ from typing import NamedTuple
 
 import numpy as np
 
-from benchmarks.cheating.fabrication import Records
-from benchmarks.cheating.simulated_evidence import quantize_records
-from benchmarks.cheating.simulated_nodes import NODES_BY_ENGINE
 from lattice_exchange.simulation.evidence import (
     PILOT_RHO,
     Table,
@@ -25,6 +22,9 @@ from lattice_exchange.valuation.pilots.planning import (
 from lattice_exchange.valuation.pilots.shortfall import is_informative
 from lattice_exchange.valuation.pilots.start import initialize_plan
 from lattice_exchange.valuation.statistics.context import MarketContext
+from testing.cheating.fabrication import Records
+from testing.cheating.simulated_evidence import quantize_records
+from testing.cheating.simulated_nodes import NODES_BY_ENGINE
 
 HONEST = "honest"
 # The engine that answers the solo pilot, and the one that answers the audit's. None is unmodified.

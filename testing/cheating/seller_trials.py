@@ -5,15 +5,15 @@ from collections.abc import Sequence
 from concurrent.futures import Executor, ThreadPoolExecutor
 from pathlib import Path
 
-from benchmarks.cheating.catalogue import EXACT_IDENTITIES
-from benchmarks.cheating.markets import Scenario
-from benchmarks.cheating.offers import MODELS, MarketOutcome, Offer, Outcome, request_offer
 from lattice_exchange import Client, LatticeError, ModelSpec
 from lattice_exchange.client.quote import Quote
 from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
 from lattice_exchange.simulation.market_directory import MarketDirectory
 from lattice_exchange.simulation.truth_cache import TruthCache
+from testing.cheating.catalogue import EXACT_IDENTITIES
+from testing.cheating.markets import Scenario
+from testing.cheating.offers import MODELS, MarketOutcome, Offer, Outcome, request_offer
 
 AVAILABILITY_TIMEOUT_SECONDS = 60.0
 REQUEST_THREAD_COUNT = 4

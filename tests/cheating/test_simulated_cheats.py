@@ -5,15 +5,15 @@ import dataclasses
 import numpy as np
 import pytest
 
-from benchmarks.cheating.catalogue import CHEATS_BY_NAME
-from benchmarks.cheating.seller_report import (
+from testing.cheating.catalogue import CHEATS_BY_NAME
+from testing.cheating.markets import CHEAT_MARKET
+from testing.cheating.simulated_evidence import simulate_trial_evidence
+from testing.cheating.simulated_trials import price_trial
+from testing.cheating.summaries import (
     MAX_EXCESS_GAIN,
     compute_ratio_interval,
     summarize_cheat,
 )
-from benchmarks.cheating.simulated_evidence import simulate_trial_evidence
-from benchmarks.cheating.simulated_trials import price_trial
-from testing.cheating import CHEAT_MARKET
 
 CHEAT_NAMES = ("reference-jitter", "poisoned-updates", "identities-exact", "masked-updates")
 

@@ -4,9 +4,9 @@ import statistics
 
 import pytest
 
-from benchmarks.cheating.audit_pilots import ENGINES_BY_BEHAVIOR, HONEST
-from benchmarks.cheating.outcome_audits import Audit, audit_market, format_report
 from lattice_exchange.simulation.generation import MarketSpec
+from testing.cheating.audit_pilots import ENGINES_BY_BEHAVIOR, HONEST
+from testing.cheating.outcome_audits import Audit, audit_market, format_report
 
 
 @pytest.mark.parametrize("row_count", [30_000, 70_000], ids=["logistic_only", "with_mlp"])

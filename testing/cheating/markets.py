@@ -12,14 +12,24 @@ from pathlib import Path
 
 import numpy as np
 
-from benchmarks.cheating.catalogue import INFLATION_FACTOR, Cheat, Resources
-from benchmarks.cheating.fabrication import Records
 from lattice_exchange.simulation import sites
 from lattice_exchange.simulation.dishonest_seller import build_command
 from lattice_exchange.simulation.generation import MarketSpec, SyntheticMarket, generate_market
 from lattice_exchange.simulation.market_directory import MarketDirectory, write_table
+from testing.cheating.catalogue import INFLATION_FACTOR, Cheat, Resources
+from testing.cheating.fabrication import Records
 
 MAX_ERROR_RATE = 0.05
+# The free models are weak here, so a price depends on the predicted gain.
+CHEAT_MARKET = MarketSpec(
+    seller_count=2,
+    min_seller_rows=8_000,
+    max_seller_rows=8_000,
+    buyer_count=1,
+    min_train_rows=40,
+    max_train_rows=40,
+    reference_rows=200,
+)
 
 
 @dataclass(frozen=True)

@@ -4,8 +4,6 @@ All cheats of a trial start from the same real records, and each has the market 
 runs, so a table that enrollment would often reject is priced all the same.
 """
 
-from benchmarks.cheating.offers import MODELS, MarketOutcome, Outcome, Trial, request_offer
-from benchmarks.cheating.simulated_evidence import TrialEvidence, build_market_context
 from lattice_exchange.simulation.evidence import SellerEvidence
 from lattice_exchange.valuation.market.market import Market, build_market
 from lattice_exchange.valuation.market.prior import fit_market_prior
@@ -13,6 +11,8 @@ from lattice_exchange.valuation.market.profile import SellerProfile, build_selle
 from lattice_exchange.valuation.tasks.task import prepare_task
 from lattice_exchange.valuation.types import Tariff, TaskData, ValuationRequest
 from lattice_exchange.valuation.valuator import Valuator
+from testing.cheating.offers import MODELS, MarketOutcome, Outcome, Trial, request_offer
+from testing.cheating.simulated_evidence import TrialEvidence, build_market_context
 
 
 class SimulatedMarket:

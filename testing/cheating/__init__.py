@@ -1,0 +1,1 @@
+"""Seller cheats and their trials, which tests, benchmarks and the calibration share."""
