@@ -6,11 +6,17 @@ from dataclasses import dataclass, field
 
 import pytest
 
-from lattice_exchange.client import OutcomeUnknownError, UnavailableError, dispatcher, retry_policy
+from lattice_exchange.client import (
+    OutcomeUnknownError,
+    RateLimitError,
+    UnavailableError,
+    dispatcher,
+    retry_policy,
+)
 from lattice_exchange.client.dispatcher import Dispatcher
 from lattice_exchange.client.event_loop import get_loop_time
 from lattice_exchange.client.health import CHECK_INTERVAL_SECONDS
-from lattice_exchange.client.messages import Failure, Request
+from lattice_exchange.client.messages import Failure, Request, Response
 from lattice_exchange.client.routing import Node, select_node
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.errors import ErrorCode
@@ -28,6 +34,9 @@ class SimulatedNode:
     delay_seconds: float = 0.003
     work_seconds: float = 0.05
     failure: Failure | None = None
+    queue_seconds: float | None = None
+    max_pending_count: float = math.inf
+    pending_count: int = 0
     dead_connection_count: int = 0
     probe_count: int = 0
     attempt_times: list[float] = field(default_factory=list)
@@ -47,16 +56,22 @@ class SimulatedMarket:
         node.probe_count += is_probe
         if not is_probe:
             node.attempt_times.append(get_loop_time())
+            if node.pending_count >= node.max_pending_count:
+                return RATE_LIMITED
             # Dead and live connections alternate in the pool.
             is_lost = node.dead_connection_count > 0 and len(node.attempt_times) % 2 == 1
             is_lost &= reuse_connection
             node.dead_connection_count -= is_lost
             latency_seconds += math.inf if is_lost else node.work_seconds
-        await asyncio.sleep(min(latency_seconds, timeout_seconds))
+        node.pending_count += not is_probe
+        try:
+            await asyncio.sleep(min(latency_seconds, timeout_seconds))
+        finally:
+            node.pending_count -= not is_probe
         if latency_seconds > timeout_seconds:
             return Failure(ErrorCode.UNAVAILABLE, "timeout", is_ambiguous=True, is_silent=True)
         is_served = node.failure is None or (is_probe and node.failure is RATE_LIMITED)
-        return b"" if is_served else node.failure
+        return Response(b"", node.queue_seconds) if is_served else node.failure
 
     def discard_connections(self, api_url):
         self.nodes[int(api_url)].dead_connection_count = 0
@@ -164,15 +179,14 @@ def test_prompt_nodes_get_no_probes_and_no_hedges(market):
     assert [node.probe_count for node in market.nodes] == [0, 0, 0]
 
 
-def test_rate_limited_calls_fail_over_only_within_the_retry_budget(runner):
+def test_calls_during_retry_after_are_refused_without_a_request(runner):
     market = SimulatedMarket(runner, retry_seconds=0)
     market.update_nodes(failure=RATE_LIMITED)
 
     errors = market.run_load(10)
 
     assert {error.code for error in errors} == {"rate_limited"}
-    # Each `Retry-After` period has one call that tries the other two nodes.
-    assert market.count_attempts() - len(errors) <= 2 * 10 / RATE_LIMITED.retry_after_seconds
+    assert market.count_attempts() < len(errors) / 10
 
 
 def test_calls_leave_the_only_node_that_limits_their_rate(runner):
@@ -183,39 +197,100 @@ def test_calls_leave_the_only_node_that_limits_their_rate(runner):
     assert len(market.nodes[0].attempt_times) < 10
 
 
-def test_backlog_at_every_node_keeps_a_task_at_its_node():
-    nodes = [Node(str(index)) for index in range(3)]
-    preferred_node = select_node(nodes, "task", now=0.0)
-    for node in nodes:
-        node.request_count = 40 if node is preferred_node else 30
+def route_tasks(queue_seconds, request_count=0):
+    """Return the index of each task's node, given each node's reported delay."""
+    nodes = [Node(str(index), request_count=request_count) for index in range(len(queue_seconds))]
+    for node, seconds in zip(nodes, queue_seconds, strict=True):
+        node.record_queue_delay(seconds, now=0.0)
+    return [int(select_node(nodes, f"task-{index}", now=0.0).api_url) for index in range(300)]
 
-    assert select_node(nodes, "task", now=0.0) is preferred_node
+
+def test_backlog_at_every_node_keeps_each_task_at_its_node():
+    assert route_tasks([3.0, 2.7, 2.8], request_count=40) == route_tasks([0, 0, 0])
 
 
-def test_finished_quote_ends_the_backoff_of_the_oldest_refused_one(runner):
-    async def measure_refused_calls():
-        calls = asyncio.gather(*map(market.measure_call, range(3)))
-        await asyncio.sleep(1)
-        market.update_nodes(failure=None)
-        await market.measure_call()
-        return await calls
+def test_longer_queue_sheds_the_same_tasks_and_then_more():
+    idle_indices, moved_tasks = route_tasks([0, 0, 0]), []
+    for seconds in (0.1, 0.25, 1.0):
+        indices = route_tasks([seconds, 0, 0])
+        moved_tasks.append({x for x, index in enumerate(indices) if index != idle_indices[x]})
 
-    market = SimulatedMarket(runner, node_count=1)
-    market.update_nodes(failure=RATE_LIMITED)
+    assert set() < moved_tasks[0] < moved_tasks[1] < moved_tasks[2]
+    assert moved_tasks[2] == {task for task, index in enumerate(idle_indices) if index == 0}
 
-    latencies = market.run(measure_refused_calls())
 
-    assert latencies == sorted(latencies)
-    assert latencies[-1] < RATE_LIMITED.retry_after_seconds
+def test_only_a_busy_client_takes_a_task_beyond_its_second_node():
+    queue_seconds = [6.0] * 5 + [0.0]
+
+    assert route_tasks(queue_seconds).count(5) < 150
+    assert set(route_tasks(queue_seconds, request_count=32)) == {5}
 
 
 def test_calls_spill_from_a_node_whose_queue_other_clients_have_filled(market):
-    node = market.dispatcher.nodes[0]
-    node.request_count, node.quote_start_times = 1, {"attempt": -1.0}
+    market.nodes[0].queue_seconds = 3.0
+    market.run_load(1)
 
     market.run_load(1)
 
     assert market.nodes[0].attempt_times == []
+
+
+def test_excess_quotes_wait_in_order_and_send_almost_no_further_request(runner):
+    market = SimulatedMarket(runner, node_count=1)
+    market.update_nodes(work_seconds=0.2, max_pending_count=3)
+
+    latencies = market.run_load(20)
+
+    end_times = [index / CALLS_PER_SECOND + x for index, x in enumerate(latencies)]
+    assert end_times == sorted(end_times)
+    assert end_times[-1] < 1.05 * len(latencies) * 0.2 / 3
+    assert market.count_attempts() < 1.05 * len(latencies)
+
+
+@pytest.mark.parametrize("retry_seconds", [0, 30])
+def test_ten_times_capacity_is_refused_at_once_and_keeps_the_nodes_busy(runner, retry_seconds):
+    async def measure_outcome(index):
+        try:
+            await market.measure_call(index)
+        except RateLimitError:
+            refusal_latencies.append(get_loop_time() - index / CALLS_PER_SECOND)
+        else:
+            success_times.append(get_loop_time())
+
+    async def run_calls():
+        await asyncio.gather(*map(measure_outcome, range(120 * CALLS_PER_SECOND)))
+
+    market, refusal_latencies, success_times = SimulatedMarket(runner, 1, retry_seconds), [], []
+    market.update_nodes(work_seconds=0.67, max_pending_count=2)
+
+    market.run(run_calls())
+
+    assert max(refusal_latencies) < 0.1
+    assert sum(seconds < 120 for seconds in success_times) > 0.9 * 120 * CALLS_PER_SECOND / 10
+
+
+def test_quote_that_is_always_refused_ends_after_retry_seconds(runner, market):
+    market.update_nodes(failure=RATE_LIMITED)
+
+    with pytest.raises(RateLimitError, match="overloaded"):
+        market.run(market.measure_call())
+
+    assert runner.get_loop().time() == pytest.approx(30, abs=0.5)
+
+
+def test_hedge_stays_at_a_node_that_serves_other_calls(market):
+    async def measure_outlier():
+        request = Request(api_routes.CREATE_QUOTE, "/", None, "task-0")
+        market.update_nodes(work_seconds=10.0)
+        outlier = asyncio.create_task(market.measure_call())
+        await asyncio.sleep(0.01)
+        market.update_nodes(work_seconds=0.05)
+        while not outlier.done():
+            await market.dispatcher.send_request(request)
+        return outlier.result()
+
+    assert market.run(measure_outlier()) < 3.0
+    assert sum(bool(node.attempt_times) for node in market.nodes) == 1
 
 
 @pytest.mark.parametrize("node_count", [1, 3])

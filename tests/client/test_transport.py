@@ -22,7 +22,7 @@ from lattice_exchange.client import (
     connections,
     transport,
 )
-from lattice_exchange.client.messages import Failure, decode_failure
+from lattice_exchange.client.messages import Failure, Response, decode_failure
 from lattice_exchange.protocol.api_operator import SettingsUpdate
 from lattice_exchange.protocol.api_payments import Delivery, Payment
 from lattice_exchange.protocol.api_routes import GET_READINESS
@@ -49,13 +49,15 @@ class ScriptedNetwork:
 
     async def send_request(self, api_url, request, timeout_seconds, *, reuse_connection):
         if request.route is GET_READINESS:
-            return b""
+            return Response(b"")
         outcome = self.outcomes[min(len(self.requests), len(self.outcomes) - 1)]
         url, method = URL(api_url + request.target, encoded=True), request.route.method
         self.requests.append(SimpleNamespace(url=url, method=method, content=request.content))
         if outcome is TIMED_OUT:
             await asyncio.sleep(timeout_seconds)
-        return outcome if isinstance(outcome, bytes | Failure) else msgspec.json.encode(outcome)
+        if isinstance(outcome, Failure):
+            return outcome
+        return Response(outcome if isinstance(outcome, bytes) else msgspec.json.encode(outcome))
 
     def sleep(self, seconds):
         asyncio.run_coroutine_threadsafe(asyncio.sleep(seconds), self.loop).result()

@@ -21,7 +21,8 @@ class BaseClient:
         timeout_seconds: How long to wait for one response. A call with all of its retries ends
             within `timeout_seconds + retry_seconds`.
         retry_seconds: How long to keep retrying after a transient failure. With 0, each node is
-            tried at most once.
+            tried at most once. Under overload, a quote waits for its turn if that is expected
+            within twice this time, and is otherwise refused at once.
         public_key: The raw Ed25519 key that signs quotes and receipts. Defaults to the key that
             the exchange publishes.
     """

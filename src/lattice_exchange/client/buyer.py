@@ -178,8 +178,9 @@ class Client(AccountHolderClient):
             ignore_purchases,
         )
         signed = await self._transport.call_route_async(api_routes.CREATE_QUOTE, request)
-        public_key = self._public_key or await asyncio.to_thread(self.get_public_key)
-        return verify_quote(signed, public_key)
+        if self._public_key is None:
+            await asyncio.to_thread(self.get_public_key)
+        return self._verify_quote(signed)
 
     def get_quote(self, quote_id: str) -> Quote:
         """Return a stored quote. Unsold quotes are purged some time after they expire."""

@@ -6,14 +6,15 @@ import socket
 import ssl
 from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager, nullcontext, suppress
+from dataclasses import replace
 from pathlib import Path
 
 import aiohttp
 from yarl import URL
 
 from lattice_exchange.client.errors import InputError, classify_errors
-from lattice_exchange.client.messages import Failure, Request, decode_failure
-from lattice_exchange.protocol.api import MESSAGEPACK_MEDIA_TYPE, TIMEOUT_HEADER
+from lattice_exchange.client.messages import Failure, Request, Response, decode_failure
+from lattice_exchange.protocol.api import MESSAGEPACK_MEDIA_TYPE, QUEUE_DELAY_HEADER, TIMEOUT_HEADER
 from lattice_exchange.protocol.api_routes import GET_READINESS
 from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.protocol.proxies import find_proxy_url
@@ -80,8 +81,8 @@ class ConnectionPool:
 
     async def send_request(
         self, api_url: str, request: Request, timeout_seconds: float, *, reuse_connection: bool
-    ) -> bytes | Failure:
-        """Return the body of a successful response, or else the failure."""
+    ) -> Response | Failure:
+        """Return the successful response, or else the failure."""
         try:
             async with (
                 self._use_session(api_url, reuse_connection) as session,
@@ -133,7 +134,7 @@ class ConnectionPool:
 
     async def _fetch_response(
         self, http: aiohttp.ClientSession, api_url: str, request: Request, timeout_seconds: float
-    ) -> bytes | Failure:
+    ) -> Response | Failure:
         headers = {"Authorization": self._authorization, TIMEOUT_HEADER: f"{timeout_seconds:.3f}"}
         body: bytes | io.BytesIO | None = request.content
         if request.content and request.route.is_upload:
@@ -150,10 +151,16 @@ class ConnectionPool:
             allow_redirects=False,
         ) as response:
             content = await response.read()
+        queue_seconds = _parse_seconds(response.headers.get(QUEUE_DELAY_HEADER, ""))
         if response.status // 100 == 2:
-            return content
+            return Response(content, queue_seconds)
         retry_after = response.headers.get("Retry-After", "")
-        return decode_failure(api_url, response.status, content, retry_after)
+        failure = decode_failure(api_url, response.status, content, retry_after)
+        return replace(failure, queue_seconds=queue_seconds)
+
+
+def _parse_seconds(text: str) -> float | None:
+    return float(text) if text.replace(".", "", 1).isdecimal() else None
 
 
 def _describe_error(error: Exception, timeout_seconds: float) -> str:

@@ -5,7 +5,7 @@ changes carry a precondition, and a duplicate quote commits nobody to anything. 
 safe to repeat at another node, even while an earlier attempt is outstanding.
 
 Overload must not multiply the attempts. So a hedge against a healthy node needs a token of the
-retry budget, and after HTTP 429 a call moves only to a node that has refused no call recently.
+retry budget, and after HTTP 429 a call moves only to a node with a much shorter queue.
 """
 
 import asyncio
@@ -17,12 +17,18 @@ from dataclasses import dataclass
 from lattice_exchange.client.connections import ConnectionPool
 from lattice_exchange.client.event_loop import get_loop_time
 from lattice_exchange.client.health import PROMPT_RESPONSE_SECONDS, HealthMonitor
-from lattice_exchange.client.messages import RETRYABLE_CODES, Failure, Request, build_final_error
+from lattice_exchange.client.messages import (
+    RETRYABLE_CODES,
+    Failure,
+    Request,
+    Response,
+    build_final_error,
+)
+from lattice_exchange.client.quote_limiter import QuoteLimiter
 from lattice_exchange.client.retry_policy import (
     INITIAL_BACKOFF_SECONDS,
     MAX_BACKOFF_SECONDS,
     LatencyEstimator,
-    RefusedCalls,
     RetryBudget,
 )
 from lattice_exchange.client.routing import Node, NodeHealth, select_node
@@ -39,6 +45,16 @@ _MIN_POLL_INTERVAL_SECONDS = 0.15
 MAX_POLLS_PER_SECOND = 300
 # A longer `Retry-After` comes from a quota, which says nothing about the node.
 _MAX_RATE_LIMIT_MEMORY_SECONDS = 5.0
+# After HTTP 429, a call tries another node only if that node's delay is under `Retry-After`, or
+# under this share of the refusing node's.
+_FAILOVER_DELAY_SHARE = 0.5
+# A quote may wait in the client for this many times `retry_seconds`. So the backlog of an outage
+# that the retries have outlasted causes no refusal.
+_MAX_WAIT_FACTOR = 2
+_LOCAL_REFUSAL = Failure(
+    ErrorCode.RATE_LIMITED,
+    "the exchange is overloaded, and retry_seconds is too short for the wait",
+)
 _PROBE_REQUEST = Request(GET_READINESS, GET_READINESS.path)
 
 
@@ -58,12 +74,15 @@ class Dispatcher:
         self.retry_seconds = retry_seconds
         self.monitor = HealthMonitor(self.nodes, self._probe_node, connections.discard_connections)
         self.budget = RetryBudget()
-        self.refused_quotes = RefusedCalls()
+        self.quote_limiter = QuoteLimiter()
         self._latencies: dict[tuple[str, str], LatencyEstimator] = {}
         self._default_affinity_key = uuid.uuid4().hex
 
     async def send_request(self, request: Request, max_seconds: float = math.inf) -> bytes:
         """Return the body of the first successful response, or raise within `max_seconds`."""
+        max_wait_seconds = _MAX_WAIT_FACTOR * self.retry_seconds
+        if request.route is CREATE_QUOTE and not self.quote_limiter.can_start(max_wait_seconds):
+            raise build_final_error(request.route, _LOCAL_REFUSAL, is_ambiguous=False)
         self.monitor.check_degraded_nodes()
         max_seconds = min(max_seconds, self.timeout_seconds + self.retry_seconds)
         affinity_key = request.task_id or self._default_affinity_key
@@ -93,7 +112,7 @@ class Dispatcher:
         result = await self.connections.send_request(
             api_url, _PROBE_REQUEST, PROBE_TIMEOUT_SECONDS, reuse_connection=True
         )
-        return isinstance(result, bytes)
+        return isinstance(result, Response)
 
 
 @dataclass(frozen=True)
@@ -121,8 +140,10 @@ class _Call:
         self._request = request
         self._affinity_key = affinity_key
         self._latency = latency
-        self._deadline = self._retry_deadline = get_loop_time() + max_seconds
-        self._attempts: dict[asyncio.Task[bytes | Failure], _Attempt] = {}
+        self._called_at = get_loop_time()
+        self._deadline = self._retry_deadline = self._called_at + max_seconds
+        self._quote_slot: asyncio.Future[None] | None = None
+        self._attempts: dict[asyncio.Task[Response | Failure], _Attempt] = {}
         self._last_attempt_at = -math.inf
         self._round_failures: dict[Node, Failure] = {}
         self._last_failure = Failure(ErrorCode.UNAVAILABLE, "timeout_seconds elapsed")
@@ -131,6 +152,8 @@ class _Call:
 
     async def run(self) -> bytes:
         try:
+            if self._request.route is CREATE_QUOTE:
+                await self._acquire_quote_slot()
             # No attempt's timeout exceeds the deadline.
             while self._attempts or get_loop_time() < self._deadline:
                 if not self._attempts:
@@ -142,9 +165,11 @@ class _Call:
                 )
                 for task in done:
                     attempt, result = self._attempts.pop(task), task.result()
-                    if isinstance(result, bytes):
+                    if result.queue_seconds is not None:
+                        attempt.node.record_queue_delay(result.queue_seconds, get_loop_time())
+                    if isinstance(result, Response):
                         self._record_success(attempt)
-                        return result
+                        return result.content
                     self._record_failure(attempt.node, result)
                 if self._attempts and get_loop_time() < self._deadline:
                     self._hedge_attempts()
@@ -152,25 +177,42 @@ class _Call:
         finally:
             for task in self._attempts:
                 task.cancel()
+            if self._quote_slot is not None:
+                self._dispatcher.quote_limiter.release_slot(self._quote_slot)
+
+    async def _acquire_quote_slot(self) -> None:
+        """Exchange any held slot for a new one. Wait for it while other quotes are being served."""
+        limiter, held_slot = self._dispatcher.quote_limiter, self._quote_slot
+        slot = self._quote_slot = limiter.request_slot(self._called_at)
+        if held_slot is not None:
+            limiter.release_slot(held_slot)
+        while not slot.done():
+            self._start_retry_period()
+            progress_deadline = limiter.succeeded_at + self._dispatcher.retry_seconds
+            deadline = min(self._deadline, max(self._retry_deadline, progress_deadline))
+            if get_loop_time() >= deadline:
+                self._last_failure = self._last_failure if held_slot else _LOCAL_REFUSAL
+                raise self._build_error()
+            await asyncio.wait([slot], timeout=deadline - get_loop_time())
 
     async def _wait_for_next_node(self) -> Node:
         """Return the next node of this round, or the first of a new round after a backoff."""
         failure, node = self._last_failure, self._select_unused_node()
-        if node and failure.code is ErrorCode.RATE_LIMITED:
-            is_usable = node.health is not NodeHealth.FAILED
-            node = node if is_usable and get_loop_time() >= node.rate_limited_until else None
+        is_refused = failure.code is ErrorCode.RATE_LIMITED
+        if node and is_refused and not _has_spare_capacity(node, failure):
+            node = None
         while node is None:
             delay_seconds = failure.retry_after_seconds + next(self._backoff_delays)
-            is_untrusted = all(x.is_certificate_error for x in self._round_failures.values())
-            if is_untrusted or get_loop_time() + delay_seconds > self._retry_deadline:
-                raise self._build_error()
-            if failure.code is ErrorCode.RATE_LIMITED and self._request.route is CREATE_QUOTE:
-                refused_quotes = self._dispatcher.refused_quotes
-                node = await refused_quotes.wait_for_capacity(self._retry_deadline, delay_seconds)
+            if is_refused and self._quote_slot is not None:
+                self._dispatcher.quote_limiter.record_refusal(_limit_retry_after(failure))
+                await self._acquire_quote_slot()
             else:
+                is_untrusted = all(x.is_certificate_error for x in self._round_failures.values())
+                if is_untrusted or get_loop_time() + delay_seconds > self._retry_deadline:
+                    raise self._build_error()
                 await asyncio.sleep(delay_seconds)
             self._round_failures.clear()
-            node = node or self._select_unused_node()
+            node = self._select_unused_node()
         return node
 
     def _hedge_attempts(self) -> None:
@@ -200,7 +242,10 @@ class _Call:
             and self._dispatcher.budget.acquire_token(now)
         ):
             node = self._select_unused_node()
-            if node is None or node.health > current_node.health:
+            # A node that completes other calls is not stuck. It has the task cached, and drops the
+            # hedge from its queue if the first attempt ends.
+            is_serving = now - current_node.succeeded_at < delay_seconds / 2
+            if node is None or node.health > current_node.health or is_serving:
                 node = current_node
             # Whatever dropped one idle connection may have dropped all of them.
             self._start_attempt(node, reuse_connection=False)
@@ -211,8 +256,7 @@ class _Call:
         return select_node(unused_nodes, self._affinity_key, get_loop_time())
 
     def _start_attempt(self, node: Node, *, reuse_connection: bool = True) -> None:
-        def release_node(finished_task: object) -> None:
-            node.quote_start_times.pop(finished_task, None)
+        def release_node(_finished_task: object) -> None:
             node.request_count -= 1
 
         now = self._last_attempt_at = get_loop_time()
@@ -226,8 +270,7 @@ class _Call:
             )
         )
         node.request_count += 1
-        if self._request.route is CREATE_QUOTE:
-            node.quote_start_times[task] = now
+        node.unreported_count += 1
         task.add_done_callback(release_node)
         self._attempts[task] = _Attempt(node, now)
 
@@ -237,7 +280,7 @@ class _Call:
         latency_seconds = max(0, elapsed_seconds - self._request.wait_seconds)
         self._latency.record_latency(latency_seconds)
         if self._request.route is CREATE_QUOTE:
-            self._dispatcher.refused_quotes.offer_capacity(attempt.node)
+            self._dispatcher.quote_limiter.record_success()
         overtaken = [x for x in self._attempts.values() if x.started_at < attempt.started_at]
         self._dispatcher.budget.record_success(is_hedge=bool(overtaken))
         for other in overtaken:
@@ -249,14 +292,30 @@ class _Call:
         if failure.code not in RETRYABLE_CODES:
             raise self._build_error()
         if failure.code is ErrorCode.RATE_LIMITED:
-            delay_seconds = min(failure.retry_after_seconds, _MAX_RATE_LIMIT_MEMORY_SECONDS)
-            node.rate_limited_until = get_loop_time() + delay_seconds
+            node.retry_after_seconds = _limit_retry_after(failure)
+            node.rate_limited_until = get_loop_time() + node.retry_after_seconds
         else:
             monitor = self._dispatcher.monitor
             monitor.degrade_node(node, NodeHealth.FAILED, is_silent=failure.is_silent)
+        self._start_retry_period()
+
+    def _start_retry_period(self) -> None:
         retry_deadline = get_loop_time() + self._dispatcher.retry_seconds
         self._retry_deadline = min(self._retry_deadline, retry_deadline)
 
     def _build_error(self) -> LatticeError:
         is_ambiguous = self._is_ambiguous or bool(self._attempts)
         return build_final_error(self._request.route, self._last_failure, is_ambiguous)
+
+
+def _limit_retry_after(refusal: Failure) -> float:
+    seconds = max(refusal.retry_after_seconds, INITIAL_BACKOFF_SECONDS)
+    return min(seconds, _MAX_RATE_LIMIT_MEMORY_SECONDS)
+
+
+def _has_spare_capacity(node: Node, refusal: Failure) -> bool:
+    """Return whether `node` is worth its cold cache to a call that another node has refused."""
+    max_seconds = _FAILOVER_DELAY_SHARE * (refusal.queue_seconds or 0.0)
+    delay_seconds = node.estimate_delay_seconds(get_loop_time())
+    is_shorter = delay_seconds < max(max_seconds, _limit_retry_after(refusal))
+    return is_shorter and node.health is not NodeHealth.FAILED

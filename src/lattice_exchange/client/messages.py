@@ -57,6 +57,14 @@ class Request:
 
 
 @dataclass(frozen=True)
+class Response:
+    """A successful attempt. `queue_seconds` is the value of `QUEUE_DELAY_HEADER`, if it has one."""
+
+    content: bytes
+    queue_seconds: float | None = None
+
+
+@dataclass(frozen=True)
 class Failure:
     """An unsuccessful attempt.
 
@@ -73,6 +81,7 @@ class Failure:
     is_certificate_error: bool = False
     seller_id: str | None = None
     payment_id: str | None = None
+    queue_seconds: float | None = None
 
 
 def encode_request(

@@ -1,9 +1,5 @@
 """When a call may send another attempt: backoff, the retry budget and the hedging delay."""
 
-import asyncio
-
-from lattice_exchange.client.routing import Node
-
 INITIAL_BACKOFF_SECONDS = 0.1
 MAX_BACKOFF_SECONDS = 2.0
 MIN_HEDGE_DELAY_SECONDS = 1.0
@@ -32,30 +28,6 @@ class RetryBudget:
             return False
         self._token_count -= 1
         return True
-
-
-class RefusedCalls:
-    """Calls in their backoff after HTTP 429. New calls would otherwise starve the oldest."""
-
-    def __init__(self) -> None:
-        self._deadlines: dict[asyncio.Future[Node], float] = {}
-
-    async def wait_for_capacity(self, deadline: float, timeout_seconds: float) -> Node | None:
-        """Return a node from `offer_capacity`, or None after `timeout_seconds`."""
-        offer: asyncio.Future[Node] = asyncio.get_running_loop().create_future()
-        self._deadlines[offer] = deadline
-        try:
-            await asyncio.wait([offer], timeout=timeout_seconds)
-        finally:
-            self._deadlines.pop(offer, None)
-        return offer.result() if offer.done() else None
-
-    def offer_capacity(self, node: Node) -> None:
-        """Send the call with the earliest deadline to `node`, which has just finished another."""
-        if self._deadlines:
-            offer = min(self._deadlines, key=self._deadlines.__getitem__)
-            del self._deadlines[offer]
-            offer.set_result(node)
 
 
 class LatencyEstimator:

@@ -1,16 +1,28 @@
-"""The order in which a client tries the exchange nodes."""
+"""The order in which a client tries the exchange nodes.
+
+A task is cheapest at the node that has its results cached, so each task ranks the nodes by
+rendezvous hashing. It moves down that order only while the nodes' reported queues differ by enough.
+The threshold is a hash of the task too. So a busy node always sheds the same few tasks, and only
+those are cached twice.
+"""
 
 import enum
 import hashlib
 import math
 from collections.abc import Iterable
-from dataclasses import dataclass, field
+from dataclasses import dataclass
+from functools import lru_cache
 
-# Concurrent requests to one node above which the client prefers the next node.
-SPILL_REQUEST_COUNT = 6
-# The same for the age of its oldest outstanding quote, which also reflects the other clients' load.
-SPILL_DELAY_SECONDS = 0.75
-MAX_LOAD_RATIO = 1.5
+# A node's cost is (BASE_DELAY_SECONDS + its delay) * rank ** exponent. The ratio matters because a
+# backlog at every node is when cache misses hurt most. See journal/client-routing.md.
+BASE_DELAY_SECONDS = 0.15
+MIN_RANK_EXPONENT, MAX_RANK_EXPONENT = 0.5, 2.0
+# The time constant with which a reported delay is forgotten.
+DELAY_MEMORY_SECONDS = 4.0
+# The assumed delay that each request adds until the node reports again.
+SECONDS_PER_UNREPORTED_REQUEST = 0.005
+# A task uses its first two nodes, and one more for this many outstanding requests of the client.
+REQUESTS_PER_FURTHER_NODE = 32
 
 
 class NodeHealth(enum.IntEnum):
@@ -27,8 +39,9 @@ class Node:
 
     Attributes:
         request_count: The client's outstanding attempts at this node.
-        quote_start_times: When each of those that requests a quote started, oldest first.
-        rate_limited_until: The end of the node's latest `Retry-After`.
+        unreported_count: The attempts that started after the node's latest report.
+        queue_seconds: The queue's delay in that report, which arrived at `reported_at`.
+        retry_after_seconds: The node's latest `Retry-After`, which ends at `rate_limited_until`.
         succeeded_at: When the node last completed a call.
         degraded_at: When the node last stopped being healthy.
         degradation_count: How often that has happened since its last successful call.
@@ -38,7 +51,10 @@ class Node:
     api_url: str
     health: NodeHealth = NodeHealth.HEALTHY
     request_count: int = 0
-    quote_start_times: dict[object, float] = field(default_factory=dict)
+    unreported_count: int = 0
+    queue_seconds: float = 0.0
+    reported_at: float = -math.inf
+    retry_after_seconds: float = 0.0
     rate_limited_until: float = -math.inf
     succeeded_at: float = -math.inf
     degraded_at: float = -math.inf
@@ -46,33 +62,33 @@ class Node:
     degradation_count: int = 0
     next_check_at: float = -math.inf
 
-    def is_preferred(self, now: float) -> bool:
-        """Return whether the node is healthy, and has refused no call recently."""
-        return self.health is NodeHealth.HEALTHY and now >= self.rate_limited_until
+    def record_queue_delay(self, queue_seconds: float, now: float) -> None:
+        """Record the delay that a response has reported."""
+        self.queue_seconds, self.reported_at, self.unreported_count = queue_seconds, now, 0
 
-    def compute_load(self, now: float) -> float:
-        """Return at least 1 if the node is busy enough to outweigh a cold cache at an idle one."""
-        delay_seconds = now - next(iter(self.quote_start_times.values()), now)
-        return max(self.request_count / SPILL_REQUEST_COUNT, delay_seconds / SPILL_DELAY_SECONDS)
+    def estimate_delay_seconds(self, now: float) -> float:
+        """Return how long a new valuation would wait at this node."""
+        seconds = self.queue_seconds * math.exp((self.reported_at - now) / DELAY_MEMORY_SECONDS)
+        seconds += SECONDS_PER_UNREPORTED_REQUEST * min(self.unreported_count, self.request_count)
+        return max(seconds, self.retry_after_seconds) if now < self.rate_limited_until else seconds
 
 
 def select_node(nodes: Iterable[Node], affinity_key: str, now: float) -> Node | None:
-    """Return the best of `nodes` by health, and then by rendezvous hashing with bounded load.
+    """Return the cheapest of the healthiest `nodes` for `affinity_key`, or None without nodes."""
+    ranked = sorted(nodes, key=lambda x: (x.health, _hash_to_fraction(x.api_url, affinity_key)))
+    if not ranked:
+        return None
+    candidate_count = 2 + sum(node.request_count for node in ranked) // REQUESTS_PER_FURTHER_NODE
+    exponent_range = MAX_RANK_EXPONENT - MIN_RANK_EXPONENT
+    exponent = MIN_RANK_EXPONENT + exponent_range * _hash_to_fraction("exponent", affinity_key)
+    costs = {
+        node: (BASE_DELAY_SECONDS + node.estimate_delay_seconds(now)) * rank**exponent
+        for rank, node in enumerate(ranked[:candidate_count], start=1)
+        if node.health is ranked[0].health
+    }
+    return min(costs, key=costs.__getitem__)
 
-    A task goes to the node that has it cached. A task too busy for one node spills over to the
-    next nodes in its own fixed order, so that only those few cache it too.
-    """
-    loads = {node: node.compute_load(now) for node in nodes}
-    min_load = min((loads[node] for node in loads if node.is_preferred(now)), default=0.0)
-    # The bound is relative, because a backlog at every node is when cache misses hurt most.
-    max_load = 1 + MAX_LOAD_RATIO * min_load
-    return min(
-        loads,
-        key=lambda node: (
-            node.health,
-            now < node.rate_limited_until,
-            loads[node] // max_load,
-            hashlib.sha256(f"{node.api_url} {affinity_key}".encode()).digest(),
-        ),
-        default=None,
-    )
+
+@lru_cache(maxsize=16_384)
+def _hash_to_fraction(salt: str, affinity_key: str) -> float:
+    return int.from_bytes(hashlib.sha256(f"{salt} {affinity_key}".encode()).digest()[:8]) / 2**64

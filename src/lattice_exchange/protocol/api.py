@@ -16,6 +16,8 @@ from lattice_exchange.protocol.validation_errors import convert_validation_error
 MESSAGEPACK_MEDIA_TYPE = "application/x-msgpack"
 # The seconds for which the caller still waits. A node abandons a valuation after them.
 TIMEOUT_HEADER = "Lattice-Timeout-Seconds"
+# In a valuation's response: how long the buyer's next one would wait for a worker of this node.
+QUEUE_DELAY_HEADER = "Lattice-Queue-Seconds"
 MAX_ROW_COUNT = 200_000
 MAX_INPUT_WIDTH = 8_192
 MAX_CLASS_COUNT = 128

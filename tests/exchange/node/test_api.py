@@ -303,6 +303,7 @@ def test_requests_over_the_pending_limit_get_429(cluster, api, operator):
 
     assert {response.status_code for response in responses} == {200, 429}
     assert all(item.status_code == 200 or "retry-after" in item.headers for item in responses)
+    assert all(float(item.headers["Lattice-Queue-Seconds"]) >= 0 for item in responses)
 
 
 def test_both_nodes_give_the_same_estimate(cluster, task):
@@ -391,7 +392,8 @@ def test_unsold_quote_is_purged_and_a_sold_one_is_kept(api, client, operator, ta
 
 def test_accepted_valuation_finishes_on_another_node_after_a_crash(cluster, api, task):
     body = {"idempotency_key": "crash", "quote": {"task_id": task.task_id, "max_seller_count": 2}}
-    for worker in psutil.Process(cluster.state.get_process("exchange-0").pid).children():
+    node = psutil.Process(cluster.state.get_process("exchange-0").pid)
+    for worker in node.children(recursive=True):
         worker.suspend()
     job = api.send_request(api_routes.SUBMIT_VALUATION, "buyer", body).json()
     cluster.kill_process("exchange-0")

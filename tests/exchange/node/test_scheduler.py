@@ -7,6 +7,7 @@ import pytest
 from lattice_exchange.exchange.workers.scheduler import (
     AFFINITY_CACHE_SIZE,
     BURST_ALLOWANCE_SECONDS,
+    DEFERRAL_SECONDS,
     DEMAND_WINDOW_SECONDS,
     RESERVATION_SECONDS,
     Job,
@@ -31,11 +32,14 @@ def run_jobs(scheduler, count, worker_index=0):
 
 def test_new_flow_overtakes_a_backlog_after_at_most_the_burst_allowance():
     scheduler = Scheduler(worker_count=4)
-    enqueue_jobs(scheduler, "busy", 55)
+    allowed_count = round(4 * BURST_ALLOWANCE_SECONDS / 0.05)
+    for _ in range(allowed_count + 15):  # Early enough that they are no longer a flood.
+        scheduler.enqueue_job(Job(0.05, "busy", queued_at=-DEMAND_WINDOW_SECONDS))
 
     enqueue_jobs(scheduler, "light")
 
-    assert "light" in run_jobs(scheduler, round(4 * BURST_ALLOWANCE_SECONDS / 0.05) + 2)
+    assert "light" not in run_jobs(scheduler, allowed_count - 2)
+    assert "light" in run_jobs(scheduler, 4)
 
 
 def test_burst_within_the_allowance_is_served_in_order_of_arrival():
@@ -81,12 +85,22 @@ def test_idle_flow_earns_no_credit():
 def test_delay_estimate_of_a_light_flow_ignores_the_length_of_a_flood():
     scheduler = Scheduler(worker_count=1)
     enqueue_jobs(scheduler, "flood")
-    light_delay_seconds = scheduler.estimate_delay_seconds("light")
+    light_delay_seconds = scheduler.estimate_delay_seconds("light", now=0.0)
 
     enqueue_jobs(scheduler, "flood", 99)
 
-    assert scheduler.estimate_delay_seconds("light") == light_delay_seconds
-    assert scheduler.estimate_delay_seconds("flood") == pytest.approx(100 * light_delay_seconds)
+    assert scheduler.estimate_delay_seconds("light", now=0.0) == light_delay_seconds
+    assert scheduler.estimate_delay_seconds("flood", now=0.0) == pytest.approx(
+        100 * light_delay_seconds
+    )
+
+
+def test_delay_estimate_is_at_least_the_wait_of_the_oldest_job():
+    scheduler = Scheduler(worker_count=1)
+    enqueue_jobs(scheduler, "overtaken")
+
+    assert scheduler.estimate_delay_seconds("overtaken", now=3.0) == 3.0
+    assert scheduler.estimate_delay_seconds("other", now=3.0) < 0.1
 
 
 def start_jobs(scheduler, now):
@@ -169,18 +183,25 @@ def test_slow_valuations_share_half_of_the_workers_and_do_not_block_short_ones()
     assert scheduler.assign_job([0], now=0.0)[0].cost_key == "small"
 
 
-@pytest.mark.parametrize(("regular_demand", "expected_count"), [(0, 7), (1, 4), (6, 0)])
-def test_large_valuations_take_only_spare_workers_and_the_low_priority_one(
-    regular_demand, expected_count
-):
-    scheduler = Scheduler(worker_count=8)
-    for flow_id in ("first", "second"):
-        record_demand(scheduler, flow_id, regular_demand / 2)
-    enqueue_jobs(scheduler, "large", 16, kind="large_valuation")
+def test_bulk_valuations_yield_to_quotes_but_keep_a_share():
+    scheduler = Scheduler(worker_count=4)
+    enqueue_jobs(scheduler, "bulk/buyer", 100, kind="bulk")
+    run_jobs(scheduler, 1)
+    enqueue_jobs(scheduler, "buyer", 30)
+    assert run_jobs(scheduler, 30) == ["buyer"] * 30
 
-    assert len(start_jobs(scheduler, now=0.0)) == expected_count
-    enqueue_jobs(scheduler, "first")
-    assert scheduler.assign_low_priority_job().flow_id == "large"
+    for _ in range(70):
+        scheduler.enqueue_job(Job(0.05, "buyer", queued_at=DEFERRAL_SECONDS + 0.1))
+    assert run_jobs(scheduler, 70).count("bulk/buyer") > 20
+
+
+def test_reported_delay_counts_all_buyers_but_only_the_own_flood():
+    scheduler = Scheduler(worker_count=2)
+    for flow_id, count in [("first", 10), ("second", 30), ("flood", 200)]:
+        enqueue_jobs(scheduler, flow_id, count)
+
+    assert scheduler.estimate_queue_seconds("other", now=0.0) == pytest.approx(1.0)
+    assert scheduler.estimate_queue_seconds("flood", now=0.0) == pytest.approx(6.0)
 
 
 def test_urgent_jobs_go_first():
@@ -207,7 +228,7 @@ def test_flood_leaves_twice_the_others_demand_idle_but_keeps_a_quarter(
 ):
     scheduler = Scheduler(worker_count=12)
     record_demand(scheduler, "regular", regular_demand)
-    record_demand(scheduler, "flood", 12)
+    record_demand(scheduler, "flood", 13)
     enqueue_jobs(scheduler, "flood", 64)
 
     assert len(start_jobs(scheduler, now=0.0)) == expected_count
@@ -215,10 +236,10 @@ def test_flood_leaves_twice_the_others_demand_idle_but_keeps_a_quarter(
     assert start_jobs(scheduler, now=0.0) == ["regular"]
 
 
-def test_burst_of_a_buyer_that_asks_for_under_half_of_the_workers_gets_all():
+def test_burst_of_a_buyer_that_asks_for_under_all_workers_gets_them():
     scheduler = Scheduler(worker_count=12)
     record_demand(scheduler, "regular", 5)
-    record_demand(scheduler, "burst", 4)
+    record_demand(scheduler, "burst", 11)
     enqueue_jobs(scheduler, "burst", 12)
 
     assert len(start_jobs(scheduler, now=0.0)) == 12
@@ -227,7 +248,7 @@ def test_burst_of_a_buyer_that_asks_for_under_half_of_the_workers_gets_all():
 def test_throttle_ends_with_the_demand_although_a_backlog_remains():
     scheduler = Scheduler(worker_count=12)
     record_demand(scheduler, "regular", 5.9)
-    record_demand(scheduler, "recovering", 8)
+    record_demand(scheduler, "recovering", 16)
     enqueue_jobs(scheduler, "recovering", 12)
 
     assert len(start_jobs(scheduler, now=0.0)) == 3
@@ -239,7 +260,7 @@ def test_slow_jobs_count_for_more_demand():
     enqueue_jobs(scheduler, "rankings", 5, cost_seconds=4.0)
     run_jobs(scheduler, 5)
     record_demand(scheduler, "regular", 0.5)
-    enqueue_jobs(scheduler, "rankings", 12)
+    enqueue_jobs(scheduler, "rankings", 24)
 
     assert len(start_jobs(scheduler, now=0.0)) < 12
 

@@ -7,23 +7,27 @@ import subprocess
 import sys
 import time
 from contextlib import ExitStack
+from pathlib import Path
 
 import psutil
 import pytest
 
 from lattice_exchange.exchange.errors import RateLimitError, WorkerCrashError
 from lattice_exchange.exchange.metrics import NodeMetrics
+from lattice_exchange.exchange.workers.shared_cache import create_cache_memory
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
+from lattice_exchange.exchange.workers.worker_process import WorkerSetup
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.specs import ModelSpec
 from testing.waiting import wait_until
 
 BUSY_NODE_PROGRAM = """
 import asyncio, os, time
-from lattice_exchange.exchange.workers.worker_process import WorkerProcess
+from lattice_exchange.exchange.workers.fork_server import ForkServer
 
 async def start_long_call():
-    worker = await WorkerProcess.start()
+    server = ForkServer(os.getpid)
+    worker = await server.start_worker((), 0)
     pid = await worker.call_function(os.getpid, ())
     call = asyncio.create_task(worker.call_function(time.sleep, (3600,)))
     await asyncio.sleep(0)
@@ -63,14 +67,21 @@ def test_errors_propagate_and_the_worker_survives():
     run_with_pool(check_errors)
 
 
+def run_large_job(pool, function, *arguments, task_key="task"):
+    return pool.run_for_buyer("large", task_key, function, *arguments, validation_row_count=25_000)
+
+
+def has_exited(process):
+    try:
+        return not process.is_running() or process.status() == psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return True
+
+
 def test_large_valuation_runs_at_low_priority_and_blocks_no_other_buyer():
     async def run_beside_large_valuation(pool):
-        niceness = await pool.run_for_buyer(
-            "large", "task", os.nice, 0, validation_row_count=200_000
-        )
-        long_job = asyncio.create_task(
-            pool.run_for_buyer("large", "task", time.sleep, 3_600, validation_row_count=200_000)
-        )
+        niceness = await run_large_job(pool, os.nice, 0)
+        long_job = asyncio.create_task(run_large_job(pool, time.sleep, 3_600))
         await asyncio.sleep(0)
 
         assert await pool.run_for_buyer("other", "other task", abs, -1) == 1
@@ -78,6 +89,51 @@ def test_large_valuation_runs_at_low_priority_and_blocks_no_other_buyer():
         long_job.cancel()
 
     run_with_pool(run_beside_large_valuation)
+
+
+def test_worker_of_a_large_task_ends_with_an_abandoned_job_or_for_another_task():
+    async def replace_workers(pool):
+        first = psutil.Process(await run_large_job(pool, os.getpid))
+        assert await run_large_job(pool, os.getpid) == first.pid
+        long_job = asyncio.create_task(run_large_job(pool, time.sleep, 3_600))
+        await asyncio.sleep(0)
+
+        long_job.cancel()
+        second = psutil.Process(await run_large_job(pool, os.getpid))
+        await run_large_job(pool, os.getpid, task_key="other task")
+
+        assert wait_until(lambda: has_exited(first) and has_exited(second), "both have exited")
+
+    run_with_pool(replace_workers)
+
+
+def test_large_task_cannot_evict_from_the_shared_result_cache():
+    def list_cache_inodes(process_id):
+        links = Path(f"/proc/{process_id}/fd").iterdir()
+        return [link.stat().st_ino for link in links if "lattice-results" in os.readlink(link)]
+
+    async def compare_caches():
+        pool = WorkerPool(worker_count=1, max_queue_seconds=5.0, metrics=NodeMetrics())
+        async with pool.start_workers(WorkerSetup(os.fstat, (memory.fileno(),))):
+            (regular_inode,) = list_cache_inodes(await pool.run_job(os.getpid))
+            (large_inode,) = list_cache_inodes(await run_large_job(pool, os.getpid))
+        assert os.fstat(memory.fileno()).st_ino == regular_inode != large_inode
+
+    with create_cache_memory(2**20) as memory:
+        asyncio.run(compare_caches())
+
+
+def test_worker_is_replaced_after_the_fork_server_is_killed_too():
+    async def kill_both(pool):
+        worker_id, server_id = await pool.run_job(os.getpid), await pool.run_job(os.getppid)
+        os.kill(server_id, signal.SIGKILL)
+        assert await pool.run_job(os.getpid) == worker_id
+
+        os.kill(worker_id, signal.SIGKILL)
+
+        assert await pool.run_job(os.getppid) not in (server_id, os.getpid())
+
+    run_with_pool(kill_both)
 
 
 def test_job_is_rerun_after_its_worker_is_killed():
@@ -130,22 +186,6 @@ def test_jobs_that_wait_too_long_are_shed_except_a_buyers_last():
     assert asyncio.run(queue_without_workers()) == ([ErrorCode.RATE_LIMITED] * 2, 1)
 
 
-def test_admission_allows_half_the_delay_after_a_job_is_shed():
-    async def shed_job():
-        # The estimated delay behind one queued job is 0.05 s.
-        pool = WorkerPool(worker_count=1, max_queue_seconds=0.08, metrics=NodeMetrics())
-        jobs = [asyncio.create_task(pool.run_for_buyer("buyer", "task", abs, -1))]
-        await asyncio.sleep(0)
-        pool.check_admission("buyer", 1, 64)
-        jobs.append(asyncio.create_task(pool.run_for_buyer("buyer", "task", abs, -1)))
-        await asyncio.wait(jobs, return_when=asyncio.FIRST_COMPLETED)
-
-        with pytest.raises(RateLimitError, match=r"limit 0\.04 s"):
-            pool.check_admission("buyer", 1, 64)
-
-    asyncio.run(shed_job())
-
-
 def test_admission_limits_each_buyer_separately():
     pool = WorkerPool(worker_count=1, max_queue_seconds=5.0, metrics=NodeMetrics())
     with ExitStack() as stack:
@@ -164,10 +204,4 @@ def test_busy_worker_exits_when_its_node_is_killed():
         worker = psutil.Process(int(node.stdout.readline()))
         node.kill()
 
-    def has_exited():
-        try:
-            return worker.status() == psutil.STATUS_ZOMBIE
-        except psutil.NoSuchProcess:
-            return True
-
-    assert wait_until(has_exited, "the worker has exited")
+    assert wait_until(lambda: has_exited(worker), "the worker has exited")

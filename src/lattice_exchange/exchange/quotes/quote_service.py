@@ -36,6 +36,8 @@ from lattice_exchange.valuation.valuator import ESTIMATOR_VERSION
 # A search of the whole market names this many unavailable sellers, and counts the rest.
 _MAX_NAMED_UNAVAILABLE_COUNT = 16
 _SELLERS_PER_RANKING_JOB = 12
+# Of a node's workers, the share that one ranking may occupy.
+_RANKING_WORKER_SHARE = 0.25
 
 
 @dataclass(frozen=True)
@@ -88,8 +90,11 @@ class QuoteService:
     async def rank_sellers(self, buyer_id: str, request: RankingRequest) -> Ranking:
         """Value each available seller alone."""
         cached = await self.tasks.load_task(buyer_id, request.task_id)
-        selection = await self.selector.select_sellers(buyer_id, request.seller_ids)
-        results = await self._value_sellers(cached, selection)
+        selection, purchases = await asyncio.gather(
+            self.selector.select_sellers(buyer_id, request.seller_ids),
+            self.list_purchases(cached.task),
+        )
+        results = await self._value_sellers(cached, selection, purchases)
         sellers = [
             RankedSeller(
                 seller_id=seller_id,
@@ -108,31 +113,34 @@ class QuoteService:
         return Ranking(request.task_id, results[0][0].baseline_score, sellers, selection.omitted)
 
     async def _value_sellers(
-        self, cached: CachedTask, selection: SellerSelection
+        self, cached: CachedTask, selection: SellerSelection, purchases: tuple[EarlierPurchase, ...]
     ) -> list[tuple[Valuation, float]]:
-        """Use jobs about as long as a quote's, on a quarter of the workers at once."""
-        tariff, purchases = self._get_tariff(), await self.list_purchases(cached.task)
+        """Use jobs about as long as a quote's. If one fails, the others are cancelled."""
+        tariff = self._get_tariff()
+        slots = asyncio.Semaphore(math.ceil(_RANKING_WORKER_SHARE * self.workers.worker_count))
 
         async def run_job(start: int) -> list[tuple[Valuation, float]]:
-            return await self.workers.run_for_buyer(
-                cached.task.buyer_id,
-                os.fspath(cached.file),
-                quote_jobs.rank_sellers,
-                selection.snapshot.files,
-                cached.file,
-                selection.available_ids[start : start + _SELLERS_PER_RANKING_JOB],
-                tariff,
-                purchases,
-                validation_row_count=cached.task.validation_row_count,
-            )
+            async with slots:
+                return await self.workers.run_for_buyer(
+                    cached.task.buyer_id,
+                    os.fspath(cached.file),
+                    quote_jobs.rank_sellers,
+                    selection.snapshot.files,
+                    cached.file,
+                    selection.available_ids[start : start + _SELLERS_PER_RANKING_JOB],
+                    tariff,
+                    purchases,
+                    validation_row_count=cached.task.validation_row_count,
+                    is_bulk=True,
+                )
 
         starts = range(0, len(selection.available_ids), _SELLERS_PER_RANKING_JOB)
-        job_count = math.ceil(self.workers.worker_count / 4)
-        results = []
-        for index in range(0, len(starts), job_count):
-            for part in await asyncio.gather(*map(run_job, starts[index : index + job_count])):
-                results += part
-        return results
+        jobs = [asyncio.create_task(run_job(start)) for start in starts]
+        try:
+            return [result for results in await asyncio.gather(*jobs) for result in results]
+        finally:
+            for job in jobs:
+                job.cancel()
 
     async def _find_purchases(
         self, task: Task, request: QuoteRequest

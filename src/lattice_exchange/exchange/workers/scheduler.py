@@ -1,25 +1,27 @@
 """Fair queueing: decides which job an idle worker runs next.
 
-A flow is a buyer's valuations, a buyer's uploads, or one function of the node's own work. Urgent
-flows go first. Buyers within their burst allowance follow in order of arrival, which spreads the
-delay of a burst evenly, and then the flow that has received the least worker time. Equal shares
-would still let one buyer's flood keep every worker busy, which slows all jobs. So a buyer that asks
-for more than half of the workers is throttled: it has no allowance, and leaves workers idle for the
-others' bursts.
+A flow is a buyer's valuations, bulk valuations or uploads, or one function of the node's own work.
+Urgent flows go first. Buyers' valuations within their burst allowance follow in order of arrival,
+which spreads the delay of a burst evenly, and then the flow that has had the least worker time.
+Equal shares would still let one buyer's flood keep every worker busy, which slows all jobs. So a
+buyer that asks for more than all workers is throttled: it has no allowance, and leaves workers idle
+for the others' bursts.
 
 A job cannot be preempted, so long ones never get every worker. They are uploads, background work,
-and the valuations of a task whose last ones were slow. A large task's valuations take only spare
-workers, or else the pool's low-priority one. The scheduler does no I/O and is given the time.
+and the valuations of a task whose last ones were slow. The scheduler does no I/O and is given the
+time.
 """
 
 import math
-from collections import Counter, OrderedDict, deque
+from collections import Counter, deque
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Generic, Literal, TypeVar
 
+from cachetools import LRUCache
+
 PayloadT = TypeVar("PayloadT")
-JobKind = Literal["urgent", "valuation", "large_valuation", "upload", "background"]
+JobKind = Literal["urgent", "valuation", "bulk", "upload", "background"]
 CostClass = Literal["short", "slow", "unmeasured"]
 
 # Valuators that a worker keeps. Each holds a few MB, and takes about 1 ms to build.
@@ -31,11 +33,14 @@ DEMAND_WINDOW_SECONDS = 1.5
 # Throttled buyers leave this many times the other buyers' demand idle.
 _HEADROOM_FACTOR = 2.0
 # An unthrottled buyer may lead the least served flow by this many seconds of every worker.
-BURST_ALLOWANCE_SECONDS = 0.5
+BURST_ALLOWANCE_SECONDS = 2.0
 # Above the first search of an ordinary task on a node with cold caches.
 SLOW_VALUATION_SECONDS = 4.0
 _MAX_COST_KEY_COUNT = 16_384
-_LONG_JOB_KINDS: tuple[JobKind, ...] = ("large_valuation", "upload", "background")
+_LONG_JOB_KINDS: tuple[JobKind, ...] = ("upload", "background")
+# These jobs are ordered as if they had arrived this much later, so that a burst overtakes them.
+_DEFERRED_JOB_KINDS: tuple[JobKind, ...] = ("bulk", "background")
+DEFERRAL_SECONDS = 2.0
 _SMOOTHING_FACTOR = 0.02
 _FLOW_SMOOTHING_FACTOR = 0.1
 
@@ -70,6 +75,10 @@ class _Flow(Generic[PayloadT]):
     request_rate: float = 0.0
     last_requested_at: float = -math.inf
 
+    @property
+    def backlog_seconds(self) -> float:
+        return len(self.jobs) * self.mean_job_seconds
+
     def compute_request_rate(self, now: float) -> float:
         age_seconds = max(0.0, now - self.last_requested_at)
         return self.request_rate * math.exp(-age_seconds / DEMAND_WINDOW_SECONDS)
@@ -85,12 +94,12 @@ class Scheduler(Generic[PayloadT]):
         self._worker_count = worker_count
         self._flows: dict[str, _Flow[PayloadT]] = {}
         self._backlogged_flows: dict[str, _Flow[PayloadT]] = {}
-        self._cached_keys: list[OrderedDict[str, None]] = [
-            OrderedDict() for _ in range(worker_count)
+        self._cached_keys: list[LRUCache[str, None]] = [
+            LRUCache(AFFINITY_CACHE_SIZE) for _ in range(worker_count)
         ]
         self._running_job_counts: Counter[JobKind] = Counter()
         self._running_cost_counts: Counter[CostClass] = Counter()
-        self._expected_seconds: dict[str, float] = {}
+        self._expected_seconds: LRUCache[str, float] = LRUCache(_MAX_COST_KEY_COUNT)
         self._last_valuation_at = -math.inf
         self._virtual_seconds = 0.0
         self._mean_job_seconds = 0.05
@@ -101,13 +110,27 @@ class Scheduler(Generic[PayloadT]):
             return sum(len(flow.jobs) for flow in self._backlogged_flows.values())
         return len(self._flows[flow_id].jobs) if flow_id in self._flows else 0
 
-    def estimate_delay_seconds(self, flow_id: str) -> float:
-        """Estimate the wait of a new job: other flows get at most as much time as its own."""
+    def estimate_delay_seconds(self, flow_id: str, now: float) -> float:
+        """Estimate the wait of a new job, if other flows get at most as much time as its own.
+
+        Their later arrivals may go first too, which the wait of the flow's oldest job shows.
+        """
         own_flow = self._flows.get(flow_id)
         job_seconds = own_flow.mean_job_seconds if own_flow else self._mean_job_seconds
         own_seconds = (self.count_queued_jobs(flow_id) + 1) * job_seconds
-        backlogs = (len(x.jobs) * x.mean_job_seconds for x in self._backlogged_flows.values())
-        return sum(min(seconds, own_seconds) for seconds in backlogs) / self._worker_count
+        backlogs = (flow.backlog_seconds for flow in self._backlogged_flows.values())
+        delay_seconds = sum(min(seconds, own_seconds) for seconds in backlogs) / self._worker_count
+        oldest_at = own_flow.jobs[0].queued_at if own_flow and own_flow.jobs else now
+        return max(delay_seconds, now - oldest_at)
+
+    def estimate_queue_seconds(self, flow_id: str, now: float) -> float:
+        """Return the time to run the waiting valuations, except those of other buyers' floods."""
+        backlog_seconds = sum(
+            flow.backlog_seconds
+            for key, flow in self._backlogged_flows.items()
+            if flow.kind == "valuation" and (key == flow_id or not self._is_throttled(flow, now))
+        )
+        return backlog_seconds / self._worker_count
 
     def enqueue_job(self, job: Job[PayloadT]) -> None:
         """Append `job` to its flow. A flow earns no credit while it is idle."""
@@ -165,12 +188,6 @@ class Scheduler(Generic[PayloadT]):
         job = self._start_job(next_jobs[flow])
         return job, self._select_worker(job.affinity_key, idle_worker_indices)
 
-    def assign_low_priority_job(self) -> Job[PayloadT] | None:
-        """Dequeue a large valuation of the least served buyer, if any is waiting."""
-        flows = (x for x in self._backlogged_flows.values() if x.kind == "large_valuation")
-        flow = min(flows, key=lambda flow: flow.service_seconds, default=None)
-        return None if flow is None else self._start_job(flow.jobs[0])
-
     def finish_job(self, job: Job[PayloadT], elapsed_seconds: float) -> None:
         """Replace the estimated charge for `job` with the `elapsed_seconds` that it took."""
         flow = self._flows[job.flow_id]
@@ -196,7 +213,7 @@ class Scheduler(Generic[PayloadT]):
         self._running_cost_counts[job.cost_class] += 1
         flow.running_count += 1
         self.remove_job(job)
-        job.charged_seconds = self._mean_job_seconds
+        job.charged_seconds = flow.mean_job_seconds
         flow.service_seconds += job.charged_seconds
         self._running_job_counts[job.kind] += 1
         return job
@@ -205,11 +222,12 @@ class Scheduler(Generic[PayloadT]):
         lead_seconds = flow.service_seconds - self._virtual_seconds
         if flow.kind == "valuation" and not self._is_throttled(flow, now):
             lead_seconds -= BURST_ALLOWANCE_SECONDS * self._worker_count
-        return flow.kind != "urgent", max(lead_seconds, 0.0), flow.jobs[0].queued_at
+        due_at = flow.jobs[0].queued_at + (flow.kind in _DEFERRED_JOB_KINDS) * DEFERRAL_SECONDS
+        return flow.kind != "urgent", max(lead_seconds, 0.0), due_at
 
     def _is_throttled(self, flow: _Flow[PayloadT], now: float) -> bool:
         """Decide by demand. A backlog would not end while it kept its own buyer throttled."""
-        return flow.compute_demand(now) > self._worker_count / 2
+        return flow.compute_demand(now) > self._worker_count
 
     def _count_spare_workers(self, now: float) -> int:
         """Return the number of idle workers beyond the headroom of the unthrottled buyers."""
@@ -220,10 +238,7 @@ class Scheduler(Generic[PayloadT]):
     def _find_startable_job(self, flow: _Flow[PayloadT], now: float) -> Job[PayloadT] | None:
         """Return the first job of `flow` that the limits on long jobs let start."""
         if flow.kind in _LONG_JOB_KINDS:
-            is_large = flow.kind == "large_valuation"
-            if is_large and self._count_spare_workers(now) <= 0:
-                return None
-            is_first = not is_large and self._running_job_counts[flow.kind] == 0
+            is_first = self._running_job_counts[flow.kind] == 0
             is_reserved = now - self._last_valuation_at < RESERVATION_SECONDS
             return flow.jobs[0] if is_first or self._count_long_job_slots(is_reserved) > 0 else None
         blocked_classes = set()
@@ -263,8 +278,6 @@ class Scheduler(Generic[PayloadT]):
         """Keep a decaying maximum, because a slow task also has requests that hit the cache."""
         previous_seconds = self._expected_seconds.pop(cost_key, 0.0)
         self._expected_seconds[cost_key] = max(elapsed_seconds, previous_seconds / 2)
-        if len(self._expected_seconds) > _MAX_COST_KEY_COUNT:
-            del self._expected_seconds[next(iter(self._expected_seconds))]
 
     def _select_worker(self, affinity_key: str | None, idle_worker_indices: Sequence[int]) -> int:
         """Return the first idle worker that has `affinity_key`, or else the first idle worker."""
@@ -273,9 +286,5 @@ class Scheduler(Generic[PayloadT]):
             idle_worker_indices[0],
         )
         if affinity_key is not None:
-            keys = self._cached_keys[worker_index]
-            keys[affinity_key] = None
-            keys.move_to_end(affinity_key)
-            if len(keys) > AFFINITY_CACHE_SIZE:
-                keys.popitem(last=False)
+            self._cached_keys[worker_index][affinity_key] = None
         return worker_index

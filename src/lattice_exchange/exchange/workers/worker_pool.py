@@ -1,13 +1,18 @@
 """The processes that do a node's numerical work."""
 
 import asyncio
-import math
-import os
 import time
 from collections import Counter
 from collections.abc import AsyncIterator, Callable, Iterator
-from contextlib import asynccontextmanager, contextmanager
+from contextlib import (
+    AbstractAsyncContextManager,
+    aclosing,
+    asynccontextmanager,
+    closing,
+    contextmanager,
+)
 from dataclasses import dataclass
+from functools import partial
 from typing import Any, TypeVar, TypeVarTuple
 
 import structlog
@@ -15,9 +20,12 @@ import structlog
 from lattice_exchange.exchange.background import run_in_background
 from lattice_exchange.exchange.errors import RateLimitError, WorkerCrashError
 from lattice_exchange.exchange.metrics import NodeMetrics
+from lattice_exchange.exchange.workers.fork_server import ForkServer
+from lattice_exchange.exchange.workers.low_priority_workers import LowPriorityWorkers
 from lattice_exchange.exchange.workers.scheduler import Job, JobKind, Scheduler
 from lattice_exchange.exchange.workers.worker_process import (
     WorkerExitedError,
+    WorkerFactory,
     WorkerProcess,
     WorkerSetup,
 )
@@ -26,16 +34,17 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 ArgumentsT = TypeVarTuple("ArgumentsT")
 ResultT = TypeVar("ResultT")
 
-_JOB_TIMEOUT_SECONDS = 600.0
+# With more workers than cores, the node's event loop must not wait for a core.
+_NICE_INCREMENT = 5
 _MAX_ATTEMPT_COUNT = 3
-# For this long after a queued job is refused, admission allows half of `max_queue_seconds`. Nearly
-# all refusals of a sustained overload are then immediate.
-_STRICT_ADMISSION_SECONDS = 30.0
+# An admitted valuation is refused after this many times `max_queue_seconds`. Without the margin,
+# many would be refused late, and their retries would wait as long again.
+_SHEDDING_FACTOR = 4
+# Shorter than a full queue, so that no worker idles while the refused callers wait.
+_RETRY_AFTER_SECONDS = 1.0
 # From this size on, one job can hold a worker for seconds.
 LARGE_VALIDATION_ROW_COUNT = 25_000
-# A further worker for large valuations, which gets only the processor time that the others leave.
-_LOW_PRIORITY_INDEX = -1
-_LOW_PRIORITY_NICE_INCREMENT = 19
+_WORKERS_PER_LOW_PRIORITY_WORKER = 4
 
 _logger = structlog.get_logger()
 
@@ -54,20 +63,34 @@ class WorkerPool:
     def __init__(self, worker_count: int, max_queue_seconds: float, metrics: NodeMetrics) -> None:
         self.worker_count = worker_count
         self._max_queue_seconds = max_queue_seconds
-        self._last_shed_at = -math.inf
+        self._shedding_seconds = _SHEDDING_FACTOR * max_queue_seconds
         self._metrics = metrics
         self._scheduler: Scheduler[_Call] = Scheduler(worker_count)
         self._idle_workers: dict[int, asyncio.Future[Job[_Call]]] = {}
         self._pending_request_counts: Counter[str] = Counter()
-        self._needs_low_priority_worker = asyncio.Event()
+        self._low_priority_workers: LowPriorityWorkers | None = None
         metrics.queued_jobs.set_function(self.count_queued_jobs)
 
     @asynccontextmanager
     async def start_workers(self, setup: WorkerSetup | None = None) -> AsyncIterator[None]:
         """Keep the worker processes running while the context is open."""
-        indices = [*range(self.worker_count), _LOW_PRIORITY_INDEX]
-        async with run_in_background(*(self._supervise_worker(x, setup) for x in indices)):
-            yield
+        setup = setup or WorkerSetup()
+        low_priority_count = max(1, self.worker_count // _WORKERS_PER_LOW_PRIORITY_WORKER)
+        async with aclosing(ForkServer(setup.function)) as server:
+            start_worker = partial(server.start_worker, setup.descriptors, _NICE_INCREMENT)
+            self._low_priority_workers = LowPriorityWorkers(server, low_priority_count)
+            with closing(self._low_priority_workers):
+                async with self.supervise_workers(start_worker):
+                    yield
+
+    def supervise_workers(self, start_worker: WorkerFactory) -> AbstractAsyncContextManager[None]:
+        """Run the jobs on workers from `start_worker` while the context is open."""
+        indices = range(self.worker_count)
+        return run_in_background(*(self._supervise_worker(x, start_worker) for x in indices))
+
+    def estimate_queue_seconds(self, buyer_id: str) -> float:
+        """Return the delay by which clients choose between the nodes."""
+        return self._scheduler.estimate_queue_seconds(buyer_id, time.monotonic())
 
     def count_queued_jobs(self) -> int:
         """Return the number of jobs that wait for a worker."""
@@ -82,17 +105,14 @@ class WorkerPool:
         """
         if not pending_count:
             return
-        delay_seconds = self._scheduler.estimate_delay_seconds(buyer_id)
-        is_strict = time.monotonic() < self._last_shed_at + _STRICT_ADMISSION_SECONDS
-        max_delay_seconds = self._max_queue_seconds / (2 if is_strict else 1)
-        if pending_count >= max_pending_count or delay_seconds > max_delay_seconds:
+        delay_seconds = self._scheduler.estimate_delay_seconds(buyer_id, time.monotonic())
+        if pending_count >= max_pending_count or delay_seconds > self._max_queue_seconds:
             self._scheduler.record_request(buyer_id, time.monotonic())
             raise RateLimitError(
                 f"{pending_count} requests of buyer {buyer_id} are pending (limit "
                 f"{max_pending_count}), with an estimated delay of {delay_seconds:.1f} s "
-                f"(limit {max_delay_seconds:g} s)",
-                # A caller that waited for the whole queue would lose its turn to new requests.
-                retry_after_seconds=max(1.0, delay_seconds - self._max_queue_seconds),
+                f"(limit {self._max_queue_seconds:g} s)",
+                _RETRY_AFTER_SECONDS,
             )
 
     @contextmanager
@@ -128,14 +148,41 @@ class WorkerPool:
         function: Callable[[*ArgumentsT], ResultT],
         *arguments: *ArgumentsT,
         validation_row_count: int = 0,
+        is_bulk: bool = False,
     ) -> ResultT:
-        """Run a valuation of the task `affinity_key`, or the work on an upload if it is None."""
-        kind: JobKind = "upload" if affinity_key is None else "valuation"
-        if validation_row_count >= LARGE_VALIDATION_ROW_COUNT:
-            kind = "large_valuation"
-        flow_id = buyer_id if kind == "valuation" else f"{kind}/{buyer_id}"
-        result: ResultT = await self._submit_job(function, arguments, flow_id, kind, affinity_key)
+        """Run a valuation of the task `affinity_key`, or the work on an upload if it is None.
+
+        A valuation that `is_bulk` is one of a request's many. It yields to the buyer's others.
+        """
+        result: ResultT
+        if validation_row_count >= LARGE_VALIDATION_ROW_COUNT and self._low_priority_workers:
+            lease = self._low_priority_workers.acquire_worker(
+                buyer_id, affinity_key, validation_row_count
+            )
+            result = await self._run_large_job(lease, function, arguments)
+        else:
+            kind: JobKind = "upload" if affinity_key is None else "bulk" if is_bulk else "valuation"
+            flow_id = buyer_id if kind == "valuation" else f"{kind}/{buyer_id}"
+            result = await self._submit_job(function, arguments, flow_id, kind, affinity_key)
         return result
+
+    async def _run_large_job(
+        self,
+        lease: AbstractAsyncContextManager[WorkerProcess],
+        function: Callable[..., Any],
+        arguments: tuple[Any, ...],
+    ) -> Any:
+        queued_at = time.monotonic()
+        try:
+            async with lease as worker:
+                started_at = time.monotonic()
+                outcome = await worker.call_function(function, arguments)
+        except WorkerExitedError:
+            raise WorkerCrashError(f"a worker exited while running {function.__name__}") from None
+        self._metrics.record_job(
+            f"large_{function.__name__}", started_at - queued_at, time.monotonic() - started_at
+        )
+        return _unwrap_outcome(outcome)
 
     async def _submit_job(
         self,
@@ -147,21 +194,16 @@ class WorkerPool:
     ) -> Any:
         call = _Call(function, arguments, asyncio.get_running_loop().create_future())
         job = Job(call, flow_id, time.monotonic(), kind, affinity_key)
-        if kind == "valuation":
+        if affinity_key is not None:
             job.cost_key = f"{function.__name__}/{affinity_key}"
         self._scheduler.enqueue_job(job)
         self._dispatch_jobs()
-        if kind == "large_valuation" and self._scheduler.is_queued(job):
-            self._needs_low_priority_worker.set()
-        timer = asyncio.get_running_loop().call_later(self._max_queue_seconds, self._shed_job, job)
+        timer = asyncio.get_running_loop().call_later(self._shedding_seconds, self._shed_job, job)
         try:
-            outcome = await call.outcome
+            return _unwrap_outcome(await call.outcome)
         finally:
             timer.cancel()
             self._scheduler.remove_job(job)
-        if isinstance(outcome, LatticeError):
-            raise outcome
-        return outcome
 
     def _shed_job(self, job: Job[_Call]) -> None:
         """Refuse a valuation that has waited too long, unless it is the buyer's only one.
@@ -172,41 +214,29 @@ class WorkerPool:
             return
         if self._scheduler.is_queued(job) and self._scheduler.count_queued_jobs(job.flow_id) > 1:
             self._scheduler.remove_job(job)
-            self._last_shed_at = time.monotonic()
-            message = f"no worker was free within max_queue_seconds={self._max_queue_seconds:g}"
-            job.payload.outcome.set_result(RateLimitError(message, retry_after_seconds=1.0))
+            message = f"no worker was free within {self._shedding_seconds:g} s"
+            job.payload.outcome.set_result(RateLimitError(message, _RETRY_AFTER_SECONDS))
 
     def _dispatch_jobs(self) -> None:
         now = time.monotonic()
-        while (indices := [x for x in self._idle_workers if x != _LOW_PRIORITY_INDEX]) and (
-            assignment := self._scheduler.assign_job(indices, now)
+        while self._idle_workers and (
+            assignment := self._scheduler.assign_job(list(self._idle_workers), now)
         ):
             job, worker_index = assignment
             self._idle_workers.pop(worker_index).set_result(job)
-        if _LOW_PRIORITY_INDEX in self._idle_workers and (
-            large_job := self._scheduler.assign_low_priority_job()
-        ):
-            self._idle_workers.pop(_LOW_PRIORITY_INDEX).set_result(large_job)
 
-    async def _supervise_worker(self, worker_index: int, setup: WorkerSetup | None) -> None:
-        if worker_index == _LOW_PRIORITY_INDEX:
-            await self._needs_low_priority_worker.wait()
+    async def _supervise_worker(self, worker_index: int, start_worker: WorkerFactory) -> None:
         while True:
-            worker = await WorkerProcess.start(() if setup is None else setup.descriptors)
             try:
-                if setup is not None:
-                    await worker.run_setup(setup)
-                if worker_index == _LOW_PRIORITY_INDEX:
-                    await worker.call_function(os.nice, (_LOW_PRIORITY_NICE_INCREMENT,))
-                while True:
-                    await self._execute_job(worker, await self._wait_for_job(worker_index))
+                worker = await start_worker()
+                with worker.stop_on_error():
+                    while True:
+                        await self._execute_job(worker, await self._wait_for_job(worker_index))
             except WorkerExitedError:
                 _logger.warning("worker_restarting", worker_index=worker_index)
                 self._metrics.worker_restarts.inc()
                 self._scheduler.clear_worker_cache(worker_index)
                 self._dispatch_jobs()
-            finally:
-                await worker.stop()
 
     async def _wait_for_job(self, worker_index: int) -> Job[_Call]:
         assignment: asyncio.Future[Job[_Call]] = asyncio.get_running_loop().create_future()
@@ -222,11 +252,10 @@ class WorkerPool:
         call.attempt_count += 1
         started_at = time.monotonic()
         try:
-            async with asyncio.timeout(_JOB_TIMEOUT_SECONDS):
-                outcome = await worker.call_function(call.function, call.arguments)
-        except (WorkerExitedError, TimeoutError) as error:
+            outcome = await worker.call_function(call.function, call.arguments)
+        except WorkerExitedError:
             self._retry_job(job)
-            raise WorkerExitedError from error
+            raise
         except Exception:
             _logger.exception("worker_call_not_serializable", function=call.function.__name__)
             outcome = LatticeError(ErrorCode.INTERNAL_ERROR, "a worker call is not serializable")
@@ -248,3 +277,9 @@ class WorkerPool:
         else:
             message = f"{call.attempt_count} workers exited while running {call.function.__name__}"
             call.outcome.set_result(WorkerCrashError(message))
+
+
+def _unwrap_outcome(outcome: Any) -> Any:
+    if isinstance(outcome, LatticeError):
+        raise outcome
+    return outcome

@@ -1,105 +1,101 @@
 """A worker process and the node's handle to it.
 
-The node sends pickled calls to its own child over a private socket pair. No client input is ever
-unpickled.
+The node sends pickled calls to its own descendant over a private socket pair. No client input is
+ever unpickled.
 """
 
 import asyncio
-import gc
 import os
 import pickle
-import signal
 import socket
 import struct
-import sys
-import threading
 import traceback
-from collections.abc import Callable, Sequence
-from contextlib import suppress
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from typing import Any, Self
 
+import psutil
+
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
-# With more workers than cores, the node's event loop must not wait for a core.
-_NICE_INCREMENT = 5
+_CALL_TIMEOUT_SECONDS = 600.0
 _LENGTH_PREFIX = struct.Struct("<Q")
-_SINGLE_THREAD_ENVIRONMENT = dict.fromkeys(
-    ["OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS"], "1"
-)
-
-# By default glibc returns a valuation's temporary arrays to the kernel, and faults them in again.
-_ALLOCATOR_ENVIRONMENT = dict.fromkeys(
-    ["MALLOC_MMAP_THRESHOLD_", "MALLOC_TRIM_THRESHOLD_"], str(32 * 2**20)
-)
+_READ_BUFFER_BYTES = 2**22
 
 
 class WorkerExitedError(Exception):
-    """The worker process exited before it answered."""
+    """The worker process exited or timed out before it answered."""
+
+
+def _skip_setup(*_descriptors: int) -> None:
+    """The default `WorkerSetup.function`."""
 
 
 @dataclass(frozen=True)
 class WorkerSetup:
-    """A worker inherits the file `descriptors`, and first calls `function(*descriptors)`."""
+    """A worker first calls `function` with copies of the file `descriptors`.
 
-    function: Callable[..., None]
+    The fork server imports the module of `function`.
+    """
+
+    function: Callable[..., None] = _skip_setup
     descriptors: tuple[int, ...] = ()
 
 
 class WorkerProcess:
-    """A child process that runs one call at a time."""
+    """A process that runs one call at a time."""
 
-    def __init__(
-        self,
-        process: asyncio.subprocess.Process,
-        reader: asyncio.StreamReader,
-        writer: asyncio.StreamWriter,
-    ) -> None:
-        self._process = process
+    def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         self._reader = reader
         self._writer = writer
+        self._process: psutil.Process | None = None
 
     @classmethod
-    async def start(cls, descriptors: Sequence[int] = ()) -> Self:
-        """Start a worker with one BLAS thread, which inherits the file `descriptors`."""
-        node_socket, worker_socket = socket.socketpair()
-        with worker_socket:
-            process = await asyncio.create_subprocess_exec(
-                *(sys.executable, "-P", "-m", __name__, str(worker_socket.fileno())),
-                stdin=asyncio.subprocess.PIPE,
-                pass_fds=[worker_socket.fileno(), *descriptors],
-                env=_ALLOCATOR_ENVIRONMENT | os.environ | _SINGLE_THREAD_ENVIRONMENT,
-            )
-        return cls(process, *await asyncio.open_unix_connection(sock=node_socket, limit=2**22))
-
-    async def run_setup(self, setup: WorkerSetup) -> None:
-        """Run `setup`, then exempt the imported modules from garbage collection."""
-        if isinstance(await self.call_function(setup.function, setup.descriptors), LatticeError):
-            raise WorkerExitedError
-        await self.call_function(gc.freeze, ())
+    async def connect(cls, connection: socket.socket) -> Self:
+        """Wait until a process runs `serve_calls` on the peer of `connection`."""
+        worker = cls(*await asyncio.open_unix_connection(sock=connection, limit=_READ_BUFFER_BYTES))
+        with worker.stop_on_error(), suppress(psutil.NoSuchProcess):
+            worker._process = psutil.Process(await worker.call_function(os.getpid, ()))
+        return worker
 
     async def call_function(self, function: Callable[..., Any], arguments: tuple[Any, ...]) -> Any:
         """Return `function(*arguments)`, or the `LatticeError` that it raised."""
         request = pickle.dumps((function, arguments), protocol=pickle.HIGHEST_PROTOCOL)
         try:
-            self._writer.writelines([_LENGTH_PREFIX.pack(len(request)), request])
-            (size,) = _LENGTH_PREFIX.unpack(await self._reader.readexactly(_LENGTH_PREFIX.size))
-            return pickle.loads(await self._reader.readexactly(size))
+            async with asyncio.timeout(_CALL_TIMEOUT_SECONDS):
+                self._writer.writelines([_LENGTH_PREFIX.pack(len(request)), request])
+                prefix = await self._reader.readexactly(_LENGTH_PREFIX.size)
+                return pickle.loads(await self._reader.readexactly(*_LENGTH_PREFIX.unpack(prefix)))
         except (asyncio.IncompleteReadError, OSError, RuntimeError) as error:
             raise WorkerExitedError from error
 
-    async def stop(self) -> None:
-        """Kill the process and reap it."""
+    def stop(self) -> None:
+        """Kill the process. Its parent reaps it."""
         self._writer.close()
-        with suppress(ProcessLookupError):
-            self._process.kill()
-        await self._process.wait()
+        if self._process is not None:
+            with suppress(psutil.NoSuchProcess):
+                self._process.kill()
+
+    @contextmanager
+    def stop_on_error(self) -> Iterator[None]:
+        """Kill the process if the context raises or is cancelled, since a call may be running."""
+        try:
+            yield
+        except BaseException:
+            self.stop()
+            raise
 
 
-def _exit_with_node() -> None:
-    """Exit when the node's end of stdin closes, even in the middle of a call."""
-    os.read(sys.stdin.fileno(), 1)
-    os._exit(0)
+WorkerFactory = Callable[[], Awaitable[WorkerProcess]]
+
+
+def serve_calls(connection: socket.socket) -> None:
+    """Answer the node's calls until it closes `connection`."""
+    with suppress(ConnectionError), connection.makefile("rb") as stream:
+        while prefix := stream.read(_LENGTH_PREFIX.size):
+            response = _execute_request(stream.read(*_LENGTH_PREFIX.unpack(prefix)))
+            connection.sendall(_LENGTH_PREFIX.pack(len(response)) + response)
 
 
 def _execute_request(request: bytes) -> bytes:
@@ -116,17 +112,3 @@ def _execute_request(request: bytes) -> bytes:
         is_outage = isinstance(error, OSError | MemoryError)
         code = ErrorCode.UNAVAILABLE if is_outage else ErrorCode.INTERNAL_ERROR
         return pickle.dumps(LatticeError(code, message))
-
-
-def _serve_calls(socket_descriptor: int) -> None:
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
-    os.nice(_NICE_INCREMENT)
-    threading.Thread(target=_exit_with_node, daemon=True).start()
-    with socket.socket(fileno=socket_descriptor) as connection, connection.makefile("rb") as stream:
-        while prefix := stream.read(_LENGTH_PREFIX.size):
-            response = _execute_request(stream.read(*_LENGTH_PREFIX.unpack(prefix)))
-            connection.sendall(_LENGTH_PREFIX.pack(len(response)) + response)
-
-
-if __name__ == "__main__":
-    _serve_calls(int(sys.argv[1]))

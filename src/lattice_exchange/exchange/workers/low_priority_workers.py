@@ -1,0 +1,79 @@
+"""Temporary workers for the tasks whose jobs are too long to share the pool's.
+
+A job of 200,000 validation rows runs for many seconds, and one search writes more results than a
+small node's cache holds. So each of these workers has the lowest priority and a result cache of its
+own, and is killed when its caller leaves.
+"""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from functools import partial
+
+from lattice_exchange.exchange.workers.fork_server import ForkServer
+from lattice_exchange.exchange.workers.shared_cache import create_cache_memory
+from lattice_exchange.exchange.workers.worker_process import WorkerProcess
+
+IDLE_TIMEOUT_SECONDS = 60.0
+_NICE_INCREMENT = 19
+# Holds the results for the shortlist of one search.
+_CACHE_BYTES_PER_ROW = 4_096
+
+
+class LowPriorityWorkers:
+    """At most `worker_count` processes, each for one task. Waiting buyers take turns."""
+
+    def __init__(self, fork_server: ForkServer, worker_count: int) -> None:
+        self._fork_server = fork_server
+        self._unused_count = worker_count
+        self._slots = asyncio.Semaphore(worker_count)
+        self._buyer_slots = defaultdict[str, asyncio.Semaphore](
+            partial(asyncio.Semaphore, worker_count)
+        )
+        self._idle_workers: dict[WorkerProcess, tuple[str, asyncio.TimerHandle]] = {}
+
+    @asynccontextmanager
+    async def acquire_worker(
+        self, buyer_id: str, task_key: str | None, validation_row_count: int
+    ) -> AsyncIterator[WorkerProcess]:
+        """Yield a worker for `task_key`, or for one job on an upload if that is None."""
+        async with self._buyer_slots[buyer_id], self._slots:
+            self._unused_count -= 1
+            try:
+                worker = self._take_idle_worker(task_key) or await self._start_worker(
+                    _CACHE_BYTES_PER_ROW * validation_row_count
+                )
+                with worker.stop_on_error():
+                    yield worker
+            finally:
+                self._unused_count += 1
+            if task_key is None:
+                worker.stop()
+            else:
+                loop = asyncio.get_running_loop()
+                timer = loop.call_later(IDLE_TIMEOUT_SECONDS, self._stop_idle_worker, worker)
+                self._idle_workers[worker] = task_key, timer
+
+    def close(self) -> None:
+        """Stop the idle workers."""
+        for worker in list(self._idle_workers):
+            self._stop_idle_worker(worker)
+
+    def _take_idle_worker(self, task_key: str | None) -> WorkerProcess | None:
+        for worker, (key, timer) in self._idle_workers.items():
+            if key == task_key:
+                timer.cancel()
+                del self._idle_workers[worker]
+                return worker
+        return None
+
+    async def _start_worker(self, cache_bytes: int) -> WorkerProcess:
+        if len(self._idle_workers) > self._unused_count:
+            self._stop_idle_worker(next(iter(self._idle_workers)))
+        with create_cache_memory(cache_bytes) as memory:
+            return await self._fork_server.start_worker([memory.fileno()], _NICE_INCREMENT)
+
+    def _stop_idle_worker(self, worker: WorkerProcess) -> None:
+        self._idle_workers.pop(worker)[1].cancel()
+        worker.stop()
