@@ -47,3 +47,20 @@ My first version paused the transport and called `loop.start_tls`. Every test pa
 ignores a pause in `connection_made`, so it consumed any ClientHello that had already arrived, and that seller waited
 5 s for its timeout. A fault rehearsal found it as one wrongly omitted seller. The same run showed that a restarted
 node's empty roster ended its sellers' time to fail over, so each process now has its own roster.
+
+## Healthy sellers that were still omitted
+
+A campaign on separate machines found 403 such calls. We had expected slow failover. The times of the calls
+showed that all of them came *after* the fault had healed.
+
+| Fault; calls | Cause | Change |
+| --- | --- | --- |
+| A site lost; 13 | The returning node answered before it had read the feed, and had counted its own partition as its sellers' silence | A node confirms the feed on a majority if its last confirmation is 2 s old. Silence and closed connections count only 15 s after the node's own outage, unless the seller is heard first |
+| No majority for 25 s; 26 | A seller moved to the first gateway that recovered, and the greeting outlasted the 3 s for which the old one kept it | The old gateway keeps it until the new one reports it |
+| The same; 325 | The audit's deadline passed while no node could record the verdict | An outage restarts the deadline |
+| A seller's disk full for 6 s; 39 | The seller could not log its reply and dropped it, so the gateway waited for its 20 s timeout | The reply is repeated. A temporary refusal withholds a seller only after the deadline |
+
+Refusing every quote that involves a seller of unknown state was rejected: with 5% of the sellers absent, each
+election would refuse all searches. Only a node that has no report at all refuses, after a start of the whole
+exchange, until sellers stop arriving. A node's silence now counts for five timeouts instead of three, because a
+seller may dial several nodes of a lost site, 1.5 s apart.

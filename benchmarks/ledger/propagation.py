@@ -20,7 +20,10 @@ import uvloop
 
 from benchmarks.ledger.quote_cost import measure_server_seconds
 from lattice_exchange.exchange.background import run_in_background, run_periodically
-from lattice_exchange.exchange.gateway.presence import POLL_INTERVAL_SECONDS, Presence, PresenceView
+from lattice_exchange.exchange.gateway.outages import OutageTracker
+from lattice_exchange.exchange.gateway.presence import Presence, PresenceView
+from lattice_exchange.exchange.gateway.presence_feed import PresenceFeed
+from lattice_exchange.exchange.gateway.rosters import PUBLICATION_INTERVAL_SECONDS, RosterPublisher
 from lattice_exchange.exchange.market.evidence import EvidenceStore
 from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.ledger.service import Ledger
@@ -44,9 +47,9 @@ class SimulatedNode:
 
     def __init__(self, store: Store, index: int) -> None:
         self.store = store
-        self.presence = PresenceView(
-            store, f"exchange-{index}", "wss://gateway", PRESENCE_TIMEOUT_SECONDS
-        )
+        self.presence = PresenceView(f"exchange-{index}", "wss://gateway")
+        self._publisher = RosterPublisher(store, self.presence, OutageTracker())
+        self._feed = PresenceFeed(store, self.presence, self._publisher, PRESENCE_TIMEOUT_SECONDS)
         self.max_delay_seconds = 0.0
         self._change_time = 0.0
         for seller_index in range(SELLERS_PER_NODE):
@@ -80,15 +83,16 @@ class SimulatedNode:
             (partial(store.put_document, f"node/{self.presence.node_id}", bytes(200)), 2.0),
             (partial(store.scan_documents, "valuation/pending/", allow_stale=True), 2.0),
             (partial(store.purge_expired, 0.0), 10.0),
-            (self.presence.publish_roster, POLL_INTERVAL_SECONDS),
-            (self._poll_presence, POLL_INTERVAL_SECONDS),
+            (self._feed.monitor_peers, 1.0),
+            (self._publisher.publish_roster, PUBLICATION_INTERVAL_SECONDS),
+            (self._poll_presence, PUBLICATION_INTERVAL_SECONDS),
         ]
         await asyncio.gather(
             *[run_periodically(lambda call=call: call(), seconds) for call, seconds in calls]
         )
 
     async def _poll_presence(self) -> None:
-        await self.presence.poll_rosters()
+        await self._feed.poll_rosters()
         presence = self.presence.sellers.get(CHANGING_SELLER_ID)
         if presence is not None and presence.connected_at != self._change_time:
             self._change_time = presence.connected_at

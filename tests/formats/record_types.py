@@ -8,7 +8,7 @@ from lattice_exchange.datasets.schema import Schema
 from lattice_exchange.exchange.audits import challenges, reports
 from lattice_exchange.exchange.enrollment import checkpoints, listings
 from lattice_exchange.exchange.enrollment.enrollment import Enrollment
-from lattice_exchange.exchange.gateway import liveness, presence
+from lattice_exchange.exchange.gateway import liveness, presence, rosters
 from lattice_exchange.exchange.market import evidence, market_cache
 from lattice_exchange.exchange.parties import directory
 from lattice_exchange.exchange.quotes import valuation_jobs
@@ -52,7 +52,7 @@ DOCUMENT_TYPES = {
     "migration/lineages": lineage_migration._MigrationCheckpoint,
     "node/*": NodeStatus,
     "presence/heartbeat/*": liveness._NodeHeartbeat,
-    "presence/roster/*": presence._Roster,
+    "presence/roster/*": rosters.Roster,
     "presence/seller/*": presence.Presence,
     "purchase/*": Purchase,
     "purchased-model/*": PurchasedModel,

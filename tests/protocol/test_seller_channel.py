@@ -7,6 +7,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from websockets.exceptions import ConnectionClosed
 
+from lattice_exchange.protocol import seller_channel
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.seller_channel import (
@@ -64,6 +65,24 @@ def send_requests(client, commitment_ids):
         for name in commitment_ids
     )
     return asyncio.gather(*requests, return_exceptions=True)
+
+
+def test_reply_that_cannot_be_sent_is_repeated(monkeypatch):
+    failures, send_frame = [OSError("disk full")] * 3, Channel.send_frame
+
+    async def fail_replies(channel, kind, *arguments):
+        if kind == "reply" and failures:
+            raise failures.pop()
+        await send_frame(channel, kind, *arguments)
+
+    monkeypatch.setattr(Channel, "send_frame", fail_replies)
+    monkeypatch.setattr(seller_channel, "_REPLY_RETRY_SECONDS", 0)
+
+    replies, errors = run_exchange(
+        lambda message: asyncio.sleep(0, message), lambda client, _: send_requests(client, "0")
+    )
+
+    assert (replies, len(errors)) == ([messages.ListingState("0")], 1)
 
 
 def test_replies_out_of_order_reach_their_requests_and_overload_is_refused():

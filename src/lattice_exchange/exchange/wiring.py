@@ -19,9 +19,11 @@ from lattice_exchange.exchange.enrollment.enrollment import EnrollmentService
 from lattice_exchange.exchange.enrollment.listings import ListingService
 from lattice_exchange.exchange.enrollment.requests import SellerRequestHandler
 from lattice_exchange.exchange.enrollment.status import SellerStatusReader
-from lattice_exchange.exchange.gateway import presence
+from lattice_exchange.exchange.gateway import liveness, rosters
 from lattice_exchange.exchange.gateway.gateway import Gateway
+from lattice_exchange.exchange.gateway.outages import OutageTracker
 from lattice_exchange.exchange.gateway.presence import PresenceView
+from lattice_exchange.exchange.gateway.presence_feed import PresenceFeed
 from lattice_exchange.exchange.gateway.router import SellerRouter
 from lattice_exchange.exchange.http.services import ApiServices
 from lattice_exchange.exchange.market.evidence import EvidenceStore
@@ -87,8 +89,11 @@ class ExchangeNode:
         self.metrics = NodeMetrics()
         self.directory = Directory(store, config.operator_key_hash)
         self.evidence = EvidenceStore(store)
-        self.presence = PresenceView(
-            store, config.node_id, config.gateway_url, config.market.presence_timeout_seconds
+        self.outages = OutageTracker()
+        self.presence = PresenceView(config.node_id, config.gateway_url)
+        self.roster_publisher = rosters.RosterPublisher(store, self.presence, self.outages)
+        self.presence_feed = PresenceFeed(
+            store, self.presence, self.roster_publisher, config.market.presence_timeout_seconds
         )
         self.workers = WorkerPool(config.worker_count, config.max_queue_seconds, self.metrics)
         self.schemas = SchemaRegistry(store, self.workers)
@@ -101,7 +106,7 @@ class ExchangeNode:
             ProfileCache(self.evidence, self.workers, Path(config.data_directory) / "profiles"),
         )
         self.selector = SellerSelector(
-            self.ledger, self.directory, self.presence, self.market_cache
+            self.ledger, self.directory, self.presence_feed, self.market_cache
         )
         self.tasks = TaskService(
             config,
@@ -173,6 +178,7 @@ class ExchangeNode:
             metrics=self.metrics,
             evidence=self.evidence,
             workers=self.workers,
+            outages=self.outages,
         )
         self.possession_auditor = PossessionAuditor(
             config=self.config.market,
@@ -235,6 +241,7 @@ class ExchangeNode:
             config=self.config.market,
             store=self.store,
             presence=self.presence,
+            outages=self.outages,
             router=self.router,
             address=(self.config.listen_host, self.config.gateway_port),
             tls_files=self.tls_files,
@@ -285,7 +292,7 @@ class ExchangeNode:
             signer=self.signer,
             metrics=self.metrics,
             directory=self.directory,
-            presence=self.presence,
+            presence_feed=self.presence_feed,
             tasks=self.tasks,
             lineage_migration=self.lineage_migration,
             possession_auditor=self.possession_auditor,
@@ -377,12 +384,16 @@ async def run_market_services(node: ExchangeNode) -> AsyncIterator[None]:
     ).set_function(lambda: len(router.sessions))
 
     async with AsyncExitStack() as stack:
+        stack.push_async_callback(node.presence_feed.close)
         await stack.enter_async_context(gateway.serve_connections())
         for close in (router.close, auditor.close, deliveries.close, payments.close):
             stack.push_async_callback(close)
         loops = run_in_background(
-            run_periodically(node.presence.publish_roster, presence.POLL_INTERVAL_SECONDS),
-            run_periodically(node.presence.poll_rosters, presence.POLL_INTERVAL_SECONDS),
+            run_periodically(
+                node.roster_publisher.publish_roster, rosters.PUBLICATION_INTERVAL_SECONDS
+            ),
+            run_periodically(node.presence_feed.poll_rosters, rosters.PUBLICATION_INTERVAL_SECONDS),
+            run_periodically(node.presence_feed.monitor_peers, liveness.HEARTBEAT_INTERVAL_SECONDS),
             run_periodically(auditor.schedule_audits, possession.SCHEDULE_INTERVAL_SECONDS),
             run_periodically(solo.schedule_pilots, solo_pilots.SCHEDULE_INTERVAL_SECONDS),
             _run_on_one_node(node, "payments", payments.sweep_payments, SWEEP_INTERVAL_SECONDS),

@@ -19,6 +19,9 @@ from lattice_exchange.protocol.seller_messages import (
 
 MAX_CONCURRENT_REQUESTS = 64
 
+_MAX_REPLY_ATTEMPT_COUNT = 20
+_REPLY_RETRY_SECONDS = 1.0
+
 FrameKind = Literal["request", "reply", "notification"]
 Handler = Callable[[Message], Awaitable[Message | None]]
 ReplyT = TypeVar("ReplyT", bound=Message)
@@ -223,10 +226,14 @@ class Channel:
         except Exception as error:
             on_error(error)
             reply = Refusal(RefusalCode.INTERNAL_ERROR)
-        try:
-            await self._send_reply(frame, reply)
-        except Exception as error:  # A seller with a full disk cannot log, and so cannot send.
-            on_error(error)
+        # A seller with a full disk cannot log, and so cannot send. The peer is still waiting.
+        for attempt_index in range(_MAX_REPLY_ATTEMPT_COUNT):
+            try:
+                return await self._send_reply(frame, reply)
+            except Exception as error:
+                if attempt_index == 0:
+                    on_error(error)
+            await asyncio.sleep(_REPLY_RETRY_SECONDS)
 
     async def _send_reply(self, frame: Frame, reply: Message) -> None:
         if frame.kind != "request":

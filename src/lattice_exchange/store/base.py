@@ -284,7 +284,10 @@ class Store(ABC):
         await self.update_object(_FEED_PREFIX + name, _Feed, apply_change)
 
     async def read_feed(self, name: str, after_version: int) -> FeedChanges:
-        """Return the changes that follow `after_version`, however old. The read may be stale."""
+        """Return the changes that follow `after_version`, however old. It needs no primary.
+
+        The read can miss only a change whose commit the secondaries have not learnt of yet.
+        """
         feed = await self.get_object(_FEED_PREFIX + name, _Feed) or _Feed()
         is_complete = feed.removal_version > after_version
         values = {
@@ -293,6 +296,14 @@ class Store(ABC):
             if is_complete or version > after_version
         }
         return FeedChanges(feed.version, values, is_complete)
+
+    async def get_replica_copies(self, keys: Collection[str]) -> list[Document]:
+        """Return the copies of `keys` that a majority holds, which needs no primary.
+
+        The latest acknowledged write of each key is among them, or a later one. That can be rolled
+        back, so this suits recomputable values that carry their own version.
+        """
+        return list((await self.get_many(keys)).values())
 
     async def write_documents(
         self,

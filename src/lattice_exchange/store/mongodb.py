@@ -50,9 +50,8 @@ from lattice_exchange.store.mongodb_client import (
 )
 from lattice_exchange.store.mongodb_feeds import (
     FEED_COLLECTION_NAME,
-    build_feed_query,
     build_feed_update,
-    decode_feed_changes,
+    find_feed_changes,
 )
 from lattice_exchange.store.mongodb_rows import (
     TOUCH,
@@ -66,7 +65,6 @@ from lattice_exchange.store.mongodb_rows import (
     is_single_put,
 )
 from lattice_exchange.store.replica_group import ReplicaGroup
-from lattice_exchange.store.replica_link import ReplicaLink
 
 T = TypeVar("T")
 
@@ -174,12 +172,7 @@ class MongoStore(Store):
         await self._run_operation(write, ErrorCode.OUTCOME_UNKNOWN)
 
     async def read_feed(self, name: str, after_version: int) -> FeedChanges:
-        async def read_rows(link: ReplicaLink) -> list[BsonDocument]:
-            feeds = link.committed.database[FEED_COLLECTION_NAME]
-            return await (await feeds.aggregate(build_feed_query(name, after_version))).to_list()
-
-        await self._require_format()
-        return decode_feed_changes(await self._replicas.call_any(read_rows), after_version)
+        return await self._run_read(partial(find_feed_changes, self._database, name, after_version))
 
     async def purge_expired(self, now: float) -> int:
         total_count = 0

@@ -1,7 +1,9 @@
-"""A feed as one MongoDB document, which the server updates and filters. It does no I/O.
+"""A feed as one MongoDB document, which the server updates and filters.
 
 Writers therefore never conflict with each other, and a reader receives only what has changed.
 """
+
+from pymongo.asynchronous.database import AsyncDatabase
 
 from lattice_exchange.store.base import FeedChanges
 from lattice_exchange.store.mongodb_client import BsonDocument
@@ -18,22 +20,20 @@ def build_feed_update(key: str, value: int | None) -> list[BsonDocument]:
     return [increment, {"$set": {path: ["$version", value]}}]
 
 
-def build_feed_query(name: str, after_version: int) -> list[BsonDocument]:
-    """Return the pipeline whose one row, if any, has the changes that follow `after_version`."""
+async def find_feed_changes(
+    database: AsyncDatabase[BsonDocument], name: str, after_version: int
+) -> FeedChanges:
+    """Return the changes that follow `after_version`."""
     is_complete = {"$gt": ["$removal_version", after_version]}
     entries = {
         "input": {"$objectToArray": {"$ifNull": ["$entries", {}]}},
         "cond": {"$or": [is_complete, {"$gt": [{"$first": "$$this.v"}, after_version]}]},
     }
-    return [
+    pipeline: list[BsonDocument] = [
         {"$match": {"_id": name, "version": {"$gt": after_version}}},
         {"$project": {"version": 1, "is_complete": is_complete, "entries": {"$filter": entries}}},
     ]
-
-
-def decode_feed_changes(rows: list[BsonDocument], after_version: int) -> FeedChanges:
-    """Convert the result of `build_feed_query`."""
-    if not rows:
+    if not (rows := await (await database[FEED_COLLECTION_NAME].aggregate(pipeline)).to_list()):
         return FeedChanges(after_version)
     values = {bytes.fromhex(item["k"]).decode(): item["v"][1] for item in rows[0]["entries"]}
     return FeedChanges(rows[0]["version"], values, rows[0]["is_complete"])

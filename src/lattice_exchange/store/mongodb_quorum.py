@@ -1,6 +1,6 @@
 """The replicated store, with every operation of a quote independent of the primary."""
 
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Collection, Iterable
 from functools import partial
 from typing import TypeVar
 
@@ -8,12 +8,20 @@ from cachetools import LRUCache
 
 from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.store import quorum_reads
-from lattice_exchange.store.base import Document, LogTail, Put, StoreError, create_revision
+from lattice_exchange.store.base import (
+    Document,
+    FeedChanges,
+    LogTail,
+    Put,
+    StoreError,
+    create_revision,
+)
 from lattice_exchange.store.batching import Batcher, OverlappingBatcher
 from lattice_exchange.store.config import MongoConfig
 from lattice_exchange.store.hedging import Hedger
 from lattice_exchange.store.mongodb import MongoStore
 from lattice_exchange.store.mongodb_client import EXPIRY_FIELD
+from lattice_exchange.store.mongodb_feeds import find_feed_changes
 from lattice_exchange.store.mongodb_rows import build_prefix_filter, decode_document, encode_put
 from lattice_exchange.store.quorum_reads import AppliedDocuments, Selector
 from lattice_exchange.store.replica_link import ReplicaLink
@@ -111,6 +119,24 @@ class QuorumMongoStore(MongoStore):
         if document is not None:
             self._committed_documents[key] = document
         return document
+
+    async def read_feed(self, name: str, after_version: int) -> FeedChanges:
+        async def read_from_quorum() -> FeedChanges:
+            replies = await self._replicas.call_quorum(
+                lambda link: find_feed_changes(link.committed.database, name, after_version)
+            )
+            return max(replies, key=lambda changes: changes.version)
+
+        read_from_primary = partial(super().read_feed, name, after_version)
+        return await self._hedge_read(read_from_quorum, read_from_primary)
+
+    async def get_replica_copies(self, keys: Collection[str]) -> list[Document]:
+        async def read_from_quorum() -> list[Document]:
+            replies = await quorum_reads.read_applied(self._replicas, map(Selector, keys))
+            return list({document for reply in replies for document in reply.values()})
+
+        read_from_primary = partial(super().get_replica_copies, keys)
+        return await self._hedge_read(read_from_quorum, read_from_primary) if keys else []
 
     async def insert_immutable(self, put: Put) -> None:
         await self._require_format()

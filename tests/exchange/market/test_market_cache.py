@@ -47,7 +47,7 @@ async def wait_for_selection(node, expected_reasons):
         reasons = {seller.seller_id: seller.reason for seller in selection.omitted}
         return reasons | dict.fromkeys(selection.available_ids) == expected_reasons
 
-    await wait_until(lambda: not node.presence.is_awaiting_sellers())
+    node.presence.is_initialized = True
     await wait_until(has_expected_reasons)
 
 

@@ -1,18 +1,21 @@
 """How a node measures silence, on a simulated clock, and what a repeated heartbeat may skip."""
 
+import math
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import pytest
 
-from lattice_exchange.exchange.gateway import interval_timer, liveness, presence
+from lattice_exchange.exchange.gateway import gateway, interval_timer, liveness, outages
 from lattice_exchange.exchange.gateway.liveness import NODE_TIMEOUT_FACTOR
+from lattice_exchange.exchange.gateway.presence_feed import MAX_LAG_SECONDS
 from lattice_exchange.exchange.gateway.session import SellerSession
 from lattice_exchange.exchange.gateway.token_bucket import TokenBucket
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.errors import ErrorCode
+from lattice_exchange.protocol.seller_handshake import FAILOVER_CLOSE_CODE
 from lattice_exchange.store.base import StoreError
-from tests.exchange.market.harness import BUDGET, run_with_market, wait_until
+from tests.exchange.market.harness import BUDGET, reply_with, run_with_market, wait_until
 
 # No test lasts this long, so only the simulated clock can cause a timeout.
 TIMEOUT_SECONDS = 10_000.0
@@ -44,6 +47,10 @@ class SimulatedClock:
 
 @pytest.fixture
 def clock(monkeypatch):
+    monkeypatch.setattr(outages, "_OUTAGE_THRESHOLD_SECONDS", TIMEOUT_SECONDS)
+    monkeypatch.setattr(liveness, "HEARTBEAT_INTERVAL_SECONDS", 0.05)
+    monkeypatch.setattr(gateway, "_MONITOR_INTERVAL_SECONDS", 0.05)
+    monkeypatch.setattr(liveness, "_MAX_UNCHANGED_SECONDS", TIMEOUT_SECONDS)
     return SimulatedClock(monkeypatch)
 
 
@@ -75,9 +82,9 @@ async def test_late_checks_do_not_extend_the_timeout_of_a_seller(market, clock):
 async def test_late_polls_do_not_extend_the_timeout_of_a_node(market, clock):
     seller = await add_silent_seller(market)
     await market.crash_node(0)
-    await market.nodes[1].presence.poll_rosters()
+    await market.nodes[1].presence_feed.monitor_peers()
 
-    for _ in range(5 * NODE_TIMEOUT_FACTOR):
+    for _ in range(math.ceil(NODE_TIMEOUT_FACTOR / 0.21)):
         assert get_reason(market.nodes[1], seller) is None
         await clock.delay_checks(0.21 * TIMEOUT_SECONDS, timer_count=2)
 
@@ -85,13 +92,12 @@ async def test_late_polls_do_not_extend_the_timeout_of_a_node(market, clock):
 
 
 @run_with_market(node_count=2, presence_timeout_seconds=TIMEOUT_SECONDS)
-async def test_store_that_takes_no_writes_is_not_the_silence_of_a_node(market, clock):
+async def test_store_that_takes_no_writes_is_not_the_silence_of_a_node(market, clock, monkeypatch):
     seller = await market.add_seller()
     await market.wait_for_reason(seller, None)
     for node in market.nodes:
         node.store.put_many = AsyncMock(side_effect=StoreError(ErrorCode.OUTCOME_UNKNOWN, ""))
-    for _ in range(2 * liveness._MAX_UNCHANGED_POLL_COUNT):
-        await market.nodes[1].presence.poll_rosters()
+    monkeypatch.setattr(liveness, "_MAX_UNCHANGED_SECONDS", 0)
 
     for _ in range(5 * NODE_TIMEOUT_FACTOR):
         await clock.delay_checks(0.25 * TIMEOUT_SECONDS, timer_count=4)
@@ -157,14 +163,80 @@ async def test_repeated_heartbeats_beyond_the_rate_limit_are_throttled(market, m
     assert token_counts == pytest.approx([1] * 5, abs=0.01)
 
 
+@pytest.mark.parametrize("expected_reason", ["unresponsive", "offline"])
+@run_with_market(presence_timeout_seconds=4.0)
+async def test_seller_lost_during_an_outage_of_its_gateway_gets_time_to_redial(
+    market, clock, monkeypatch, expected_reason
+):
+    seller, node = await add_silent_seller(market), market.nodes[0]
+    with monkeypatch.context() as patches:
+        patches.setattr(node.outages, "is_ongoing", lambda: True)
+        if expected_reason == "offline":
+            await seller.close_connection()
+        for _ in range(15):
+            await clock.delay_checks(2, timer_count=2)
+
+    for _ in range(7):
+        await clock.delay_checks(2, timer_count=2)
+    assert get_reason(node, seller) is None
+    await clock.delay_checks(2, timer_count=2)
+    assert get_reason(node, seller) == expected_reason
+
+
+@run_with_market()
+async def test_seller_that_redials_its_gateway_after_an_outage_stays_offered(market, monkeypatch):
+    seller, node = await add_silent_seller(market), market.nodes[0]
+    monkeypatch.setattr(node.outages, "is_ongoing", lambda: True)
+
+    await seller.connect_to_gateway()
+
+    assert not node.router.sessions[seller.seller_id].is_disconnected
+    assert get_reason(node, seller) is None
+
+
 @run_with_market(node_count=2, presence_timeout_seconds=TIMEOUT_SECONDS)
-async def test_restart_of_a_node_leaves_its_sellers_time_to_fail_over(market):
-    seller, survivor = await add_silent_seller(market), market.nodes[1]
-    await market.crash_node(0)
-    restarted = presence.PresenceView(survivor.store, "node-0", "wss://restarted", TIMEOUT_SECONDS)
+async def test_seller_stays_offered_during_a_slow_greeting_after_a_failover(market, clock):
+    seller = await add_silent_seller(market)
+    await seller.connection.close(FAILOVER_CLOSE_CODE)
+    await seller.connect_to_gateway(node_index=1)
 
-    await restarted.publish_roster()
+    await clock.delay_checks(10, timer_count=4)
+    assert [get_reason(node, seller) for node in market.nodes] == [None, None]
 
-    for view in (restarted, survivor.presence):
-        await view.poll_rosters()
-        assert view.get_unavailable_reason(seller.seller_id, seller.commitment_id) is None
+    seller.is_sending_heartbeats = True
+    session = market.nodes[0].router.sessions[seller.seller_id]
+    await wait_until(lambda: session.grace_seconds == MAX_LAG_SECONDS)
+    await clock.delay_checks(MAX_LAG_SECONDS, timer_count=4)
+    assert not market.nodes[0].router.sessions
+    assert [get_reason(node, seller) for node in market.nodes] == [None, None]
+
+
+@pytest.mark.parametrize(
+    ("has_outage", "expected_reason"), [(True, None), (False, "audit_overdue")]
+)
+@run_with_market()
+async def test_audit_deadline_restarts_after_an_outage(market, has_outage, expected_reason, clock):
+    seller, node = await market.add_listed_seller(), market.nodes[0]
+    seller.block_requests(messages.PossessionChallenge)
+    audit = await node.challenger.store_seed(seller.seller_id, seller.commitment_id, "random")
+    if has_outage:
+        node.outages.written_at = -math.inf
+    node.challenger.clock = lambda: audit.pending.due_at + 1
+
+    await seller.send_request(messages.Hello(), messages.Welcome)
+
+    assert get_reason(node, seller) == expected_reason
+
+
+@run_with_market()
+async def test_temporary_refusal_of_an_audit_withholds_the_seller_only_when_late(market, clock):
+    seller, node = await market.add_listed_seller(), market.nodes[0]
+    refusal = messages.Refusal(messages.RefusalCode.INTERNAL_ERROR)
+    seller.overrides[messages.PossessionChallenge] = reply_with(refusal)
+
+    await market.hold_payment([seller])
+    await wait_until(lambda: len(seller.list_requests(messages.PossessionChallenge)) > 1)
+    assert get_reason(node, seller) is None
+
+    node.challenger.clock = lambda: math.inf
+    await market.wait_for_reason(seller, "audit_overdue")

@@ -6,8 +6,15 @@ from unittest.mock import patch
 
 import pytest
 
-from lattice_exchange.exchange.gateway import interval_timer, liveness, presence
+from lattice_exchange.exchange.gateway import (
+    interval_timer,
+    liveness,
+    outages,
+    presence_feed,
+    rosters,
+)
 from lattice_exchange.exchange.gateway.presence import Presence, PresenceView
+from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.seller_messages import Heartbeat, Policy
 from lattice_exchange.store.sqlite import SqliteStore
 from tests.exchange.market.harness import BUDGET
@@ -25,9 +32,13 @@ class SteppedNodes:
 
     def __init__(self, store):
         self.store, self.seconds = store, 0.0
+        self.publishers, self.feeds = {}, {}
 
     def create_view(self, index):
-        view = PresenceView(self.store, f"exchange-{index}", "wss://gateway", TIMEOUT_SECONDS)
+        view = PresenceView(f"exchange-{index}", "wss://gateway")
+        publisher = rosters.RosterPublisher(self.store, view, outages.OutageTracker())
+        self.publishers[view] = publisher
+        self.feeds[view] = presence_feed.PresenceFeed(self.store, view, publisher, TIMEOUT_SECONDS)
         connect_seller(view, f"s{index}")
         return view
 
@@ -35,9 +46,10 @@ class SteppedNodes:
         for _ in range(seconds):
             self.seconds += 1
             for view in views:
-                await view.publish_roster()
+                await self.publishers[view].publish_roster()
             for view in views:
-                await view.poll_rosters()
+                await self.feeds[view].poll_rosters()
+                await self.feeds[view].monitor_peers()
 
 
 def connect_seller(view, seller_id, connected_at=0.0, is_paused=False):
@@ -57,7 +69,7 @@ async def nodes(tmp_path, monkeypatch):
     clock = SimpleNamespace(
         monotonic=lambda: stepped.seconds, time=lambda: stepped.seconds, time_ns=time.time_ns
     )
-    for module in (interval_timer, liveness, presence):
+    for module in (interval_timer, liveness, outages, presence_feed, rosters):
         monkeypatch.setattr(module, "time", clock)
     yield stepped
     await stepped.store.close()
@@ -129,8 +141,53 @@ async def test_new_node_does_not_offer_the_sellers_of_long_stopped_nodes(nodes, 
 async def test_new_node_with_a_fast_clock_removes_no_running_node(nodes, views):
     skewed = nodes.create_view(NODE_COUNT)
     with patch.object(liveness.time, "time", lambda: nodes.seconds + 3600):
-        await skewed.poll_rosters()
+        await nodes.feeds[skewed].monitor_peers()
 
     for _ in range(3):
         await nodes.run_views([*views, skewed], seconds=1)
         assert all(view.sellers.keys() >= ALL_SELLER_IDS for view in [*views, skewed])
+
+
+async def test_restart_of_a_node_leaves_its_sellers_time_to_fail_over(nodes, views):
+    restarted = nodes.create_view(0)
+    restarted.set_local("s0", None)
+
+    await nodes.run_views([restarted, *views[1:]], seconds=2)
+
+    assert all(view.sellers.keys() == ALL_SELLER_IDS for view in [restarted, *views[1:]])
+
+
+async def test_node_that_was_cut_off_catches_up_before_it_answers(nodes, views):
+    isolated, *running = views
+    connect_seller(running[0], "s0", connected_at=1.0)
+    await nodes.run_views(running, seconds=15)
+    isolated.set_local("s0", None)
+    assert "s0" not in isolated.sellers
+
+    await nodes.feeds[isolated].catch_up()
+
+    assert isolated.sellers["s0"].node_id == running[0].node_id
+
+
+async def test_absence_is_unknown_while_sellers_arrive_after_a_restart_of_all_nodes(nodes, views):
+    await nodes.run_views(views, seconds=6)
+    restarted = nodes.create_view(0)
+
+    for index in range(2 * NODE_TIMEOUT_SECONDS):
+        connect_seller(restarted, f"s{index}")
+        await nodes.run_views([restarted], seconds=1)
+        nodes.feeds[restarted].require_known([f"s{index}"])
+        with pytest.raises(LatticeError, match="waiting for sellers"):
+            nodes.feeds[restarted].require_known(["absent"])
+
+    await nodes.run_views([restarted], seconds=5)
+    assert restarted.is_initialized
+
+
+async def test_node_that_joins_a_running_exchange_waits_for_no_seller(nodes, views):
+    await nodes.run_views(views, seconds=6)
+    joining = nodes.create_view(NODE_COUNT)
+
+    await nodes.run_views([*views, joining], seconds=2)
+
+    assert joining.is_initialized

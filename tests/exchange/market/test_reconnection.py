@@ -10,7 +10,7 @@ import pytest
 import uvloop
 
 from lattice_exchange.exchange.enrollment import requests
-from lattice_exchange.exchange.gateway import listener, presence
+from lattice_exchange.exchange.gateway import listener, presence_feed
 from lattice_exchange.protocol.certificates import CertificateAuthority
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.seller_messages import Hello, Welcome
@@ -131,8 +131,12 @@ async def test_new_node_calls_no_seller_offline_before_it_could_redial(market, m
     await seller.close_connection()
     await market.wait_for_reason(seller, "offline")
 
-    for redial_seconds, expected_code in [(1e6, "unavailable"), (0, "seller_unavailable")]:
-        monkeypatch.setattr(presence, "_REDIAL_SECONDS", redial_seconds)
+    monkeypatch.setattr(presence_feed.PresenceFeed, "_have_arrivals_ended", lambda _: False)
+
+    for is_initialized, expected_code in [(True, "seller_unavailable"), (False, "unavailable")]:
+        market.nodes[0].presence.is_initialized = is_initialized
         with pytest.raises(LatticeError) as raised:
             await selector.select_sellers(BUYER_ID, [seller.seller_id])
         assert raised.value.code == expected_code
+    with pytest.raises(LatticeError, match="waiting for sellers"):
+        selector.require_readiness()

@@ -18,7 +18,12 @@ from lattice_exchange.audit.possession import PossessionChallenge, verify_posses
 from lattice_exchange.audit.segment import SegmentVersion
 from lattice_exchange.exchange.audits.reports import build_report_puts, create_audit_id
 from lattice_exchange.exchange.background import Clock
-from lattice_exchange.exchange.gateway.session import SellerSession, send_request
+from lattice_exchange.exchange.gateway.outages import OutageTracker
+from lattice_exchange.exchange.gateway.session import (
+    SellerSession,
+    SellerUnresponsiveError,
+    send_request,
+)
 from lattice_exchange.exchange.market.evidence import EvidenceStore
 from lattice_exchange.exchange.market_config import MarketConfig
 from lattice_exchange.exchange.metrics import NodeMetrics
@@ -38,12 +43,14 @@ class PendingAudit(msgspec.Struct, frozen=True):
 
     Attributes:
         due_at: Until this Unix time, a seller that changes its gateway is not late.
+        drawn_at: The Unix time at which the seed was drawn.
     """
 
     challenge: PossessionChallenge
     kind: str
     format_version: int = 1
     due_at: float = 0.0
+    drawn_at: float = 0.0
 
 
 class StoredAudit(msgspec.Struct, frozen=True):
@@ -66,6 +73,7 @@ class Challenger:
     metrics: NodeMetrics
     evidence: EvidenceStore
     workers: WorkerPool
+    outages: OutageTracker
     clock: Clock = time.time
 
     def __post_init__(self) -> None:
@@ -84,12 +92,26 @@ class Challenger:
             session.set_audit_overdue(False)
             return
         is_superseded = pending.challenge.commitment_id != listing.commitment_id
-        session.set_audit_overdue(is_superseded or self.clock() > pending.due_at)
+        is_late = self.clock() > pending.due_at and not self._is_deadline_extended(pending)
+        session.set_audit_overdue(is_superseded or is_late)
+        session.has_pending_audit = True
+
+    def record_silence(
+        self, session: SellerSession, audit: StoredAudit, error: SellerUnresponsiveError
+    ) -> None:
+        """Have the seed sent again, and withhold the seller if its time has run out."""
+        if error.cause == ConnectionError.__name__:
+            return  # Its next greeting decides.
+        is_late = error.cause == TimeoutError.__name__ or self.clock() > audit.pending.due_at
+        if error.cause == seller_messages.RefusalCode.SUPERSEDED or (
+            is_late and not self._is_deadline_extended(audit.pending)
+        ):
+            session.set_audit_overdue(True)
         session.has_pending_audit = True
 
     async def store_seed(self, seller_id: str, commitment_id: str, kind: str) -> StoredAudit:
         """Return the seller's unanswered audit, storing a new one if it has none."""
-        fresh = _draw_audit(commitment_id, kind, self.clock() + self.config.audit_timeout_seconds)
+        fresh = _draw_audit(commitment_id, kind, self.clock(), self.config.audit_timeout_seconds)
         store, key = self.store, _build_pending_key(seller_id)
         while True:
             if revision := await store.compare_and_swap(key, None, msgspec.msgpack.encode(fresh)):
@@ -155,6 +177,11 @@ class Challenger:
         await self.store.write_documents(puts, deletes, expected_revisions={key: audit.revision})
         self._verdict_counter.labels(report.kind, report.outcome).inc()
 
+    def _is_deadline_extended(self, pending: PendingAudit) -> bool:
+        """An outage of this node before `pending.due_at` restarts the seller's timeout."""
+        recovery_seconds = self.outages.measure_recovery(pending.drawn_at, pending.due_at)
+        return recovery_seconds < pending.due_at - pending.drawn_at
+
     async def _find_held_payment_ids(self, commitment_id: str) -> set[str]:
         return {
             payment.payment_id
@@ -163,9 +190,11 @@ class Challenger:
         }
 
 
-def _draw_audit(commitment_id: str, kind: str, due_at: float = 0.0) -> PendingAudit:
+def _draw_audit(
+    commitment_id: str, kind: str, drawn_at: float = 0.0, timeout_seconds: float = 0.0
+) -> PendingAudit:
     challenge = PossessionChallenge(commitment_id, create_audit_id(), os.urandom(SEED_SIZE))
-    return PendingAudit(challenge, kind, due_at=due_at)
+    return PendingAudit(challenge, kind, due_at=drawn_at + timeout_seconds, drawn_at=drawn_at)
 
 
 def _find_proof_error(

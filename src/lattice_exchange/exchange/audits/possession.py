@@ -154,8 +154,7 @@ class PossessionAuditor:
         try:
             answer = await self.challenger.request_proof(session, audit)
         except SellerUnresponsiveError as error:
-            if error.cause != ConnectionError.__name__:  # Then its next greeting decides.
-                session.set_audit_overdue(True)
+            self.challenger.record_silence(session, audit, error)
             return "replaced" if error.cause == RefusalCode.SUPERSEDED else "unresponsive"
         finally:
             progress.is_waiting_for_seller = False

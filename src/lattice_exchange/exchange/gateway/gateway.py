@@ -25,16 +25,12 @@ from lattice_exchange.exchange.gateway.connection import ANONYMOUS_FRAME_BYTES, 
 from lattice_exchange.exchange.gateway.interval_timer import IntervalTimer
 from lattice_exchange.exchange.gateway.listener import TlsAcceptor
 from lattice_exchange.exchange.gateway.liveness import NODE_TIMEOUT_FACTOR
-from lattice_exchange.exchange.gateway.presence import (
-    POLL_INTERVAL_SECONDS,
-    PresenceView,
-)
-from lattice_exchange.exchange.gateway.router import (
-    SellerRouter,
-    log_handler_error,
-)
+from lattice_exchange.exchange.gateway.outages import OutageTracker
+from lattice_exchange.exchange.gateway.presence import PresenceView
+from lattice_exchange.exchange.gateway.presence_feed import MAX_LAG_SECONDS
+from lattice_exchange.exchange.gateway.router import SellerRouter, log_handler_error
 from lattice_exchange.exchange.gateway.session import SellerSession, send_request
-from lattice_exchange.exchange.gateway.store_relay import StoreRelayServer
+from lattice_exchange.exchange.gateway.store_relay import POLL_INTERVAL_SECONDS, StoreRelayServer
 from lattice_exchange.exchange.market_config import MarketConfig
 from lattice_exchange.protocol import seller_handshake as handshake
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
@@ -53,8 +49,8 @@ _DISCONNECT_SILENCE_SECONDS = 60.0
 # its own to fail over. The gap keeps sellers from moving when every gateway has lost the store.
 _REFUSAL_ISOLATION_SECONDS = 3.5
 _FAILOVER_ISOLATION_SECONDS = 5.5
-# How long a seller that has failed over stays offered, while its new gateway publishes it.
-_FAILOVER_LINGER_SECONDS = 3.0
+# How long a seller has to connect again, after a failover or this node's outage.
+_GRACE_SECONDS = 15.0
 # The `join` of protocol version 1 prints only the status.
 _REFUSAL_STATUSES = {
     ConnectionRefusal.STORE_UNAVAILABLE: HTTPStatus.SERVICE_UNAVAILABLE,
@@ -89,6 +85,7 @@ class Gateway:
     config: MarketConfig
     store: Store
     presence: PresenceView
+    outages: OutageTracker
     router: SellerRouter
     address: tuple[str, int]
     tls_files: TlsFiles
@@ -146,11 +143,17 @@ class Gateway:
         interval_seconds = self._monitor_timer.measure_interval()
         self._measure_isolation(interval_seconds)
         is_isolated = self._isolated_seconds > _FAILOVER_ISOLATION_SECONDS
-        for session, connection in self._connections.items():
+        for session, connection in list(self._connections.items()):
+            self._update_grace_period(session, interval_seconds)
+            if session.is_disconnected:
+                if session.grace_seconds <= 0:
+                    self._unregister_session(session)
+                continue
             session.silent_seconds += interval_seconds
             is_uploading = connection.has_received_data and session.silent_seconds > upload_seconds
             connection.has_received_data = False
             if self.credentials.find_refusal(session.seller_id, session.key_hash):
+                session.grace_seconds = 0.0
                 connection.transport.abort()
             elif is_uploading:
                 # The seller's pings are queued too, so it gets an unsolicited pong (RFC 6455).
@@ -158,16 +161,33 @@ class Gateway:
                 session.tasks.start_task("pong", _send_pong, connection)
             elif session.silent_seconds > max_silence_seconds:
                 connection.transport.abort()
-            if session.silent_seconds > config.presence_timeout_seconds:
+            if (
+                session.silent_seconds > config.presence_timeout_seconds
+                and not session.grace_seconds
+            ):
                 session.update_presence(is_responsive=False)
             has_second_node = self._track_second_node(session, interval_seconds)
             session.send_notice(GatewayNotice(is_isolated, has_second_node))
 
+    def _update_grace_period(self, session: SellerSession, interval_seconds: float) -> None:
+        """Start the period in an outage, and end it once the seller is heard here or elsewhere."""
+        remaining_seconds = max(session.grace_seconds - interval_seconds, 0.0)
+        if session.grace_seconds > 0 and self._has_other_gateway(session):
+            session.grace_seconds = min(remaining_seconds, MAX_LAG_SECONDS)
+        elif self.outages.is_ongoing():
+            session.grace_seconds = _GRACE_SECONDS
+        else:
+            session.grace_seconds = 0.0 if session.has_new_heartbeat() else remaining_seconds
+
+    def _has_other_gateway(self, session: SellerSession) -> bool:
+        connections = self.presence.list_connections(session.seller_id)
+        return any(item.node_id != self.presence.node_id for item in connections)
+
     def _measure_isolation(self, interval_seconds: float) -> None:
         """Update the time since the store last acknowledged this node's roster."""
         self._isolated_seconds += interval_seconds
-        if self.presence.published_at != self._roster_published_at:
-            self._roster_published_at, self._isolated_seconds = self.presence.published_at, 0.0
+        if self.outages.written_at != self._roster_published_at:
+            self._roster_published_at, self._isolated_seconds = self.outages.written_at, 0.0
 
     def _track_second_node(self, session: SellerSession, interval_seconds: float) -> bool:
         """Apply the policy of another process with the same key; return whether it is confirmed."""
@@ -260,10 +280,12 @@ class Gateway:
         self._register_session(session, connection)
         try:
             await _serve_channel(session.channel, partial(self._handle_seller_message, session))
-            if connection.close_code == handshake.FAILOVER_CLOSE_CODE:
-                await asyncio.sleep(_FAILOVER_LINGER_SECONDS)
+            if connection.close_code == handshake.FAILOVER_CLOSE_CODE or self.outages.is_ongoing():
+                session.grace_seconds = _GRACE_SECONDS
         finally:
-            self._unregister_session(session)
+            session.is_disconnected = True
+            if session.grace_seconds <= 0:
+                self._unregister_session(session)
             await session.tasks.close()
 
     def _register_session(self, session: SellerSession, connection: GatewayConnection) -> None:
@@ -273,8 +295,8 @@ class Gateway:
         """
         seller_id = session.seller_id
         if (previous := self.router.sessions.get(seller_id)) is not None:
-            previous.withdraw_presence()
-            if previous.instance_id == session.instance_id:
+            session.replace_session(previous)
+            if previous.instance_id == session.instance_id or previous.is_disconnected:
                 self._connections[previous].transport.abort()
             else:
                 self._abort_displaced_session(seller_id)

@@ -1,6 +1,6 @@
 """Finds the nodes that have stopped, without every node reading every other's heartbeat.
 
-A node watches each new peer until it has seen that peer's heartbeat advance, and afterwards only
+A new node watches each peer until it has seen that peer's heartbeat advance, and afterwards only
 its successors on a ring. A process ID names one run of one node.
 """
 
@@ -16,14 +16,16 @@ import msgspec
 from lattice_exchange.exchange.gateway.interval_timer import IntervalTimer
 from lattice_exchange.store.base import Put, Store
 
-# A node's silence says nothing about its sellers, which need up to two timeouts to fail over.
-NODE_TIMEOUT_FACTOR = 3
+# A node's silence says nothing about its sellers. They need two timeouts to notice it, and may then
+# dial several other silent nodes.
+NODE_TIMEOUT_FACTOR = 5
+HEARTBEAT_INTERVAL_SECONDS = 1.0
 RETENTION_SECONDS = 86_400.0
 
 _HEARTBEAT_PREFIX = "presence/heartbeat/"
 _SUCCESSOR_COUNT = 4
-# After this many polls without a change of its own heartbeat, a node distrusts the others' silence.
-_MAX_UNCHANGED_POLL_COUNT = 12
+# After this long without a change of its own heartbeat, a node distrusts the others' silence.
+_MAX_UNCHANGED_SECONDS = 3.0
 
 
 class _NodeHeartbeat(msgspec.Struct, frozen=True):
@@ -47,7 +49,7 @@ class _Observation:
 
 
 class LivenessMonitor:
-    """Builds this process's heartbeats, and measures the silence of the peers that it watches."""
+    """Measures the silence of the peers that this process watches."""
 
     def __init__(self, store: Store, process_id: str, timeout_seconds: float) -> None:
         self._store = store
@@ -57,21 +59,22 @@ class LivenessMonitor:
         self._poll_timer = IntervalTimer(timeout_seconds / 4)
         self._observations: dict[str, _Observation] = {}
         self._successor_ids: set[str] = set()
-        self._heartbeat_count = 0
         self._visible_heartbeat_number = 0
-        self._unchanged_poll_count = 0
+        self._heartbeat_visible_at = -math.inf
 
-    def build_heartbeat(self) -> Put:
-        """Return the write of this process's next heartbeat."""
-        self._heartbeat_count += 1
-        heartbeat = _NodeHeartbeat(self._heartbeat_count, time.time())
-        key, value = _HEARTBEAT_PREFIX + self._process_id, msgspec.msgpack.encode(heartbeat)
-        return Put(key, value, heartbeat.published_at + RETENTION_SECONDS)
+    def set_peers(self, peer_ids: Collection[str], *, are_new_peers_live: bool) -> None:
+        """Replace the set of other processes.
 
-    def set_peers(self, peer_ids: Collection[str]) -> None:
-        """Replace the set of other processes."""
+        Args:
+            are_new_peers_live: Whether they have announced themselves since this process started.
+                Otherwise the age of their first heartbeat decides.
+        """
         if self._observations.keys() != set(peer_ids):
-            self._observations = {x: self._observations.get(x, _Observation()) for x in peer_ids}
+            age_seconds = None if are_new_peers_live else math.inf
+            self._observations = {
+                x: self._observations.get(x) or _Observation(initial_age_seconds=age_seconds)
+                for x in peer_ids
+            }
             ring = sorted(peer_ids, key=_compute_ring_position)
             position = _compute_ring_position(self._process_id)
             index = bisect.bisect(ring, position, key=_compute_ring_position)
@@ -82,6 +85,10 @@ class LivenessMonitor:
         observation = self._observations[peer_id]
         age_seconds = observation.silent_seconds + (observation.initial_age_seconds or 0.0)
         return age_seconds < self._node_timeout_seconds
+
+    def has_advanced(self, peer_id: str) -> bool:
+        """Return whether `peer_id` has written to the store since this process started."""
+        return self._observations[peer_id].initial_age_seconds is None
 
     async def find_stopped_peers(self) -> list[str]:
         """Poll the watched peers. Return those that this node itself saw silent for the timeout."""
@@ -99,7 +106,7 @@ class LivenessMonitor:
             heartbeat = heartbeats.get(peer_id)
             if heartbeat is not None and heartbeat.number > observation.heartbeat_number:
                 age_seconds = max(time.time() - heartbeat.published_at, 0.0)
-                is_first = observation.heartbeat_number == 0
+                is_first = observation.initial_age_seconds == math.inf
                 observation.initial_age_seconds = age_seconds if is_first else None
                 observation.heartbeat_number, observation.silent_seconds = heartbeat.number, 0.0
         return [
@@ -116,10 +123,18 @@ class LivenessMonitor:
     def _measure_interval(self, own_heartbeat: _NodeHeartbeat | None) -> float:
         """Return 0 while the store takes no writes, or the replica that answers lags."""
         interval_seconds = self._poll_timer.measure_interval()
-        self._unchanged_poll_count += 1
+        now = time.monotonic()
         if own_heartbeat is not None and own_heartbeat.number > self._visible_heartbeat_number:
-            self._visible_heartbeat_number, self._unchanged_poll_count = own_heartbeat.number, 0
-        return 0.0 if self._unchanged_poll_count > _MAX_UNCHANGED_POLL_COUNT else interval_seconds
+            self._visible_heartbeat_number, self._heartbeat_visible_at = own_heartbeat.number, now
+        is_stale = now - self._heartbeat_visible_at > _MAX_UNCHANGED_SECONDS
+        return 0.0 if is_stale else interval_seconds
+
+
+def build_heartbeat(process_id: str, number: int) -> Put:
+    """Return the write of a heartbeat. `number` must exceed that of the previous one."""
+    heartbeat = _NodeHeartbeat(number, time.time())
+    key, value = _HEARTBEAT_PREFIX + process_id, msgspec.msgpack.encode(heartbeat)
+    return Put(key, value, heartbeat.published_at + RETENTION_SECONDS)
 
 
 def _compute_ring_position(process_id: str) -> int:

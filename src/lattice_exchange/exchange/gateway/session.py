@@ -67,6 +67,8 @@ class SellerSession:
         key_hash: Identifies the key of the seller's client certificate.
         presence: None until the first heartbeat.
         silent_seconds: Time since the last heartbeat during which this node was running.
+        grace_seconds: How much longer the seller stays offered although it is silent or
+            disconnected, because the fault may be this node's.
         overlap_seconds: Time for which another process of the seller has also been connected.
         tasks: Work that ends with the connection.
     """
@@ -87,12 +89,24 @@ class SellerSession:
         self.overlap_seconds = 0.0
         self._notice = GatewayNotice()
         self.presence: Presence | None = None
-        self.silent_seconds = 0.0
+        self.silent_seconds = self.grace_seconds = 0.0
         self.is_audit_overdue = self.has_pending_audit = False
-        self.is_closed = False
+        self.is_disconnected = self.is_closed = False
         self._encoded_heartbeat = b""
         self._request_tokens = TokenBucket(_REQUESTS_PER_SECOND, _MAX_REQUEST_BURST)
         self.tasks: KeyedTasks[None] = KeyedTasks(f"seller {seller_id}")
+
+    def replace_session(self, previous: "SellerSession") -> None:
+        """Withdraw `previous`, or continue its grace period until the first heartbeat."""
+        presence = previous.presence
+        if (
+            previous.grace_seconds > 0
+            and presence is not None
+            and (presence.instance_id, presence.second_node_policy) == (self.instance_id, None)
+        ):
+            self.presence, self.grace_seconds = presence, previous.grace_seconds
+        previous.withdraw_presence()
+        self.update_presence(connected_at=time.time())
 
     def admit_request(self) -> None:
         """Take one request from the token bucket, since each may cost a write to the store."""
@@ -120,6 +134,10 @@ class SellerSession:
         if is_repeated := is_responsive and frame == self._encoded_heartbeat:
             self.silent_seconds = 0.0
         return is_repeated
+
+    def has_new_heartbeat(self) -> bool:
+        """Return whether the connection is open, and a heartbeat has reset `silent_seconds`."""
+        return bool(self._encoded_heartbeat) and not (self.silent_seconds or self.is_disconnected)
 
     def set_audit_overdue(self, is_overdue: bool) -> None:
         """Withhold the seller from quotes, or offer it again."""

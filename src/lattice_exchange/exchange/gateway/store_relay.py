@@ -11,13 +11,15 @@ from collections.abc import Callable
 
 import msgspec
 
-from lattice_exchange.exchange.gateway.presence import POLL_INTERVAL_SECONDS, PresenceView
+from lattice_exchange.exchange.gateway.presence import PresenceView
 from lattice_exchange.exchange.gateway.relay_messages import decode_relay_message
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.protocol.message_types import Message
 from lattice_exchange.protocol.seller_channel import Handler, RefusedError, ReplyT, require_reply
 from lattice_exchange.protocol.seller_messages import Refusal
 from lattice_exchange.store.base import Document, Put, Store, StoreError
+
+POLL_INTERVAL_SECONDS = 0.25
 
 _REPLY_POLL_SECONDS = POLL_INTERVAL_SECONDS / 2
 _RETENTION_SECONDS = 120.0

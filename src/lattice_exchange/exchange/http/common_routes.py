@@ -21,7 +21,6 @@ from lattice_exchange.protocol.api import (
     SigningKeyInfo,
 )
 from lattice_exchange.protocol.api_payments import Account, StatementEntry
-from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 
 @implement_route(api_routes.GET_HEALTH)
@@ -32,10 +31,10 @@ async def get_health(call: ApiCall) -> Health:
 
 @implement_route(api_routes.GET_READINESS)
 async def get_readiness(call: ApiCall) -> Health:
-    """Answer if a majority of the store is reachable and the market cache is built, else 503."""
+    """Answer if a majority of the store is reachable and the node knows the market, else 503."""
     await call.services.directory.require_majority()
-    if await call.services.schemas.find_schema() and call.services.market_cache.snapshot is None:
-        raise LatticeError(ErrorCode.UNAVAILABLE, "the node is building its market cache")
+    if await call.services.schemas.find_schema():
+        call.services.selector.require_readiness()
     return Health(call.services.config.node_id, __version__)
 
 
@@ -64,6 +63,7 @@ async def list_sellers(
     """List the sellers that have a current commitment, in order of their IDs."""
     listings = (await call.services.ledger.get_catalogue()).listings
     await call.services.evidence.refresh_index()
+    await call.services.selector.refresh_presence()
     page = slice_page(sorted(listings), str, cursor, limit)
     buyer_id = call.identity.party_id if call.identity.role == "buyer" else None
     entries = [_describe_listing(call.services, listings[key], buyer_id) for key in page.items]

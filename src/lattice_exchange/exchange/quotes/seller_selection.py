@@ -6,7 +6,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from itertools import filterfalse
 
-from lattice_exchange.exchange.gateway.presence import PresenceView
+from lattice_exchange.exchange.gateway.presence_feed import PresenceFeed
 from lattice_exchange.exchange.market.market_cache import MarketCache
 from lattice_exchange.exchange.market.market_snapshots import MarketSnapshot
 from lattice_exchange.exchange.parties.directory import Directory
@@ -46,12 +46,13 @@ class SellerSelector:
         self,
         ledger: Ledger,
         directory: Directory,
-        presence: PresenceView,
+        presence_feed: PresenceFeed,
         market_cache: MarketCache,
     ) -> None:
         self._ledger = ledger
         self._directory = directory
-        self._presence = presence
+        self._presence_feed = presence_feed
+        self._presence = presence_feed.view
         self._market_cache = market_cache
         self._listed_ids: list[str] = []
         self._conditional_ids: set[str] = set()
@@ -66,7 +67,8 @@ class SellerSelector:
         It waits for no seller and no election, only for this node to cache a new commitment.
 
         Raises:
-            LatticeError: `unknown_seller`, or `seller_unavailable` if none is available.
+            LatticeError: `unknown_seller`; `seller_unavailable` if none is available; `unavailable`
+                if the node cannot know yet whether a seller is connected.
         """
         snapshot = self._market_cache.snapshot or await self._market_cache.refresh_snapshot()
         selection = await self._split_sellers(buyer_id, seller_ids, excluded_ids, snapshot)
@@ -76,13 +78,19 @@ class SellerSelector:
                 async with asyncio.timeout(_EVIDENCE_TIMEOUT_SECONDS):
                     snapshot = await self._market_cache.refresh_snapshot()
             selection = await self._split_sellers(buyer_id, seller_ids, excluded_ids, snapshot)
-        if self._presence.is_awaiting_sellers() and any(
-            seller.reason == "offline" for seller in selection.omitted
-        ):
-            raise LatticeError(ErrorCode.UNAVAILABLE, "the node is waiting for sellers to connect")
         if not selection.available_ids:
             raise selection.build_refusal()
         return selection
+
+    def require_readiness(self) -> None:
+        """Raise `unavailable` unless this node can select among all listed sellers."""
+        if (snapshot := self._market_cache.snapshot) is None:
+            raise LatticeError(ErrorCode.UNAVAILABLE, "the node is building its market cache")
+        self._presence_feed.require_known(snapshot.profiles)
+
+    async def refresh_presence(self) -> None:
+        """Bring `get_unavailable_reason` up to date with the sellers' connections."""
+        await self._presence_feed.catch_up()
 
     def is_quotable(self, listing: Listing) -> bool:
         """Return whether this node can offer `listing` with all of its stored evidence."""
@@ -118,6 +126,7 @@ class SellerSelector:
         snapshot: MarketSnapshot,
     ) -> SellerSelection:
         catalogue, changing_ids = await self._ledger.get_partial_catalogue()
+        await self.refresh_presence()  # The catalogue read may have waited for a partition to heal.
 
         def find_reason(seller_id: str) -> str | None:
             if seller_id in changing_ids:
@@ -135,6 +144,9 @@ class SellerSelector:
             for seller_id in checked_ids
             if seller_id not in excluded_ids and (reason := find_reason(seller_id))
         ]
+        self._presence_feed.require_known(
+            seller.seller_id for seller in omitted if seller.seller_id in catalogue.listings
+        )
         skipped_ids = {*excluded_ids, *(seller.seller_id for seller in omitted)}
         available_ids = tuple(filterfalse(skipped_ids.__contains__, candidate_ids))
         return SellerSelection(snapshot, available_ids, omitted)

@@ -16,7 +16,7 @@ from lattice_exchange.exchange.audits.challenges import AUDIT_FAILED_REASON
 from lattice_exchange.exchange.audits.outcome import OUTCOME_AUDIT_FAILED_REASON, OutcomeAuditor
 from lattice_exchange.exchange.audits.possession import PossessionAuditor
 from lattice_exchange.exchange.errors import RateLimitError
-from lattice_exchange.exchange.gateway.presence import PresenceView
+from lattice_exchange.exchange.gateway.presence_feed import PresenceFeed
 from lattice_exchange.exchange.gateway.relay_messages import AuditRequest
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.market_config import MarketConfig
@@ -65,7 +65,7 @@ class PaymentService:
     signer: DocumentSigner
     metrics: NodeMetrics
     directory: Directory
-    presence: PresenceView
+    presence_feed: PresenceFeed
     tasks: TaskService
     lineage_migration: LineageMigration
     possession_auditor: PossessionAuditor
@@ -220,12 +220,13 @@ class PaymentService:
     async def _check_parties(self, payment: Payment) -> _VoidCause | None:
         """Return a cause if a party is inactive, or a clinic has withdrawn its approval."""
         await self.directory.refresh_state()
+        await self.presence_feed.catch_up()
         seller_ids = [line.seller_id for line in payment.lines]
         for seller_id in (None, *seller_ids):
             if self.directory.require_party(seller_id or payment.buyer_id).status != "active":
                 return _VoidCause(ErrorCode.ACCOUNT_SUSPENDED, seller_id)
         for seller_id in seller_ids:
-            if self.presence.has_declined_buyer(seller_id, payment.buyer_id):
+            if self.presence_feed.view.has_declined_buyer(seller_id, payment.buyer_id):
                 return _VoidCause("buyer_not_approved", seller_id)
         return None
 

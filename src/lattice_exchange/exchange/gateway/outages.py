@@ -1,0 +1,43 @@
+"""The periods in which this node could not write to the store.
+
+The node may then have been cut off or paused, and it refused connections. So it does not attribute
+a seller's silence in such a period to the seller.
+"""
+
+import math
+import time
+
+# A node writes at least once a second.
+_OUTAGE_THRESHOLD_SECONDS = 2.0
+
+
+class OutageTracker:
+    """Remembers the latest outage. The time before the node's first write counts as one.
+
+    Attributes:
+        written_at: Monotonic time of the latest acknowledged write.
+    """
+
+    def __init__(self) -> None:
+        self.written_at = -math.inf
+        self._latest_outage = (-math.inf, -math.inf)
+
+    def is_ongoing(self) -> bool:
+        """Return whether a write is overdue."""
+        return time.monotonic() - self.written_at > _OUTAGE_THRESHOLD_SECONDS
+
+    def record_write(self) -> None:
+        """Note that the store has just acknowledged a write."""
+        self._latest_outage = self._get_latest_outage()
+        self.written_at = time.monotonic()
+
+    def measure_recovery(self, start_time: float, end_time: float) -> float:
+        """Return the seconds since an outage that overlaps these Unix times, or infinity."""
+        started_at, ended_at = self._get_latest_outage()
+        offset_seconds = time.time() - (now := time.monotonic())
+        if start_time < ended_at + offset_seconds and started_at + offset_seconds < end_time:
+            return now - ended_at
+        return math.inf
+
+    def _get_latest_outage(self) -> tuple[float, float]:
+        return (self.written_at, time.monotonic()) if self.is_ongoing() else self._latest_outage
