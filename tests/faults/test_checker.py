@@ -397,6 +397,33 @@ def test_only_a_started_erasure_voids_a_payment_for_a_listed_commitment(command,
     assert list_broken_promises(history) == expected
 
 
+@pytest.mark.parametrize(
+    ("command", "changes", "expected"),
+    [
+        ("reissue", {}, set()),
+        ("erase", {"row_count": 90}, set()),
+        ("commit", {"row_count": 150, "completed_pilot_count": 3}, set()),
+        ("reissue", {"row_count": 90}, {"table"}),
+        ("erase", {"row_count": 150}, {"table"}),
+        ("erase", {"commitment_id": "c2"}, {"table"}),
+        ("erase", {"completed_pilot_count": 0}, {"table"}),
+        ("commit", {}, {"table"}),
+    ],
+)
+def test_change_of_a_table_must_match_its_listing(command, changes, expected):
+    before = SellerStatus(seller_id="s", state="listed", quotable=True, commitment_id="c2")
+    before = replace(before, row_count=100, completed_pilot_count=2)
+    calls = []
+    for start, status in ((85, before), (90, replace(before, **{"commitment_id": "c3"} | changes))):
+        cluster_status = ClusterStatus([], [], [status], 0)
+        calls += [
+            build_call("reissue", start, "s", subject=command, value=status.commitment_id),
+            build_call("get_cluster_status", start + 2, cluster_status=cluster_status),
+        ]
+
+    assert list_broken_promises(extend_history(calls)) == expected
+
+
 def test_settlement_after_reissue_is_reported():
     history = build_history()
     history.calls = history.calls[:9] + [build_call("reissue", 25, "s", value="c2")]  # noqa: RUF005

@@ -15,6 +15,7 @@ from testing.faults.checker import (
     recovery,
     repeats,
     sellers,
+    tables,
 )
 from testing.faults.checker.escrow_model import replay_statements
 from testing.faults.checker.linearizability import linearize_calls
@@ -50,5 +51,6 @@ def check_history(history: History) -> list[Violation]:
             recovery.check_final_state(history, timeline),
             sellers.check_audits(history, linearization),
             sellers.check_sellers(history),
+            tables.check_table_changes(history),
         )
     )
