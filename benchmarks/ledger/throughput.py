@@ -20,7 +20,8 @@ from benchmarks.ledger.workload import (
     prepare_market,
 )
 from lattice_exchange.store.config import SqliteConfig, StoreConfig
-from testing.replica_set import run_replica_set
+from testing.replica_network import CLIENTS, run_replica_network
+from testing.replica_set import REPLICA_INDEXES, run_replica_set
 
 PROCESS_START_SECONDS = 3.0
 
@@ -71,13 +72,21 @@ def main() -> None:
     parser.add_argument("--rate", type=float, help="open loop at this total rate")
     parser.add_argument("--concurrency", type=int, default=256, help="total, in a closed loop")
     parser.add_argument("--lines", type=int, default=8, help="sellers in each payment")
+    parser.add_argument("--round-trip-ms", type=float, help="of every link to a replica")
     parser.add_argument("--seconds", type=float, default=30.0)
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         config: StoreConfig = SqliteConfig(str(directory / "store.sqlite3"))
-        if options.engine == "mongodb":
+        if options.round_trip_ms:
+            network = stack.enter_context(run_replica_network(directory))
+            for source in (CLIENTS, *REPLICA_INDEXES):
+                network.delay_links(
+                    source, *REPLICA_INDEXES, round_trip_seconds=options.round_trip_ms / 1000
+                )
+            config = network.replica_set.store_config
+        elif options.engine == "mongodb":
             config = stack.enter_context(run_replica_set(directory)).store_config
         print(json.dumps({**vars(options), **measure_throughput(config, options)}))
 

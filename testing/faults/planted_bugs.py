@@ -23,7 +23,7 @@ from lattice_exchange.ledger.reader import LedgerReader
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.models import export
 from lattice_exchange.simulation.cluster.processes import ROLE_MODULES
-from lattice_exchange.store import mongodb, mongodb_quorum
+from lattice_exchange.store import mongodb, mongodb_quorum, mongodb_transactions
 from lattice_exchange.store.replication.supervisor import Supervisor
 
 STALE_READ_SECONDS = 0.5
@@ -32,7 +32,8 @@ BUILD_DELAY_SECONDS = 2.0
 
 def acknowledge_from_one_replica() -> None:
     """The store answers as soon as the primary alone has a write."""
-    patch.object(mongodb, "_MAJORITY", WriteConcern(w=1, j=True)).start()
+    for module in (mongodb, mongodb_transactions):
+        patch.object(module, "MAJORITY", WriteConcern(w=1, j=True)).start()
     patch.object(mongodb, "ReadConcern", lambda _: ReadConcern("local")).start()
     patch.object(mongodb_quorum, "QuorumMongoStore", mongodb.MongoStore).start()
 

@@ -388,14 +388,15 @@ async def test_paused_lock_holder_neither_blocks_nor_overwrites_others(
 ):
     await store.run_transaction(IncrementProgram())
     has_lock, may_resume = asyncio.Event(), asyncio.Event()
-    write_rows = store._collection.bulk_write
+    collection = store._exclusive_transactions._collection
+    write_rows = collection.bulk_write
 
     async def pause_before_writing(*arguments, **options):
         has_lock.set()
         await may_resume.wait()
         return await write_rows(*arguments, **options)
 
-    monkeypatch.setattr(store._collection, "bulk_write", pause_before_writing)
+    monkeypatch.setattr(collection, "bulk_write", pause_before_writing)
     paused_transaction = asyncio.create_task(store.run_transaction(IncrementProgram()))
     await has_lock.wait()
 

@@ -7,14 +7,14 @@ from types import SimpleNamespace
 
 import msgspec
 import pytest
-from pymongo import AsyncMongoClient
+from pymongo import AsyncMongoClient, monitoring
 from pymongo.errors import NetworkTimeout, OperationFailure, ServerSelectionTimeoutError
 
 from lattice_exchange.protocol.certificates import CertificateAuthority
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.simulation.cluster.ports import LOOPBACK_HOST, reserve_port
-from lattice_exchange.store import mongodb
-from lattice_exchange.store.base import Put, StoreError
+from lattice_exchange.store import mongodb, mongodb_client, mongodb_transactions
+from lattice_exchange.store.base import Put, RowChanges, StoreError
 from lattice_exchange.store.config import MongoConfig, open_store
 from lattice_exchange.store.mongodb_client import (
     DATABASE_NAME,
@@ -143,12 +143,73 @@ async def test_transaction_retries_sooner_the_longer_it_has_waited(replica_set, 
             raise OperationFailure("conflict", 112, {"errorLabels": ["TransientTransactionError"]})
 
     with monkeypatch.context() as patch:
-        patch.setattr(mongodb, "asyncio", SimpleNamespace(sleep=record_delay))
-        await store._commit_transaction(conflict_eight_times)
+        patch.setattr(mongodb_transactions, "asyncio", SimpleNamespace(sleep=record_delay))
+        await mongodb_transactions.commit_transaction(
+            store._client, conflict_eight_times, HANG_TIMEOUT_SECONDS
+        )
     await store.close()
 
     assert delays[0] > delays[1] > delays[3] > delays[7]
     assert delays[0] > 5 * delays[7]
+
+
+class CommandRecorder(monitoring.CommandListener):
+    def __init__(self):
+        self.command_names = []
+
+    def started(self, event):
+        if "autocommit" in event.command:
+            self.command_names.append(event.command_name)
+
+    def succeeded(self, event):
+        pass
+
+    failed = succeeded
+
+
+class CopyReferencedRow:
+    def list_required_keys(self, rows):
+        return ["ledger/reference", (rows.get("ledger/reference") or b"ledger/reference").decode()]
+
+    def compute_changes(self, rows):
+        return RowChanges({"ledger/copy": rows["ledger/source"]}, {"ledger/source": b"copied"})
+
+
+@pytest.mark.anyio
+async def test_lock_is_held_for_one_read_and_one_write_and_a_conflict_sends_no_abort(
+    replica_set, monkeypatch
+):
+    recorder = CommandRecorder()
+    monkeypatch.setattr(
+        mongodb_client,
+        "create_client",
+        lambda *x, **options: create_client(*x, recorder, **options),
+    )
+    config = msgspec.structs.replace(replica_set.store_config, timeout_seconds=HANG_TIMEOUT_SECONDS)
+    store = await open_store(config)
+    async with (
+        create_client(config.addresses, config.tls) as client,
+        client.start_session() as session,
+    ):
+        documents = client[DATABASE_NAME][mongodb_client.COLLECTION_NAME]
+        values = {"ledger/reference": b"ledger/source", "ledger/source": b"original"}
+        await documents.insert_many({"_id": key, "value": value} for key, value in values.items())
+        await session.start_transaction()
+        await documents.replace_one(
+            {"_id": mongodb_transactions.LOCK_ID}, {"holder": 1}, True, session=session
+        )
+        transaction = asyncio.create_task(store.run_transaction(CopyReferencedRow()))
+        while len(recorder.command_names) < 3 and not transaction.done():
+            await asyncio.wait([transaction], timeout=0.01)
+        await session.abort_transaction()
+    await transaction
+
+    assert set(recorder.command_names[:-3]) == {"update"}
+    assert recorder.command_names[-3:] == ["find", "update", "commitTransaction"]
+    with pytest.raises(StoreError):
+        await store.run_transaction(CopyReferencedRow())
+    assert (await store.get_document("ledger/copy")).value == b"original"
+    await store.close()
 
 
 @pytest.mark.parametrize(

@@ -346,6 +346,10 @@ def test_replica_that_only_the_primary_cannot_reach_keeps_its_vote(network, role
     replica_set.wait_for_keepalives(8)
     replica_set.write_documents()
     assert replica_set.get_statuses()[leader].excluded_index is None
+    wait_until(
+        lambda: replica_set.list_local_keys(isolated_index) >= replica_set.acknowledged_keys,
+        "the isolated replica has copied the writes from the other secondary",
+    )
 
     replica_set.kill_replicas(leader)
     network.heal_links()

@@ -2,8 +2,6 @@
 
 import asyncio
 import contextlib
-import itertools
-import random
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable, Sequence
 from functools import partial
@@ -13,7 +11,6 @@ from bson import Timestamp
 from pymongo.asynchronous.client_session import AsyncClientSession
 from pymongo.errors import AutoReconnect, DuplicateKeyError, OperationFailure, PyMongoError
 from pymongo.read_concern import ReadConcern
-from pymongo.write_concern import WriteConcern
 
 from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.protocol.formats import require_format_version
@@ -39,12 +36,11 @@ from lattice_exchange.store.mongodb_client import (
     FORMAT_COLLECTION_NAME,
     QUORUM_SIZE,
     REPLICA_COUNT,
-    REPLICA_SET_NAME,
     SNAPSHOT_TOO_OLD,
     BsonDocument,
     close_client,
     convert_driver_error,
-    create_client,
+    create_set_client,
     insert_absent_rows,
     run_driver_call,
 )
@@ -54,32 +50,32 @@ from lattice_exchange.store.mongodb_feeds import (
     find_feed_changes,
 )
 from lattice_exchange.store.mongodb_rows import (
-    TOUCH,
     build_batch_operations,
     build_prefix_filter,
     build_put_operation,
-    build_row_operations,
     decode_document,
     encode_put,
     has_expected_revisions,
     is_single_put,
 )
+from lattice_exchange.store.mongodb_transactions import (
+    LOCK_ID,
+    MAJORITY,
+    ExclusiveTransactions,
+    commit_transaction,
+    find_fields,
+)
 from lattice_exchange.store.replica_group import ReplicaGroup
 
 T = TypeVar("T")
 
-_MAJORITY = WriteConcern(w="majority", j=True)
-_SNAPSHOT = ReadConcern("snapshot")
-# Not a string, so no key or scan reaches it.
-_LOCK_ID = 0
 _SNAPSHOT_PAGE_SIZE = 1000
 _READ_RETRY_DELAY_SECONDS = 0.05
-_COMMIT_RETRY_DELAY_SECONDS = 0.01
-_FIRST_CONFLICT_DELAY_RANGE_SECONDS = (0.032, 0.048)
 _STATUS_TIMEOUT_SECONDS = 2.0
 _PURGE_BATCH_SIZE = 1000
 _ROLES = {"RSPrimary": "primary", "RSSecondary": "secondary"}
 _MAX_BATCH_SIZE = 1000
+_MIN_CONNECTION_COUNT = 12
 # A replicated write costs the replicas much the same whatever its size.
 _INSERTION_INTERVAL_SECONDS = 0.04
 
@@ -103,9 +99,10 @@ class MongoStore(Store):
 
     def __init__(self, config: MongoConfig) -> None:
         self._timeout_seconds = config.timeout_seconds
-        self._client = create_client(config.addresses, config.tls, replicaSet=REPLICA_SET_NAME)
+        self._client = create_set_client(config.addresses, config.tls, _MIN_CONNECTION_COUNT)
+        self._exclusive_transactions = ExclusiveTransactions(config)
         self._database = self._client.get_database(
-            DATABASE_NAME, write_concern=_MAJORITY, read_concern=ReadConcern("majority")
+            DATABASE_NAME, write_concern=MAJORITY, read_concern=ReadConcern("majority")
         )
         self._collection = self._database[COLLECTION_NAME]
         self._linearizable = self._collection.with_options(read_concern=ReadConcern("linearizable"))
@@ -183,19 +180,8 @@ class MongoStore(Store):
         return total_count
 
     async def run_transaction(self, program: TransactionProgram) -> None:
-        async def run_program(session: AsyncClientSession) -> None:
-            # This write is the lock. It turns snapshot isolation into serial execution, and it
-            # makes a batch of refusals and replays wait for a majority too.
-            await self._collection.update_one({"_id": _LOCK_ID}, TOUCH, True, session=session)
-            rows: dict[str, bytes | None] = {}
-            while keys := [key for key in program.list_required_keys(rows) if key not in rows]:
-                rows.update(dict.fromkeys(keys))
-                found = await self._read_in_transaction(session, keys, "value")
-                rows.update({row["_id"]: row["value"] for row in found})
-            if operations := build_row_operations(program.compute_changes(rows)):
-                await self._collection.bulk_write(operations, session=session)
-
-        await self._run_operation(self._commit_transaction(run_program), ErrorCode.OUTCOME_UNKNOWN)
+        transaction = self._exclusive_transactions.run_program(program)
+        await self._run_operation(transaction, ErrorCode.OUTCOME_UNKNOWN)
 
     async def get_status(self) -> StoreStatus:
         is_available = False
@@ -213,7 +199,9 @@ class MongoStore(Store):
     async def close(self) -> None:
         await self._point_reads.close()
         await self._insertions.close()
-        await asyncio.gather(self._replicas.close(), close_client(self._client))
+        await asyncio.gather(
+            self._replicas.close(), self._exclusive_transactions.close(), close_client(self._client)
+        )
 
     async def _apply_batch(self, batch: WriteBatch) -> bool:
         async def write_until_decided() -> bool:
@@ -222,7 +210,8 @@ class MongoStore(Store):
                     if is_single_put(batch):
                         await self._write_single_put(batch)
                     else:
-                        await self._commit_transaction(lambda s: self._write_batch(s, batch))
+                        body = partial(self._write_batch, batch=batch)
+                        await commit_transaction(self._client, body, self._timeout_seconds)
                     return True
                 keys = list(batch.expected_revisions)
                 rows = await self._find_rows(
@@ -311,7 +300,7 @@ class MongoStore(Store):
         """Return a committed time that follows every write acknowledged before this call."""
         # A linearizable read is not allowed in a causally consistent session.
         async with self._client.start_session(causal_consistency=False) as session:
-            await self._linearizable.find_one({"_id": _LOCK_ID}, session=session)
+            await self._linearizable.find_one({"_id": LOCK_ID}, session=session)
             if session.operation_time is None:
                 # A new replica set reports no times until it has generated the key that signs them.
                 raise OperationFailure("the reply has no operationTime")
@@ -340,36 +329,6 @@ class MongoStore(Store):
         result = await self._collection.delete_many({"_id": {"$in": keys}, **is_expired})
         return result.deleted_count
 
-    async def _commit_transaction(
-        self, body: Callable[[AsyncClientSession], Awaitable[None]]
-    ) -> None:
-        # MongoDB has no queue for a conflicting write. Shrinking delays let the writer that has
-        # waited longest go first, whereas the growing ones of `with_transaction` starve it.
-        deadline = time.monotonic() + self._timeout_seconds
-        async with self._client.start_session() as session:
-            for attempt_count in itertools.count(1):
-                await session.start_transaction(_SNAPSHOT, _MAJORITY)
-                try:
-                    await body(session)
-                    await _commit_until_decided(session, deadline)
-                    return
-                except PyMongoError as error:
-                    if session.in_transaction:
-                        await session.abort_transaction()
-                    is_transient = error.has_error_label("TransientTransactionError")
-                    if not is_transient or time.monotonic() >= deadline:
-                        raise
-                first_delay_seconds = random.uniform(*_FIRST_CONFLICT_DELAY_RANGE_SECONDS)
-                await asyncio.sleep(first_delay_seconds / attempt_count)
-
-    async def _read_in_transaction(
-        self, session: AsyncClientSession, keys: list[str], field_name: str
-    ) -> list[BsonDocument]:
-        cursor = self._collection.find(
-            {"_id": {"$in": keys}}, {field_name: 1}, batch_size=len(keys) + 1, session=session
-        )
-        return await cursor.to_list()
-
     async def _write_single_put(self, batch: WriteBatch) -> None:
         put = batch.puts[0]
         row = encode_put(put, batch.revision)
@@ -387,24 +346,11 @@ class MongoStore(Store):
 
     async def _write_batch(self, session: AsyncClientSession, batch: WriteBatch) -> None:
         if conditions := batch.expected_revisions:
-            rows = await self._read_in_transaction(session, list(conditions), "revision")
+            rows = await find_fields(self._collection, conditions, "revision", session)
             if not has_expected_revisions(batch, rows):
                 raise _RevisionMismatchError
         if operations := build_batch_operations(batch):
             await self._collection.bulk_write(operations, session=session)
-
-
-async def _commit_until_decided(session: AsyncClientSession, deadline: float) -> None:
-    """Repeat the commit until a primary either confirms it or reports that it was lost."""
-    while True:
-        try:
-            await session.commit_transaction()
-            return
-        except PyMongoError as error:
-            is_unknown = error.has_error_label("UnknownTransactionCommitResult")
-            if not is_unknown or time.monotonic() >= deadline:
-                raise
-        await asyncio.sleep(_COMMIT_RETRY_DELAY_SECONDS)
 
 
 def _is_permanent(error: PyMongoError) -> bool:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 from collections.abc import Awaitable, Sequence
 from typing import Any, TypeVar
 
@@ -71,6 +72,20 @@ def create_client(
     install_handshake_timeout()
     options["event_listeners"] = [HandshakeInterrupter(), *listeners]
     return AsyncMongoClient(list(addresses), **build_client_options(tls) | options)
+
+
+def create_set_client(
+    addresses: Sequence[str], tls: TlsFiles, min_connection_count: int = 0
+) -> MongoClient:
+    """Return a client of the primary that keeps `min_connection_count` open to every replica.
+
+    The calls that waited for an election would otherwise wait for their handshakes too.
+    """
+    # The driver logs a traceback whenever it fails to refill the pool of an absent replica.
+    logging.getLogger("pymongo.client").setLevel(logging.CRITICAL)
+    return create_client(
+        addresses, tls, replicaSet=REPLICA_SET_NAME, minPoolSize=min_connection_count
+    )
 
 
 def create_direct_client(

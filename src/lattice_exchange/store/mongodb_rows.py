@@ -2,12 +2,12 @@
 
 from collections.abc import Sequence
 
-from pymongo import DeleteMany, InsertOne, ReplaceOne, UpdateOne
+from pymongo import DeleteMany, ReplaceOne, UpdateOne
 
 from lattice_exchange.store.base import Document, Put, RowChanges, WriteBatch, compute_key_range
 from lattice_exchange.store.mongodb_client import EXPIRY_FIELD, BsonDocument
 
-Operation = InsertOne[BsonDocument] | ReplaceOne[BsonDocument] | UpdateOne | DeleteMany
+Operation = ReplaceOne[BsonDocument] | UpdateOne | DeleteMany
 
 # An update that always modifies its row, and leaves the value and the revision unchanged.
 TOUCH = {"$inc": {"lock_count": 1}}
@@ -48,9 +48,14 @@ def build_batch_operations(batch: WriteBatch) -> list[Operation]:
 
 
 def build_row_operations(changes: RowChanges) -> list[Operation]:
-    """Return the writes of an exclusive transaction."""
+    """Return the writes of an exclusive transaction.
+
+    Each kind of operation takes a round trip, so an insert is an upsert that matches no existing
+    row. It too fails if its key exists.
+    """
     operations: list[Operation] = [
-        InsertOne({"_id": key, "value": value}) for key, value in changes.inserts.items()
+        ReplaceOne({"_id": key, "value": {"$exists": False}}, {"value": value}, upsert=True)
+        for key, value in changes.inserts.items()
     ]
     operations += [
         ReplaceOne({"_id": key}, {"value": value}) for key, value in changes.updates.items()

@@ -30,6 +30,8 @@ _MAX_ADMISSION_LAG_SECONDS = 5.0
 # Follows the heartbeats' timeout of 1 s. A silent primary may be merely slow, unlike a stopped one.
 _ELECTION_DELAY_SECONDS = 0.45
 _MAX_LOG_IDLE_TIME = timedelta(milliseconds=200)
+# Over twice the longest interval between a primary's keepalive entries.
+_CHAINED_LOG_TIMEOUT_SECONDS = 1.2
 
 _logger = structlog.get_logger()
 
@@ -93,6 +95,8 @@ class ReplicaMaintenance:
         self._lacked_sync_source = False
         self._barrier: tuple[Position, float] | None = None
         self._silence_start_times: dict[int, float] = {}
+        self._applied_position: Position | None = None
+        self._applied_time = 0.0
 
     async def run_step(self) -> None:
         """Read the server's state and act on it."""
@@ -113,6 +117,7 @@ class ReplicaMaintenance:
         # After a rejoin, the local configuration may be an old one in which this replica votes.
         self.is_voter = self._config.index in voter_indexes and not self._needs_admission
         silence_seconds = self._track_silence(members)
+        is_chained = self._detect_chained_replication(status, members)
         self._replacement.observe_term(status["term"])
         self.client_verdict = await self._server.read_client_verdict(status["date"])
         if self.is_primary:
@@ -126,7 +131,10 @@ class ReplicaMaintenance:
                 await self._seek_admission(position)
             elif self.has_primary:
                 await self._replacement.replace_if_suspected(voters, position, self.client_verdict)
-            elif choose_early_candidate(voters, silence_seconds) == self._config.index:
+            elif (
+                not is_chained
+                and choose_early_candidate(voters, silence_seconds) == self._config.index
+            ):
                 await self._server.run_command("replSetStepUp")
 
     def _track_silence(self, members: dict[int, BsonDocument]) -> float:
@@ -143,6 +151,17 @@ class ReplicaMaintenance:
             if now - start_time >= self._config.exclusion_delay_seconds
         )
         return now - min(self._silence_start_times.values(), default=now)
+
+    def _detect_chained_replication(
+        self, status: BsonDocument, members: dict[int, BsonDocument]
+    ) -> bool:
+        """Return whether the entries of a primary still arrive through the other secondary."""
+        position = parse_position(status["optimes"]["appliedOpTime"])
+        if position != self._applied_position:
+            self._applied_position, self._applied_time = position, time.monotonic()
+        source_state = members.get(status["syncSourceId"], {}).get("stateStr")
+        idle_seconds = time.monotonic() - self._applied_time
+        return source_state == "SECONDARY" and idle_seconds < _CHAINED_LOG_TIMEOUT_SECONDS
 
     async def _append_keepalive_entry(self, status: BsonDocument) -> None:
         """Restart the secondaries' fetch timeouts, which run from the last entry they received.

@@ -25,8 +25,8 @@ from lattice_exchange.store.mongodb_client import (
     SPOOL_COLLECTION_NAME,
     BsonDocument,
     close_client,
-    create_client,
     create_direct_client,
+    create_set_client,
     run_driver_call,
 )
 from lattice_exchange.store.replication.config import ReplicaConfig
@@ -82,7 +82,9 @@ def build_set_settings(*, has_silent_voter: bool) -> BsonDocument:
         "heartbeatTimeoutSecs": 1,
         # A new primary has every acknowledged write, and would only wait for the silent replica.
         "catchUpTimeoutMillis": 0,
-        "chainingAllowed": False,
+        # A secondary that is cut from the primary follows the other one. Otherwise it would have to
+        # copy the writes of the whole partition before it could acknowledge one of a new primary.
+        "chainingAllowed": has_silent_voter,
     }
 
 
@@ -107,7 +109,7 @@ class Membership:
 
     def __init__(self, config: ReplicaConfig) -> None:
         addresses = [endpoint.database_address for endpoint in config.endpoints]
-        self._client = create_client(addresses, config.tls, replicaSet=REPLICA_SET_NAME)
+        self._client = create_set_client(addresses, config.tls)
         self._peer_clients = {
             address: create_direct_client(address, config.tls, socketTimeoutMS=60_000)
             for address in addresses
