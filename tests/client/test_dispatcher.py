@@ -38,6 +38,7 @@ class SimulatedNode:
     max_pending_count: float = math.inf
     pending_count: int = 0
     dead_connection_count: int = 0
+    has_dead_pool: bool = False
     probe_count: int = 0
     attempt_times: list[float] = field(default_factory=list)
 
@@ -52,7 +53,9 @@ class SimulatedMarket:
 
     async def send_request(self, api_url, request, timeout_seconds, *, reuse_connection):
         node, is_probe = self.nodes[int(api_url)], request.route is api_routes.GET_READINESS
-        latency_seconds = node.delay_seconds
+        latency_seconds = (
+            math.inf if node.has_dead_pool and reuse_connection else node.delay_seconds
+        )
         node.probe_count += is_probe
         if not is_probe:
             node.attempt_times.append(get_loop_time())
@@ -75,6 +78,7 @@ class SimulatedMarket:
 
     def discard_connections(self, api_url):
         self.nodes[int(api_url)].dead_connection_count = 0
+        self.nodes[int(api_url)].has_dead_pool = False
 
     def update_nodes(self, **fields):
         for node in self.nodes:
@@ -301,6 +305,17 @@ def test_calls_on_dead_connections_are_hedged_although_probes_succeed(runner, no
 
     assert max(market.run_load(3)) < 2.0
     assert max(market.run_load(3)) < 0.1
+
+
+@pytest.mark.parametrize("node_count", [1, 6])
+def test_dropped_connections_delay_no_call_by_a_hedge_and_degrade_no_node(runner, node_count):
+    market = SimulatedMarket(runner, node_count)
+    market.update_nodes(work_seconds=2.0)
+    market.run_load(10)
+    market.update_nodes(has_dead_pool=True)
+
+    assert max(market.run_load(1)) < 3.5
+    assert {node.health.name for node in market.dispatcher.nodes} == {"HEALTHY"}
 
 
 def test_more_dead_connections_than_tokens_are_hedged_at_a_busy_node(runner):

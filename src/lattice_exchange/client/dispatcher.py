@@ -108,9 +108,9 @@ class Dispatcher:
             )
         return self._latencies[key]
 
-    async def _probe_node(self, api_url: str) -> bool:
+    async def _probe_node(self, api_url: str, reuse_connection: bool) -> bool:
         result = await self.connections.send_request(
-            api_url, _PROBE_REQUEST, PROBE_TIMEOUT_SECONDS, reuse_connection=True
+            api_url, _PROBE_REQUEST, PROBE_TIMEOUT_SECONDS, reuse_connection=reuse_connection
         )
         return isinstance(result, Response)
 
@@ -229,6 +229,9 @@ class _Call:
             if node.health is not NodeHealth.HEALTHY or failure.code is ErrorCode.RATE_LIMITED
         }
         current_node = min((attempt.node for attempt in attempts), key=lambda node: node.health)
+        if self._last_attempt_at < self._dispatcher.monitor.connections_lost_at:
+            self._start_attempt(current_node)
+            return
         if current_node.health is not NodeHealth.HEALTHY:
             node = self._select_unused_node()
             if node and node.health < current_node.health:

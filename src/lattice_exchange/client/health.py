@@ -3,9 +3,13 @@
 A readiness probe does not wait for a worker, so a busy node answers it quickly. A node is slow only
 in comparison with another that is probed at the same time: a slow link, a saturated client or an
 outage of the store delays both. All calls of a client share one check for each node.
+
+A probe that stays unanswered while one on a new connection is prompt shows that the connections
+were dropped, as by a NAT gateway. The node is healthy, but the outstanding attempts are lost.
 """
 
 import asyncio
+import math
 import random
 from collections.abc import Callable, Coroutine, Sequence
 from typing import Any
@@ -19,6 +23,7 @@ CHECK_INTERVAL_SECONDS = 0.5
 # The delay before a degraded node's first check doubles while it passes checks but fails calls.
 MAX_RECOVERY_DELAY_SECONDS = 8.0
 MIN_DISCARD_INTERVAL_SECONDS = 10.0
+_MIN_CONNECTION_TEST_INTERVAL_SECONDS = 5.0
 
 # Its result is the latency in seconds, or None if the node is not ready.
 _Probe = asyncio.Task[float | None]
@@ -29,16 +34,22 @@ class HealthMonitor:
 
     Args:
         nodes: All nodes of the market.
-        probe_node: Returns whether the node at an API URL reports that it is ready.
+        probe_node: Returns whether the node at an API URL reports that it is ready. Its second
+            argument tells whether it may reuse a connection.
         discard_connections: Stops the reuse of the present connections to an API URL.
+
+    Attributes:
+        connections_lost_at: When the client's connections were last found to be dropped.
     """
 
     def __init__(
         self,
         nodes: Sequence[Node],
-        probe_node: Callable[[str], Coroutine[Any, Any, bool]],
+        probe_node: Callable[[str, bool], Coroutine[Any, Any, bool]],
         discard_connections: Callable[[str], None],
     ) -> None:
+        self.connections_lost_at = -math.inf
+        self._connection_test_times = dict.fromkeys(nodes, -math.inf)
         self._nodes = nodes
         self._probe_node = probe_node
         self._discard_connections = discard_connections
@@ -90,12 +101,8 @@ class HealthMonitor:
         await asyncio.gather(*tasks, return_exceptions=True)
 
     async def _check_node(self, node: Node) -> None:
-        probe, is_slow = self._start_probe(node), False
+        probe, is_slow, started_at = self._start_probe(node), False, get_loop_time()
         await asyncio.wait([probe], timeout=PROMPT_RESPONSE_SECONDS)
-        if not probe.done():  # Its connection may be dead, and so may those of the peers' probes.
-            for other in self._nodes:
-                if other is node or get_loop_time() - other.succeeded_at > CHECK_INTERVAL_SECONDS:
-                    self._renew_connections(other)
         while not (probe.done() or (is_slow := await self._is_slower_than_peer(node, probe))):
             await asyncio.wait([probe], timeout=CHECK_INTERVAL_SECONDS)
         if is_slow:
@@ -103,6 +110,7 @@ class HealthMonitor:
         if await probe is None:
             self.degrade_node(node, NodeHealth.FAILED, is_silent=True)
         else:
+            is_slow &= self.connections_lost_at < started_at
             node.health = NodeHealth.SLOW if is_slow else NodeHealth.HEALTHY
         node.next_check_at = max(node.next_check_at, get_loop_time() + CHECK_INTERVAL_SECONDS)
 
@@ -126,10 +134,40 @@ class HealthMonitor:
             self._discard_connections(node.api_url)
 
     def _start_probe(self, node: Node) -> _Probe:
-        async def measure_latency() -> float | None:
-            started_at = get_loop_time()
-            return get_loop_time() - started_at if await self._probe_node(node.api_url) else None
-
         if node not in self._probes or self._probes[node].done():
-            self._probes[node] = asyncio.create_task(measure_latency())
+            self._probes[node] = asyncio.create_task(self._measure_latency(node))
         return self._probes[node]
+
+    async def _measure_latency(self, node: Node) -> float | None:
+        started_at, was_healthy = get_loop_time(), node.health is NodeHealth.HEALTHY
+        request = asyncio.create_task(self._probe_node(node.api_url, True))
+        try:
+            await asyncio.wait([request], timeout=PROMPT_RESPONSE_SECONDS)
+            if was_healthy and await self._is_connection_dropped(node, request):
+                self._discard_all_connections()
+            elif not await request:
+                return None
+            return get_loop_time() - started_at
+        finally:
+            request.cancel()
+
+    async def _is_connection_dropped(self, node: Node, request: asyncio.Task[bool]) -> bool:
+        """Return whether a probe on a new connection succeeds well before the earlier `request`."""
+        elapsed_seconds = get_loop_time() - self._connection_test_times[node]
+        if request.done() or elapsed_seconds < _MIN_CONNECTION_TEST_INTERVAL_SECONDS:
+            return False
+        self._connection_test_times[node] = get_loop_time()
+        new_request = asyncio.create_task(self._probe_node(node.api_url, False))
+        try:
+            await asyncio.wait([request, new_request], return_when=asyncio.FIRST_COMPLETED)
+            await asyncio.wait([request], timeout=PROMPT_RESPONSE_SECONDS)
+            return not request.done() and new_request.result()
+        finally:
+            new_request.cancel()
+
+    def _discard_all_connections(self) -> None:
+        if get_loop_time() - self.connections_lost_at >= MIN_DISCARD_INTERVAL_SECONDS:
+            self.connections_lost_at = get_loop_time()
+            for node in self._nodes:
+                node.connections_discarded_at = self.connections_lost_at
+                self._discard_connections(node.api_url)
