@@ -20,6 +20,7 @@ import uvloop
 from benchmarks.load.api_client import MarketClients
 from benchmarks.load.driver import LoadDriver, Rates
 from benchmarks.load.faults import SellerFaults, kill_server, list_sellers_by_popularity
+from benchmarks.load.plan import iterate_periods
 from benchmarks.load.priority import set_seller_priority
 from benchmarks.load.report import summarize_period
 from benchmarks.load.resources import measure_resources
@@ -37,6 +38,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--market", type=Path, required=True)
     add("--state", type=Path, required=True)
     add("--rate", type=float, nargs="+", required=True, help="quotes an hour; one period each")
+    add("--search-periods", type=int, default=0, help="then bisect for a p99 of 1 s")
+    add("--load", type=float, nargs="+", default=[], help="then these multiples of the peak")
     add("--seconds", type=float, nargs="+", default=[600.0], help="length of each or all periods")
     add("--drain-seconds", type=float, default=180, help="later answers count as unfinished")
     add("--quotes-per-task", type=int, default=QUOTES_PER_TASK, help="0 never replaces a task")
@@ -88,8 +91,10 @@ async def run_periods(arguments: argparse.Namespace, state: ClusterState) -> boo
                 driver.create_tasks(arguments.task_name, concurrency),
                 *(x.call_method("create_tasks", arguments.task_name, concurrency) for x in shards),
             )
-            for index in range(len(arguments.rate)):
-                summary = await run_period(arguments, state, clients, driver, shards, index)
+            summaries: list[dict] = []
+            for index, period in enumerate(iterate_periods(arguments, summaries)):
+                summary = await run_period(arguments, state, clients, driver, shards, index, period)
+                summaries.append(summary)
                 print(json.dumps(summary, separators=(",", ":")), flush=True)
         await driver.observe_catalogue()
         for shard in shards:
@@ -113,10 +118,11 @@ async def run_period(
     driver: LoadDriver,
     shards: Sequence[DriverProcess],
     index: int,
+    period: tuple[float, float],
 ) -> dict:
-    """Run the period with the given `index` in `--rate`."""
+    """Run the period number `index`, given its quotes an hour and its seconds."""
     event = arguments.events[index] if index < len(arguments.events) else "none"
-    seconds = arguments.seconds[min(index, len(arguments.seconds) - 1)]
+    rate, seconds = period
 
     async def kill_after_a_third() -> None:
         if event in ("exchange", "leader"):
@@ -126,7 +132,7 @@ async def run_period(
     before = await asyncio.to_thread(measure_resources, state, arguments.state)
     await asyncio.sleep(arguments.start_at[index] - time.time() if arguments.start_at else 0)
     started_at = round(time.time(), 1)
-    own_rates, *shard_rates = compute_rates(arguments, state, index, has_flood=event == "flood")
+    own_rates, *shard_rates = compute_rates(arguments, state, rate, has_flood=event == "flood")
     _, observations, *shard_observations = await asyncio.gather(
         kill_after_a_third(),
         driver.run_period(own_rates, seconds, arguments.drain_seconds),
@@ -145,7 +151,7 @@ async def run_period(
 
 
 def compute_rates(
-    arguments: argparse.Namespace, state: ClusterState, index: int, *, has_flood: bool
+    arguments: argparse.Namespace, state: ClusterState, rate: float, *, has_flood: bool
 ) -> list[Rates]:
     """Return each driver process's share of the rates of one period, in events a second."""
     buyer_count = arguments.buyers or len(state.buyer_api_keys)
@@ -157,7 +163,7 @@ def compute_rates(
         scale = len(buyer_indices) / buyer_count / 3_600
         is_flooding = has_flood and process_index == arguments.processes - 1
         rates = Rates(
-            quotes=arguments.rate[index] * weights[buyer_indices].sum(),
+            quotes=rate * weights[buyer_indices].sum(),
             quotes_per_task=arguments.quotes_per_task,
             reissues=host_scale * arguments.reissue_rate if process_index == 0 else 0,
             purchases=scale * arguments.purchase_rate,

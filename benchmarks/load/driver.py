@@ -240,6 +240,7 @@ class LoadDriver:
             are_all_faulty = self._faults.faulty_ids.issuperset(request.seller_ids or [None])
             if error.code is ErrorCode.SELLER_UNAVAILABLE and are_all_faulty:
                 return ["correct_refusal"]
+            slot.release_request(request)
             raise
         labels = ["quote", f"{slot.model.kind}_{'search' if request.is_search else 'mix'}"]
         if request.seller_ids and self._faults.faulty_ids.isdisjoint(request.seller_ids):

@@ -1,11 +1,12 @@
 """Summarizes one period of load."""
 
+import math
 from collections import Counter
 
 import numpy as np
 
 from benchmarks.load.driver import Observations
-from benchmarks.load.resources import ResourceUsage
+from benchmarks.load.resources import NODE_METRICS, ResourceUsage
 
 
 def summarize_latencies(latencies: dict[str, list[float]]) -> dict[str, list[int]]:
@@ -22,23 +23,35 @@ def summarize_period(
     """Return JSON-compatible figures. Throughput counts the quotes received within the period."""
     latencies, counts = observations.latencies, observations.counts
     quote_count = max(1, len(latencies.get("quote", ())) + len(latencies.get("flood", ())))
-    job_seconds = Counter()
-    for (_, function_name), seconds in (after.job_seconds - before.job_seconds).items():
-        job_seconds[function_name] += seconds
+    node_seconds = {kind: Counter() for kind in NODE_METRICS.values()}
+    for (_, kind, name), seconds in (after.node_seconds - before.node_seconds).items():
+        node_seconds[kind][name] += seconds
     return {
         "offered_per_hour": round(3_600 * counts["quote_sent"] / duration_seconds),
         "quotes_per_hour": round(3_600 * counts["quote_in_period"] / duration_seconds),
         "new_tasks_per_hour": round(3_600 * counts["new_task_in_period"] / duration_seconds),
         "misses": dict(observations.misses),
+        "p99_with_misses_ms": _compute_p99_with_misses(observations),
         "count_p50_p99_max_ms": summarize_latencies(latencies),
         "core_ms_per_quote": _divide_seconds(after.cpu_seconds - before.cpu_seconds, quote_count),
-        "job_ms_per_quote": _divide_seconds(job_seconds, quote_count),
+        **{
+            f"{kind}_ms_per_quote": _divide_seconds(seconds, quote_count)
+            for kind, seconds in node_seconds.items()
+        },
         "memory_mib": {role: round(size) for role, size in after.memory_mib.items()},
         "seller_p50_max_mib": [
             round(size) for size in np.percentile(after.seller_memory_mib or [0], [50, 100])
         ],
         "store_mib": round(after.store_mib),
     }
+
+
+def _compute_p99_with_misses(observations: Observations) -> int | None:
+    """Count a refused or unfinished quote as infinitely slow. Return None if over 1% are."""
+    miss_count = sum(x for key, x in observations.misses.items() if key.startswith("quote:"))
+    latencies = [*observations.latencies.get("quote", ()), *[math.inf] * miss_count]
+    seconds = np.percentile(latencies or [math.inf], 99, method="higher")
+    return round(1e3 * seconds) if math.isfinite(seconds) else None
 
 
 def _divide_seconds(seconds_by_name: Counter[str], quote_count: int) -> dict[str, float]:

@@ -12,6 +12,12 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from lattice_exchange.simulation.cluster import ClusterState, processes
 
+NODE_METRICS = {
+    "lattice_worker_job_seconds_sum": "job",
+    "lattice_worker_queue_seconds_sum": "queue",
+    "lattice_quote_stage_seconds_sum": "stage",
+}
+
 _MIB = 2**20
 _CHILD_NAMES = {"exchange": "worker", "replica": "replica", "seller": "seller_worker"}
 
@@ -21,14 +27,14 @@ class ResourceUsage:
     """Totals by role. CPU time includes exited children, and memory is proportional set size.
 
     Attributes:
-        job_seconds: By node and worker function, the elapsed time of its jobs.
+        node_seconds: Elapsed time by node, value of `NODE_METRICS`, and function or stage.
         store_mib: The files of the embedded store; 0 with replicas.
     """
 
     cpu_seconds: Counter[str] = field(default_factory=Counter)
     memory_mib: Counter[str] = field(default_factory=Counter)
     seller_memory_mib: list[float] = field(default_factory=list)
-    job_seconds: Counter[tuple[str, str]] = field(default_factory=Counter)
+    node_seconds: Counter[tuple[str, str, str]] = field(default_factory=Counter)
     store_mib: float = 0.0
 
 
@@ -40,8 +46,8 @@ def measure_resources(state: ClusterState, state_directory: Path) -> ResourceUsa
         for api_url in state.api_urls:
             for family in text_string_to_metric_families(_fetch_metrics(state, api_url)):
                 for sample in family.samples:
-                    if sample.name == "lattice_worker_job_seconds_sum":
-                        usage.job_seconds[api_url, sample.labels["function"]] = sample.value
+                    if kind := NODE_METRICS.get(sample.name):
+                        usage.node_seconds[api_url, kind, *sample.labels.values()] = sample.value
     return usage
 
 

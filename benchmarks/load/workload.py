@@ -70,6 +70,12 @@ class TaskSlot:
         self._quote_count += 1
         return quotes_per_task > 0 and self._quote_count % quotes_per_task == 0
 
+    def release_request(self, request: QuoteRequest) -> None:
+        """Let a refused `request` be drawn again. Overload would otherwise enlarge the mixes."""
+        seller_ids = frozenset(request.seller_ids or request.excluded_seller_ids)
+        if request.task_id == self.task_id:
+            self.used_request_keys.discard((request.max_seller_count, seller_ids))
+
     def get_initial_task(self) -> TaskVersion:
         """Return the task on the buyer's whole tables, which is the same for every seed."""
         objective = _OBJECTIVES[self._objective_index]

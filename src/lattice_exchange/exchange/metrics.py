@@ -1,6 +1,15 @@
 """Prometheus metrics of one exchange node. No label identifies a party."""
 
-from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram, ProcessCollector
+from contextlib import AbstractContextManager
+
+from prometheus_client import (
+    CollectorRegistry,
+    Counter,
+    Gauge,
+    Histogram,
+    ProcessCollector,
+    Summary,
+)
 
 _LATENCY_BUCKETS_SECONDS = (0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 5, 10, 30, 120)
 
@@ -20,6 +29,12 @@ class NodeMetrics:
         self.queue_seconds = self._create_histogram(
             "worker_queue_seconds", "Time that a job waited for a worker.", ["function"]
         )
+        self.quote_stage_seconds = Summary(
+            "lattice_quote_stage_seconds",
+            "Time in each stage of a quote.",
+            ["stage"],
+            registry=self.registry,
+        )
         self.quotes = Counter(
             "lattice_quotes", "Quotes issued.", ["status"], registry=self.registry
         )
@@ -37,6 +52,10 @@ class NodeMetrics:
         """Record one finished worker job."""
         self.queue_seconds.labels(function_name).observe(queue_seconds)
         self.job_seconds.labels(function_name).observe(run_seconds)
+
+    def time_quote_stage(self, stage: str) -> AbstractContextManager[object]:
+        """Record the duration of the context under `stage`."""
+        return self.quote_stage_seconds.labels(stage).time()
 
     def _create_histogram(self, name: str, description: str, label_names: list[str]) -> Histogram:
         return Histogram(

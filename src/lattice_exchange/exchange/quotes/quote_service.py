@@ -58,32 +58,38 @@ class QuoteService:
     async def create_quote(self, buyer_id: str, request: QuoteRequest) -> SignedDocument:
         """Value `request`, and return the signed quote once it is stored."""
         validate_quote_request(request)
-        cached = await self.tasks.load_task(buyer_id, request.task_id)
-        selection, purchases = await asyncio.gather(
-            self.selector.select_sellers(buyer_id, request.seller_ids, request.excluded_seller_ids),
-            self._find_purchases(cached.task, request),
-        )
+        with self.metrics.time_quote_stage("task"):
+            cached = await self.tasks.load_task(buyer_id, request.task_id)
+        with self.metrics.time_quote_stage("selection"):
+            selection, purchases = await asyncio.gather(
+                self.selector.select_sellers(
+                    buyer_id, request.seller_ids, request.excluded_seller_ids
+                ),
+                self._find_purchases(cached.task, request),
+            )
         if request.require_all and selection.omitted:
             raise selection.build_refusal()
-        valuation = await self.workers.run_for_buyer(
-            buyer_id,
-            os.fspath(cached.file),
-            quote_jobs.value_request,
-            selection.snapshot.files,
-            cached.file,
-            ValuationRequest(
-                selection.available_ids,
-                request.max_seller_count,
-                request.budget_cents,
-                purchases,
-                is_whole_market=request.seller_ids is None,
-            ),
-            self._get_tariff(),
-            validation_row_count=cached.task.validation_row_count,
-        )
+        with self.metrics.time_quote_stage("valuation"):
+            valuation = await self.workers.run_for_buyer(
+                buyer_id,
+                os.fspath(cached.file),
+                quote_jobs.value_request,
+                selection.snapshot.files,
+                cached.file,
+                ValuationRequest(
+                    selection.available_ids,
+                    request.max_seller_count,
+                    request.budget_cents,
+                    purchases,
+                    is_whole_market=request.seller_ids is None,
+                ),
+                self._get_tariff(),
+                validation_row_count=cached.task.validation_row_count,
+            )
         quote = self._build_quote(cached.task, request, valuation, selection.omitted, purchases)
         signed = self.signer.sign_document(quote)
-        await self.quote_store.save_quote(quote, signed)
+        with self.metrics.time_quote_stage("storage"):
+            await self.quote_store.save_quote(quote, signed)
         self.metrics.quotes.labels(quote.status).inc()
         return signed
 
