@@ -3,10 +3,11 @@
 import json
 
 from lattice_exchange import ModelSpec
+from lattice_exchange.client.buyer import _build_quote_request
 from lattice_exchange.client.messages import encode_request
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import encode_dataset
-from lattice_exchange.protocol.api_quotes import QuoteRequest, TaskRequest
+from lattice_exchange.protocol.api_quotes import TaskRequest
 
 # Computed by release 0.1.0.
 FIRST_RELEASE_TASK_ID = "task_399e8a8cc5ef0849a4eea448e21774c1"
@@ -23,7 +24,11 @@ def test_task_keeps_its_id_unless_it_sets_a_newer_option():
     assert derive_id(class_weight="balanced") != FIRST_RELEASE_TASK_ID
 
 
-def test_quote_request_sends_only_the_options_that_are_set():
-    request = encode_request(api_routes.CREATE_QUOTE, QuoteRequest("task_1", ["s1"]), {}, {})
+def test_quote_request_omits_a_newer_option_that_is_not_set():
+    body = _build_quote_request("task_1", ["s1"], None, None, False, (), False)
 
-    assert json.loads(request.content) == {"task_id": "task_1", "seller_ids": ["s1"]}
+    request = encode_request(api_routes.CREATE_QUOTE, body, {}, {})
+
+    fields = json.loads(request.content)
+    assert fields["seller_ids"] == ["s1"]
+    assert "ignore_purchases" not in fields

@@ -369,6 +369,10 @@ def _ensure_key(idempotency_key: str | None) -> str:
     return uuid.uuid4().hex if idempotency_key is None else idempotency_key
 
 
+class _SparseQuoteRequest(QuoteRequest, frozen=True, omit_defaults=True):
+    """Omits unset options, because an older exchange refuses fields that it does not know."""
+
+
 def _build_quote_request(
     task: Task | str,
     seller_ids: Iterable[str] | None,
@@ -378,7 +382,7 @@ def _build_quote_request(
     excluded_seller_ids: Iterable[str],
     ignore_purchases: bool,
 ) -> QuoteRequest:
-    return QuoteRequest(
+    return _SparseQuoteRequest(
         _get_id(task, "task_id"),
         _list_seller_ids(seller_ids),
         max_seller_count,

@@ -111,7 +111,7 @@ class Task(msgspec.Struct, frozen=True):
         return self.lineage_id or self.task_id
 
 
-class QuoteRequest(RequestBody, frozen=True, omit_defaults=True):
+class QuoteRequest(RequestBody, frozen=True):
     """A named mix, or a search if `max_seller_count` or `budget_cents` is set.
 
     Attributes:
