@@ -1,0 +1,1 @@
+"""A market that spans many machines. Every host runs the same commands (docs/scaling.md)."""

@@ -1,0 +1,78 @@
+"""The disruptions that a period can include. Each returns the durations that it measured."""
+
+import asyncio
+import math
+import shutil
+import time
+
+from benchmarks.load.faults import SellerFaults
+from benchmarks.load.multi_host.layout import Host, NodeAddress
+from benchmarks.load.multi_host.results import read_metrics
+from lattice_exchange.client import Client
+from lattice_exchange.simulation.cluster import ClusterState, processes
+from lattice_exchange.simulation.cluster.state import write_state
+
+EVENTS = ("none", "replace-nodes", "restart-sellers")
+
+_REPLACED_NODE_SHARE = 0.1
+_START_SHARE = 0.15
+_NODE_DOWNTIME_SECONDS = 15.0
+_POLL_INTERVAL_SECONDS = 1.0
+
+
+async def run_event(
+    event: str, duration_seconds: float, host: Host, state: ClusterState, faults: SellerFaults
+) -> dict[str, float]:
+    """Do this host's part of `event`, after `_START_SHARE` of the period."""
+    await asyncio.sleep(_START_SHARE * duration_seconds)
+    figures = {}
+    if event == "replace-nodes":
+        nodes = host.layout.list_nodes()
+        nodes = nodes[-math.ceil(_REPLACED_NODE_SHARE * len(nodes)) :]
+        replacements = [_replace_node(state, node) for node in nodes if node.host == host.name]
+        if delays := await asyncio.gather(*replacements):
+            figures["first_quote_of_empty_node"] = max(delays)
+    elif event == "restart-sellers":
+        restart = asyncio.create_task(asyncio.to_thread(_restart_sellers, state, faults))
+        if host.name == host.layout.driver_hosts[0]:
+            figures["all_sellers_quotable"] = await _measure_reconnection(state, faults)
+        await restart
+    write_state(host.directory, state)
+    return figures
+
+
+async def _replace_node(state: ClusterState, node: NodeAddress) -> float:
+    """Kill `node`, start it with an empty disk, and return the seconds until its first quote."""
+    record = state.get_process(node.node_id)
+    await asyncio.to_thread(processes.kill_processes, [record])
+    await asyncio.gather(
+        asyncio.to_thread(shutil.rmtree, record.data_directory),
+        asyncio.sleep(_NODE_DOWNTIME_SECONDS),
+    )
+    started_at = time.monotonic()
+    processes.start_process(record, None, {})
+    while not await asyncio.to_thread(read_metrics, state, node, "lattice_quotes_total"):  # noqa: ASYNC110
+        await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+    return time.monotonic() - started_at
+
+
+def _restart_sellers(state: ClusterState, faults: SellerFaults) -> None:
+    records = [x for x in state.list_processes("seller") if x.id not in faults.faulty_ids]
+    processes.kill_processes(records)
+    for record in records:
+        processes.start_process(record, None, {})
+
+
+async def _measure_reconnection(state: ClusterState, faults: SellerFaults) -> float:
+    """Return the seconds until the catalogue, having lost healthy sellers, offers all again."""
+    started_at, api_key = time.monotonic(), next(iter(state.buyer_api_keys.values()))
+    with Client(state.api_urls, api_key=api_key, ca_file=state.ca_file) as client:
+
+        def offers_all_sellers() -> bool:
+            entries = client.list_sellers()
+            return faults.faulty_ids >= {x.seller_id for x in entries if x.unavailable_reason}
+
+        for expected in (False, True):
+            while await asyncio.to_thread(offers_all_sellers) != expected:  # noqa: ASYNC110
+                await asyncio.sleep(_POLL_INTERVAL_SECONDS / 4)
+    return time.monotonic() - started_at

@@ -1,0 +1,75 @@
+"""Which host runs what, as one file that every host reads."""
+
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+
+from lattice_exchange.simulation.market_directory import MarketDirectory
+from testing.faults.layout import API_PORT, GATEWAY_PORT
+
+PORT_STRIDE = 10
+
+
+class NodeAddress(msgspec.Struct, frozen=True):
+    """One exchange node."""
+
+    node_id: str
+    host: str
+    api_port: int
+    gateway_port: int
+
+
+class Layout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A host may have several roles.
+
+    Attributes:
+        node_hosts: One name for each exchange node. A repeated name runs several.
+        buyer_store_hosts: The three hosts of each replica set for tasks and quotes.
+        worker_count: Of each node. By default it is that of `lattice cluster up`.
+        node_settings: Further fields of `ExchangeConfig`.
+        scripted_seller_count: For `scripted_sellers`, which replace the sellers and buyers.
+        driver_process_count: Of each driver host.
+    """
+
+    replica_hosts: list[str]
+    node_hosts: list[str]
+    seller_hosts: list[str] = []
+    driver_hosts: list[str] = []
+    buyer_store_hosts: list[list[str]] = []
+    seller_count: int = 4_000
+    seller_row_count: int = 20_000
+    buyer_count: int = 600
+    worker_count: int | None = None
+    driver_process_count: int = 8
+    node_settings: dict[str, object] = {}
+    scripted_seller_count: int = 0
+
+    def list_nodes(self) -> list[NodeAddress]:
+        """Return the exchange nodes in the order of `node_hosts`."""
+        offsets = [
+            PORT_STRIDE * self.node_hosts[:index].count(host)
+            for index, host in enumerate(self.node_hosts)
+        ]
+        return [
+            NodeAddress(f"exchange-{index}", host, API_PORT + offset, GATEWAY_PORT + offset)
+            for index, (host, offset) in enumerate(zip(self.node_hosts, offsets, strict=True))
+        ]
+
+
+@dataclass(frozen=True)
+class Host:
+    """This machine. `directory` holds its `cluster.json` and the files of its processes."""
+
+    name: str
+    layout: Layout
+    directory: Path
+
+    @property
+    def market(self) -> MarketDirectory:
+        """The tables of this host's parties."""
+        return MarketDirectory(self.directory / "market")
+
+    def select_indices(self, hosts: list[str], count: int) -> range:
+        """Return this host's indices of `count` parties that are spread over `hosts`."""
+        return range(hosts.index(self.name), count, len(hosts)) if self.name in hosts else range(0)
