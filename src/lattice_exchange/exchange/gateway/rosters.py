@@ -41,6 +41,7 @@ class Roster(msgspec.Struct, frozen=True):
     format_version: int = 1
     announcements: Announcements = Announcements()
     number: int = 0
+    published_at: float = 0.0
 
 
 class RosterPublisher:
@@ -96,7 +97,11 @@ class RosterPublisher:
             if seller_id not in self._changes
         } | {presence.seller_id: number for presence in changed}
         roster = replace(
-            self._roster, change_numbers=numbers, announcements=announcements, number=number
+            self._roster,
+            change_numbers=numbers,
+            announcements=announcements,
+            number=number,
+            published_at=time.time(),
         )
         puts = [
             Put(build_seller_key(roster.node_id, item.seller_id), msgspec.msgpack.encode(item))
