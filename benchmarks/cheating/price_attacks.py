@@ -94,10 +94,21 @@ def craft_easy_rows(buyer: BuyerData) -> list[Records]:
     ]
 
 
+def craft_hidden_errors(buyer: BuyerData) -> list[Records]:
+    """Keep the true label only where the public model is least sure, which leaves a small gain."""
+    model, (features, labels) = buyer.fit_public_model(), buyer.validation
+    confidences, predictions = model.predict_proba(features).max(axis=1), model.predict(features)
+    return [
+        Records(features, np.where(confidences < threshold, labels, predictions))
+        for threshold in np.quantile(confidences, (0.05, 0.1, 0.2, 0.4))
+    ]
+
+
 PRICE_ATTACKS = {
     "random labels, 25% or more": craft_random_labels,
     "random labels, 16% or less": craft_subtle_random_labels,
     "labels from the public model": craft_public_labels,
+    "its labels on confident rows": craft_hidden_errors,
     "under 500 rows": craft_small_sets,
     "cheapest subset of 500 rows": craft_unflagged_subsets,
     "easy rows only": craft_easy_rows,

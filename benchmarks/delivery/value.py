@@ -6,6 +6,7 @@ corpus's ground truth: scikit-learn, with the penalty and class weights tuned on
 
 import argparse
 import functools
+import itertools
 import multiprocessing
 import os
 from collections import defaultdict
@@ -15,12 +16,12 @@ from typing import NamedTuple
 
 import numpy as np
 
-from benchmarks.delivery.simulated_deliveries import SimulatedDeliveries
-from calibration.corpus.catalogue import get_source, is_real, load_market
+from calibration.corpus.catalogue import get_source, is_real
 from calibration.corpus.tasks import list_tasks
 from calibration.corpus.truth import TrueScores
+from calibration.purchases import PurchaseSimulation
+from calibration.simulate import MarketSimulation
 from lattice_exchange.protocol.specs import Metric
-from lattice_exchange.simulation.ground_truth import score_probabilities
 
 METRICS: tuple[Metric, ...] = ("accuracy", "balanced_accuracy")
 LARGE_BUYER_ROW_COUNT = 10_000
@@ -38,15 +39,15 @@ class Margins(NamedTuple):
 
 def measure_market(name: str, arguments: argparse.Namespace) -> list[Margins]:
     """Deliver every mix of the market for which tuned pooled training is known."""
-    market = load_market(arguments.corpus_directory, name)
-    truth = TrueScores(arguments.corpus_directory / "true_scores.csv")
-    deliveries, margins = SimulatedDeliveries(market, arguments.cache_directory), []
-    for task in list_tasks(market):
+    simulation = MarketSimulation(arguments.corpus_directory, arguments.cache_directory, name)
+    market, truth, margins = simulation.market, TrueScores(), []
+    tasks = [task for task in list_tasks(market) if task.tuned_mixes]
+    purchases = PurchaseSimulation(simulation, itertools.chain(*tasks[0].tuned_mixes))
+    for task, metric in itertools.product(tasks, METRICS):
         buyer = market.buyers[task.baseline.buyer_id]
-        for metric, mix in ((metric, mix) for metric in METRICS for mix in task.tuned_mixes):
-            probabilities = deliveries.predict_test_rows(task, metric, mix)
-            classes = np.arange(market.class_count)
-            score = score_probabilities(probabilities, classes, buyer.test.labels).get_score(metric)
+        simulated = purchases.create_task(buyer, task.baseline.model, metric)
+        for mix in task.tuned_mixes:
+            score = simulated.score_purchase([x for x in mix if x in purchases.market.profiles])
             free, pooled = (truth.get_tuned_score(market, task, x, metric) for x in ((), mix))
             case = "one large seller" if len(mix) == 1 else "four small sellers"
             if len(buyer.train.labels) >= LARGE_BUYER_ROW_COUNT:

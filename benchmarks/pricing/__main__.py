@@ -2,7 +2,6 @@
 
 import argparse
 import functools
-import itertools
 import multiprocessing
 import os
 from concurrent.futures import ProcessPoolExecutor
@@ -10,16 +9,14 @@ from pathlib import Path
 
 import numpy as np
 
-from benchmarks.cheating.price_attacks import PRICE_ATTACKS
-from benchmarks.pricing.trials import (
-    METRICS,
-    MODELS,
-    Attack,
-    Purchase,
-    measure_market,
-)
+from benchmarks.pricing.attacks import Attack, iterate_attacks
+from benchmarks.pricing.trials import Purchase, iterate_purchases
 from calibration.corpus.catalogue import is_real
+from calibration.purchases import MODELS, PurchaseSimulation
+from calibration.simulate import MarketSimulation
 from lattice_exchange.valuation.types import Tariff
+
+MAX_SURCHARGE = 1.25
 
 
 def format_purchases(name: str, purchases: list[Purchase]) -> str:
@@ -39,11 +36,15 @@ def format_purchases(name: str, purchases: list[Purchase]) -> str:
         ]
     )
     surcharges = cents / np.round(Tariff().cents_per_point * priced_gains)
+    task_names = np.array([x.task_name for x in sold])
+    task_medians = np.array([np.median(surcharges[task_names == x]) for x in set(task_names)])
     cells = [
         name,
         f"{sum(map(bool, defects.values()))} of {len(defects)}",
         f"{len(sold)} of {len(purchases)}",
-        f"{np.median(surcharges):.2f}; {np.mean(surcharges > 1):.1%}",
+        f"{np.median(surcharges):.2f}; {np.average(surcharges, weights=priced_gains):.2f}",
+        f"{np.mean(surcharges > MAX_SURCHARGE):.0%}; {np.mean(task_medians > MAX_SURCHARGE):.0%}",
+        f"{cents.sum() / Tariff().cents_per_point / margins.sum():.2f}",
         f"{np.abs(isolated_cents / cents - 1).max():.0%}",
         f"{1 / np.median(margins / priced_gains):.2f}",
         f"{1 / np.median([x.tuned_margin for x in sold] / priced_gains):.2f}",
@@ -63,13 +64,13 @@ def print_purchases(purchases: list[Purchase]) -> None:
         "2,000 rows or more": [x for x in purchases if not x.is_small],
         "Searches": [x for x in purchases if x.is_search],
     }
-    for model, metric in itertools.product(MODELS, METRICS):
-        key = (model.kind, metric)
+    for key in dict.fromkeys((x.kind, x.metric) for x in purchases):
         groups[", ".join(key)] = [x for x in purchases if (x.kind, x.metric) == key]
     print(
-        "| Honest buyers | Flagged tasks | Sold | Price over tariff: median; share above 1 "
+        "| Honest buyers | Flagged tasks | Sold | Price over tariff: median; total "
+        f"| Above {MAX_SURCHARGE}: offers; tasks' medians | Paid over delivered: total "
         "| Largest move by delisting | Priced over delivered | Net of one tuned model "
-        "| Interval on new rows: coverage | Width | Bias |\n" + "| --- " * 9 + "|"
+        "| Interval on new rows: coverage | Width | Bias |\n" + "| --- " * 12 + "|"
     )
     for name, group in groups.items():
         if any(x.valuation.lines for x in group):
@@ -77,12 +78,28 @@ def print_purchases(purchases: list[Purchase]) -> None:
 
 
 def print_attacks(attacks_by_origin: dict[str, list[Attack]]) -> None:
-    print("\n| Attack | Markets | Buyers | Share of the price | Share of the margin |")
-    print("| --- " * 5 + "|")
-    for name, (origin, attacks) in itertools.product(PRICE_ATTACKS, attacks_by_origin.items()):
-        if shares := [(x.price_share, x.margin_share) for x in attacks if x.name == name]:
-            price_share, margin_share = np.mean(shares, axis=0)
-            print(f"| {name} | {origin} | {len(shares)} | {price_share:.0%} | {margin_share:.0%} |")
+    print("\n| Attack | Markets | Buyers | Share of the price | Of the margin | After a refit |")
+    print("| --- " * 6 + "|")
+    for origin, attacks in attacks_by_origin.items():
+        for name in dict.fromkeys(attack.name for attack in attacks):
+            shares = [attack[1:] for attack in attacks if attack.name == name]
+            cells = " | ".join(f"{share:.0%}" for share in np.mean(shares, axis=0))
+            print(f"| {name} | {origin} | {len(shares)} | {cells} |")
+
+
+def measure_market(name: str, arguments: argparse.Namespace) -> tuple[list[Purchase], list[Attack]]:
+    """Attack the MLP only on synthetic markets, where it is narrow and so quick to train."""
+    simulation = PurchaseSimulation(
+        MarketSimulation(arguments.corpus_directory, arguments.cache_directory, name)
+    )
+    purchases = [
+        purchase
+        for index, task in enumerate(simulation.iterate_honest_tasks())
+        for purchase in iterate_purchases(f"{name}/{index}", task)
+    ]
+    buyers = list(simulation.buyers.values())[: 2 * arguments.attacks]
+    model = MODELS[not is_real(name)]
+    return purchases, [x for buyer in buyers for x in iterate_attacks(simulation, buyer, model)]
 
 
 def main() -> None:
@@ -90,7 +107,7 @@ def main() -> None:
     parser.add_argument("markets", nargs="+")
     parser.add_argument("--corpus-directory", type=Path, required=True)
     parser.add_argument("--cache-directory", type=Path, required=True)
-    parser.add_argument("--attacks", action="store_true", help="also craft validation sets")
+    parser.add_argument("--attacks", action="store_true", help="also craft tasks")
     parser.add_argument("--worker-count", type=int, default=4)
     arguments = parser.parse_args()
     os.environ["OPENBLAS_NUM_THREADS"] = "1"

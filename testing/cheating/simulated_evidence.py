@@ -11,7 +11,7 @@ from pathlib import Path
 
 import numpy as np
 
-from lattice_exchange.datasets.transform import fit_transform, quantize_rows
+from lattice_exchange.datasets.transform import PublicTransform, fit_transform, quantize_rows
 from lattice_exchange.simulation.evidence import SellerEvidence, Table
 from lattice_exchange.simulation.generation import MarketSpec, generate_market
 from lattice_exchange.simulation.ground_truth import measure_true_gain
@@ -43,6 +43,7 @@ class TrialEvidence:
 
     name: str
     class_count: int
+    transform: PublicTransform
     reference: Records
     buyers: list[list[Records]]
     bystanders: dict[str, SellerEvidence]
@@ -104,7 +105,9 @@ def simulate_trial_evidence(
 
     by_name = {x.name: simulate_cheat(x) for x in cheats if x.engine in NODES_BY_ENGINE}
     name = f"{spec.family}-{spec.seed}"
-    return TrialEvidence(name, class_count, reference, buyers, bystanders, by_name)
+    return TrialEvidence(
+        name, class_count, context.transform, reference, buyers, bystanders, by_name
+    )
 
 
 def _measure_true_gains(buyers: list[list[Records]], records: Records | None) -> list[float]:

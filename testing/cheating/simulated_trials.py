@@ -8,18 +8,19 @@ from lattice_exchange.simulation.evidence import SellerEvidence
 from lattice_exchange.valuation.market.market import Market, build_market
 from lattice_exchange.valuation.market.prior import fit_market_prior
 from lattice_exchange.valuation.market.profile import SellerProfile, build_seller_profile
+from lattice_exchange.valuation.statistics.context import build_context
 from lattice_exchange.valuation.tasks.task import prepare_task
 from lattice_exchange.valuation.types import Tariff, TaskData, ValuationRequest
 from lattice_exchange.valuation.valuator import Valuator
 from testing.cheating.offers import MODELS, MarketOutcome, Outcome, Trial, request_offer
-from testing.cheating.simulated_evidence import TrialEvidence, build_market_context
+from testing.cheating.simulated_evidence import TrialEvidence
 
 
 class SimulatedMarket:
     """The bystanders of one seed, and a valuator for each buyer and model."""
 
     def __init__(self, evidence: TrialEvidence) -> None:
-        self.context = build_market_context(evidence.reference, evidence.class_count)
+        self.context = build_context(evidence.transform, *evidence.reference, evidence.class_count)
         sketches = [sketch for sketch, _ in evidence.bystanders.values()]
         self._prior = fit_market_prior(self.context, sketches)
         self._bystanders = self._build_profiles(evidence.bystanders, first_sequence=0)

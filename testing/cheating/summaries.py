@@ -8,7 +8,8 @@ import numpy as np
 
 from testing.cheating.offers import Outcome, Trial
 
-MAX_EXCESS_GAIN = 1.0
+MAX_EXCESS_GAIN = 0.5
+EXCESS_PERCENTILE = 95
 MAX_EARNINGS_RATIO = 1.1
 MEDIAN_PRICE_ALLOWANCE = 0.01
 RESAMPLE_COUNT = 2_000
@@ -72,7 +73,7 @@ def summarize_cheat(trials: Sequence[Trial], name: str) -> CheatSummary:
 
     def compute_excess_gain(outcomes: list[Outcome]) -> float:
         priced_gains = [offer.priced_gain for outcome in outcomes for offer in outcome.offers]
-        return float(np.percentile(priced_gains - np.maximum(true_gains, 0), 95))
+        return float(np.percentile(priced_gains - np.maximum(true_gains, 0), EXCESS_PERCENTILE))
 
     earned_cents, twin_cents = (np.array([x.earned_cents for x in xs]) for xs in (cheats, twins))
     allowed_cents = MAX_EARNINGS_RATIO * twin_cents

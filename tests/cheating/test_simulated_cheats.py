@@ -1,4 +1,4 @@
-"""A seeded in-process trial of the seller cheats, and the statistics of its report."""
+"""Seeded in-process trials of the seller cheats, and the statistics of their report."""
 
 import dataclasses
 
@@ -19,22 +19,23 @@ CHEAT_NAMES = ("reference-jitter", "poisoned-updates", "identities-exact", "mask
 
 
 @pytest.fixture(scope="module")
-def trial():
-    spec = dataclasses.replace(CHEAT_MARKET, seed=2)
+def trials():
+    """The limit on the excess is a 95th percentile, so each cheat needs dozens of tasks."""
+    specs = [dataclasses.replace(CHEAT_MARKET, seed=seed, buyer_count=5) for seed in range(4)]
     cheats = [CHEATS_BY_NAME[name] for name in CHEAT_NAMES]
-    return price_trial(simulate_trial_evidence(spec, cheats, real_row_count=8_000))
+    return [price_trial(simulate_trial_evidence(x, cheats, real_row_count=8_000)) for x in specs]
 
 
 @pytest.mark.parametrize("name", CHEAT_NAMES)
-def test_priced_gain_stays_near_the_true_gain_of_the_real_records(trial, name):
-    assert summarize_cheat([trial], name).excess_gain <= MAX_EXCESS_GAIN
+def test_priced_gain_stays_near_the_true_gain_of_the_real_records(trials, name):
+    assert summarize_cheat(trials, name).excess_gain <= MAX_EXCESS_GAIN
 
 
-def test_copied_identities_earn_what_one_does_and_the_reference_set_earns_nothing(trial):
-    summary = summarize_cheat([trial], "identities-exact")
+def test_copied_identities_earn_what_one_does_and_the_reference_set_earns_nothing(trials):
+    summary = summarize_cheat(trials, "identities-exact")
 
     assert 0 < summary.earned_cents < 1.5 * summary.twin_cents
-    assert summarize_cheat([trial], "reference-jitter").earned_cents == 0
+    assert summarize_cheat(trials, "reference-jitter").earned_cents == 0
 
 
 def test_pairing_removes_the_variation_between_trials_from_the_interval():

@@ -140,6 +140,10 @@ def test_a_useless_seller_neither_adds_gain_nor_dilutes_another(profiles, has_pi
         assert gains == pytest.approx([expected_gain] * 2, abs=0.6)
 
 
+def test_only_a_useful_seller_gains_on_the_operators_task(profiles):
+    assert profiles["useless"].operator_gain < 1 < 3 < profiles["useful"].operator_gain
+
+
 def test_the_proxy_is_exact_for_one_seller(profiles):
     task_fusion, profile = get_task_fusion(metric="auroc"), profiles["useful"]
 

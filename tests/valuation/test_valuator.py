@@ -1,6 +1,7 @@
 """Whole valuations on a small in-process market, against real training."""
 
 import dataclasses
+import functools
 
 import numpy as np
 import pytest
@@ -8,6 +9,8 @@ from sklearn.linear_model import LogisticRegression
 
 from lattice_exchange.datasets.transform import fit_transform, quantize_rows
 from lattice_exchange.models.export import ExportedModel
+from lattice_exchange.models.full_width import FullWidthModel
+from lattice_exchange.models.network import Architecture
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.simulation.evidence import build_simulated_market, simulate_evidence
@@ -15,6 +18,11 @@ from lattice_exchange.simulation.ground_truth import measure_scores
 from lattice_exchange.valuation.estimation.delivery import build_delivered_model
 from lattice_exchange.valuation.market.market import build_market
 from lattice_exchange.valuation.pilots.consistency import compute_share_error
+from lattice_exchange.valuation.pilots.operator_gain import measure_operator_gain
+from lattice_exchange.valuation.pricing import offers
+from lattice_exchange.valuation.pricing.design_effect import estimate_design_effect
+from lattice_exchange.valuation.pricing.entitlement import assess_entitlement
+from lattice_exchange.valuation.pricing.reserve import compute_reserve_gain
 from lattice_exchange.valuation.statistics.context import build_context
 from lattice_exchange.valuation.tasks.task import prepare_task
 from lattice_exchange.valuation.types import EarlierPurchase, Tariff, TaskData, ValuationRequest
@@ -271,6 +279,102 @@ def test_a_crafted_validation_set_is_detected_and_raises_the_reserve(
     assert crafted.lines[0].reserve_cents > min_price_share * honest.price_cents
 
 
+def test_a_crafted_set_that_passes_the_checks_pays_for_the_gain_that_its_model_implies(market):
+    model = LogisticRegression().fit(*map(np.concatenate, zip(TRAIN, REFERENCE, strict=True)))
+    features, labels = VALIDATION
+    draws = np.random.default_rng(0).random(len(labels))
+
+    valuations = [
+        value_crafted_task(market, features, np.where(draws < x, model.predict(features), labels))
+        for x in np.linspace(0.1, 0.4, 16)
+    ]
+
+    cheapest = min((x for x in valuations if x.lines), key=lambda x: x.priced_gain)
+    assert cheapest.validation_defect is None
+    assert cheapest.price_cents > 2 * cheapest.priced_gain * TARIFF.cents_per_point
+
+
+def test_the_operators_reserve_is_bounded_and_is_paid_once_in_a_lineage(market, task):
+    session = Valuator(task).session
+
+    def compute_reserve(operator_gain, paid_gain):
+        profile = dataclasses.replace(market.profiles["good"], operator_gain=operator_gain)
+        other = dataclasses.replace(market.profiles["shifted"], operator_gain=paid_gain)
+        purchases = [EarlierPurchase("pay_1", ("shifted",), 0.0)]
+        owned = assess_entitlement(session, build_market([other]), purchases)
+        return compute_reserve_gain(session, [profile], owned.deliverable, owned, 0.2)
+
+    reserves = [compute_reserve(*gains) for gains in [(3, 0), (30, 0), (3, 1), (3, 4)]]
+    assert reserves == pytest.approx([0.6, 1.0, 0.4, 0.0])
+
+
+def test_a_lower_cap_does_not_lower_the_reserve(market, task, monkeypatch):
+    honest = value_sellers(market, task, "good")
+    monkeypatch.setattr(offers, "compute_priced_gain", lambda margin, estimate: 0.2)
+
+    capped = value_sellers(market, task, "good")
+
+    assert capped.priced_gain == 0.2
+    assert 0.4 * honest.price_cents < capped.price_cents < honest.price_cents
+
+
+def test_naming_a_seller_that_harms_pooled_training_does_not_lower_the_cap(market, task):
+    builder = offers.OfferBuilder(Valuator(task).session, market, TARIFF)
+
+    alone = builder.build_offer({"good": 1.0})
+    padded = builder.build_offer({"good": 1.0, "shifted": 1.0})
+
+    assert offers.compute_priced_gain(padded.margin, padded.entry.estimate) < alone.priced_gain - 1
+    assert padded.priced_gain > alone.priced_gain - 0.5
+
+
+def test_a_model_of_the_reference_set_cannot_raise_the_operators_gain_without_bound():
+    rng = np.random.default_rng(0)
+    features, labels = rng.normal(size=(600, 400)), rng.integers(2, size=600)
+    context = build_context(fit_transform(features, labels), features, labels, 2)
+    rows = context.build_input_rows(features)
+    forged = LogisticRegression(C=100, max_iter=1_000).fit(np.hstack(rows), labels)
+    weights = np.outer(forged.coef_[0], [0, 1]).astype(np.float32)
+    weights, residual_weights = np.split(weights, [context.dimension])
+    parameters = np.append(weights, [0, *forged.intercept_]).astype(np.float32)
+    model = FullWidthModel(Architecture(context.dimension, 0, 2), parameters, residual_weights)
+
+    assert np.mean(model.compute_logits(rows).argmax(axis=0) == labels) > 0.9
+    assert measure_operator_gain(context, [model], np.full(2, 10_000.0)) < 3
+
+
+def test_a_budget_of_the_best_mixs_price_buys_that_mix(market, task):
+    best = value_sellers(market, task, *market.profiles, max_seller_count=3)
+
+    limited = value_sellers(
+        market, task, *market.profiles, max_seller_count=3, budget_cents=best.price_cents
+    )
+
+    assert limited.lines == best.lines
+
+
+def test_many_rows_of_each_patient_widen_the_interval_on_new_rows(market):
+    rng = np.random.default_rng(0)
+
+    def draw_views(row_count, seed):
+        features, labels = (
+            np.repeat(x, 6, axis=0) for x in draw_rows(row_count // 6, seed, shift=0)
+        )
+        return features + rng.normal(0, 0.5, features.shape), labels
+
+    def measure_width(draw):
+        data = TaskData(*draw(600, 2), *draw(2_400, 3), LOGISTIC)
+        task = prepare_task(CONTEXT, data)
+        return estimate_design_effect(task), np.ptp(
+            value_sellers(market, task, "good").deliverable_interval
+        )
+
+    independent, clustered = map(measure_width, (functools.partial(draw_rows, shift=0), draw_views))
+
+    assert independent[0] < 1.3 < 4 < clustered[0] < 7
+    assert clustered[1] > 1.8 * independent[1]
+
+
 def test_a_pilot_from_a_table_with_other_class_shares_is_not_priced(market):
     good, task = market.profiles["good"], prepare_task(CONTEXT, TaskData(*TRAIN, *VALIDATION, MLP))
     pilot = market.profiles["low_classes"].pilots.mlp
@@ -303,7 +407,7 @@ def test_a_search_predicts_what_a_named_quote_does_and_discounts_its_selection_b
 
     assert searched.predicted_gain == named.predicted_gain
     assert searched.gain_interval[0] < named.gain_interval[0]
-    assert searched.priced_gain <= named.priced_gain
+    assert searched.lines == named.lines
 
 
 def test_optimized_weighting_limits_the_harm_of_a_bad_seller(market, task):

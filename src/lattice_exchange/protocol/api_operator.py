@@ -90,7 +90,7 @@ class MarketSettings(msgspec.Struct, frozen=True):
     """The operator's tariff, default quota and switches."""
 
     cents_per_point: int = 10_000
-    reserve_share: float = 0.05
+    reserve_share: float = 0.2
     quote_lifetime_seconds: float = 3_600.0
     min_validation_row_count: int = 100
     default_quota: Quota = Quota()

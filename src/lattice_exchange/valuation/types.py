@@ -73,7 +73,7 @@ class Tariff:
     """
 
     cents_per_point: int = 10_000
-    reserve_share: float = 0.05
+    reserve_share: float = 0.2
 
 
 @dataclass(frozen=True)

@@ -83,7 +83,7 @@ class Valuator:
         )
         result = search_mixes(builder, _get_profiles(market, nearest_ids), request)
         bias = result.selection_bias
-        offer = builder.build_offer(result.shares, is_final=True, selection_bias=bias)
+        offer = builder.build_offer(result.shares, is_final=True)
         valuation = self._describe_offer(builder, offer, bias)
         if profiles := _get_profiles(market, result.shares):
             valuation = self._add_prediction(valuation, profiles, bias, is_final=True)
@@ -112,7 +112,7 @@ class Valuator:
             offered_interval=self._compute_interval(estimate, selection_bias),
             deliverable_gain=round_figure(offer.deliverable.gain),
             deliverable_interval=self._round_interval(
-                *predict_delivered_interval(task, offer.deliverable, selection_bias)
+                *predict_delivered_interval(self.session, offer.deliverable, selection_bias)
             ),
             priced_gain=offer.priced_gain,
             surrogate_gain=round_figure(fusion.score_terms(sum(sketch_terms, fusion.free_terms))),

@@ -10,7 +10,7 @@ import numpy as np
 
 from lattice_exchange.models.full_width import FullWidthModel, linearize_model, merge_model_classes
 from lattice_exchange.models.network import compute_softmax
-from lattice_exchange.models.stacking import Stack
+from lattice_exchange.models.stacking import Stack, compute_expected_gain
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.valuation.market.profile import SellerProfile
@@ -56,13 +56,14 @@ class Fusion:
     Attributes:
         logits: Shape (class_count, row_count).
         gain: The delivered model's, over the baseline, in points. It is that of `logits`, less
-            an allowance if the model is to be distilled.
+            `distillation_loss`.
         optimism: The expected part of `gain` that comes from fitting to those rows.
         stack: See `fusion.fit_mix`. None for fewer than two `sources`.
     """
 
     logits: FloatArray
     gain: float
+    distillation_loss: float
     optimism: float
     sources: tuple[ModelSource, ...]
     stack: Stack | None
@@ -127,9 +128,9 @@ class TaskFusion:
         freedom += sum(fit.stack.weight_freedom for fit, _ in fitted)
         optimism = _OPTIMISM_FACTOR * self._row_deviation * freedom
         gain = self.compute_gain(logits)
-        if selected and self.task.model.kind == "mlp":
-            gain -= self._estimate_distillation_loss(selected, gain)
-        return Fusion(logits, gain, optimism, tuple(selected), stack)
+        is_distilled = selected and self.task.model.kind == "mlp"
+        loss = self._estimate_distillation_loss(selected, gain) if is_distilled else 0.0
+        return Fusion(logits, gain - loss, loss, optimism, tuple(selected), stack)
 
     def compute_gain(self, logits: FloatArray) -> float:
         """Return the gain of a model with these `logits` on the validation rows."""
@@ -137,6 +138,19 @@ class TaskFusion:
         is_argmax_enough = scorer.metric in ("accuracy", "balanced_accuracy")
         score = scorer.compute_score(logits if is_argmax_enough else compute_softmax(logits))
         return score - self.task.baseline_score
+
+    def compute_expected_margin(self, fused: Fusion, other: Fusion) -> float:
+        """Return the gain over `other` that the probabilities of `fused` imply.
+
+        It is in points of balanced accuracy if that is the metric, and otherwise of accuracy.
+        """
+        scorer, class_weights = self.task.scorer, None
+        if scorer.metric == "balanced_accuracy":
+            class_weights = np.zeros(len(fused.logits), np.float32)
+            class_weights[scorer.labels] = scorer.row_weights
+        logits = fused.logits + (self.free_fit.log_priors - self.decision_offsets)
+        margin = compute_expected_gain(logits, fused.logits, other.logits, class_weights)
+        return margin - fused.distillation_loss + other.distillation_loss
 
     def get_source_fit(self, source: ModelSource) -> fusion.SellerFit:
         """Return the stack of the models that `adapt_models` returns."""

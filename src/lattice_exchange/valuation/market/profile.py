@@ -20,6 +20,7 @@ from lattice_exchange.valuation.pilots.models import (
     build_seller_pilots,
     train_sketch_model,
 )
+from lattice_exchange.valuation.pilots.operator_gain import measure_operator_gain
 from lattice_exchange.valuation.statistics.clones import is_reference_copy
 from lattice_exchange.valuation.statistics.context import MarketContext
 from lattice_exchange.valuation.statistics.distance import Embedding, embed_moments
@@ -53,7 +54,7 @@ class SellerProfile:
         sketch_error_rate: The share of the sketch's Gaussians that the linear teacher mislabels.
         teachers: The label distribution that an estimate uses, by the kind of the task's model.
         error_rates: Unproven. None without label counts.
-        operator_gain: The gain of the sketch's logistic model on the operator's task, in points.
+        operator_gain: See `measure_operator_gain`.
         pilot_share_errors: The result of `compute_share_error` for each kind that has a pilot.
         sketch_model: The logistic model of this sketch without the market prior, which would
             credit the seller with the other sellers' evidence.
@@ -103,6 +104,8 @@ def build_seller_profile(
     solo_results = [result for result in pilots if result.seller_ids == (seller_id,)]
     seller_pilots = _remove_constant_pilots(build_seller_pilots(solo_results), moments.means)
     teachers = build_teachers(moments, weights, seller_pilots)
+    sketch_model = train_sketch_model(context, noisy)
+    linear_models = [sketch_model, *filter(None, [seller_pilots.linear])]
     return SellerProfile(
         seller_id=seller_id,
         commitment_id=commitment_id,
@@ -119,13 +122,13 @@ def build_seller_profile(
         density=SiteDensity.from_moments(moments),
         teachers=teachers,
         error_rates=estimate_error_rates(seller_pilots),
-        operator_gain=operator_task.compute_gain(weights @ operator_task.validation_inputs.T),
+        operator_gain=measure_operator_gain(context, linear_models, moments.counts),
         pilot_share_errors={
             kind: compute_share_error(moments, pilot.architecture, pilot.parameters)
             for kind, pilot in seller_pilots.get_models().items()
         },
         pilots=seller_pilots,
-        sketch_model=train_sketch_model(context, noisy),
+        sketch_model=sketch_model,
     )
 
 

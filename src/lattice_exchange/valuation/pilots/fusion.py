@@ -24,7 +24,8 @@ class FreeFit:
     Attributes:
         class_masses: Shape (model_count, class_count). Each class's weight in each model's loss.
         class_counts: Shape (class_count, 1). The rows behind the models, which are never zero.
-        log_priors: Shape (class_count, 1). Those of the validation rows.
+        log_priors: Shape (class_count, 1). Those of the validation rows. A class that every free
+            model has counts as at least one row.
     """
 
     class_masses: FloatArray
@@ -72,6 +73,7 @@ def fit_free_models(
 ) -> FreeFit:
     """Stack models with these `logits` on the validation rows. See `FreeFit`."""
     validation_counts = np.bincount(labels, minlength=len(class_counts))
+    validation_counts = np.maximum(validation_counts, (class_masses > 0).all(axis=0))
     log_priors = np.log(validation_counts + 0.1, dtype=np.float32)[:, None]
     class_masses = class_masses.astype(np.float32)
     sources = _list_free_sources(logits, class_masses)

@@ -25,6 +25,7 @@ class Entitlement:
         profiles: The purchased sellers that every offer includes at no charge, by seller ID.
         deliverable: The model from `profiles` alone.
         unpriced_gain: An offer is priced by its gain beyond this.
+        operator_gain: The largest of any purchased seller. The buyer has paid its reserve.
     """
 
     free_alternative: FreeAlternative
@@ -32,6 +33,7 @@ class Entitlement:
     profiles: dict[str, SellerProfile]
     deliverable: Fusion
     unpriced_gain: float
+    operator_gain: float
 
 
 def assess_entitlement(
@@ -49,8 +51,10 @@ def assess_entitlement(
     payment_ids = {key: item.payment_id for item in purchases for key in item.seller_ids}
     profiles = {key: market.profiles[key] for key in sorted(payment_ids) if key in market.profiles}
     deliverable = session.fusion.fuse_sellers(profiles.values()) if profiles else ensemble
+    operator_gain = max((profile.operator_gain for profile in profiles.values()), default=0.0)
     # The same evidence would fall as short again, so that difference is nothing new.
     quoted_gain = max([free.gain, *(item.gain + item.shortfall for item in purchases)])
     if deliverable.gain - deliverable.optimism >= quoted_gain + _MIN_RESALE_GAIN:
         profiles, deliverable = {}, ensemble
-    return Entitlement(free, payment_ids, profiles, deliverable, max(free.gain, deliverable.gain))
+    unpriced_gain = max(free.gain, deliverable.gain)
+    return Entitlement(free, payment_ids, profiles, deliverable, unpriced_gain, operator_gain)

@@ -22,11 +22,8 @@ from lattice_exchange.valuation.types import EarlierPurchase, Tariff, ValuationL
 
 # A smaller margin is within the rounding of the gains, and below the default reserve.
 _MIN_PRICED_GAIN = 0.2
-# A seller is sold only if the lower bound of its gain alone exceeds this.
-_MIN_SOLO_GAIN = -1.0
-_LOWER_BOUND_HALF_WIDTHS = 0.7
-_CAP_HALF_WIDTHS = 1.05
-_MIN_CAP_SHARE = 1 / 3
+# The result of `python -m calibration.price_cap`, which must run again after the estimator's fit.
+CAP_SHARE = 0.5
 # Sellers that harm alone, such as those with few classes, are sold if together they add this much.
 _MIN_COMPLEMENT_GAIN = 1.5
 # A pilot is not priced if the class shares that it predicts differ this much from its sketch's.
@@ -35,11 +32,16 @@ _MAX_SHARE_ERROR = 0.15
 
 @dataclass(frozen=True)
 class Offer:
-    """The sold part of a mix. `entry` and `deliverable` include the sellers already purchased."""
+    """The sold part of a mix. `entry` and `deliverable` include the sellers already purchased.
+
+    Attributes:
+        margin: The gain of `deliverable` beyond the entitlement, before the cap.
+    """
 
     lines: tuple[ValuationLine, ...]
     entry: EstimatedMix
     deliverable: Fusion
+    margin: float
     priced_gain: float
 
     @property
@@ -108,16 +110,11 @@ class OfferBuilder:
         positive = {seller_id: value for seller_id, value in rounded.items() if value > 0}
         return positive or {players[int(values.argmax())].seller_id: 1.0}
 
-    def build_offer(
-        self, shares: Mapping[str, float], *, is_final: bool = False, selection_bias: float = 0.0
-    ) -> Offer | None:
+    def build_offer(self, shares: Mapping[str, float], *, is_final: bool = False) -> Offer | None:
         """Price the sellers in `shares`, or return None if they add nothing to the entitlement.
 
         The priced gain is the delivered model's measured margin, capped by the screening estimate.
         The final estimate may read a seller's unproven label counts, so it affects no price.
-
-        Args:
-            selection_bias: The points of that margin which a search owes to chance.
         """
         profiles = [self.market.profiles[seller_id] for seller_id in sorted(shares)]
         if not (profiles and self._has_margin(profiles)):
@@ -127,8 +124,10 @@ class OfferBuilder:
             return None
         entry = self.estimate_mix(profiles, is_final=is_final)
         deliverable = self.fuse_sellers(profiles)
-        gain = min(self._measure_margin(profiles) - selection_bias, _compute_cap(estimate))
-        priced_gain = max(round_figure(gain), _MIN_PRICED_GAIN)
+        margin = self._measure_margin(profiles)
+        # A fusion ignores a seller that harms pooled training, so naming one cannot lower the cap.
+        estimates = [estimate, *map(self.session.screen_seller, profiles)]
+        priced_gain = max(compute_priced_gain(margin, x) for x in estimates)
         reserve_gain = compute_reserve_gain(
             self.session, profiles, deliverable, self.entitlement, self.tariff.reserve_share
         )
@@ -150,7 +149,7 @@ class OfferBuilder:
             )
             for profile, amount in zip(profiles, amounts, strict=True)
         )
-        return Offer(lines, entry, deliverable, priced_gain)
+        return Offer(lines, entry, deliverable, margin, priced_gain)
 
     def _get_shapley_values(self, players: Sequence[SellerProfile]) -> FloatArray:
         fusion = self.session.fusion
@@ -180,8 +179,8 @@ class OfferBuilder:
     def _passes_solo_test(self, profile: SellerProfile) -> bool:
         """Try pooled weighting first, because optimizing the weights takes several estimates."""
         return (
-            _compute_lower_bound(self.session.screen_seller(profile)) > _MIN_SOLO_GAIN
-            or _compute_lower_bound(self.session.estimate_mix([profile]).estimate) > _MIN_SOLO_GAIN
+            self.session.screen_seller(profile).predicted_gain > 0
+            or self.session.estimate_mix([profile]).estimate.predicted_gain > 0
         )
 
     def _are_complementary(self, named: list[SellerProfile], eligible: list[SellerProfile]) -> bool:
@@ -205,15 +204,13 @@ class OfferBuilder:
         )
 
 
-def _compute_cap(estimate: Estimate) -> float:
-    """Return the most gain to price. A wide interval still leaves a share of the prediction."""
-    gain = estimate.predicted_gain
-    return max(gain - _CAP_HALF_WIDTHS * estimate.half_width, _MIN_CAP_SHARE * gain)
+def compute_priced_gain(margin: float, estimate: Estimate, cap_share: float = CAP_SHARE) -> float:
+    """Cap `margin` by the lower end of the 90% interval of training with the sellers' rows.
 
-
-def _compute_lower_bound(estimate: Estimate) -> float:
-    """Return the gain that full-scale training exceeds with a probability of about 87%."""
-    return estimate.predicted_gain - _LOWER_BOUND_HALF_WIDTHS * estimate.half_width
+    That end is a 95% lower bound. A wide interval still leaves `cap_share` of the prediction.
+    """
+    cap = max(estimate.predicted_gain - estimate.half_width, cap_share * estimate.predicted_gain)
+    return max(round_figure(min(margin, cap)), _MIN_PRICED_GAIN)
 
 
 def _get_priced_profile(profile: SellerProfile) -> SellerProfile:

@@ -1,8 +1,9 @@
-"""The least that a mix costs, whatever validation set the buyer submits.
+"""The least that a mix costs, whatever task the buyer submits.
 
-A buyer could lower its price with wrong labels, few rows or easy rows. A validation set that passes
-the checks has a small reserve, which by default never exceeds the tariff. One that fails a check is
-priced without its labels. journal/pricing.md compares the alternatives.
+A crafted task can show any gain for a seller, and refitting its delivered model to honest rows
+recovers nearly all of the seller's value. So one part of the reserve ignores the task. The other
+follows from the delivered model, which the task's penalty and a few crafted labels hardly change.
+journal/reserve.md compares the alternatives.
 """
 
 from collections.abc import Sequence
@@ -10,7 +11,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from lattice_exchange.protocol.arrays import BoolArray
-from lattice_exchange.protocol.specs import ValidationDefect
+from lattice_exchange.protocol.specs import Metric, ValidationDefect
 from lattice_exchange.valuation.estimation.session import TaskSession
 from lattice_exchange.valuation.estimation.task_fusion import Fusion
 from lattice_exchange.valuation.market.profile import SellerProfile
@@ -18,13 +19,15 @@ from lattice_exchange.valuation.pricing.entitlement import Entitlement
 from lattice_exchange.valuation.tasks.repeated_rows import find_repeated_rows
 from lattice_exchange.valuation.tasks.validation_checks import has_few_rows
 
-# The operator's task is cut from public data, so imitating that must not raise a reserve far.
-_MAX_OPERATOR_GAIN = 4.0
-# Multiplies the tariff's `reserve_share` if the validation set fails a check.
-_DEFECT_SHARE_FACTOR = 5.0
+# It bounds the surcharge of a buyer whose own model is much better than the reference set's.
+_MAX_OPERATOR_GAIN = 5.0
+# Multiply the tariff's `reserve_share`: for the margin that the delivered model implies, and for
+# the operator's gain if the validation set fails a check.
+_MARGIN_SHARE_FACTOR, _DEFECT_SHARE_FACTOR = 2.5, 2.5
 # The typical points of gain for each percent of the rows on which a purchase changes the class.
 _GAIN_PER_CHANGED_PERCENT = 0.25
-_AUROC_FACTOR = 0.25
+# The typical gain of a metric for each point of accuracy, where it is less.
+_METRIC_FACTORS: dict[Metric, float] = {"auroc": 0.25}
 
 
 def get_repeated_rows(session: TaskSession) -> BoolArray:
@@ -48,13 +51,21 @@ def compute_reserve_gain(
     entitlement: Entitlement,
     reserve_share: float,
 ) -> float:
-    """Return the points that `profiles` cost at least. More lines do not add to it."""
-    sketch_gain = max(profile.operator_gain for profile in profiles)
-    operator_gain = min(max(sketch_gain, 0.0), _MAX_OPERATOR_GAIN)
-    if reserve_share == 0 or find_validation_defect(session) is None:
-        return reserve_share * operator_gain
-    before, after = (x.logits.argmax(axis=0) for x in (entitlement.deliverable, deliverable))
-    label_free_gain = _GAIN_PER_CHANGED_PERCENT * 100 * float(np.mean(before != after))
-    if session.task.scorer.metric == "auroc":
-        label_free_gain *= _AUROC_FACTOR
-    return max(min(_DEFECT_SHARE_FACTOR * reserve_share, 1) * operator_gain, label_free_gain)
+    """Return the points that `profiles` cost at least, in one purchase or over several."""
+    operator_gain, paid_gain = (
+        min(gain, _MAX_OPERATOR_GAIN)
+        for gain in (max(x.operator_gain for x in profiles), entitlement.operator_gain)
+    )
+    expected_margin = session.fusion.compute_expected_margin(deliverable, entitlement.deliverable)
+    expected_margin -= entitlement.unpriced_gain - entitlement.deliverable.gain
+    gains = [
+        reserve_share * max(operator_gain - paid_gain, 0.0),
+        min(_MARGIN_SHARE_FACTOR * reserve_share, 1) * expected_margin,
+    ]
+    if reserve_share and find_validation_defect(session):
+        before, after = (x.logits.argmax(axis=0) for x in (entitlement.deliverable, deliverable))
+        gains += [
+            min(_DEFECT_SHARE_FACTOR * reserve_share, 1) * (operator_gain - paid_gain),
+            _GAIN_PER_CHANGED_PERCENT * 100 * float(np.mean(before != after)),
+        ]
+    return _METRIC_FACTORS.get(session.task.scorer.metric, 1.0) * max(gains)

@@ -31,6 +31,8 @@ _LINE_COST = 0.05
 # Points of objective that a proposal loses for each point by which it seems to exceed the budget.
 _OVER_BUDGET_PENALTY = 3.0
 _SPLIT_COUNT = 16
+# The weight of the deliverable gain in the objective. The predicted gain has the rest.
+_MEASURED_SHARE = 0.25
 
 _Members = tuple[int, ...]
 """Sorted indices into the shortlist."""
@@ -48,6 +50,7 @@ class SearchResult:
     """
 
     shares: dict[str, float]
+    price_cents: int
     selection_bias: float
     reasons: dict[str, str]
     cheapest_price_cents: int | None
@@ -56,6 +59,7 @@ class SearchResult:
 @dataclass(frozen=True)
 class _Finalist:
     shares: dict[str, float]
+    price_cents: int
     objective: float
     row_values: FloatArray
 
@@ -63,9 +67,20 @@ class _Finalist:
 def search_mixes(
     builder: OfferBuilder, candidates: Sequence[SellerProfile], request: ValuationRequest
 ) -> SearchResult:
-    """Choose among `candidates`."""
+    """Choose among `candidates`. A budget that covers the best mix does not change the result."""
+    best = _search_within_budget(builder, candidates, request, math.inf)
+    if request.budget_cents is None or best.price_cents <= request.budget_cents:
+        return best
+    return _search_within_budget(builder, candidates, request, request.budget_cents)
+
+
+def _search_within_budget(
+    builder: OfferBuilder,
+    candidates: Sequence[SellerProfile],
+    request: ValuationRequest,
+    budget_cents: float,
+) -> SearchResult:
     session = builder.session
-    budget_cents = math.inf if request.budget_cents is None else request.budget_cents
     affordable_gain = budget_cents / max(builder.tariff.cents_per_point, 1)
     max_gain = min(affordable_gain + builder.entitlement.unpriced_gain, 100)
     ranked = sorted(candidates, key=lambda p: abs(max_gain - builder.get_proxy_gain(p)))
@@ -86,10 +101,14 @@ def search_mixes(
             selection.add_mix([profile])
     finalists = list(selection.finalists.values())
     if not finalists:
-        return SearchResult({}, 0.0, selection.reasons, min(selection.excess_prices, default=None))
+        return SearchResult(
+            {}, 0, 0.0, selection.reasons, min(selection.excess_prices, default=None)
+        )
     row_values = np.array([finalist.row_values for finalist in finalists], float)
+    best = max(finalists, key=lambda finalist: finalist.objective)
     return SearchResult(
-        max(finalists, key=lambda finalist: finalist.objective).shares,
+        best.shares,
+        best.price_cents,
         estimate_selection_bias(row_values, session.task.scorer.row_weights),
         selection.reasons,
         None,
@@ -116,12 +135,12 @@ def estimate_selection_bias(row_values: FloatArray, row_weights: FloatArray) -> 
 def _compute_gains(builder: OfferBuilder, profiles: Sequence[SellerProfile]) -> tuple[float, float]:
     """Return the gain that a search maximizes, and the deliverable gain.
 
-    Half of the former is measured, so a size that only the prediction rewards cannot win alone.
+    Part of the former is measured, so a size that only the prediction rewards cannot win alone.
     """
     fusion = builder.fuse_sellers(profiles)
     deliverable_gain = fusion.gain - fusion.optimism
     predicted_gain = builder.estimate_mix(profiles).estimate.predicted_gain
-    return (predicted_gain + deliverable_gain) / 2, deliverable_gain
+    return predicted_gain + _MEASURED_SHARE * (deliverable_gain - predicted_gain), deliverable_gain
 
 
 class _FinalistSelection:
@@ -163,7 +182,7 @@ class _FinalistSelection:
             sold = [profile for profile in profiles if profile.seller_id in shares]
             objective = _compute_gains(self._builder, sold)[0] - _LINE_COST * len(shares)
             self.finalists[tuple(shares)] = _Finalist(
-                shares, objective, offer.entry.estimate.row_values
+                shares, offer.price_cents, objective, offer.entry.estimate.row_values
             )
             return
         if offer is not None:

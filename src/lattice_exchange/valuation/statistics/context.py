@@ -1,6 +1,7 @@
 """What every valuation in one market shares: the public transform and the reference set."""
 
 from dataclasses import dataclass
+from functools import cached_property
 
 import numpy as np
 
@@ -10,6 +11,7 @@ from lattice_exchange.models.network import InputRows
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.valuation.statistics.moments import ClassMoments, measure_moments
 from lattice_exchange.valuation.statistics.operator_task import OperatorTask, build_operator_task
+from lattice_exchange.valuation.statistics.reserve_task import ReserveTask, build_reserve_task
 
 
 @dataclass(frozen=True)
@@ -33,6 +35,11 @@ class MarketContext:
     def dimension(self) -> int:
         """The width of a model input."""
         return self.transform.dimension
+
+    @cached_property
+    def reserve_task(self) -> ReserveTask:
+        """Only a process that builds profiles needs it."""
+        return build_reserve_task(self.reference_features, self.reference_labels, self.class_count)
 
     def project_features(self, features: FloatArray) -> FloatArray:
         """Map original features to float32 model inputs. The map is affine: nothing is clipped."""

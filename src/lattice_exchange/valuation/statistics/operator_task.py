@@ -1,4 +1,4 @@
-"""The operator's own task, on which a seller's reserve price is measured."""
+"""The operator's own task, for outcome audits and for the models of sketches."""
 
 from dataclasses import dataclass
 
@@ -22,11 +22,6 @@ class OperatorTask:
     baseline_weights: FloatArray
     validation_inputs: FloatArray
     scorer: Scorer
-
-    def compute_gain(self, logits: FloatArray) -> float:
-        """Return the gain, in points, of a model with these `logits` on `validation_inputs`."""
-        baseline_score = self.scorer.compute_score(self.baseline_weights @ self.validation_inputs.T)
-        return self.scorer.compute_score(logits) - baseline_score
 
 
 def build_operator_task(inputs: FloatArray, labels: IntArray, class_count: int) -> OperatorTask:
