@@ -112,13 +112,14 @@ def draw_pooled_rows(
 ) -> tuple[FloatArray, SoftLabels]:
     """Return the inputs and the labels of `row_counts` rows of `profiles`."""
     inputs, probabilities, masses, first_index = [], [], [], 0
+    rng = np.random.default_rng(0)
     for profile, row_count in zip(profiles, row_counts, strict=True):
         roots = np.sqrt(profile.class_row_counts)
         labels = sample_systematically(roots, row_count)
         rows = draw_fixed_rows(profile.moments, labels, first_index)
         first_index += row_count
         if kind == "mlp":
-            _insert_validation_rows(task, rows, labels, profile.moments.means)
+            _insert_validation_rows(task, rows, labels, profile.moments.means, rng)
         inputs.append(rows)
         probabilities.append(task.merge_classes(profile.teachers[kind].predict(rows)))
         masses.append(roots[labels] * (profile.class_row_counts.sum() / roots[labels].sum()))
@@ -126,14 +127,18 @@ def draw_pooled_rows(
 
 
 def _insert_validation_rows(
-    task: PreparedTask, rows: FloatArray, labels: IntArray, class_means: FloatArray
+    task: PreparedTask,
+    rows: FloatArray,
+    labels: IntArray,
+    class_means: FloatArray,
+    rng: np.random.Generator,
 ) -> None:
     """Replace some of `rows` by validation rows of the same class, moved to `class_means`."""
     moments, order = task.validation_moments, np.argsort(task.validation_classes, kind="stable")
     counts = moments.counts.astype(int)
     indices = np.flatnonzero((np.arange(len(rows)) % 5 < _REAL_ROWS_IN_FIVE) & (counts[labels] > 5))
     classes = labels[indices]
-    ranks = np.cumsum(counts)[classes] - 1 - np.random.default_rng(0).integers(counts[classes])
+    ranks = np.cumsum(counts)[classes] - 1 - rng.integers(counts[classes])
     rows[indices] = (
         task.validation_inputs[order[ranks], :-1] + (class_means - moments.means)[classes]
     )
