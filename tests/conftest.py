@@ -25,7 +25,7 @@ def get_relative_path(item):
 def get_start_rank(item):
     """Return a lower rank for slower tests, so that no worker starts a long file at the end."""
     path = get_relative_path(item)
-    return not path.startswith(REPLICATED_PATHS), not path.startswith("system/")
+    return not path.startswith(REPLICATED_PATHS), not path.startswith(("cheating/", "system/"))
 
 
 @pytest.hookimpl(tryfirst=True)

@@ -9,11 +9,9 @@ from pathlib import Path
 
 import numpy as np
 
-from benchmarks.pricing.attacks import Attack, iterate_attacks
-from benchmarks.pricing.trials import Purchase, iterate_purchases
+from benchmarks.pricing.attacks import Attack
+from benchmarks.pricing.trials import Purchase, measure_market
 from calibration.corpus.catalogue import is_real
-from calibration.purchases import MODELS, PurchaseSimulation
-from calibration.simulate import MarketSimulation
 from lattice_exchange.valuation.types import Tariff
 
 MAX_SURCHARGE = 1.25
@@ -85,21 +83,6 @@ def print_attacks(attacks_by_origin: dict[str, list[Attack]]) -> None:
             shares = [attack[1:] for attack in attacks if attack.name == name]
             cells = " | ".join(f"{share:.0%}" for share in np.mean(shares, axis=0))
             print(f"| {name} | {origin} | {len(shares)} | {cells} |")
-
-
-def measure_market(name: str, arguments: argparse.Namespace) -> tuple[list[Purchase], list[Attack]]:
-    """Attack the MLP only on synthetic markets, where it is narrow and so quick to train."""
-    simulation = PurchaseSimulation(
-        MarketSimulation(arguments.corpus_directory, arguments.cache_directory, name)
-    )
-    purchases = [
-        purchase
-        for index, task in enumerate(simulation.iterate_honest_tasks())
-        for purchase in iterate_purchases(f"{name}/{index}", task)
-    ]
-    buyers = list(simulation.buyers.values())[: 2 * arguments.attacks]
-    model = MODELS[not is_real(name)]
-    return purchases, [x for buyer in buyers for x in iterate_attacks(simulation, buyer, model)]
 
 
 def main() -> None:

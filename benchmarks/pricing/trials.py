@@ -1,9 +1,13 @@
 """One market's quotes in one process, each with its delivered model scored on test rows."""
 
+import argparse
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from calibration.purchases import SimulatedTask
+from benchmarks.pricing.attacks import Attack, iterate_attacks
+from calibration.corpus.catalogue import is_real
+from calibration.purchases import MODELS, PurchaseSimulation, SimulatedTask
+from calibration.simulate import MarketSimulation
 from lattice_exchange.protocol.specs import Metric, ModelKind
 from lattice_exchange.valuation.market.market import build_market
 from lattice_exchange.valuation.tasks.validation_checks import MIN_ROW_COUNT
@@ -54,3 +58,18 @@ def iterate_purchases(task_name: str, task: SimulatedTask) -> Iterator[Purchase]
             tuned_margin=score - task.tuned_score,
             isolated_cents=valuator.value_request(isolated, request, Tariff()).price_cents,
         )
+
+
+def measure_market(name: str, arguments: argparse.Namespace) -> tuple[list[Purchase], list[Attack]]:
+    """Attack the MLP only on synthetic markets, where it is narrow and so quick to train."""
+    simulation = PurchaseSimulation(
+        MarketSimulation(arguments.corpus_directory, arguments.cache_directory, name)
+    )
+    purchases = [
+        purchase
+        for index, task in enumerate(simulation.iterate_honest_tasks())
+        for purchase in iterate_purchases(f"{name}/{index}", task)
+    ]
+    buyers = list(simulation.buyers.values())[: 2 * arguments.attacks]
+    model = MODELS[not is_real(name)]
+    return purchases, [x for buyer in buyers for x in iterate_attacks(simulation, buyer, model)]
