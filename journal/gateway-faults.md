@@ -64,3 +64,7 @@ Refusing every quote that involves a seller of unknown state was rejected: with 
 election would refuse all searches. Only a node that has no report at all refuses, after a start of the whole
 exchange, until sellers stop arriving. A node's silence now counts for five timeouts instead of three, because a
 seller may dial several nodes of a lost site, 1.5 s apart.
+
+The next trial still had about 450 such calls. A node was killed while the primary was saturated, and the greetings
+of its sellers, which read from the primary, outlasted its roster. A greeting now reads from two replicas, and the
+new gateway reports the seller's previous presence from the handshake on.

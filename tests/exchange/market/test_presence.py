@@ -200,14 +200,11 @@ async def test_seller_stays_offered_during_a_slow_greeting_after_a_failover(mark
     await seller.connection.close(FAILOVER_CLOSE_CODE)
     await seller.connect_to_gateway(node_index=1)
 
-    await clock.delay_checks(10, timer_count=4)
-    assert [get_reason(node, seller) for node in market.nodes] == [None, None]
-
-    seller.is_sending_heartbeats = True
     session = market.nodes[0].router.sessions[seller.seller_id]
     await wait_until(lambda: session.grace_seconds == MAX_LAG_SECONDS)
     await clock.delay_checks(MAX_LAG_SECONDS, timer_count=4)
     assert not market.nodes[0].router.sessions
+    await clock.delay_checks(10, timer_count=4)
     assert [get_reason(node, seller) for node in market.nodes] == [None, None]
 
 

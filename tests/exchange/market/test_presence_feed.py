@@ -21,10 +21,10 @@ from tests.exchange.market.harness import BUDGET
 
 pytestmark = pytest.mark.anyio
 
-NODE_COUNT = 16
+VIEW_COUNT = 16
 TIMEOUT_SECONDS = 4
 NODE_TIMEOUT_SECONDS = liveness.NODE_TIMEOUT_FACTOR * TIMEOUT_SECONDS
-ALL_SELLER_IDS = {f"s{index}" for index in range(NODE_COUNT)}
+ALL_SELLER_IDS = {f"s{index}" for index in range(VIEW_COUNT)}
 
 
 class SteppedNodes:
@@ -77,7 +77,7 @@ async def nodes(tmp_path, monkeypatch):
 
 @pytest.fixture
 async def views(nodes):
-    running_views = [nodes.create_view(index) for index in range(NODE_COUNT)]
+    running_views = [nodes.create_view(index) for index in range(VIEW_COUNT)]
     await nodes.run_views(running_views, seconds=3)
     assert all(view.sellers.keys() == ALL_SELLER_IDS for view in running_views)
     return running_views
@@ -92,7 +92,7 @@ async def test_idle_node_reads_no_roster_and_only_its_successors_heartbeats(node
     assert len(keys) == 2 + liveness._SUCCESSOR_COUNT
 
 
-@pytest.mark.parametrize("stopped_count", [1, NODE_COUNT - 2])
+@pytest.mark.parametrize("stopped_count", [1, VIEW_COUNT - 2])
 async def test_stopped_nodes_sellers_go_offline_on_every_node(nodes, views, stopped_count):
     survivors = views[stopped_count:]
 
@@ -101,7 +101,7 @@ async def test_stopped_nodes_sellers_go_offline_on_every_node(nodes, views, stop
     timeout_count = (stopped_count - 1) // liveness._SUCCESSOR_COUNT
     await nodes.run_views(survivors, timeout_count * NODE_TIMEOUT_SECONDS + stopped_count + 1)
 
-    expected_ids = {f"s{index}" for index in range(stopped_count, NODE_COUNT)}
+    expected_ids = {f"s{index}" for index in range(stopped_count, VIEW_COUNT)}
     assert all(view.sellers.keys() == expected_ids for view in survivors)
 
 
@@ -139,7 +139,7 @@ async def test_new_node_does_not_offer_the_sellers_of_long_stopped_nodes(nodes, 
 
 
 async def test_new_node_with_a_fast_clock_removes_no_running_node(nodes, views):
-    skewed = nodes.create_view(NODE_COUNT)
+    skewed = nodes.create_view(VIEW_COUNT)
     with patch.object(liveness.time, "time", lambda: nodes.seconds + 3600):
         await nodes.feeds[skewed].monitor_peers()
 
@@ -186,7 +186,7 @@ async def test_absence_is_unknown_while_sellers_arrive_after_a_restart_of_all_no
 
 async def test_node_that_joins_a_running_exchange_waits_for_no_seller(nodes, views):
     await nodes.run_views(views, seconds=6)
-    joining = nodes.create_view(NODE_COUNT)
+    joining = nodes.create_view(VIEW_COUNT)
 
     await nodes.run_views([*views, joining], seconds=2)
 

@@ -87,8 +87,7 @@ class Challenger:
     async def refresh_overdue_flag(self, session: SellerSession) -> None:
         """Withhold a seller whose unanswered seed is late, or predates its listed commitment."""
         listing = (await self.ledger.get_catalogue()).listings.get(session.seller_id)
-        key = _build_pending_key(session.seller_id)
-        if listing is None or (pending := await self.store.get_object(key, PendingAudit)) is None:
+        if listing is None or (pending := await self._find_pending(session.seller_id)) is None:
             session.set_audit_overdue(False)
             return
         is_superseded = pending.challenge.commitment_id != listing.commitment_id
@@ -176,6 +175,12 @@ class Challenger:
             puts, deletes = [*puts, Put(key, msgspec.msgpack.encode(successor_audit))], []
         await self.store.write_documents(puts, deletes, expected_revisions={key: audit.revision})
         self._verdict_counter.labels(report.kind, report.outcome).inc()
+
+    async def _find_pending(self, seller_id: str) -> PendingAudit | None:
+        """Only a seller that has a pending audit needs the primary for its greeting."""
+        key = _build_pending_key(seller_id)
+        is_stored = await self.store.get_replica_copies([key])
+        return await self.store.get_object(key, PendingAudit) if is_stored else None
 
     def _is_deadline_extended(self, pending: PendingAudit) -> bool:
         """An outage of this node before `pending.due_at` restarts the seller's timeout."""

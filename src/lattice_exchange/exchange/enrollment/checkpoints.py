@@ -17,8 +17,8 @@ class _StoredCheckpoint(msgspec.Struct, frozen=True):
 
 async def get_checkpoint(store: Store, seller_id: str) -> Checkpoint | None:
     """Return the checkpoint with the highest counter that `seller_id` has sent."""
-    stored = await store.get_object(_build_key(seller_id), _StoredCheckpoint)
-    return None if stored is None else stored.checkpoint
+    document = await store.get_monotonic(_build_key(seller_id))
+    return None if document is None else document.decode(_StoredCheckpoint).checkpoint
 
 
 async def advance_checkpoint(store: Store, seller_id: str, checkpoint: Checkpoint) -> Checkpoint:

@@ -29,7 +29,7 @@ from lattice_exchange.exchange.gateway.outages import OutageTracker
 from lattice_exchange.exchange.gateway.presence import PresenceView
 from lattice_exchange.exchange.gateway.presence_feed import MAX_LAG_SECONDS
 from lattice_exchange.exchange.gateway.router import SellerRouter, log_handler_error
-from lattice_exchange.exchange.gateway.session import SellerSession, send_request
+from lattice_exchange.exchange.gateway.session import GRACE_SECONDS, SellerSession, send_request
 from lattice_exchange.exchange.gateway.store_relay import POLL_INTERVAL_SECONDS, StoreRelayServer
 from lattice_exchange.exchange.market_config import MarketConfig
 from lattice_exchange.protocol import seller_handshake as handshake
@@ -49,8 +49,6 @@ _DISCONNECT_SILENCE_SECONDS = 60.0
 # its own to fail over. The gap keeps sellers from moving when every gateway has lost the store.
 _REFUSAL_ISOLATION_SECONDS = 3.5
 _FAILOVER_ISOLATION_SECONDS = 5.5
-# How long a seller has to connect again, after a failover or this node's outage.
-_GRACE_SECONDS = 15.0
 # The `join` of protocol version 1 prints only the status.
 _REFUSAL_STATUSES = {
     ConnectionRefusal.STORE_UNAVAILABLE: HTTPStatus.SERVICE_UNAVAILABLE,
@@ -172,16 +170,16 @@ class Gateway:
     def _update_grace_period(self, session: SellerSession, interval_seconds: float) -> None:
         """Start the period in an outage, and end it once the seller is heard here or elsewhere."""
         remaining_seconds = max(session.grace_seconds - interval_seconds, 0.0)
-        if session.grace_seconds > 0 and self._has_other_gateway(session):
+        if session.grace_seconds > 0 and self._has_newer_connection(session):
             session.grace_seconds = min(remaining_seconds, MAX_LAG_SECONDS)
         elif self.outages.is_ongoing():
-            session.grace_seconds = _GRACE_SECONDS
+            session.grace_seconds = GRACE_SECONDS
         else:
             session.grace_seconds = 0.0 if session.has_new_heartbeat() else remaining_seconds
 
-    def _has_other_gateway(self, session: SellerSession) -> bool:
-        connections = self.presence.list_connections(session.seller_id)
-        return any(item.node_id != self.presence.node_id for item in connections)
+    def _has_newer_connection(self, session: SellerSession) -> bool:
+        own, connections = session.presence, self.presence.list_connections(session.seller_id)
+        return any(own is None or item.connected_at > own.connected_at for item in connections)
 
     def _measure_isolation(self, interval_seconds: float) -> None:
         """Update the time since the store last acknowledged this node's roster."""
@@ -281,7 +279,7 @@ class Gateway:
         try:
             await _serve_channel(session.channel, partial(self._handle_seller_message, session))
             if connection.close_code == handshake.FAILOVER_CLOSE_CODE or self.outages.is_ongoing():
-                session.grace_seconds = _GRACE_SECONDS
+                session.grace_seconds = GRACE_SECONDS
         finally:
             session.is_disconnected = True
             if session.grace_seconds <= 0:
@@ -294,14 +292,16 @@ class Gateway:
         The connection of another process stays open, so that its decisions still take effect.
         """
         seller_id = session.seller_id
+        earlier_connections = self.presence.list_connections(seller_id)
         if (previous := self.router.sessions.get(seller_id)) is not None:
-            session.replace_session(previous)
+            previous.withdraw_presence()
             if previous.instance_id == session.instance_id or previous.is_disconnected:
                 self._connections[previous].transport.abort()
             else:
                 self._abort_displaced_session(seller_id)
                 self._displaced_sessions[seller_id] = previous
         self.router.sessions[seller_id], self._connections[session] = session, connection
+        session.adopt_presence(earlier_connections)
         connection.accept_repeated_message = session.accept_repeated_heartbeat
 
     def _unregister_session(self, session: SellerSession) -> None:

@@ -1,6 +1,7 @@
 """One seller's connection to this node."""
 
 import time
+from collections.abc import Iterable
 from contextlib import suppress
 from typing import Any
 
@@ -24,6 +25,9 @@ from lattice_exchange.protocol.seller_messages import (
     Heartbeat,
     RefusalCode,
 )
+
+# How long a seller has to connect again and be greeted, after a failover or this node's outage.
+GRACE_SECONDS = 15.0
 
 # A paused seller has not rejected the request: it accepts the same one after it resumes.
 _RETRYABLE_REFUSALS = TRANSIENT_REFUSALS | {RefusalCode.PAUSED}
@@ -96,17 +100,16 @@ class SellerSession:
         self._request_tokens = TokenBucket(_REQUESTS_PER_SECOND, _MAX_REQUEST_BURST)
         self.tasks: KeyedTasks[None] = KeyedTasks(f"seller {seller_id}")
 
-    def replace_session(self, previous: "SellerSession") -> None:
-        """Withdraw `previous`, or continue its grace period until the first heartbeat."""
-        presence = previous.presence
-        if (
-            previous.grace_seconds > 0
-            and presence is not None
-            and (presence.instance_id, presence.second_node_policy) == (self.instance_id, None)
-        ):
-            self.presence, self.grace_seconds = presence, previous.grace_seconds
-        previous.withdraw_presence()
-        self.update_presence(connected_at=time.time())
+    def adopt_presence(self, connections: Iterable[Presence]) -> None:
+        """Report the latest of this process's earlier `connections` until the first heartbeat."""
+        earlier = [item for item in connections if item.instance_id == self.instance_id]
+        latest = max(earlier, key=lambda item: item.connected_at, default=None)
+        # A restriction by a second node ends only through a greeting.
+        if latest is not None and latest.second_node_policy is None:
+            view, self.presence, self.grace_seconds = self._presence_view, latest, GRACE_SECONDS
+            self.update_presence(
+                node_id=view.node_id, gateway_url=view.gateway_url, connected_at=time.time()
+            )
 
     def admit_request(self) -> None:
         """Take one request from the token bucket, since each may cost a write to the store."""
