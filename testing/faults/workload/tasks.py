@@ -2,7 +2,7 @@
 
 import asyncio
 import itertools
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 import numpy as np
 from msgspec.structs import replace
@@ -32,7 +32,7 @@ class TaskSupply:
         self.unpaid_calls: dict[str, list[Call]] = defaultdict(list)
         self._context = context
         self._models = itertools.cycle(context.options.models)
-        self._task_counter = itertools.count(1)
+        self._task_counts: Counter[str] = Counter()
         self._renewing_ids: set[str] = set()
 
     def pop_unpaid_call(self, buyer_id: str) -> Call | None:
@@ -54,7 +54,9 @@ class TaskSupply:
 
     async def create_task(self, buyer_id: str, model: ModelSpec) -> Task:
         """Create and record a task whose training set no other task has."""
-        task = await asyncio.to_thread(self._upload_task, buyer_id, model, next(self._task_counter))
+        self._task_counts[buyer_id] += 1
+        task_number = self._task_counts[buyer_id]
+        task = await asyncio.to_thread(self._upload_task, buyer_id, model, task_number)
         self._context.history.tasks.append(task)
         return task
 
@@ -69,8 +71,9 @@ class TaskSupply:
     def _upload_task(self, buyer_id: str, model: ModelSpec, task_number: int) -> Task:
         cluster = self._context.cluster
         with np.load(cluster.market.get_buyer_path(buyer_id, "train")) as arrays:
-            features, labels = arrays["features"].astype(np.float32), arrays["labels"]
-        features.flat[task_number] += 0.01
+            # Training sets with different row counts share no purchases.
+            indices = np.arange(len(arrays["labels"]) + task_number) % len(arrays["labels"])
+            features, labels = arrays["features"][indices], arrays["labels"][indices]
         validation_file = cluster.market.get_buyer_path(buyer_id, "validation")
         with cluster.create_client(buyer_id) as client:
             return client.create_task(
