@@ -318,6 +318,17 @@ def test_dropped_connections_delay_no_call_by_a_hedge_and_degrade_no_node(runner
     assert {node.health.name for node in market.dispatcher.nodes} == {"HEALTHY"}
 
 
+def test_failed_probes_discard_no_connections(market, monkeypatch):
+    discarded_urls = []
+    monkeypatch.setattr(market.dispatcher.monitor, "_discard_connections", discarded_urls.append)
+    market.update_nodes(delay_seconds=dispatcher.PROBE_TIMEOUT_SECONDS + 1)
+
+    market.run_load(1)
+
+    assert {node.health.name for node in market.dispatcher.nodes} == {"FAILED"}
+    assert discarded_urls == []
+
+
 def test_more_dead_connections_than_tokens_are_hedged_at_a_busy_node(runner):
     async def measure_calls():
         call_count = 4 * int(retry_policy.MAX_TOKEN_COUNT)

@@ -8,6 +8,7 @@ from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager, nullcontext, suppress
 from dataclasses import replace
 from pathlib import Path
+from typing import NamedTuple
 
 import aiohttp
 from yarl import URL
@@ -33,6 +34,11 @@ _UNSENT_ERRORS = (
     aiohttp.ClientHttpProxyError,
     aiohttp.ConnectionTimeoutError,
 )
+
+
+class _SessionKey(NamedTuple):
+    api_url: str
+    is_probe: bool
 
 
 class _NodeSession:
@@ -76,18 +82,20 @@ class ConnectionPool:
         self._authorization = f"Bearer {api_key}"
         with classify_errors():
             self._proxy_urls = {api_url: find_proxy_url(api_url) for api_url in api_urls}
-        self._reusable_sessions: dict[str, _NodeSession] = {}
+        # Probes have their own session. Behind a backlog, they would wait for a new connection.
+        self._reusable_sessions: dict[_SessionKey, _NodeSession] = {}
         self._closing_tasks: set[asyncio.Task[None]] = set()
 
     async def send_request(
         self, api_url: str, request: Request, timeout_seconds: float, *, reuse_connection: bool
     ) -> Response | Failure:
         """Return the successful response, or else the failure."""
+        key = _SessionKey(api_url, is_probe=request.route is GET_READINESS)
         try:
             async with (
-                self._use_session(api_url, reuse_connection) as session,
+                self._use_session(key, reuse_connection) as session,
                 asyncio.timeout(timeout_seconds),
-                nullcontext() if request.route is GET_READINESS else session.request_slots,
+                nullcontext() if key.is_probe else session.request_slots,
             ):
                 return await self._fetch_response(session.http, api_url, request, timeout_seconds)
         except aiohttp.ClientConnectorCertificateError as error:
@@ -103,27 +111,28 @@ class ConnectionPool:
 
     def discard_connections(self, api_url: str) -> None:
         """Reuse none of the present connections to `api_url`. Their requests continue."""
-        if session := self._reusable_sessions.pop(api_url, None):
-            self._close_unused_session(session)
+        for is_probe in (False, True):
+            if session := self._reusable_sessions.pop(_SessionKey(api_url, is_probe), None):
+                self._close_unused_session(session)
 
     async def close(self) -> None:
         """Close the idle connections now, and the others when their requests end."""
-        for api_url in list(self._reusable_sessions):
-            self.discard_connections(api_url)
+        for key in list(self._reusable_sessions):
+            self.discard_connections(key.api_url)
         await asyncio.gather(*self._closing_tasks)
 
     @asynccontextmanager
-    async def _use_session(self, api_url: str, is_shared: bool) -> AsyncIterator[_NodeSession]:
-        session = self._reusable_sessions.get(api_url) if is_shared else None
+    async def _use_session(self, key: _SessionKey, is_shared: bool) -> AsyncIterator[_NodeSession]:
+        session = self._reusable_sessions.get(key) if is_shared else None
         session = session or _NodeSession(self._tls_context)
         if is_shared:
-            self._reusable_sessions[api_url] = session
+            self._reusable_sessions[key] = session
         session.request_count += 1
         try:
             yield session
         finally:
             session.request_count -= 1
-            if self._reusable_sessions.get(api_url) is not session:
+            if self._reusable_sessions.get(key) is not session:
                 self._close_unused_session(session)
 
     def _close_unused_session(self, session: _NodeSession) -> None:

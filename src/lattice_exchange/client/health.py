@@ -24,6 +24,8 @@ CHECK_INTERVAL_SECONDS = 0.5
 MAX_RECOVERY_DELAY_SECONDS = 8.0
 MIN_DISCARD_INTERVAL_SECONDS = 10.0
 _MIN_CONNECTION_TEST_INTERVAL_SECONDS = 5.0
+# After a longer stall of the node or the client, the order of two responses proves nothing.
+_CONNECTION_TEST_TIMEOUT_SECONDS = 0.75
 
 # Its result is the latency in seconds, or None if the node is not ready.
 _Probe = asyncio.Task[float | None]
@@ -101,14 +103,15 @@ class HealthMonitor:
         await asyncio.gather(*tasks, return_exceptions=True)
 
     async def _check_node(self, node: Node) -> None:
+        """Keep the node's connections: after a stall, their handshakes would delay the recovery."""
         probe, is_slow, started_at = self._start_probe(node), False, get_loop_time()
         await asyncio.wait([probe], timeout=PROMPT_RESPONSE_SECONDS)
         while not (probe.done() or (is_slow := await self._is_slower_than_peer(node, probe))):
             await asyncio.wait([probe], timeout=CHECK_INTERVAL_SECONDS)
         if is_slow:
-            self.degrade_node(node, max(node.health, NodeHealth.SLOW), is_silent=True)
+            self.degrade_node(node, max(node.health, NodeHealth.SLOW), is_silent=False)
         if await probe is None:
-            self.degrade_node(node, NodeHealth.FAILED, is_silent=True)
+            self.degrade_node(node, NodeHealth.FAILED, is_silent=False)
         else:
             is_slow &= self.connections_lost_at < started_at
             node.health = NodeHealth.SLOW if is_slow else NodeHealth.HEALTHY
@@ -159,7 +162,13 @@ class HealthMonitor:
         self._connection_test_times[node] = get_loop_time()
         new_request = asyncio.create_task(self._probe_node(node.api_url, False))
         try:
-            await asyncio.wait([request, new_request], return_when=asyncio.FIRST_COMPLETED)
+            await asyncio.wait(
+                [request, new_request],
+                timeout=_CONNECTION_TEST_TIMEOUT_SECONDS,
+                return_when=asyncio.FIRST_COMPLETED,
+            )
+            if not new_request.done():
+                return False
             await asyncio.wait([request], timeout=PROMPT_RESPONSE_SECONDS)
             return not request.done() and new_request.result()
         finally:

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from unittest.mock import patch
 
 import pytest
 
@@ -77,3 +78,16 @@ def test_only_an_expired_task_is_replaced(tmp_path):
         assert await tasks.get_request(renewed) == REQUEST
 
     run_with_store(tmp_path, recreate_task)
+
+
+def test_concurrent_callers_share_one_stale_read_of_a_request(tmp_path):
+    async def read_request(store, tasks):
+        task = await tasks.save_task(build_task(100), b"rows")
+
+        with patch.object(store, "get_document", wraps=store.get_document) as get_document:
+            requests = await asyncio.gather(*(tasks.get_request(task) for _ in range(20)))
+
+        assert requests == [b"rows"] * 20
+        assert [call.kwargs for call in get_document.mock_calls] == [{"allow_stale": True}]
+
+    run_with_store(tmp_path, read_request)

@@ -7,6 +7,7 @@ import numpy as np
 from cachetools import LRUCache
 
 from lattice_exchange.datasets.schema import Schema
+from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.market import worker_state
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.settlement.lineage_migration import LineageMigration
@@ -40,6 +41,7 @@ class OwnedModels:
     def __post_init__(self) -> None:
         self._purchases = PurchaseStore(self.store)
         self._delivered: LRUCache[tuple[str, str], EarlierPurchase] = LRUCache(_MAX_CACHED_COUNT)
+        self._measurements: KeyedTasks[EarlierPurchase] = KeyedTasks("owned model measurement")
 
     async def list_purchases(self, task: Task) -> tuple[EarlierPurchase, ...]:
         """Return the settled purchases in the lineage of `task` whose gain on it is known."""
@@ -67,12 +69,21 @@ class OwnedModels:
                 else None
             )
         realized_gain = purchase.result.realized_gain
-        # Release 0.1.0, whose quotes have no `lineage_id`, measured gains from another baseline.
-        is_measured = is_same_task and quote.lineage_id is not None
-        gain = realized_gain if is_measured else await self._measure_gain(task, payment_id)
         shortfall = max(quote.deliverable_gain - realized_gain, 0.0)
-        self._delivered[key] = earlier = EarlierPurchase(payment_id, seller_ids, gain, shortfall)
-        return earlier
+        earlier = EarlierPurchase(payment_id, seller_ids, realized_gain, shortfall)
+        # Release 0.1.0, whose quotes have no `lineage_id`, measured gains from another baseline.
+        if is_same_task and quote.lineage_id is not None:
+            self._delivered[key] = earlier
+            return earlier
+
+        async def measure_purchase() -> EarlierPurchase:
+            gain = await self._measure_gain(task, payment_id)
+            self._delivered[key] = measured = EarlierPurchase(
+                payment_id, seller_ids, gain, shortfall
+            )
+            return measured
+
+        return await asyncio.shield(self._measurements.start_task(key, measure_purchase))
 
     async def _measure_gain(self, task: Task, payment_id: str) -> float:
         schema = await self.schemas.wait_for_schema()

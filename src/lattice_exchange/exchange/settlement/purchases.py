@@ -4,6 +4,7 @@ import asyncio
 import hashlib
 
 import msgspec
+from cachetools import LRUCache
 
 from lattice_exchange.datasets.schema import Schema
 from lattice_exchange.exchange.training.runner import PilotJob
@@ -21,6 +22,7 @@ from lattice_exchange.valuation.pilots.coordinator import decode_parameters
 # An unconfirmed purchase outlives any hold that its quote can still get by this much.
 _UNCONFIRMED_RETENTION_SECONDS = 7 * 86_400
 MAX_BUILD_FAILURE_COUNT = 5
+_MAX_CACHED_PURCHASE_COUNT = 2_048
 
 
 class PurchasedModel(msgspec.Struct, frozen=True):
@@ -91,6 +93,7 @@ class PurchaseStore:
 
     def __init__(self, store: Store) -> None:
         self._store = store
+        self._final_purchases: LRUCache[str, Purchase] = LRUCache(_MAX_CACHED_PURCHASE_COUNT)
 
     async def create_purchase(self, payment_id: str, purchase: Purchase, quote: Quote) -> Purchase:
         """Store `purchase` unless the payment has one. It is purged if it is never confirmed."""
@@ -106,8 +109,13 @@ class PurchaseStore:
         return await self._store.get_object(_build_key(payment_id), Purchase)
 
     async def get_purchase(self, payment_id: str) -> Purchase:
-        """Return the purchase of a held or settled payment."""
-        return _require_purchase(payment_id, await self.find_purchase(payment_id))
+        """Return the purchase of a held or settled payment. A final one never changes."""
+        if (cached := self._final_purchases.get(payment_id)) is not None:
+            return cached
+        stored = await self.find_purchase(payment_id)
+        if (purchase := _require_purchase(payment_id, stored)).is_final:
+            self._final_purchases[payment_id] = purchase
+        return purchase
 
     async def record_job(self, payment_id: str, job: PilotJob) -> Purchase:
         """Give the purchase its training job, unless it has one or is confirmed."""
@@ -164,7 +172,8 @@ class PurchaseStore:
         """Return the delivered model in the format of `models.export`, or raise `not_found`."""
         purchase, key = await self.get_purchase(payment_id), _build_model_key(payment_id)
         if purchase.model_sha256 is not None:
-            if model_file := await get_blob(self._store, f"{key}/{purchase.model_sha256}"):
+            blob_key = f"{key}/{purchase.model_sha256}"
+            if model_file := await get_blob(self._store, blob_key, allow_stale=True):
                 return model_file
         elif (model := await self._store.get_object(key, PurchasedModel)) is not None:
             return await asyncio.to_thread(model.encode_model_file, schema)

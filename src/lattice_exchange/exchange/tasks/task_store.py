@@ -2,9 +2,11 @@
 
 import asyncio
 import time
+from functools import partial
 
 import msgspec
 
+from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.paging import scan_page
 from lattice_exchange.exchange.tasks.lineage import derive_lineage_id
 from lattice_exchange.protocol.api import Page
@@ -25,6 +27,7 @@ class TaskStore:
     def __init__(self, store: Store, purge_delay_seconds: float) -> None:
         self._store = store
         self._purge_delay_seconds = purge_delay_seconds
+        self._request_reads: KeyedTasks[bytes | None] = KeyedTasks("task request read")
 
     async def find_task(self, buyer_id: str, task_id: str) -> Task | None:
         """Return the task, which may have expired, or None. Its `lineage_id` is always set."""
@@ -50,7 +53,12 @@ class TaskStore:
 
     async def get_request(self, task: Task) -> bytes:
         """Return the encoded `TaskRequest` of `task`, or raise `not_found` if it was purged."""
-        if (encoded_request := await get_blob(self._store, _build_request_key(task))) is None:
+        # The request is large and immutable, so concurrent callers share one read of any replica.
+        key = _build_request_key(task)
+        read = self._request_reads.start_task(
+            key, partial(get_blob, allow_stale=True), self._store, key
+        )
+        if (encoded_request := await asyncio.shield(read)) is None:
             raise build_not_found_error(task.buyer_id, task.task_id)
         return encoded_request
 
