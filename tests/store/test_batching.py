@@ -104,3 +104,17 @@ async def test_blocked_batch_does_not_delay_the_next_overlapping_one():
     await batcher.close()
     with pytest.raises(asyncio.CancelledError):
         await blocked
+
+
+async def test_requests_beyond_the_concurrent_batches_share_the_next_one():
+    processor = GatedProcessor()
+    batcher = Batcher(processor, max_batch_size=10, max_batch_count=2)
+    calls = []
+    for request in range(5):
+        calls.append(asyncio.create_task(batcher.submit_request(request)))
+        for _ in range(3):
+            await asyncio.sleep(0)
+    processor.gate.set()
+
+    assert await asyncio.gather(*calls) == [0, 2, 4, 6, 8]
+    assert processor.batches == [[0], [1], [2, 3, 4]]

@@ -16,7 +16,7 @@ _MAX_QUEUE_SIZE = 10_000
 
 
 class Batcher(Generic[RequestT, ResultT]):
-    """Passes queued requests to `process`, one batch at a time.
+    """Passes queued requests to `process`, in at most `max_batch_count` concurrent batches.
 
     A request only joins a batch that starts after its submission, so batching preserves
     linearizability. `process` returns one result for each request, in order. Batches start at
@@ -30,13 +30,15 @@ class Batcher(Generic[RequestT, ResultT]):
         max_batch_size: int,
         max_queue_size: int = _MAX_QUEUE_SIZE,
         min_interval_seconds: float = 0.0,
+        max_batch_count: int = 1,
     ) -> None:
         self._process = process
         self._max_batch_size = max_batch_size
         self._max_queue_size = max_queue_size
         self._min_interval_seconds = min_interval_seconds
         self._queue: deque[tuple[RequestT, asyncio.Future[ResultT]]] = deque()
-        self._drain_task: asyncio.Task[None] | None = None
+        self._max_batch_count = max_batch_count
+        self._drain_tasks: list[asyncio.Task[None]] = []
 
     async def submit_request(self, request: RequestT) -> ResultT:
         """Return the result of `request`, or raise the exception that failed its batch."""
@@ -46,17 +48,18 @@ class Batcher(Generic[RequestT, ResultT]):
             )
         future: asyncio.Future[ResultT] = asyncio.get_running_loop().create_future()
         self._queue.append((request, future))
-        if self._drain_task is None or self._drain_task.done():
-            self._drain_task = asyncio.create_task(self._drain_queue())
+        self._drain_tasks = [task for task in self._drain_tasks if not task.done()]
+        if len(self._drain_tasks) < self._max_batch_count:
+            self._drain_tasks.append(asyncio.create_task(self._drain_queue()))
         return await future
 
     async def close(self) -> None:
         """Cancel every request that has no result yet."""
         while self._queue:
             self._queue.popleft()[1].cancel()
-        if self._drain_task is not None:
-            self._drain_task.cancel()
-            await asyncio.gather(self._drain_task, return_exceptions=True)
+        for task in self._drain_tasks:
+            task.cancel()
+        await asyncio.gather(*self._drain_tasks, return_exceptions=True)
 
     async def _drain_queue(self) -> None:
         while self._queue:

@@ -75,6 +75,8 @@ _STATUS_TIMEOUT_SECONDS = 2.0
 _PURGE_BATCH_SIZE = 1000
 _ROLES = {"RSPrimary": "primary", "RSSecondary": "secondary"}
 _MAX_BATCH_SIZE = 1000
+# Each linearizable read makes the primary replicate a no-op, so further ones wait and share one.
+_MAX_READ_BATCH_COUNT = 2
 _MIN_CONNECTION_COUNT = 12
 # A replicated write costs the replicas much the same whatever its size.
 _INSERTION_INTERVAL_SECONDS = 0.04
@@ -108,7 +110,11 @@ class MongoStore(Store):
         self._linearizable = self._collection.with_options(read_concern=ReadConcern("linearizable"))
         self._is_format_checked = False
         self._replicas = ReplicaGroup(config, self._client)
-        self._point_reads = Batcher(self._read_keys, max_batch_size=_MAX_BATCH_SIZE)
+        self._key_reads = Batcher(
+            self._read_key_groups,
+            max_batch_size=_MAX_BATCH_SIZE,
+            max_batch_count=_MAX_READ_BATCH_COUNT,
+        )
         self._insertions = Batcher(
             self._insert_rows,
             max_batch_size=_MAX_BATCH_SIZE,
@@ -120,14 +126,9 @@ class MongoStore(Store):
     ) -> dict[str, Document]:
         if not (key_list := list(keys)):
             return {}
-        if len(key_list) == 1 and not allow_stale:
-            rows = await self._run_read(lambda: self._find_row(key_list[0]))
-        else:
-            key_filter = {"_id": {"$in": key_list}}
-            rows = await self._run_read(
-                lambda: self._find_rows(key_filter, len(key_list), allow_stale=allow_stale)
-            )
-        return {row["_id"]: decode_document(row) for row in rows}
+        if allow_stale:
+            return await self._read_documents(key_list, allow_stale=True)
+        return await self._key_reads.submit_request(key_list)
 
     async def scan_documents(
         self,
@@ -156,9 +157,6 @@ class MongoStore(Store):
             for row in rows:
                 yield decode_document(row)
             after = rows[-1]["_id"]
-
-    async def get_monotonic(self, key: str) -> Document | None:
-        return await self._point_reads.submit_request(key)
 
     async def insert_immutable(self, put: Put) -> None:
         await self._insertions.submit_request([encode_put(put, create_revision())])
@@ -197,7 +195,7 @@ class MongoStore(Store):
         return StoreStatus("mongodb", is_available, REPLICA_COUNT, QUORUM_SIZE, replicas)
 
     async def close(self) -> None:
-        await self._point_reads.close()
+        await self._key_reads.close()
         await self._insertions.close()
         await asyncio.gather(
             self._replicas.close(), self._exclusive_transactions.close(), close_client(self._client)
@@ -227,9 +225,21 @@ class MongoStore(Store):
         write = self._collection.bulk_write(operations, ordered=False)
         await self._run_operation(write, ErrorCode.OUTCOME_UNKNOWN)
 
-    async def _read_keys(self, keys: list[str]) -> list[Document | None]:
-        documents = await self.get_many(set(keys))
-        return [documents.get(key) for key in keys]
+    async def _read_key_groups(self, groups: list[list[str]]) -> list[dict[str, Document]]:
+        documents = await self._read_documents(list({key for keys in groups for key in keys}))
+        return [{key: documents[key] for key in keys if key in documents} for keys in groups]
+
+    async def _read_documents(
+        self, keys: list[str], *, allow_stale: bool = False
+    ) -> dict[str, Document]:
+        if len(keys) == 1 and not allow_stale:
+            rows = await self._run_read(lambda: self._find_row(keys[0]))
+        else:
+            key_filter = {"_id": {"$in": keys}}
+            rows = await self._run_read(
+                lambda: self._find_rows(key_filter, len(keys), allow_stale=allow_stale)
+            )
+        return {row["_id"]: decode_document(row) for row in rows}
 
     async def _insert_rows(self, groups: list[list[BsonDocument]]) -> list[None]:
         write = insert_absent_rows(self._collection, [row for rows in groups for row in rows])
