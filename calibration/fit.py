@@ -1,5 +1,6 @@
-"""Fits one stage's constants on all sources, and again with each source left out."""
+"""Fits one stage's constants on all sources, and again with each fold of sources left out."""
 
+import functools
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import get_args
@@ -8,27 +9,33 @@ import numpy as np
 from msgspec.structs import replace
 
 from calibration.corpus.catalogue import get_source, is_real
-from calibration.design import INTERVAL_COVARIATES
-from calibration.interval_fit import IntervalData, fit_interval
+from calibration.interval_fit import INTERVAL_COVARIATES, IntervalData, fit_interval
 from calibration.parallel import map_in_parallel
-from calibration.ranking_fit import RankingFit, list_ranking_inputs
-from calibration.row_fit import RowModelFit
+from calibration.ranking_fit import RankingFit
+from calibration.row_fit import INPUT_NAMES, fit_settings, stack_samples
 from calibration.samples import Sample
-from lattice_exchange.protocol.arrays import BoolArray, FloatArray
+from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.specs import Metric
-from lattice_exchange.valuation.estimation.constants import CovariateRange, StageConstants
-from lattice_exchange.valuation.estimation.covariates import Covariates
-from lattice_exchange.valuation.estimation.prediction import (
-    Prediction,
-    predict_accuracies,
-    predict_score,
+from lattice_exchange.valuation.estimation.constants import (
+    CovariateRange,
+    SettingsNetwork,
+    StageConstants,
 )
-from lattice_exchange.valuation.estimation.ranking_model import RANKING_METRICS
+from lattice_exchange.valuation.estimation.covariates import Covariates
+from lattice_exchange.valuation.estimation.prediction import Prediction, predict_score
+from lattice_exchange.valuation.estimation.scores import RANKING_METRICS
 
-NO_SOURCE = ""
+Fold = tuple[str, ...]
+"""The sources that one fit leaves out. The empty fold gives the constants that ship."""
+
 # A validated range excludes this share of the samples at each end.
 _RANGE_TAIL = 0.003
-_REAL_WEIGHT, _NON_STANDARD_WEIGHT = 1.3, 0.3
+_MIN_DEVIATION = 0.01
+_REAL_WEIGHT, _NON_STANDARD_WEIGHT = 1.3, 0.5
+# Mixes of dozens of sellers are costly to train, so the corpus has few.
+_DOZENS_WEIGHT = 3.0
+# The MLP's errors differ more between sources, so its network overfits them sooner.
+_LOGISTIC_WEIGHT_DECAY, _MLP_WEIGHT_DECAY = 0.015, 0.05
 
 
 @dataclass(frozen=True)
@@ -36,90 +43,121 @@ class StageFit:
     """One stage's results.
 
     Attributes:
-        constants: By the source that was left out. `NO_SOURCE` has the constants that ship.
         predictions: For each of `samples`, from the constants that left its source out.
     """
 
     samples: Sequence[Sample]
-    constants: dict[str, StageConstants]
+    constants: dict[Fold, StageConstants]
     predictions: list[dict[Metric, Prediction]]
 
+    def get_left_out_constants(self, sample: Sample) -> StageConstants:
+        """Return the constants that were fitted without the source of `sample`."""
+        source = get_source(sample.market_name)
+        return next(constants for fold, constants in self.constants.items() if source in fold)
 
-def fit_stage(samples: Sequence[Sample]) -> StageFit:
-    """Fit the estimate, and then the intervals to its errors on left-out sources."""
-    sources = np.array([get_source(sample.market_name) for sample in samples])
-    names, indices, counts = np.unique(sources, return_inverse=True, return_counts=True)
-    # A source's samples are correlated, so their total weight grows more slowly than their count.
-    weights = counts[indices] ** -0.5 * [_REAL_WEIGHT ** is_real(x.market_name) for x in samples]
-    left_out_names = [NO_SOURCE, *names.tolist()]
-    estimates = _fit_estimates(samples, weights, [sources != name for name in left_out_names])
-    constants = dict(zip(left_out_names, estimates, strict=True))
-    predictions = map_in_parallel(
-        lambda sample: predict_sample(sample, constants[get_source(sample.market_name)]), samples
-    )
-    for metric in get_args(Metric):
-        rows = [
-            (
-                prediction[metric].error_sources,
-                [prediction[metric].centered_covariates[name] for name in INTERVAL_COVARIATES],
-                prediction[metric].score - sample.true_scores[metric][0],
-                sample.baseline_variances[metric],
-                sample.scores[metric].scores["baseline"] - sample.true_scores[metric][1],
-            )
-            for sample, prediction in zip(samples, predictions, strict=True)
+
+def fit_stage(samples: Sequence[Sample], folds: Sequence[Fold]) -> StageFit:
+    """Fit the row model, and then the shifts and intervals to its results on left-out sources."""
+    fitter, fit = _StageFitter(samples), StageFit(samples, {}, [])
+    results = map_in_parallel(fitter.fit_row_model, folds)
+    fit.constants.update(zip(folds, results, strict=True))
+    row_means = np.array([_predict_row_means(x, fit.get_left_out_constants(x)) for x in samples])
+    problems = {metric: RankingFit(samples, metric, row_means) for metric in RANKING_METRICS}
+    results = map_in_parallel(functools.partial(fitter.add_shifts, fit, problems), folds)
+    fit.constants.update(zip(folds, results, strict=True))
+    for sample, means in zip(samples, row_means, strict=True):
+        fit.predictions.append(_predict_metrics(sample, fit.get_left_out_constants(sample), means))
+    errors = {metric: fitter.collect_errors(fit, metric) for metric in get_args(Metric)}
+    results = map_in_parallel(functools.partial(fitter.add_intervals, fit, errors), folds)
+    fit.constants.update(zip(folds, results, strict=True))
+    return fit
+
+
+class _StageFitter:
+    """Each step of one fold's fit."""
+
+    def __init__(self, samples: Sequence[Sample]) -> None:
+        self._samples, self._rows = samples, stack_samples([sample.rows for sample in samples])
+        self._sources = np.array([get_source(sample.market_name) for sample in samples])
+        _, indices, counts = np.unique(self._sources, return_inverse=True, return_counts=True)
+        self._source_indices = indices
+        # A source's samples are correlated, so their weight grows more slowly than their count.
+        self._weights = counts[indices] ** -0.5 * [
+            _REAL_WEIGHT ** is_real(x.market_name) * _DOZENS_WEIGHT**x.has_dozens for x in samples
         ]
-        columns = [*map(np.array, zip(*rows, strict=True)), weights]
-        for name, stage in constants.items():
-            data = IntervalData(*(column[sources != name] for column in columns))
-            stage.intervals[metric] = fit_interval(data)
-    return StageFit(samples, constants, predictions)
+
+    def fit_row_model(self, fold: Fold) -> StageConstants:
+        weights = self._get_estimate_weights(fold)
+        covariates = np.array([sample.covariates for sample in self._samples])[weights > 0]
+        lower, upper = np.quantile(covariates, [_RANGE_TAIL, 1 - _RANGE_TAIL], axis=0)
+        deviations = np.maximum(covariates.clip(lower, upper).std(axis=0), _MIN_DEVIATION)
+        rows = np.transpose([lower, covariates.mean(axis=0), upper, deviations]).round(4).tolist()
+        ranges = dict(zip(Covariates._fields, map(CovariateRange._make, rows), strict=True))
+        constants = StageConstants(ranges, SettingsNetwork({}, {}), {}, {})
+        metrics: list[Metric] = ["accuracy", "balanced_accuracy"]
+        true_scores = np.float32(
+            [[x.true_scores[key][0] for key in metrics] for x in self._samples]
+        )
+        is_mlp, inputs = self._samples[0].stage.startswith("mlp"), self._build_inputs(constants)
+        decay = _MLP_WEIGHT_DECAY if is_mlp else _LOGISTIC_WEIGHT_DECAY
+        network = fit_settings(self._rows, true_scores, inputs, weights, decay)
+        return replace(constants, settings=network)
+
+    def add_shifts(
+        self, fit: StageFit, problems: dict[Metric, RankingFit], fold: Fold
+    ) -> StageConstants:
+        inputs, weights = self._build_inputs(fit.constants[fold]), self._get_estimate_weights(fold)
+        shifts = {metric: x.fit_shift(inputs, weights) for metric, x in problems.items()}
+        return replace(fit.constants[fold], ranking_shifts=shifts)
+
+    def collect_errors(self, fit: StageFit, metric: Metric) -> IntervalData:
+        predictions = [by_metric[metric] for by_metric in fit.predictions]
+        pairs = zip(self._samples, predictions, strict=True)
+        return IntervalData(
+            np.array([prediction.error_sources for prediction in predictions]),
+            np.array(
+                [[x.standard_scores[key] for key in INTERVAL_COVARIATES] for x in predictions]
+            ),
+            np.abs([sample.compute_error(metric, x.score) / x.widening for sample, x in pairs]),
+            self._source_indices,
+            self._weights,
+        )
+
+    def add_intervals(
+        self, fit: StageFit, errors: dict[Metric, IntervalData], fold: Fold
+    ) -> StageConstants:
+        is_training = ~np.isin(self._sources, fold)
+        intervals = {
+            metric: fit_interval(IntervalData(*(column[is_training] for column in data)))
+            for metric, data in errors.items()
+        }
+        return replace(fit.constants[fold], intervals=intervals)
+
+    def _get_estimate_weights(self, fold: Fold) -> FloatArray:
+        factors = [1 if sample.is_standard else _NON_STANDARD_WEIGHT for sample in self._samples]
+        return self._weights * factors * ~np.isin(self._sources, fold)
+
+    def _build_inputs(self, constants: StageConstants) -> FloatArray:
+        scores = (constants.standardize_covariates(sample.covariates) for sample in self._samples)
+        return np.array([[values[name] for name in INPUT_NAMES] for values in scores])
 
 
-def predict_sample(sample: Sample, constants: StageConstants) -> dict[Metric, Prediction]:
-    """Predict every metric of `sample` as the exchange would."""
-    terms, covariates = sample.restore_terms(), sample.covariates
-    accuracies = predict_accuracies(constants, terms, covariates)
+def _predict_row_means(sample: Sample, constants: StageConstants) -> FloatArray:
+    standard_scores = constants.standardize_covariates(sample.covariates)
+    return sample.rows.predict_row_means(constants.settings.compute_settings(standard_scores))
+
+
+def _predict_metrics(
+    sample: Sample, constants: StageConstants, row_means: FloatArray
+) -> dict[Metric, Prediction]:
     return {
         metric: predict_score(
             constants,
-            sample.build_scorer(metric),
-            accuracies,
-            terms=terms,
+            metric,
+            row_means,
             scores=scores,
-            covariates=covariates,
+            covariates=sample.covariates,
+            noise=sample.noise[metric],
         )
         for metric, scores in sample.scores.items()
     }
-
-
-def _fit_estimates(
-    samples: Sequence[Sample], weights: FloatArray, training_masks: Sequence[BoolArray]
-) -> list[StageConstants]:
-    """Return constants without intervals for each of `training_masks`."""
-    weights = weights * [1 if sample.is_standard else _NON_STANDARD_WEIGHT for sample in samples]
-    weights /= weights.mean()
-    covariates = np.array([sample.covariates for sample in samples])
-    means = covariates.mean(axis=0).round(4).tolist()
-
-    def measure_ranges(is_training: BoolArray) -> dict[str, CovariateRange]:
-        bounds = np.quantile(covariates[is_training], [_RANGE_TAIL, 1 - _RANGE_TAIL], axis=0)
-        lower, upper = bounds.round(4).tolist()
-        return dict(zip(Covariates._fields, map(CovariateRange, lower, means, upper), strict=True))
-
-    is_any = np.ones(len(samples), bool)
-    complete = StageConstants(measure_ranges(is_any), {}, {}, {})
-    row_fit = RowModelFit(samples, weights, complete)
-    complete = replace(complete, settings=row_fit.fit_settings(is_any))
-    inputs = map_in_parallel(lambda sample: list_ranking_inputs(sample, complete), samples)
-    ranking_fits = {
-        metric: RankingFit(samples, weights, metric, [values[metric] for values in inputs])
-        for metric in RANKING_METRICS
-    }
-
-    def fit_estimate(is_training: BoolArray) -> StageConstants:
-        shifts = {metric: fit.fit_shift(is_training) for metric, fit in ranking_fits.items()}
-        return StageConstants(
-            measure_ranges(is_training), row_fit.fit_settings(is_training), shifts, {}
-        )
-
-    return map_in_parallel(fit_estimate, training_masks)

@@ -4,74 +4,77 @@ from typing import NamedTuple
 
 import numpy as np
 from scipy.optimize import minimize
-from scipy.special import expit
 
-from calibration.design import INTERVAL_COVARIATES
 from calibration.regression import name_coefficients
-from lattice_exchange.protocol.arrays import FloatArray
-from lattice_exchange.valuation.estimation.constants import INTERCEPT, IntervalConstants
+from lattice_exchange.protocol.arrays import FloatArray, IntArray
+from lattice_exchange.valuation.estimation.constants import INTERCEPT, NOVELTY, IntervalConstants
+from lattice_exchange.valuation.estimation.covariates import Covariates
 from lattice_exchange.valuation.estimation.error_sources import ErrorSources
 
 COVERAGE = 0.9
+INTERVAL_COVARIATES = (*Covariates._fields, NOVELTY)
+# A new source needs its own scale. The intervals allow for this many deviations of that scale.
+_SOURCE_DEVIATION_COUNT = 1.0
 _MIN_VARIANCE = 1e-7
-_QUANTILE_SMOOTHING, _QUANTILE_PENALTY = 0.1, 0.01
+_SLOPE_PENALTY, _NOVELTY_PENALTY = 0.7, 0.02
+# Keeps a source of error that few samples have from being fitted to zero, or to them alone.
+_LOG_FACTOR_PENALTY = 1e-4
 
 
 class IntervalData(NamedTuple):
-    """Arrays with an entry for each sample. Errors are predicted minus true scores, in [0, 1]."""
+    """Arrays with an entry for each sample.
 
-    sources: FloatArray
+    Attributes:
+        variances: The fields of `ErrorSources`.
+        covariates: The standard scores of `INTERVAL_COVARIATES`.
+        errors: The magnitude of the gain's error, as a score.
+        source_indices: Identifies the sample's image set or family.
+    """
+
+    variances: FloatArray
     covariates: FloatArray
-    score_errors: FloatArray
-    baseline_variances: FloatArray
-    baseline_errors: FloatArray
+    errors: FloatArray
+    source_indices: IntArray
     weights: FloatArray
 
 
 def fit_interval(data: IntervalData) -> IntervalConstants:
     """Fit the proportions by a Laplace likelihood, and then scale them to `COVERAGE`."""
-    weights = data.weights / data.weights.sum()
-    ratios = data.baseline_errors**2 / (data.baseline_variances + _MIN_VARIANCE)
-    baseline_factor = np.quantile(ratios, COVERAGE, weights=weights, method="inverted_cdf")
-    factors = _fit_laplace_scale(data.sources, np.abs(data.score_errors), weights)
-    # The scale at which each sample's interval would just reach its true gain.
-    excesses = (data.score_errors - data.baseline_errors) ** 2
-    excesses -= baseline_factor * data.baseline_variances
-    scales = excesses / (data.sources @ factors + _MIN_VARIANCE)
-    log_scale = _fit_quantile(data.covariates, np.log(np.maximum(scales, 1e-3)), weights)
+    factors, slopes = _fit_laplace_scale(data)
+    scales = np.sqrt(data.variances @ factors + _MIN_VARIANCE) * np.exp(data.covariates @ slopes)
+    ratios, indices = data.errors / scales, data.source_indices
+    log_scales = np.log([np.quantile(ratios[indices == x], COVERAGE) for x in np.unique(indices)])
+    coefficients = np.r_[log_scales.mean(), slopes].round(4)
     return IntervalConstants(
-        name_coefficients(ErrorSources._fields, factors.round(6)),
-        name_coefficients((INTERCEPT, *INTERVAL_COVARIATES), log_scale),
-        round(float(baseline_factor), 4),
+        name_coefficients(ErrorSources._fields, factors),
+        name_coefficients((INTERCEPT, *INTERVAL_COVARIATES), coefficients),
+        round(float(np.exp(_SOURCE_DEVIATION_COUNT * log_scales.std(ddof=1))), 4),
     )
 
 
-def _fit_quantile(covariates: FloatArray, values: FloatArray, weights: FloatArray) -> FloatArray:
-    """Return the intercept and slopes of the `COVERAGE` quantile, by a smoothed pinball loss."""
-    units = np.r_[1, covariates.std(axis=0) + 1e-3]
-    design = np.column_stack([np.ones(len(values)), covariates]) / units
-    penalties = np.r_[0, np.full(covariates.shape[1], _QUANTILE_PENALTY)]
+def _fit_laplace_scale(data: IntervalData) -> tuple[FloatArray, FloatArray]:
+    """Return the positive factors of the variances, and the slopes of the scale's logarithm."""
+    variances, covariates, errors = data.variances, data.covariates, data.errors
+    weights, factor_count = data.weights / data.weights.sum(), variances.shape[1]
+    units = np.minimum((weights @ errors) ** 2 / (weights @ variances + 1e-12) / factor_count, 1)
+    penalties = np.repeat(
+        [_LOG_FACTOR_PENALTY, _SLOPE_PENALTY, _NOVELTY_PENALTY],
+        [factor_count, covariates.shape[1] - 1, 1],
+    )
 
-    def compute_objective(coefficients: FloatArray) -> tuple[float, FloatArray]:
-        excesses = (values - design @ coefficients) / _QUANTILE_SMOOTHING
-        losses = _QUANTILE_SMOOTHING * (np.logaddexp(0, excesses) - (1 - COVERAGE) * excesses)
-        slopes = weights * (1 - COVERAGE - expit(excesses))
-        loss = float(weights @ losses + penalties @ coefficients**2 / 2)
-        return loss, slopes @ design + penalties * coefficients
+    def split_parameters(parameters: FloatArray) -> tuple[FloatArray, FloatArray]:
+        return units * np.exp(parameters[:factor_count]), parameters[factor_count:]
 
-    return np.asarray(minimize(compute_objective, np.zeros(len(units)), jac=True).x / units)
+    def compute_objective(parameters: FloatArray) -> tuple[float, FloatArray]:
+        factors, slopes = split_parameters(parameters)
+        totals = variances @ factors + _MIN_VARIANCE
+        log_scales = np.log(totals) / 2 + covariates @ slopes
+        ratios = errors * np.exp(-log_scales)
+        residuals = weights * (1 - ratios)
+        gradient = np.r_[residuals / (2 * totals) @ variances * factors, residuals @ covariates]
+        loss = float(weights @ (log_scales + ratios) + penalties @ parameters**2)
+        return loss, gradient + 2 * penalties * parameters
 
-
-def _fit_laplace_scale(sources: FloatArray, errors: FloatArray, weights: FloatArray) -> FloatArray:
-    """Return the positive factors with which `sources` sum to the squared scale of `errors`."""
-    units = (weights @ errors) ** 2 / (weights @ sources + _MIN_VARIANCE) / sources.shape[1]
-
-    def compute_objective(log_factors: FloatArray) -> tuple[float, FloatArray]:
-        factors = units * np.exp(log_factors)
-        scales = np.sqrt(sources @ factors + _MIN_VARIANCE)
-        slopes = weights * (1 - errors / scales) / (2 * scales**2)
-        return float(weights @ (np.log(scales) + errors / scales)), slopes @ sources * factors
-
-    bounds = [(-12, 6)] * len(units)
-    result = minimize(compute_objective, np.zeros(len(units)), jac=True, bounds=bounds)
-    return np.asarray(units * np.exp(result.x))
+    bounds = [(-12, 6)] * factor_count + [(-1, 1)] * covariates.shape[1]
+    result = minimize(compute_objective, 0 * penalties, jac=True, bounds=bounds, tol=1e-7)
+    return split_parameters(result.x)

@@ -3,73 +3,60 @@
 from collections.abc import Sequence
 
 import numpy as np
+from scipy.optimize import minimize
 
-from calibration.design import RANKING_COVARIATES
-from calibration.regression import LinearProblem, name_coefficients
+from calibration.regression import compute_absolute_loss, name_coefficients
+from calibration.row_fit import INPUT_NAMES
 from calibration.samples import Sample
-from lattice_exchange.protocol.arrays import BoolArray, FloatArray
+from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.specs import Metric
-from lattice_exchange.valuation.estimation.constants import INTERCEPT, Coefficients, StageConstants
-from lattice_exchange.valuation.estimation.prediction import predict_accuracies
+from lattice_exchange.valuation.estimation.constants import Coefficients
 from lattice_exchange.valuation.estimation.ranking_model import (
     build_ranking_terms,
-    predict_ranking_score,
+    convert_log_odds,
 )
 
-_STEP_COUNT = 4
-_DIFFERENCE_STEP = 1e-3
-_PENALTY = 0.02
-
-
-def list_ranking_inputs(sample: Sample, constants: StageConstants) -> dict[str, dict[str, float]]:
-    """Return the values that a shift is linear in, for each metric."""
-    terms, centered = sample.restore_terms(), constants.center_covariates(sample.covariates)
-    accuracies = predict_accuracies(constants, terms, sample.covariates)
-    covariates = {name: centered[name] for name in (INTERCEPT, *RANKING_COVARIATES)}
-    return {
-        metric: covariates | build_ranking_terms(scores.scores, terms, accuracies)
-        for metric, scores in sample.scores.items()
-    }
+_DIFFERENCE_STEP = 1e-6
+# In points, for a coefficient of 1 on a standardized input.
+_COVARIATE_PENALTY, _TERM_PENALTY = 3.0, 0.3
 
 
 class RankingFit:
-    """The problem of one stage and `metric`, linearized around its solution."""
+    """The problem of one stage and `metric`."""
 
-    def __init__(
-        self,
-        samples: Sequence[Sample],
-        weights: FloatArray,
-        metric: Metric,
-        inputs: Sequence[dict[str, float]],
-    ) -> None:
-        """Take each sample's weight, and its entry for `metric` of `list_ranking_inputs`."""
+    def __init__(self, samples: Sequence[Sample], metric: Metric, row_means: FloatArray) -> None:
+        """Take each sample's result of `average_rows`."""
+        terms = (
+            build_ranking_terms(metric, x.scores[metric], means, x.covariates.buyer_row_share)
+            for x, means in zip(samples, row_means, strict=True)
+        )
+        *columns, inputs = zip(*terms, strict=True)
+        fixed_parts, self._shifted_shares, self._log_odds = np.array(columns)
+        self._targets = [sample.true_scores[metric][0] for sample in samples] - fixed_parts
+        self._names = list(inputs[0])
+        self._terms = np.array([[values[name] for name in self._names] for values in inputs])
 
-        def predict_scores(shifts: FloatArray) -> FloatArray:
-            scores = [
-                predict_ranking_score(x.scores[metric].scores, x.terms.baseline_weight, shift)
-                for x, shift in zip(samples, shifts, strict=True)
-            ]
-            return 100 * np.array(scores)
+    def fit_shift(self, inputs: FloatArray, weights: FloatArray) -> Coefficients:
+        """Return an entry of `StageConstants.ranking_shifts`. See `fit_settings`."""
+        weights = weights / weights.sum()
+        means = weights @ self._terms
+        deviations = np.sqrt(weights @ (self._terms - means) ** 2) + 1e-3
+        design = np.hstack([inputs, (self._terms - means) / deviations])
+        counts = 1, len(INPUT_NAMES) - 1, len(means)
+        penalties = np.repeat([0, _COVARIATE_PENALTY, _TERM_PENALTY], counts)
 
-        self._columns = list(inputs[0])
-        design = np.array([[values[name] for name in self._columns] for values in inputs])
-        true_scores = 100 * np.array([sample.true_scores[metric][0] for sample in samples])
-        shifts = zeros = np.zeros(len(samples))
-        for _ in range(_STEP_COUNT):
-            scores = predict_scores(shifts)
-            slopes = (predict_scores(shifts + _DIFFERENCE_STEP) - scores) / _DIFFERENCE_STEP
-            self._problem = LinearProblem(
-                design,
-                slopes[:, None, None],
-                (true_scores - scores + slopes * shifts)[:, None],
-                weights[:, None],
-                zeros[:, None, None],
-                zeros[:, None],
+        def compute_objective(coefficients: FloatArray) -> tuple[float, FloatArray]:
+            log_odds = self._log_odds + design @ coefficients
+            scores, moved = (
+                self._shifted_shares * convert_log_odds(log_odds + step)
+                for step in (0, _DIFFERENCE_STEP)
             )
-            shifts = design @ list(self.fit_shift(zeros == 0).values())
+            losses, slopes = compute_absolute_loss(scores - self._targets)
+            gradient = (weights * slopes * (moved - scores) / _DIFFERENCE_STEP) @ design
+            loss = float(weights @ losses + penalties @ coefficients**2)
+            return loss, gradient + 2 * penalties * coefficients
 
-    def fit_shift(self, is_training: BoolArray) -> Coefficients:
-        """Return an entry of `StageConstants.ranking_shifts`, solved on the selected samples."""
-        is_free = np.ones((1, len(self._columns)), bool)
-        (values,) = self._problem.select_samples(is_training).fit_coefficients(is_free, _PENALTY)
-        return name_coefficients(self._columns, values)
+        result = minimize(compute_objective, 0 * penalties, jac=True, method="L-BFGS-B")
+        result.x[-len(means) :] /= deviations
+        result.x[0] -= result.x[-len(means) :] @ means
+        return name_coefficients((*INPUT_NAMES, *self._names), result.x.round(5))

@@ -15,7 +15,10 @@ _CONDITIONS = {
     "600 validation rows": "split == 'small_validation'",
     "No pilots": "level == 'sketch'",
     "Pilots of format 1": "level == 'projected'",
-    "Over 10 sellers": "log_seller_count > log(10)",
+    "A dozen sellers or more, real": "has_dozens and is_real",
+    "A dozen sellers or more, synthetic": "has_dozens and not is_real",
+    "Classes without a known row": "presence_variance > 1e-5",
+    "Rows in clusters": "design_effect > 3",
     "Over 40 classes": "log_class_count > log(40)",
     "Over 1,024 features": "log_feature_count > log(1025)",
     "Over 256 hidden units": "log_hidden_units > log(257)",
@@ -25,6 +28,10 @@ _CONDITIONS = {
     "Grouped labels": "merged_class_share > 0",
     "Optimized weighting": "log_buyer_row_weight != 0",
 }
+_SAMPLE_FIELDS = (
+    *("market_name", "task_index", "seller_ids", "stage", "split", "level"),
+    *("is_large", "is_standard", "has_dozens"),
+)
 
 
 def tabulate_errors(fits: Iterable[StageFit]) -> pd.DataFrame:
@@ -32,62 +39,60 @@ def tabulate_errors(fits: Iterable[StageFit]) -> pd.DataFrame:
     rows = []
     for fit in fits:
         for sample, predictions in zip(fit.samples, fit.predictions, strict=True):
-            source = get_source(sample.market_name)
-            names = [
-                "market_name",
-                "task_index",
-                "stage",
-                "split",
-                "level",
-                "is_large",
-                "is_standard",
-            ]
-            shared = {name: getattr(sample, name) for name in names} | sample.covariates._asdict()
-            shared |= {"source": source, "is_real": is_real(sample.market_name)}
+            intervals, name = fit.get_left_out_constants(sample).intervals, sample.market_name
+            shared = {field: getattr(sample, field) for field in _SAMPLE_FIELDS}
+            shared |= {"source": get_source(name), "is_real": is_real(name)}
+            shared |= sample.covariates._asdict()
             for metric, prediction in predictions.items():
-                scores, (true_score, true_baseline) = (
-                    sample.scores[metric].scores,
-                    sample.true_scores[metric],
-                )
-                true_gain = true_score - true_baseline
-                half_width = prediction.compute_half_width(
-                    fit.constants[source].intervals[metric], sample.baseline_variances[metric]
-                )
+                scores, (true_score, baseline) = sample.scores[metric], sample.true_scores[metric]
+                surrogate_error = sample.compute_error(metric, scores.scores["surrogate"])
                 values = {
-                    "true_gain": true_gain,
-                    "bias": prediction.score - scores["baseline"] - true_gain,
-                    "surrogate_mae": abs(scores["surrogate"] - scores["baseline"] - true_gain),
-                    "width": 2 * half_width,
+                    "metric": metric,
+                    "presence_variance": scores.presence_variance,
+                    "design_effect": sample.noise[metric].design_effect,
+                    "true_gain": 100 * (true_score - baseline),
+                    "bias": 100 * sample.compute_error(metric, prediction.score),
+                    "surrogate_mae": 100 * abs(surrogate_error),
+                    "width": 200 * prediction.compute_half_width(intervals[metric]),
                 }
-                rows.append(shared | {"metric": metric} | {k: 100 * x for k, x in values.items()})
+                rows.append(shared | values)
     table = pd.DataFrame(rows)
     return table.assign(
         mae=table.bias.abs(), coverage=100.0 * (table.bias.abs() <= table.width / 2)
     )
 
 
+def format_summary(table: pd.DataFrame) -> str:
+    """Average the result of `tabulate_errors` within each source, and then over the sources."""
+
+    def average_sources(rows: pd.DataFrame, columns: list[str]) -> pd.DataFrame:
+        by_source = rows.groupby(["stage", "metric", "source"])[columns].mean()
+        return by_source.groupby(["stage", "metric"]).mean()
+
+    standard, columns = table[table.is_standard], ["mae", "surrogate_mae", "coverage", "width"]
+    parts = {
+        "Large sellers, real": average_sources(standard[standard.is_real], columns),
+        "Large sellers, synthetic": average_sources(standard[~standard.is_real], columns),
+        "All": average_sources(table, ["mae", "coverage"]),
+    }
+    return pd.concat(parts, axis=1).round(2).to_string()
+
+
 def format_report(table: pd.DataFrame) -> str:
-    """Summarize the result of `tabulate_errors`. The constant is each task's median true gain."""
-    standard = table[table.is_standard]
-    tasks = standard.groupby(["market_name", "task_index", "stage", "metric"]).true_gain
-    standard = standard.assign(constant_mae=(standard.true_gain - tasks.transform("median")).abs())
-    columns = ["mae", "bias", "surrogate_mae", "constant_mae", "coverage", "width"]
-    by_source = standard.groupby(["stage", "metric", "is_real", "source"])[columns].mean()
+    """Return `format_summary`, and the final estimates' errors by source and by condition."""
     final = table[~table.stage.str.endswith("screening")]
-    by_condition = pd.concat(
+    groups = dict(iter(final.groupby("source")))
+    groups |= {name: final.query(condition) for name, condition in _CONDITIONS.items()}
+    means = pd.concat(
         {
-            name: final.query(condition).groupby(["stage", "metric"])[["coverage", "mae"]].mean()
-            for name, condition in _CONDITIONS.items()
+            name: rows.groupby(["stage", "metric"])[["coverage", "mae", "bias"]].mean()
+            for name, rows in groups.items()
         }
     ).unstack(["stage", "metric"])
     sections = {
-        "Large sellers, by source": by_source.query(
-            "metric == 'accuracy' and stage in ['logistic', 'mlp']"
-        ),
-        "Large sellers, mean over sources": by_source.groupby(
-            ["stage", "metric", "is_real"]
-        ).mean(),
-        "Coverage of final estimates": by_condition["coverage"].round(),
-        "Mean absolute error of final estimates": by_condition["mae"],
+        "Mean over sources": format_summary(table),
+        "Coverage": means["coverage"].round().to_string(),
+        "Mean absolute error": means["mae"].round(2).to_string(),
+        "Bias": means["bias"].round(2).to_string(),
     }
-    return "\n\n".join(f"{title}\n{part.round(2).to_string()}" for title, part in sections.items())
+    return "\n\n".join(f"{title}\n{text}" for title, text in sections.items())

@@ -1,104 +1,154 @@
-"""Fits the row model's settings by damped Gauss-Newton steps."""
+"""Fits the network that gives the row model's settings, by stochastic gradient descent."""
 
 from collections.abc import Sequence
 
 import numpy as np
+from scipy.special import expit
 
-from calibration.design import DESIGNS
-from calibration.parallel import map_in_parallel
-from calibration.regression import LinearProblem, name_coefficients
-from calibration.samples import Sample
-from lattice_exchange.protocol.arrays import BoolArray, FloatArray
-from lattice_exchange.protocol.specs import Metric
-from lattice_exchange.valuation.estimation.constants import INTERCEPT, Coefficients, StageConstants
+from calibration.regression import compute_absolute_loss, round_coefficients
+from calibration.row_sample import RowSample, get_typical_settings
+from lattice_exchange.models.mlp import Adam
+from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.valuation.estimation.constants import (
+    INTERCEPT,
+    SettingsNetwork,
+    evaluate_network,
+)
+from lattice_exchange.valuation.estimation.covariates import Covariates
 from lattice_exchange.valuation.estimation.row_model import (
-    list_setting_names,
-    predict_row_accuracies,
+    MARGIN_SETTINGS,
+    RATE_SETTINGS,
+    SETTING_NAMES,
+    SHARPNESS_SETTINGS,
+    RowTerms,
+    blend_outcomes,
+    compute_competitor_log_odds,
+    compute_sharpness,
 )
 
+# `dropped_signal` nearly identifies an image set, so its effect does not transfer to another.
+INPUT_NAMES = (INTERCEPT, *(name for name in Covariates._fields if name != "dropped_signal"))
 # Balanced accuracy has twice the error target.
-_METRIC_WEIGHTS: dict[Metric, float] = {"accuracy": 1.0, "balanced_accuracy": 0.5}
+_METRIC_WEIGHTS = np.float32([1.0, 0.5])
 # The weight of the rows' mean log loss, in points. It identifies settings that scores alone do not.
-_ROW_LOSS_WEIGHT = 10.0
-_DIFFERENCE_STEP = 2e-3
-_STEP_COUNT = 5
-_STEP_SHARE, _MAX_STEP = 0.85, 0.7
-_PENALTY = 0.03
+_ROW_LOSS_WEIGHT, _MIN_ROW_PROBABILITY = 30.0, 0.01
+_HIDDEN_UNIT_COUNT, _MIN_UNIT_NORM = 20, 0.01
+_STEP_COUNT, _BATCH_SIZE, _LEARNING_RATE = 1_600, 48, 0.012
+_INPUT_NOISE = 0.1
+_DIFFERENCE_STEP = 0.02
+# How far each setting is expected to vary between mixes. The weight decay is in these units.
+_SETTING_SCALES = {
+    **dict.fromkeys(MARGIN_SETTINGS, 0.15),
+    **dict.fromkeys(SHARPNESS_SETTINGS, 0.3),
+    **dict.fromkeys(RATE_SETTINGS, 2.0),
+    **dict.fromkeys(("confident_label_bonus", "log_prior_bias", "log_loss_weight_bias"), 0.05),
+    "prior_log_sharpness": 0.1,
+    "log_sharpness": 1.0,
+}
 
 
-class RowModelFit:
-    """The problem of one stage's `samples`, linearized around its solution."""
-
-    def __init__(
-        self, samples: Sequence[Sample], weights: FloatArray, ranges: StageConstants
-    ) -> None:
-        """Take a weight for each sample, and constants of which only the covariates are set."""
-        design, names = DESIGNS[samples[0].stage], list_setting_names(samples[0].stage)
-        self._initial_settings = {name: design.initial_settings.get(name, 0.0) for name in names}
-        self._columns = (INTERCEPT, *design.covariates)
-        self._is_free = np.array(
-            [
-                [x == INTERCEPT or name in design.varying_settings for x in self._columns]
-                for name in names
-            ]
-        )
-        centered = (ranges.center_covariates(sample.covariates) for sample in samples)
-        covariates = np.array([[values[name] for name in self._columns] for values in centered])
-        offsets = np.zeros((len(samples), len(names)))
-        for _ in range(_STEP_COUNT):
-            entries = map_in_parallel(
-                lambda index: _linearize_sample(
-                    samples[index], self._initial_settings, offsets[index]
-                ),
-                range(len(samples)),
-            )
-            jacobians, targets, hessians, linear_terms = map(np.array, zip(*entries, strict=True))
-            self.problem = LinearProblem(
-                covariates,
-                jacobians,
-                targets,
-                np.outer(weights, list(_METRIC_WEIGHTS.values())),
-                hessians * weights[:, None, None],
-                linear_terms * weights[:, None],
-            )
-            solution = covariates @ self.problem.fit_coefficients(self._is_free, _PENALTY).T
-            offsets[:] += _STEP_SHARE * np.clip(solution - offsets, -_MAX_STEP, _MAX_STEP)
-
-    def fit_settings(self, is_training: BoolArray) -> dict[str, Coefficients]:
-        """Return `StageConstants.settings`, solved on the selected samples alone."""
-        matrix = self.problem.select_samples(is_training).fit_coefficients(self._is_free, _PENALTY)
-        matrix[:, 0] += list(self._initial_settings.values())
-        return {
-            name: name_coefficients(np.compress(is_free, self._columns), values[is_free])
-            for name, values, is_free in zip(
-                self._initial_settings, matrix, self._is_free, strict=True
-            )
-        }
+def stack_samples(samples: Sequence[RowSample]) -> RowSample:
+    """Return `samples` as one float32 batch."""
+    terms, true_accuracies, offsets = zip(*samples, strict=True)
+    stacked = RowTerms(*(np.array(arrays, np.float32) for arrays in zip(*terms, strict=True)))
+    return RowSample(stacked, np.array(true_accuracies), np.array(offsets))
 
 
-def _linearize_sample(
-    sample: Sample, initial_settings: dict[str, float], offsets: FloatArray
-) -> Sequence[FloatArray]:
-    """Return one sample's entries of `LinearProblem`, around `initial_settings` plus `offsets`.
+def compute_row_loss(
+    batch: RowSample, true_scores: FloatArray, settings: FloatArray
+) -> tuple[FloatArray, FloatArray]:
+    """Return each sample's loss in points, and its gradient in that sample's `settings`.
 
-    They are its Jacobian, targets, Hessian and linear term, all in terms of the offsets.
+    Args:
+        true_scores: Shape (sample_count, 2). Accuracy and balanced accuracy.
     """
-    terms = sample.restore_terms()
-    point = offsets + list(initial_settings.values())
-    accuracies, *perturbed = (
-        predict_row_accuracies(terms, dict(zip(initial_settings, values.tolist(), strict=True)))
-        for values in (point, *(point + _DIFFERENCE_STEP * np.eye(len(point))))
+    terms, outcomes = batch.terms, batch.true_accuracies
+    log_odds = compute_competitor_log_odds(terms, settings)
+    odds = np.exp(log_odds)
+    votes = 1 / (1 + odds.sum(axis=1))
+    accuracies = blend_outcomes(terms, settings, votes)
+    errors = np.matvec(terms.metric_weights, accuracies) + batch.offsets[..., 0] - true_scores
+    score_losses, score_slopes = compute_absolute_loss(errors)
+    hits, misses = _MIN_ROW_PROBABILITY + accuracies, _MIN_ROW_PROBABILITY + 1 - accuracies
+    row_weights = _ROW_LOSS_WEIGHT * terms.metric_weights[:, 0]
+    row_losses = -np.vecdot(row_weights, outcomes * np.log(hits) + (1 - outcomes) * np.log(misses))
+
+    slopes = np.vecmat(score_slopes * _METRIC_WEIGHTS, terms.metric_weights)
+    slopes += row_weights * ((1 - outcomes) / misses - outcomes / hits)
+    vote_slopes = slopes * (blend_outcomes(terms, settings, votes + 1) - accuracies)
+    odds_slopes = -(vote_slopes * votes)[:, None] * (votes[:, None] * odds)
+    margin_slopes = -odds_slopes * compute_sharpness(terms, settings)[:, None]
+    steps = _DIFFERENCE_STEP * np.eye(len(SETTING_NAMES), dtype=np.float32)[-len(RATE_SETTINGS) :]
+    rate_changes = [blend_outcomes(terms, settings + step, votes) - accuracies for step in steps]
+    gradients = (
+        np.matvec(
+            terms.margin_terms.reshape(len(settings), len(MARGIN_SETTINGS), -1),
+            margin_slopes.reshape(len(settings), -1),
+        ),
+        np.matvec(terms.sharpness_terms, np.sum(odds_slopes * log_odds, axis=1)),
+        np.vecdot(rate_changes, slopes).T / _DIFFERENCE_STEP,
     )
-    derivatives = (np.array(perturbed) - accuracies) / _DIFFERENCE_STEP
-    residuals = sample.true_accuracies - accuracies + offsets.astype(np.float32) @ derivatives
-    weights = 100 * np.array(
-        [sample.build_scorer(metric).row_weights for metric in _METRIC_WEIGHTS]
+    return score_losses @ _METRIC_WEIGHTS + row_losses, np.hstack(gradients)
+
+
+def fit_settings(
+    samples: RowSample,
+    true_scores: FloatArray,
+    inputs: FloatArray,
+    weights: FloatArray,
+    weight_decay: float,
+) -> SettingsNetwork:
+    """Fit the network on the stacked `samples`, each drawn in proportion to its weight.
+
+    Args:
+        true_scores: See `compute_row_loss`.
+        inputs: Each sample's standard scores, in the order of `INPUT_NAMES`.
+    """
+    random, unit_count = np.random.default_rng(0), _HIDDEN_UNIT_COUNT
+    scales = np.float32([_SETTING_SCALES[name] for name in SETTING_NAMES])
+    output_scales = np.vstack([np.minimum(3 * scales, 1), np.tile(scales, (unit_count, 1))])
+
+    def split_layers(vector: FloatArray) -> tuple[FloatArray, FloatArray]:
+        first, second = np.split(vector, [len(INPUT_NAMES) * unit_count])
+        return first.reshape(-1, unit_count), second.reshape(output_scales.shape)
+
+    parameters = np.zeros(len(INPUT_NAMES) * unit_count + output_scales.size, np.float32)
+    penalties = np.full_like(parameters, weight_decay)
+    for layer in split_layers(penalties):
+        layer[0] = 0
+    first, second = split_layers(parameters)
+    first[:], first[0] = random.normal(0, 0.1, first.shape), random.normal(0, 0.5, unit_count)
+    second[0] = get_typical_settings() / output_scales[0]
+    optimizer = Adam(parameters, penalties, second_moment_decay=0.99)
+    batches = random.choice(len(weights), (_STEP_COUNT, _BATCH_SIZE), p=weights / weights.sum())
+    for step, indices in enumerate(batches):
+        terms = RowTerms(*(array[indices] for array in samples.terms))
+        batch = RowSample(terms, samples.true_accuracies[indices], samples.offsets[indices])
+        values = inputs[indices].astype(np.float32)
+        values[:, 1:] += random.normal(0, _INPUT_NOISE, values[:, 1:].shape)
+        outputs = second * output_scales
+        settings = evaluate_network(values, first, outputs)
+        slopes = compute_row_loss(batch, true_scores[indices], settings)[1] / _BATCH_SIZE
+        sums = values @ first
+        gates = expit(sums)
+        first_gradient = values.T @ (slopes @ outputs[1:].T * gates * (1 + sums * (1 - gates)))
+        second_gradient = np.c_[values[:, 0], sums * gates].T @ slopes * output_scales
+        optimizer.apply_gradient(
+            np.concatenate([first_gradient, second_gradient], axis=None),
+            _LEARNING_RATE * min(1, 1.5 * (1 - step / _STEP_COUNT)),
+        )
+    return _build_network(first, second * output_scales)
+
+
+def _build_network(inputs: FloatArray, outputs: FloatArray) -> SettingsNetwork:
+    """Name the weights, and fold the hidden units that the decay made constant into intercepts."""
+    is_constant = np.linalg.norm(inputs[1:], axis=0) < _MIN_UNIT_NORM
+    intercepts = evaluate_network(
+        np.ones(1), inputs[:1, is_constant], outputs[np.r_[True, is_constant]]
     )
-    variances = np.abs(accuracies * (1 - accuracies)) + 0.1
-    weighted = derivatives * (_ROW_LOSS_WEIGHT / len(variances) / variances)
-    return (
-        weights @ derivatives.T,
-        weights @ residuals,
-        weighted @ derivatives.T,
-        weighted @ residuals,
+    outputs = np.vstack([intercepts, outputs[1:][~is_constant]]).round(5)
+    inputs = inputs[:, ~is_constant].round(4)
+    return SettingsNetwork(
+        dict(zip(INPUT_NAMES, map(round_coefficients, inputs), strict=True)),
+        dict(zip(SETTING_NAMES, map(round_coefficients, outputs.T), strict=True)),
     )

@@ -4,6 +4,7 @@ Both are costly and independent of the estimator, so they are cached in a direct
 """
 
 import functools
+import os
 import pickle
 import zlib
 from collections.abc import Callable
@@ -34,8 +35,9 @@ from lattice_exchange.valuation.pilots.planning import (
 from lattice_exchange.valuation.pilots.start import initialize_plan
 from lattice_exchange.valuation.statistics.context import MarketContext, build_context
 from lattice_exchange.valuation.statistics.segments import add_sketches
-from lattice_exchange.valuation.tasks.baseline import FreeModel
+from lattice_exchange.valuation.tasks.baseline import FreeModel, TrainedNetworks
 from lattice_exchange.valuation.tasks.free_alternative import TaskFit, run_task_fit
+from lattice_exchange.valuation.tasks.task import PreparedTask, prepare_task
 from lattice_exchange.valuation.types import TaskData
 
 EvidenceLevel = Literal["full", "projected", "sketch"]
@@ -63,7 +65,9 @@ class MarketSimulation:
     def context(self) -> MarketContext:
         """The public transform and reference set."""
         reference = self.market.reference.load_rows()
-        return build_context(fit_transform(*reference), *reference, self.market.class_count)
+        # The axes depend on the processor's rounding, and the cached evidence on the axes.
+        transform = self._get_or_compute("transform", lambda: fit_transform(*reference))
+        return build_context(transform, *reference, self.market.class_count)
 
     def get_evidence(self, seller_id: str, level: EvidenceLevel = "full") -> SellerEvidence:
         """Return the sketch and pilots of `seller_id`. The sketch may list no class."""
@@ -88,6 +92,19 @@ class MarketSimulation:
             baseline.model,
             class_groups=None if baseline.class_groups is None else np.array(baseline.class_groups),
         )
+
+    def prepare_task(self, baseline: Training, split: Split) -> PreparedTask:
+        """Prepare the task of `build_task_data`. See `prepare_task` for the errors."""
+        data, models = self.build_task_data(baseline, split), self.get_task_models(baseline, split)
+
+        def train_check_networks() -> TrainedNetworks:
+            networks: TrainedNetworks = {}
+            prepare_task(self.context, data, models, networks)
+            return networks
+
+        key = f"{baseline.buyer_id}-checks" + "-grouped" * bool(baseline.class_groups)
+        networks = self._get_or_compute(key, train_check_networks)
+        return prepare_task(self.context, data, models, networks)
 
     def get_task_models(self, baseline: Training, split: Split) -> dict[TaskFit, FreeModel]:
         """Return the argument `models` of `prepare_task`, with only the fits that estimates read.
@@ -139,7 +156,7 @@ def get_or_compute(path: Path, compute_value: Callable[[], _Value]) -> _Value:
     """Return the value that is pickled at `path`, after writing it if the file is absent."""
     if not path.exists():
         path.parent.mkdir(parents=True, exist_ok=True)
-        partial_path = path.with_suffix(".partial")
+        partial_path = path.with_suffix(f".{os.getpid()}.partial")
         partial_path.write_bytes(pickle.dumps(compute_value()))
         partial_path.replace(path)
     value: _Value = pickle.loads(path.read_bytes())

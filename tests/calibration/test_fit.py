@@ -3,53 +3,114 @@
 import numpy as np
 import pytest
 
-from calibration.design import INTERVAL_COVARIATES
-from calibration.interval_fit import COVERAGE, IntervalData, fit_interval
-from calibration.regression import LinearProblem
+from calibration.interval_fit import COVERAGE, INTERVAL_COVARIATES, IntervalData, fit_interval
+from calibration.row_fit import INPUT_NAMES, compute_row_loss, fit_settings, stack_samples
+from calibration.row_sample import RowSample, get_typical_settings
 from lattice_exchange.valuation.estimation.constants import INTERCEPT
 from lattice_exchange.valuation.estimation.error_sources import ErrorSources
 from lattice_exchange.valuation.estimation.prediction import Prediction
+from lattice_exchange.valuation.estimation.row_model import (
+    MARGIN_SETTINGS,
+    SHARPNESS_SETTINGS,
+    RowTerms,
+    average_rows,
+    predict_row_accuracies,
+)
 
-SAMPLE_COUNT = 6_000
-
-
-def test_the_regression_recovers_its_coefficients_despite_outliers():
-    rng, expected = np.random.default_rng(0), np.array([[1.0, 2.0, -1.0], [0.5, 0.0, 0.0]])
-    covariates = np.column_stack([np.ones(SAMPLE_COUNT), rng.normal(size=(SAMPLE_COUNT, 2))])
-    jacobians = rng.normal(1, 1, (SAMPLE_COUNT, 1, 2))
-    targets = np.matvec(jacobians, covariates @ expected.T)
-    targets[::50] += 100
-    row_loss = np.zeros((SAMPLE_COUNT, 2, 2)), np.zeros((SAMPLE_COUNT, 2))
-    problem = LinearProblem(covariates, jacobians, targets, np.ones_like(targets), *row_loss)
-
-    coefficients = problem.fit_coefficients(expected != 0, penalty=1e-3)
-
-    np.testing.assert_allclose(coefficients, expected, atol=0.05)
-    assert not coefficients[expected == 0].any()
+SAMPLE_COUNT, SOURCE_COUNT, ROW_COUNT = 6_000, 15, 2_000
 
 
-def draw_interval_data(seed):
-    rng = np.random.default_rng(seed)
-    sources = rng.lognormal(-9, 1.5, (SAMPLE_COUNT, len(ErrorSources._fields)))
-    covariates = rng.normal(size=(SAMPLE_COUNT, len(INTERVAL_COVARIATES)))
-    errors = rng.normal(0, np.sqrt((3 * sources[:, 0] + sources[:, 1]) * np.exp(covariates[:, 0])))
-    variances, weights = np.full(SAMPLE_COUNT, 1e-5), np.ones(SAMPLE_COUNT)
-    return IntervalData(
-        sources, covariates, errors, variances, rng.normal(0, variances**0.5), weights
+def draw_rows(rng, true_settings):
+    """Return the terms of a mix with three classes, their sample, and the true scores."""
+    labels, ones = np.sort(rng.choice(3, ROW_COUNT, p=[0.7, 0.25, 0.05])), np.ones(ROW_COUNT)
+    arrays = RowTerms(
+        surrogate_margins=rng.normal(1, 1, (2, ROW_COUNT)),
+        margin_terms=rng.normal(0.3, 0.3, (len(MARGIN_SETTINGS), 2, ROW_COUNT)),
+        sharpness_terms=np.vstack([ones, rng.random((len(SHARPNESS_SETTINGS) - 1, ROW_COUNT))]),
+        seller_influence=rng.random(ROW_COUNT),
+        teacher_accuracies=rng.random(ROW_COUNT),
+        presence=np.where(labels == 2, 0.8, 1),
+        baseline_accuracies=rng.integers(2, size=ROW_COUNT),
+        baseline_weights=0.1 * ones,
+        metric_weights=[ones / ROW_COUNT, 1 / np.bincount(labels)[labels] / 3],
     )
+    terms = RowTerms(*map(np.float32, arrays))
+    accuracies = predict_row_accuracies(terms, true_settings)
+    return terms, RowSample.from_rows(terms, labels, accuracies), terms.metric_weights @ accuracies
+
+
+def test_a_sample_of_the_rows_predicts_the_scores_of_all_rows():
+    settings = get_typical_settings(free_weight=0.5, log_sharpness=1.2)
+    terms, sample, _ = draw_rows(np.random.default_rng(0), settings)
+
+    expected = average_rows(terms, predict_row_accuracies(terms, settings))
+
+    np.testing.assert_allclose(sample.predict_row_means(settings), expected, atol=0.004)
+
+
+def test_the_gradient_of_the_row_loss_equals_its_finite_differences():
+    _, sample, scores = draw_rows(np.random.default_rng(0), get_typical_settings(free_weight=0.6))
+    batch, settings = stack_samples([sample]), get_typical_settings()[None].astype(float)
+
+    (loss,), (gradient,) = compute_row_loss(batch, scores[None], settings)
+
+    steps = 1e-6 * np.eye(len(gradient))
+    losses = np.ravel([compute_row_loss(batch, scores[None], settings + x)[0] for x in steps])
+    np.testing.assert_allclose(gradient, (losses - loss) / 1e-6, rtol=0.02)
+
+
+def test_the_network_recovers_a_nonlinear_effect_despite_outliers():
+    rng = np.random.default_rng(0)
+    inputs = np.zeros((240, len(INPUT_NAMES)))
+    inputs[:, 0], inputs[:, 1:3] = 1, rng.normal(size=(len(inputs), 2))
+    draws = [draw_rows(rng, get_typical_settings(free_weight=abs(x))) for x in inputs[:, 1]]
+    _, samples, scores = zip(*draws, strict=True)
+    is_training, observed = np.arange(len(inputs)) < 200, np.array(scores)
+    observed[::25] -= 0.3
+
+    network = fit_settings(stack_samples(samples), observed, inputs, 1.0 * is_training, 0.02)
+
+    settings = [network.compute_settings(dict(zip(INPUT_NAMES, x, strict=True))) for x in inputs]
+    predicted = np.array(list(map(RowSample.predict_row_means, samples, settings)))[..., 0]
+    assert np.std(scores) > 0.02
+    assert np.abs(predicted - scores)[~is_training].mean() < 0.005
+
+
+def draw_interval_data(seed, source_deviation=0.0):
+    rng = np.random.default_rng(seed)
+    variances = rng.lognormal(-9, 1.5, (SAMPLE_COUNT, len(ErrorSources._fields)))
+    covariates = rng.normal(size=(SAMPLE_COUNT, len(INTERVAL_COVARIATES)))
+    indices = np.arange(SAMPLE_COUNT) % SOURCE_COUNT
+    scales = np.sqrt((3 * variances[:, 0] + variances[:, 1]) * np.exp(covariates[:, -1]))
+    scales *= np.exp(source_deviation * np.linspace(-1.6, 1.6, SOURCE_COUNT))[indices]
+    errors = np.abs(rng.normal(0, scales))
+    return IntervalData(variances, covariates, errors, indices, np.ones(SAMPLE_COUNT))
+
+
+def find_covered_errors(constants, data):
+    def compute_half_width(variances, covariates):
+        scores = {INTERCEPT: 1.0, **dict(zip(INTERVAL_COVARIATES, covariates, strict=True))}
+        prediction = Prediction(0.5, ErrorSources(*variances), scores, extrapolation=0.0)
+        return prediction.compute_half_width(constants)
+
+    return data.errors <= [*map(compute_half_width, data.variances, data.covariates)]
 
 
 def test_fitted_intervals_cover_new_errors_whether_they_are_small_or_large():
-    constants, data = fit_interval(draw_interval_data(0)), draw_interval_data(1)
+    data = draw_interval_data(1)
 
-    def compute_half_width(sources, covariates, baseline_variance):
-        centered = {INTERCEPT: 1.0, **dict(zip(INTERVAL_COVARIATES, covariates, strict=True))}
-        prediction = Prediction(0.5, ErrorSources(*sources), centered, extrapolation=0.0)
-        return prediction.compute_half_width(constants, baseline_variance)
+    is_covered = find_covered_errors(fit_interval(draw_interval_data(0)), data)
 
-    half_widths = [*map(compute_half_width, data.sources, data.covariates, data.baseline_variances)]
-
-    is_covered = np.abs(data.score_errors - data.baseline_errors) <= half_widths
-    for cause in (data.sources[:, 0], data.covariates[:, 0]):
+    for cause in (data.variances[:, 0], data.covariates[:, -1]):
         coverages = is_covered[np.argsort(cause)].reshape(3, -1).mean(axis=1)
         assert coverages == pytest.approx([COVERAGE] * 3, abs=0.04)
+
+
+def test_intervals_widen_if_the_scale_of_the_errors_differs_between_sources():
+    equal, unequal = (fit_interval(draw_interval_data(0, deviation)) for deviation in (0, 0.2))
+
+    is_covered = find_covered_errors(unequal, draw_interval_data(1, 0.2))
+
+    assert equal.between_sources < 1.08
+    assert unequal.between_sources == pytest.approx(np.exp(0.2), abs=0.04)
+    assert np.mean(is_covered.reshape(-1, SOURCE_COUNT).mean(axis=0) >= 0.85) >= 0.8

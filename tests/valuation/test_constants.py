@@ -29,7 +29,7 @@ def decode_with_new_digest(document):
 
 
 def test_an_edited_constant_is_refused_until_the_version_changes_with_it(document):
-    document["stages"]["mlp"]["settings"]["label_bonus"]["intercept"] += 0.01
+    document["stages"]["mlp"]["settings"]["outputs"]["label_bonus"][0] += 0.01
 
     with pytest.raises(ValueError, match="digest must have"):
         decode_constants(msgspec.json.encode(document))
@@ -45,7 +45,8 @@ def test_the_order_of_the_names_has_no_effect(document):
 
 @pytest.mark.parametrize("field", ["covariates", "settings", "ranking_shifts", "intervals"])
 def test_constants_that_lack_a_name_are_refused(document, field):
-    name, _ = document["stages"]["logistic"][field].popitem()
+    entries = document["stages"]["logistic"][field]
+    name, _ = entries.get("outputs", entries).popitem()
 
     with pytest.raises(ValueError, match=rf"logistic {field} must have \['{name}'\]"):
         decode_with_new_digest(document)
@@ -66,15 +67,15 @@ def test_no_held_out_source_was_fitted():
 def test_beyond_the_validated_range_the_settings_are_held_and_the_interval_widens(stage):
     constants = load_constants().stages[stage]
     typical = Covariates(**{name: values.mean for name, values in constants.covariates.items()})
-    lower, _, upper = constants.covariates["log_row_count"]
+    lower, _, upper, _ = constants.covariates["log_row_count"]
     inside, outside = (typical._replace(log_row_count=x) for x in (upper, 2 * upper - lower))
 
     def compute_half_width(covariates):
         sources = ErrorSources(*[1e-4] * len(ErrorSources._fields))
-        centered = constants.center_covariates(covariates)
-        prediction = Prediction(0.8, sources, centered, constants.measure_extrapolation(covariates))
-        return prediction.compute_half_width(constants.intervals["accuracy"], 1e-4)
+        scores = constants.standardize_covariates(covariates)
+        prediction = Prediction(0.8, sources, scores, constants.measure_extrapolation(covariates))
+        return prediction.compute_half_width(constants.intervals["accuracy"])
 
-    assert constants.center_covariates(outside) == constants.center_covariates(inside)
-    assert compute_half_width(inside) == compute_half_width(typical)
+    assert constants.standardize_covariates(outside) == constants.standardize_covariates(inside)
+    assert constants.measure_extrapolation(inside) == 0
     assert compute_half_width(outside) > 2 * compute_half_width(inside)

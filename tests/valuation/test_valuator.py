@@ -20,7 +20,6 @@ from lattice_exchange.valuation.market.market import build_market
 from lattice_exchange.valuation.pilots.consistency import compute_share_error
 from lattice_exchange.valuation.pilots.operator_gain import measure_operator_gain
 from lattice_exchange.valuation.pricing import offers
-from lattice_exchange.valuation.pricing.design_effect import estimate_design_effect
 from lattice_exchange.valuation.pricing.entitlement import assess_entitlement
 from lattice_exchange.valuation.pricing.reserve import compute_reserve_gain
 from lattice_exchange.valuation.statistics.context import build_context
@@ -365,9 +364,7 @@ def test_many_rows_of_each_patient_widen_the_interval_on_new_rows(market):
     def measure_width(draw):
         data = TaskData(*draw(600, 2), *draw(2_400, 3), LOGISTIC)
         task = prepare_task(CONTEXT, data)
-        return estimate_design_effect(task), np.ptp(
-            value_sellers(market, task, "good").deliverable_interval
-        )
+        return task.design_effect, np.ptp(value_sellers(market, task, "good").deliverable_interval)
 
     independent, clustered = map(measure_width, (functools.partial(draw_rows, shift=0), draw_views))
 

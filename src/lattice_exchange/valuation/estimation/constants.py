@@ -1,4 +1,4 @@
-"""The estimator's fitted constants. `python -m calibration` writes them to `constants.json`."""
+"""The estimator's fitted constants. `python -m calibration fit` writes `constants.json`."""
 
 import functools
 import hashlib
@@ -8,19 +8,25 @@ from importlib import resources
 from typing import NamedTuple, get_args
 
 import msgspec
+import numpy as np
+from scipy.special import expit
 
+from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.specs import Metric
 from lattice_exchange.valuation.estimation.classifiers import Stage
 from lattice_exchange.valuation.estimation.covariates import Covariates
 from lattice_exchange.valuation.estimation.error_sources import ErrorSources
-from lattice_exchange.valuation.estimation.ranking_model import RANKING_METRICS
-from lattice_exchange.valuation.estimation.row_model import list_setting_names
+from lattice_exchange.valuation.estimation.row_model import SETTING_NAMES
+from lattice_exchange.valuation.estimation.scores import RANKING_METRICS
 
 CONSTANTS_FILE_NAME = "constants.json"
-METHOD_VERSION = 4
+METHOD_VERSION = 5
 """Increase it with any change to the code that needs new constants."""
 
-INTERCEPT = "intercept"
+# Scores saturate here, so that a few extreme mixes do not determine a covariate's effect.
+_MAX_STANDARD_SCORE = 3.0
+
+INTERCEPT, NOVELTY = "intercept", "novelty"
 Coefficients = dict[str, float]
 
 
@@ -30,49 +36,82 @@ class CovariateRange(NamedTuple):
     lower: float
     mean: float
     upper: float
+    deviation: float
+
+
+class SettingsNetwork(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
+    """One hidden layer from the covariates' standard scores to the row model's settings.
+
+    Attributes:
+        inputs: For each covariate, its weight in each hidden unit.
+        outputs: For each setting, its intercept and then the weight of each hidden unit.
+    """
+
+    inputs: dict[str, list[float]]
+    outputs: dict[str, list[float]]
+
+    @functools.cached_property
+    def _matrices(self) -> tuple[FloatArray, FloatArray]:
+        outputs = [self.outputs[name] for name in SETTING_NAMES]
+        return np.array(list(self.inputs.values())), np.transpose(outputs)
+
+    def compute_settings(self, standard_scores: Mapping[str, float]) -> FloatArray:
+        """Return the float32 settings, in the order of `SETTING_NAMES`."""
+        values = np.array([standard_scores[name] for name in self.inputs])
+        return evaluate_network(values, *self._matrices).astype(np.float32)
+
+
+def evaluate_network(values: FloatArray, inputs: FloatArray, outputs: FloatArray) -> FloatArray:
+    """Apply a `SettingsNetwork`, given as matrices. Its activation is the SiLU."""
+    sums = values @ inputs
+    return np.asarray(outputs[0] + sums * expit(sums) @ outputs[1:])
 
 
 class IntervalConstants(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """Factors from variances to the squared half-width of a 90% interval.
+    """Factors from variances to the half-width of a 90% interval.
 
     Attributes:
         sources: One for each field of `ErrorSources`.
-        log_scale: A factor of their sum, by centered covariate, which evens out the coverage.
-        baseline: For the difference between two trainings of the baseline, relative to the
-            sampling variance of its score.
+        log_scale: The log of a factor of the half-width, by standard score.
+        between_sources: A further factor, because the scale of the errors differs between image
+            sets in ways that no covariate shows.
     """
 
     sources: Coefficients
     log_scale: Coefficients
-    baseline: float
+    between_sources: float
 
 
 class StageConstants(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """The constants of one stage.
 
     Attributes:
-        settings: Each setting of the row model, by centered covariate.
-        ranking_shifts: The shift of each ranking metric, by centered covariate and ranking term.
+        ranking_shifts: The shift of each ranking metric, by standard score and ranking term.
     """
 
     covariates: dict[str, CovariateRange]
-    settings: dict[str, Coefficients]
+    settings: SettingsNetwork
     ranking_shifts: dict[Metric, Coefficients]
     intervals: dict[Metric, IntervalConstants]
 
-    def center_covariates(self, covariates: Covariates) -> dict[str, float]:
-        """Clip `covariates` to their ranges, subtract their means, and add the intercept's 1."""
-        centered = {INTERCEPT: 1.0}
+    def standardize_covariates(self, covariates: Covariates) -> dict[str, float]:
+        """Return the standard scores of `covariates`, after clipping them to their ranges.
+
+        `INTERCEPT` is 1, and `NOVELTY` is the scores' root mean square, minus 1.
+        """
+        scores = {}
         for name, value in covariates._asdict().items():
-            lower, mean, upper = self.covariates[name]
-            centered[name] = min(max(value, lower), upper) - mean
-        return centered
+            lower, mean, upper, deviation = self.covariates[name]
+            score = (min(max(value, lower), upper) - mean) / deviation
+            scores[name] = _MAX_STANDARD_SCORE * math.tanh(score / _MAX_STANDARD_SCORE)
+        novelty = math.hypot(*scores.values()) / math.sqrt(len(scores)) - 1
+        return scores | {INTERCEPT: 1.0, NOVELTY: novelty}
 
     def measure_extrapolation(self, covariates: Covariates) -> float:
         """Return the distance of `covariates` from their ranges, in units of each range."""
         distances = []
         for name, value in covariates._asdict().items():
-            lower, _, upper = self.covariates[name]
+            lower, _, upper, _ = self.covariates[name]
             distances.append(max(lower - value, value - upper, 0) / max(upper - lower, 0.1))
         return math.hypot(*distances)
 
@@ -122,7 +161,7 @@ def decode_constants(content: bytes) -> Constants:
     _require_equal("stages", constants.stages, get_args(Stage))
     for name, stage in constants.stages.items():
         _require_equal(f"{name} covariates", stage.covariates, Covariates._fields)
-        _require_equal(f"{name} settings", stage.settings, list_setting_names(name))
+        _require_equal(f"{name} settings", stage.settings.outputs, SETTING_NAMES)
         _require_equal(f"{name} ranking_shifts", stage.ranking_shifts, RANKING_METRICS)
         _require_equal(f"{name} intervals", stage.intervals, get_args(Metric))
         for metric, interval in stage.intervals.items():
@@ -135,5 +174,5 @@ def _require_equal(field: str, actual: Iterable[object], expected: Iterable[obje
     if actual != expected:
         raise ValueError(
             f"{CONSTANTS_FILE_NAME}: {field} must have {sorted(map(str, expected - actual))} and "
-            f"not {sorted(map(str, actual - expected))}; refit it with `python -m calibration`"
+            f"not {sorted(map(str, actual - expected))}; run `python -m calibration fit`"
         )

@@ -11,10 +11,10 @@ from lattice_exchange.protocol.arrays import BoolArray, FloatArray, IntArray
 from lattice_exchange.valuation.estimation.classifiers import FINAL_STAGES, Classifiers
 from lattice_exchange.valuation.estimation.scaling_law import Overfitting, predict_overfitting
 from lattice_exchange.valuation.estimation.training_set import ClassCounts
+from lattice_exchange.valuation.estimation.untested_rows import UntestedRows
 from lattice_exchange.valuation.market.label_errors import CONFIDENT_ROW_SHARE
 from lattice_exchange.valuation.market.mix import Mix
 from lattice_exchange.valuation.market.profile import SellerProfile
-from lattice_exchange.valuation.statistics.distance import compute_distance
 from lattice_exchange.valuation.tasks.task import PreparedTask
 
 # Early stopping regularizes an MLP about as much as this penalty for each feature.
@@ -26,8 +26,8 @@ _HALF_CAPACITY_PENALTY = 10
 _SKETCH_EFFICIENCY = 0.01
 # A class with this many rows for each table column has as much privacy noise as signal.
 _HALF_NOISE_ROWS_PER_COLUMN = 4
-# A sketch omits a class below about twice this count, but real training uses its rows.
-_UNLISTED_ROW_COUNT = 40
+# Keeps the ratio of two class sizes finite.
+_PRIOR_ROW_COUNT = 5
 
 
 class Covariates(NamedTuple):
@@ -42,7 +42,12 @@ class Covariates(NamedTuple):
         unseen_column_share: `dropped_column_share` for the sellers without full-width pilots.
         dropped_signal: The square root of `DroppedColumns.signal`.
         log_temperature: The temperature that calibrates the surrogate on the validation rows.
-        log_distance: The sellers' mean Wasserstein distance to the validation set.
+        class_imbalance: The divergence of the validation set's class shares from equal ones.
+        log_prior_shift: The deviation of the log ratios of the pooled class shares to those.
+        unlisted_share: With `log_untested_factor`, a mean of that field of `ClassCovariates`.
+        surrogate_softness: The surrogate's mean probability of the label, minus its accuracy, in
+            log odds.
+        memorization_effect: `capacity` times the same for the teachers' probability.
         teachers_advantage: That classifier's accuracy minus the surrogate's, in bounded log odds.
         teachers_disagreement: The log of how often it contradicts the surrogate, for each error.
         seller_error_rate: How often a seller's label is not its own model's prediction.
@@ -61,6 +66,7 @@ class Covariates(NamedTuple):
     log_buyer_row_count: float
     log_buyer_row_weight: float
     buyer_row_share: float
+    log_buyer_loss_share: float
     merged_class_share: float
     class_weighting: float
     log_pilot_efficiency: float
@@ -69,9 +75,14 @@ class Covariates(NamedTuple):
     dropped_column_share: float
     unseen_column_share: float
     dropped_signal: float
-    log_distance: float
+    class_imbalance: float
+    log_prior_shift: float
+    unlisted_share: float
+    log_untested_factor: float
     buyer_influence: float
     surrogate_error_rate: float
+    surrogate_log_odds: float
+    surrogate_softness: float
     log_temperature: float
     teachers_disagreement: float
     free_disagreement: float
@@ -81,7 +92,9 @@ class Covariates(NamedTuple):
     baseline_advantage: float
     sketch_error_rate: float
     seller_error_rate: float
+    root_random_error_rate: float
     capacity: float
+    memorization_effect: float
     fitted_sketch_errors: float
     fitted_label_errors: float
     logit_noise: float
@@ -93,7 +106,8 @@ class ClassCovariates(NamedTuple):
 
     Attributes:
         privacy_noise: From 0 to 1, the part of the evidence about the class that noise hides.
-        unlisted_share: The expected share of its rows that are too few for a sketch to list.
+        unlisted_share: See `UntestedRows.compute_unlisted_shares`.
+        log_untested_factor: Its expected rows over the known ones.
         buyer_share: The buyer's share of its rows.
         choice_deficit: The log ratio of its validation rows to the surrogate's predictions of it.
         fitted_loss_weight: `log_loss_weight` times the class's `Overfitting.interpolation`.
@@ -101,17 +115,31 @@ class ClassCovariates(NamedTuple):
 
     privacy_noise: FloatArray
     unlisted_share: FloatArray
+    log_untested_factor: FloatArray
     buyer_share: FloatArray
     log_prior: FloatArray
     log_loss_weight: FloatArray
     fitted_loss_weight: FloatArray
     choice_deficit: FloatArray
     shrinkage: FloatArray
+    logit_noise: FloatArray
+
+
+class MixDescription(NamedTuple):
+    """The measurements of one mix.
+
+    Attributes:
+        presence: For each class, the probability that real training has a row of it.
+    """
+
+    covariates: Covariates
+    classes: ClassCovariates
+    presence: FloatArray
 
 
 def describe_mix(
-    task: PreparedTask, mix: Mix, classifiers: Classifiers
-) -> tuple[Covariates, ClassCovariates]:
+    task: PreparedTask, mix: Mix, classifiers: Classifiers, untested: UntestedRows
+) -> MixDescription:
     """Measure the training that is predicted, and the evidence for it."""
     labels, counts, models = task.scorer.labels, classifiers.counts, classifiers.log_probabilities
     is_correct = {name: task.scorer.find_correct_rows(model) for name, model in models.items()}
@@ -124,36 +152,59 @@ def describe_mix(
         weight_count = task.model.hidden_units * min(task.feature_count, _MAX_MEMORIZING_WIDTH)
         capacity = weight_count / (weight_count + counts.pooled.sum())
         capacity /= 1 + task.model.l2_penalty / _HALF_CAPACITY_PENALTY
+    true_counts = np.bincount(labels, minlength=task.class_count)
+    chosen_counts = np.count_nonzero(probabilities == probabilities.max(axis=0), axis=1)
+    classes = ClassCovariates(
+        **_describe_class_evidence(task, counts, untested),
+        log_prior=np.log(shares),
+        log_loss_weight=np.log(counts.loss_weights),
+        fitted_loss_weight=np.log(counts.loss_weights) * overfitting.interpolation,
+        choice_deficit=np.log((true_counts + 3) / (chosen_counts + 3)).clip(-2, 2),
+        shrinkage=overfitting.shrinkage,
+        logit_noise=np.log1p(overfitting.noise_variances),
+    )
     covariates = {
         **_describe_training(task, mix),
         **_describe_evidence(task, mix),
         **_compare_classifiers(is_correct),
+        **_summarize_classes(classes, true_counts),
         "log_temperature": math.log(temperature),
         "dropped_signal": math.sqrt(classifiers.dropped_signal),
-        "class_weighting": math.sqrt(shares @ np.log(counts.loss_weights) ** 2),
         "buyer_influence": classifiers.buyer_influence.mean(),
         "sketch_error_rate": errors.sketch,
         "seller_error_rate": errors.overall,
+        "root_random_error_rate": math.sqrt(errors.random),
         "capacity": capacity,
         "fitted_sketch_errors": capacity * errors.sketch,
         "fitted_label_errors": capacity * errors.random,
-        "logit_noise": shares @ np.log1p(overfitting.noise_variances),
-        "shrinkage": shares @ overfitting.shrinkage,
     }
-    true_counts = np.bincount(labels, minlength=task.class_count)
-    chosen_counts = np.count_nonzero(probabilities == probabilities.max(axis=0), axis=1)
-    class_covariates = {
-        **_describe_class_evidence(task, mix, counts),
-        "log_prior": np.log(shares),
-        "log_loss_weight": np.log(counts.loss_weights),
-        "fitted_loss_weight": np.log(counts.loss_weights) * overfitting.interpolation,
-        "choice_deficit": np.log((true_counts + 3) / (chosen_counts + 3)).clip(-2, 2),
-        "shrinkage": overfitting.shrinkage,
-    }
-    return (
-        Covariates(**{name: float(value) for name, value in covariates.items()}),
-        ClassCovariates(**{name: x.astype(np.float32) for name, x in class_covariates.items()}),
+    softness, teachers_softness = (
+        _compute_log_odds(np.exp(models[name][labels, np.arange(len(labels))]).mean())
+        - covariates["surrogate_log_odds"]
+        for name in ("surrogate", "teachers")
     )
+    covariates.update(surrogate_softness=softness, memorization_effect=capacity * teachers_softness)
+    return MixDescription(
+        Covariates(**{name: float(value) for name, value in covariates.items()}),
+        ClassCovariates(*np.array(classes, np.float32)),
+        np.where(counts.pooled > 0, 1, untested.unlisted_probabilities).astype(np.float32),
+    )
+
+
+def _summarize_classes(classes: ClassCovariates, true_counts: IntArray) -> dict[str, float]:
+    """Average `classes` by their pooled rows, or by their `true_counts` of validation rows."""
+    shares, true_shares = np.exp(classes.log_prior), (true_counts + 1) / (true_counts + 1).sum()
+    log_ratios = classes.log_prior - np.log(true_shares)
+    prior_shift = math.sqrt(true_shares @ (log_ratios - true_shares @ log_ratios) ** 2)
+    return {
+        "class_weighting": math.sqrt(shares @ classes.log_loss_weight**2),
+        "class_imbalance": true_shares @ np.log(true_shares * len(shares)),
+        "log_prior_shift": math.log(prior_shift + 0.1),
+        "unlisted_share": classes.unlisted_share[true_counts > 0].mean(),
+        "log_untested_factor": true_shares @ classes.log_untested_factor,
+        "logit_noise": shares @ classes.logit_noise,
+        "shrinkage": shares @ classes.shrinkage,
+    }
 
 
 def _describe_training(task: PreparedTask, mix: Mix) -> dict[str, float]:
@@ -170,6 +221,7 @@ def _describe_training(task: PreparedTask, mix: Mix) -> dict[str, float]:
         "log_buyer_row_count": math.log(mix.buyer_row_count),
         "log_buyer_row_weight": math.log(mix.buyer_row_weight),
         "buyer_row_share": mix.buyer_row_count / row_count,
+        "log_buyer_loss_share": math.log(mix.buyer_mass / row_count),
         "merged_class_share": 1 - task.class_count / len(task.class_groups),
     }
 
@@ -182,8 +234,6 @@ def _describe_evidence(task: PreparedTask, mix: Mix) -> dict[str, float]:
     ]
     lacks_residual = [not (pilot and len(pilot.residual_weights)) for pilot in pilots]
     dropped_share = 1 - task.validation_rows.projected.shape[1] / task.feature_count
-    embedding, class_shares = task.validation_embedding, task.validation_moments.shares
-    distances = [compute_distance(p.embedding, embedding, class_shares) for p in profiles]
     return {
         "log_pilot_efficiency": -math.log(mix.row_counts.sum() * np.sum(shares**2 / sizes)),
         "log_sketch_noise": math.log(shares @ [p.sketch_noise for p in profiles] + 0.01),
@@ -191,33 +241,35 @@ def _describe_evidence(task: PreparedTask, mix: Mix) -> dict[str, float]:
         @ [task.model.kind not in p.pilots.get_models() for p in profiles],
         "dropped_column_share": dropped_share,
         "unseen_column_share": dropped_share * (shares @ lacks_residual),
-        "log_distance": math.log(shares @ distances + 0.1),
     }
 
 
 def _describe_class_evidence(
-    task: PreparedTask, mix: Mix, counts: ClassCounts
+    task: PreparedTask, counts: ClassCounts, untested: UntestedRows
 ) -> dict[str, FloatArray]:
     seller_counts, is_listed = counts.sellers.sum(axis=0), counts.sellers > 0
     seller_shares = seller_counts / (counts.pooled + 1)
     # The noise of several sellers adds in quadrature.
     effective_counts = seller_counts / np.sqrt(np.maximum(is_listed.sum(axis=0), 1))
     half_noise_count = _HALF_NOISE_ROWS_PER_COLUMN * task.validation_rows.projected.shape[1]
-    # A seller with large classes more likely lacks an unlisted class than holds a few rows of it.
-    sparsities = 1 / (1 + (mix.row_counts / task.class_count / (8 * _UNLISTED_ROW_COUNT)) ** 2)
-    unlisted_counts = _UNLISTED_ROW_COUNT * sparsities @ ~is_listed
+    untested_counts = untested.unlisted_counts + untested.margin_counts
     return {
         "privacy_noise": seller_shares / (1 + effective_counts / half_noise_count),
-        "unlisted_share": unlisted_counts / (unlisted_counts + counts.pooled + 1),
+        "unlisted_share": untested.compute_unlisted_shares(counts.pooled),
+        "log_untested_factor": np.log1p(untested_counts / (counts.pooled + _PRIOR_ROW_COUNT)),
         "buyer_share": 1 - seller_shares,
     }
 
 
+def _compute_log_odds(accuracy: float) -> float:
+    return math.log((accuracy + 0.01) / (1.01 - accuracy))
+
+
 def _compare_classifiers(is_correct: dict[str, BoolArray]) -> dict[str, float]:
     accuracies = {name: float(rows.mean()) for name, rows in is_correct.items()}
-    log_odds = {name: math.log((x + 0.01) / (1.01 - x)) for name, x in accuracies.items()}
+    log_odds = {name: _compute_log_odds(x) for name, x in accuracies.items()}
     error_rate = 1 - accuracies["surrogate"]
-    covariates = {"surrogate_error_rate": error_rate}
+    covariates = {"surrogate_error_rate": error_rate, "surrogate_log_odds": log_odds["surrogate"]}
     for name in ("linear", "teachers", "free", "baseline"):
         advantage = log_odds.get(name, log_odds["surrogate"]) - log_odds["surrogate"]
         covariates[f"{name}_advantage"] = math.tanh(advantage)
@@ -254,7 +306,7 @@ def _estimate_label_errors(
     # An error between two classes of one group is none for the task.
     counts = np.sum([profile.class_row_counts for profile in mix.profiles], axis=0) + 1
     shares = counts / counts.sum()
-    visible_share = (1 - np.sum(task.merge_classes(shares) ** 2)) / (1 - np.sum(shares**2))
+    visible_share = max(1 - np.sum(task.merge_classes(shares) ** 2), 0) / (1 - np.sum(shares**2))
     return _LabelErrors(*(visible_share * rate for rate in (sketch, overall, excess)))
 
 

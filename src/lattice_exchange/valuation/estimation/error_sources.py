@@ -1,15 +1,32 @@
 """The sources of one estimate's error. Its variance is their sum, each with a fitted factor."""
 
 import math
-from typing import NamedTuple
+from typing import NamedTuple, Self
 
-from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.models.metrics import Scorer
+from lattice_exchange.valuation.estimation.classifiers import FINAL_STAGES, Stage
 from lattice_exchange.valuation.estimation.covariates import Covariates
-from lattice_exchange.valuation.estimation.row_model import RowTerms
-from lattice_exchange.valuation.estimation.scores import ClassifierScores
+from lattice_exchange.valuation.estimation.row_model import RowMeans
+from lattice_exchange.valuation.estimation.scores import ClassifierScores, compute_baseline_variance
+from lattice_exchange.valuation.tasks.task import PreparedTask
 
 # Even a perfect predicted score can be wrong.
 _MIN_SPREAD = 0.01
+
+
+class TaskNoise(NamedTuple):
+    """What the task alone adds. See `compute_baseline_variance` and `estimate_design_effect`."""
+
+    baseline_variance: float
+    design_effect: float
+
+    @classmethod
+    def from_task(cls, task: PreparedTask, scorer: Scorer, stage: Stage) -> Self:
+        """Screening ignores the design effect, which a buyer could raise to lower a price's cap."""
+        return cls(
+            compute_baseline_variance(scorer, task.baseline_probabilities),
+            task.design_effect if stage in FINAL_STAGES.values() else 1.0,
+        )
 
 
 class ErrorSources(NamedTuple):
@@ -18,12 +35,18 @@ class ErrorSources(NamedTuple):
     Attributes:
         uncertain_rows: The variance of the outcomes that the row model predicts.
         sampling: The variance of the score over validation sets, which a rare class raises.
+        baseline_seeds: The variance between two trainings of the baseline.
         boundary_rows: The share of the metric near a decision boundary, which a bias moves at once.
         correction: The change that the fitted constants make to the surrogate's score.
         gain: The change from the baseline.
+        harm: That change if it is negative.
         conflict: How far the buyer's rows must outweigh the sellers' labels.
+        teachers_gap: The difference between the surrogate's score and the teachers'.
+        linear_gap: The same for the logistic surrogate of an MLP task.
         missed_signal: How far the free model exceeds the prediction.
-        unlisted_classes: The share of the metric whose class may have rows that no sketch lists.
+        new_signal: How far the prediction exceeds the free model.
+        unlisted_classes: The errors in the classes that may have rows that no sketch lists.
+        absent_classes: See `ClassifierScores.presence_variance`.
         label_errors: The share of the score that fitting wrong labels could cost.
         unseen_signal: The signal in the dropped columns, for sellers whose pilots lack them.
         wide_overfitting: The noise that training fits in those columns, which no surrogate has.
@@ -33,12 +56,18 @@ class ErrorSources(NamedTuple):
 
     uncertain_rows: float
     sampling: float
+    baseline_seeds: float
     boundary_rows: float
     correction: float
     gain: float
+    harm: float
     conflict: float
+    teachers_gap: float
+    linear_gap: float
     missed_signal: float
+    new_signal: float
     unlisted_classes: float
+    absent_classes: float
     label_errors: float
     unseen_signal: float
     wide_overfitting: float
@@ -48,45 +77,47 @@ class ErrorSources(NamedTuple):
     capacity: float
     class_weighting: float
     unpiloted_share: float
-    unseen_column_share: float
+    dropped_signal: float
 
 
 def measure_error_sources(
     score: float,
-    row_accuracies: FloatArray,
-    row_weights: FloatArray,
-    *,
-    terms: RowTerms,
+    rows: RowMeans,
     scores: ClassifierScores,
     covariates: Covariates,
+    noise: TaskNoise,
 ) -> ErrorSources:
-    """Return the sources of error of the predicted `score`, under the metric's `row_weights`."""
-    labels, classes, others = terms.candidates[0], terms.class_covariates, scores.scores
-    row_variances = abs(row_accuracies * (1 - row_accuracies))
-    # Every error vanishes with the sellers' share of the rows.
+    """Return the sources of error of the predicted `score`."""
+    others, surrogate = scores.scores, scores.scores["surrogate"]
+    # Every error of the prediction vanishes with the sellers' share of the rows.
     seller_share = 1 - covariates.buyer_row_share
     spread = (score * (1 - score) + _MIN_SPREAD) * math.sqrt(seller_share)
     squared_spread = spread**2
-    unlisted_shares = classes.unlisted_share[labels] * (1 - row_accuracies)
     return ErrorSources(
-        uncertain_rows=float(row_weights**2 @ row_variances),
-        sampling=scores.sampling_variance,
-        boundary_rows=float(row_weights @ row_variances) ** 2,
-        correction=(score - others["surrogate"]) ** 2 * seller_share,
+        uncertain_rows=noise.design_effect * rows.variance / scores.effective_row_count,
+        sampling=noise.design_effect * scores.sampling_variance,
+        baseline_seeds=noise.design_effect * noise.baseline_variance,
+        boundary_rows=rows.variance**2,
+        correction=(score - surrogate) ** 2 * seller_share,
         gain=(score - others["baseline"]) ** 2,
+        harm=max(others["baseline"] - score, 0) ** 2,
         conflict=max(others["baseline"] - others["teachers"], 0)
         * max(score - others["teachers"], 0)
         * seller_share,
+        teachers_gap=(surrogate - others["teachers"]) ** 2 * seller_share,
+        linear_gap=(surrogate - others.get("linear", surrogate)) ** 2 * seller_share,
         missed_signal=max(others["free"] - score, 0) ** 2 * seller_share,
-        unlisted_classes=float(row_weights @ unlisted_shares) ** 2,
+        new_signal=max(score - others["free"], 0) ** 2 * seller_share,
+        unlisted_classes=(scores.unlisted_share * (1 - score)) ** 2,
+        absent_classes=scores.presence_variance,
         label_errors=(score * covariates.fitted_label_errors) ** 2,
         unseen_signal=covariates.unseen_column_share * covariates.dropped_signal**4 * seller_share,
         wide_overfitting=(covariates.dropped_column_share * covariates.capacity) ** 2 * spread,
         model=squared_spread,
-        privacy_noise=squared_spread * float(row_weights @ classes.privacy_noise[labels]),
-        unlisted_share=squared_spread * float(row_weights @ classes.unlisted_share[labels]),
+        privacy_noise=squared_spread * scores.privacy_noise,
+        unlisted_share=squared_spread * scores.unlisted_share,
         capacity=squared_spread * covariates.capacity,
         class_weighting=squared_spread * covariates.class_weighting**2,
         unpiloted_share=squared_spread * covariates.unpiloted_share**2,
-        unseen_column_share=squared_spread * covariates.unseen_column_share**2,
+        dropped_signal=squared_spread * covariates.dropped_signal**2,
     )

@@ -8,13 +8,18 @@ from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.estimation.classifiers import Classifiers
 from lattice_exchange.valuation.estimation.constants import StageConstants
 from lattice_exchange.valuation.estimation.covariates import describe_mix
-from lattice_exchange.valuation.estimation.prediction import predict_accuracies, predict_score
-from lattice_exchange.valuation.estimation.ranking_model import RANKING_METRICS
-from lattice_exchange.valuation.estimation.row_model import build_row_terms
+from lattice_exchange.valuation.estimation.error_sources import TaskNoise
+from lattice_exchange.valuation.estimation.prediction import predict_score
+from lattice_exchange.valuation.estimation.row_model import (
+    average_rows,
+    build_row_terms,
+    predict_row_accuracies,
+)
 from lattice_exchange.valuation.estimation.scaling_law import interpolate_learning_curve
-from lattice_exchange.valuation.estimation.scores import (
-    compute_baseline_variance,
-    score_classifiers,
+from lattice_exchange.valuation.estimation.scores import RANKING_METRICS, score_classifiers
+from lattice_exchange.valuation.estimation.untested_rows import (
+    add_unlisted_classes,
+    estimate_untested_rows,
 )
 from lattice_exchange.valuation.market.mix import Mix
 from lattice_exchange.valuation.tasks.task import PreparedTask
@@ -43,24 +48,29 @@ def estimate_gain(
     task: PreparedTask, mix: Mix, classifiers: Classifiers, constants: StageConstants
 ) -> Estimate:
     """Predict the gain of training with the full tables of `mix`."""
-    covariates, class_covariates = describe_mix(task, mix, classifiers)
-    scorer, terms = task.scorer, build_row_terms(task, classifiers, class_covariates)
-    scores, surrogate_values = score_classifiers(scorer, classifiers)
-    row_values = row_accuracies = predict_accuracies(constants, terms, covariates)
+    untested = estimate_untested_rows(task, mix)
+    classifiers = add_unlisted_classes(classifiers, untested)
+    description, scorer = describe_mix(task, mix, classifiers, untested), task.scorer
+    terms = build_row_terms(task, classifiers, description)
+    scores, surrogate_values = score_classifiers(scorer, classifiers, description)
+    standard_scores = constants.standardize_covariates(description.covariates)
+    settings = constants.settings.compute_settings(standard_scores)
+    row_values = row_accuracies = predict_row_accuracies(terms, settings)
     prediction = predict_score(
-        constants, scorer, row_accuracies, terms=terms, scores=scores, covariates=covariates
+        constants,
+        scorer.metric,
+        average_rows(terms, row_accuracies),
+        scores=scores,
+        covariates=description.covariates,
+        noise=TaskNoise.from_task(task, scorer, classifiers.stage),
     )
     if scorer.metric in RANKING_METRICS:
         row_values = _adjust_row_values(surrogate_values, scorer.row_weights, prediction.score)
-    baseline_variance = compute_baseline_variance(scorer, task.baseline_probabilities)
-    half_width = prediction.compute_half_width(
-        constants.intervals[scorer.metric], baseline_variance
-    )
     gain = 100 * prediction.score - task.baseline_score
     pilots = (pilot for profile in mix.profiles for pilot in profile.pilots.get_models().values())
     return Estimate(
         predicted_gain=gain,
-        half_width=100 * half_width,
+        half_width=100 * prediction.compute_half_width(constants.intervals[scorer.metric]),
         row_values=row_values.astype(np.float16),
         row_accuracies=row_accuracies.astype(np.float16),
         pilot_ids=tuple(pilot.pilot_id for pilot in pilots),

@@ -1,54 +1,72 @@
 """AUROC and sensitivity of the really trained model: the surrogate's, shifted in log odds."""
 
-from collections.abc import Mapping
+import math
+from typing import NamedTuple
 
 import numpy as np
-from scipy.special import expit, logit
+from scipy.special import expit
 
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.specs import Metric
-from lattice_exchange.valuation.estimation.row_model import RowTerms
+from lattice_exchange.valuation.estimation.row_model import RowMeans, compute_baseline_weight
+from lattice_exchange.valuation.estimation.scores import ABSENT_CLASS_VALUES, ClassifierScores
 
-RANKING_METRICS: tuple[Metric, ...] = ("auroc", "sensitivity")
 # Keeps the log odds of a perfect score finite.
 _SCORE_MARGIN = 0.005
 
 
-def build_ranking_terms(
-    scores: Mapping[str, float], terms: RowTerms, row_accuracies: FloatArray
-) -> dict[str, float]:
-    """Return differences in log odds from the surrogate.
+class RankingTerms(NamedTuple):
+    """The score is `fixed_part + shifted_share * convert_log_odds(log_odds + shift)`.
 
-    They are those of the other classifiers' `scores`, and that which the row model predicts for
-    balanced accuracy.
+    Attributes:
+        fixed_part: That of the classes without a training row, and of the baseline's outcome.
+        log_odds: Those of the surrogate's score on the other classes.
+        inputs: What the shift is linear in, besides the covariates. Most are differences in log
+            odds from the surrogate: the other classifiers', and the row model's.
     """
-    labels, votes = terms.candidates[0], terms.votes["surrogate"]
-    weights = 1 / np.bincount(labels)[labels]
-    predicted, uncorrected = (
-        _compute_log_odds(float(np.average(values, weights=weights)))
-        for values in (row_accuracies, votes[0] > votes[1:].max(axis=0))
+
+    fixed_part: float
+    shifted_share: float
+    log_odds: float
+    inputs: dict[str, float]
+
+
+def build_ranking_terms(
+    metric: Metric, scores: ClassifierScores, row_means: FloatArray, buyer_row_share: float
+) -> RankingTerms:
+    """Take the result of `average_rows` as `row_means`."""
+    correction, balanced_correction = (
+        _compute_log_odds(means.score) - _compute_log_odds(means.surrogate_score)
+        for means in map(RowMeans._make, row_means.tolist())
     )
-    log_odds = {name: _compute_log_odds(score) for name, score in scores.items()}
+    log_odds = {name: _compute_log_odds(score) for name, score in scores.scores.items()}
     surrogate = log_odds.pop("surrogate")
-    margins = {f"{name}_margin": np.arcsinh(x - surrogate) for name, x in log_odds.items()}
-    unlisted_shares = terms.class_covariates.unlisted_share[labels]
-    return margins | {
-        "unlisted_share": np.average(unlisted_shares, weights=weights),
-        "isolated_baseline_margin": margins["baseline_margin"] * terms.buyer_influence.mean(),
-        "accuracy_correction": predicted - uncorrected,
-        "accuracy_loss": min(predicted - uncorrected, 0),
-        "surrogate_log_odds": surrogate,
+    inputs = {f"{name}_margin": math.asinh(x - surrogate) for name, x in log_odds.items()} | {
+        "unlisted_metric_share": scores.unlisted_share,
+        "metric_privacy_noise": scores.privacy_noise,
+        "accuracy_correction": correction,
+        "balanced_correction": balanced_correction,
+        "balanced_loss": min(balanced_correction, 0),
+        "surrogate_metric_log_odds": surrogate,
     }
+    absent_part, present_share = (
+        scores.absent_share * ABSENT_CLASS_VALUES[metric],
+        1 - scores.absent_share,
+    )
+    present_score = (scores.scores["surrogate"] - absent_part) / max(present_share, 1e-6)
+    baseline_weight = compute_baseline_weight(buyer_row_share)
+    return RankingTerms(
+        absent_part + baseline_weight * (scores.scores["baseline"] - absent_part),
+        present_share * (1 - baseline_weight),
+        _compute_log_odds(min(max(present_score, 0), 1)),
+        inputs,
+    )
 
 
-def predict_ranking_score(
-    scores: Mapping[str, float], baseline_weight: float, shift: float
-) -> float:
-    """Return the surrogate's score after a `shift` of its log odds. See `RowTerms`."""
-    odds_share = expit(_compute_log_odds(scores["surrogate"]) + shift)
-    score = odds_share * (1 + 2 * _SCORE_MARGIN) - _SCORE_MARGIN
-    return float(score + baseline_weight * (scores["baseline"] - score))
+def convert_log_odds(log_odds: FloatArray | float) -> FloatArray:
+    """Return the scores that have these `log_odds`."""
+    return np.asarray(expit(log_odds) * (1 + 2 * _SCORE_MARGIN) - _SCORE_MARGIN)
 
 
 def _compute_log_odds(score: float) -> float:
-    return float(logit((score + _SCORE_MARGIN) / (1 + 2 * _SCORE_MARGIN)))
+    return math.log((score + _SCORE_MARGIN) / (1 + _SCORE_MARGIN - score))

@@ -31,9 +31,6 @@ from lattice_exchange.valuation.statistics.sketch import decode_sketch, denoise_
 from lattice_exchange.valuation.statistics.surrogate import train_surrogate
 from lattice_exchange.valuation.types import ReleasedSketch
 
-# Noisy over tested rows in the smallest class that a sketch of the published rho lists. A seller
-# could reach far more with a low rho, and fill the untested rows with copies.
-_MAX_UNTESTED_FACTOR = 2.35
 _MIN_LOGIT_RANGE = 0.01
 
 
@@ -47,8 +44,7 @@ class SellerProfile:
         row_count: The audited size.
         fingerprint: The moments before shrinkage, for clone detection.
         is_reference_copy: Whether the table was made from the public reference set.
-        class_row_counts: The sketch's noisy counts. Those of `moments` are lower by the margin of
-            the audit's test, which would understate a rare class.
+        class_row_counts: The tested counts, less declared duplicates. They sum to `row_count`.
         sketch_noise: The deviation of the privacy noise in a covariance entry of a typical row's
             class.
         sketch_error_rate: The share of the sketch's Gaussians that the linear teacher mislabels.
@@ -115,7 +111,7 @@ def build_seller_profile(
         moments=moments,
         fingerprint=fingerprint,
         is_reference_copy=is_reference_copy(fingerprint, context.reference_table_moments),
-        class_row_counts=_estimate_class_row_counts(sketch),
+        class_row_counts=sketch.counts * (sketch.credited_row_count / sketch.counts.sum()),
         sketch_noise=float(moments.shares @ np.sqrt(noisy.covariance_variances)),
         sketch_error_rate=measure_error_rate(teachers["logistic_regression"], moments),
         embedding=embed_moments(moments),
@@ -140,13 +136,6 @@ def _remove_constant_pilots(pilots: SellerPilots, class_means: FloatArray) -> Se
         return pilot if np.ptp(logits, axis=1).max() > _MIN_LOGIT_RANGE else None
 
     return SellerPilots(*(pilot and filter_pilot(pilot) for pilot in (pilots.linear, pilots.mlp)))
-
-
-def _estimate_class_row_counts(sketch: ReleasedSketch) -> FloatArray:
-    """Return the noisy counts, less declared duplicates, and bounded by the audited size."""
-    counts: FloatArray = np.where(sketch.counts > 0, sketch.sample_counts, 0.0)
-    untested_factor = min(counts.sum() / sketch.counts.sum(), _MAX_UNTESTED_FACTOR)
-    return counts * float(untested_factor * sketch.credited_row_count / counts.sum())
 
 
 def _hash_evidence(moments: ClassMoments, pilots: SellerPilots) -> str:

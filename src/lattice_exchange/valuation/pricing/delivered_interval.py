@@ -9,7 +9,6 @@ from lattice_exchange.models.network import compute_softmax
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.estimation.session import TaskSession
 from lattice_exchange.valuation.estimation.task_fusion import Fusion
-from lattice_exchange.valuation.pricing.design_effect import estimate_design_effect
 
 # A fixed model would need 1.645, but this one and the baseline both vary between trainings.
 _STANDARD_ERROR_COUNT = 1.9
@@ -27,13 +26,10 @@ def predict_delivered_interval(
 ) -> tuple[float, float]:
     """Return the 90% interval of the model's gain on 3,000 new rows like the validation rows."""
     task, scorer = session.task, session.task.scorer
-    design_effect = session.cache.get_or_compute(
-        ("design_effect",), lambda: estimate_design_effect(task)
-    )
     baseline = np.mean([*map(scorer.score_rows, task.baseline_probabilities)], axis=0)
     differences = scorer.score_rows(compute_softmax(fusion.logits)) - baseline
     standard_error = _estimate_standard_error(scorer, differences, len(fusion.logits))
-    standard_error *= math.sqrt(design_effect)
+    standard_error *= math.sqrt(task.design_effect)
     half_width = (
         _STANDARD_ERROR_COUNT * standard_error * math.sqrt(1 + len(baseline) / _NEW_ROW_COUNT)
     )

@@ -32,6 +32,7 @@ from lattice_exchange.valuation.tasks.class_groups import (
     infer_schema_classes,
     merge_classes,
 )
+from lattice_exchange.valuation.tasks.design_effect import estimate_design_effect
 from lattice_exchange.valuation.tasks.free_alternative import (
     TaskFit,
     list_task_fits,
@@ -64,6 +65,7 @@ class PreparedTask:
         spectrum: That of the features at full width, standardized as the buyer's model sees them.
         free_models: See `select_free_models`.
         validation_defect: See `compare_with_training_rows`.
+        design_effect: See `estimate_design_effect`.
     """
 
     model: ModelSpec
@@ -83,6 +85,7 @@ class PreparedTask:
     spectrum: Spectrum
     free_models: tuple[FreeModel, ...]
     validation_defect: ValidationDefect | None
+    design_effect: float
 
     @property
     def class_count(self) -> int:
@@ -177,6 +180,9 @@ def prepare_task(
         free_models=select_free_models(models.values()),
         validation_defect=compare_with_training_rows(
             FreeRows.from_task(context, task, networks, has_reference=True), len(task.train_labels)
+        ),
+        design_effect=estimate_design_effect(
+            (train_inputs, task.train_labels), (validation_inputs, scorer.labels)
         ),
     )
 

@@ -6,19 +6,21 @@ of its validation rows differ by more than independent rows allow.
 
 import numpy as np
 
-from lattice_exchange.valuation.tasks.task import PreparedTask
+from lattice_exchange.protocol.arrays import FloatArray, IntArray
 
 # Sets from two sites differ too, by an amount that grows with their sizes.
 _MAX_DESIGN_EFFECT = 8.0
 _MIN_VARIANCE = 1e-3
 
 
-def estimate_design_effect(task: PreparedTask) -> float:
+def estimate_design_effect(
+    train: tuple[FloatArray, IntArray], validation: tuple[FloatArray, IntArray]
+) -> float:
     """Return the F statistic of those differences, after removing the shift that classes share."""
-    tables = (task.train.inputs, task.train.labels), (task.validation_inputs, task.scorer.labels)
+    classes = np.union1d(train[1], validation[1])
     counts, means, scatters = [], [], []
-    for inputs, labels in tables:
-        indicators = np.eye(task.class_count, dtype=np.float32)[labels]
+    for inputs, labels in (train, validation):
+        indicators = (labels[:, None] == classes).astype(np.float32)
         counts.append(indicators.sum(axis=0, dtype=np.float64))
         means.append(indicators.T @ inputs / np.maximum(counts[-1], 1)[:, None])
         scatters.append(inputs.T @ inputs - means[-1].T * counts[-1] @ means[-1])
