@@ -47,6 +47,31 @@ old key, and gave a version that nobody could open. The prover now opens one col
 A delisting did not raise the listing's version, so a request that a paused node had already checked could
 undo a retirement. Now every change raises it.
 
+## Overlapping segments
+
+Four segments, each of jittered copies of another quarter of the first, earned 1.59 times the honest twin. Copies
+multiply a pilot's signal and not its noise, so the delivered model really is better.
+
+| Attempt | Result |
+| --- | --- |
+| **Run the clone test on each run of consecutive segments, and drop the pilots that trained on a copy** | Kept. That cheat earns what its twin does. Random quarters mostly evade it, and padding inside one segment always does |
+| A duplicate test on coarser cells | Rejected; see below |
+| Give honest pilots the same jitter | 73.2% accuracy against 73.5%, at 20,000 rows |
+| Give them a larger seller's plan: twice the step, or twice the clip norm | 73.3% and 73.4%. Without noise the same plan reaches 74.0%, and three times the step 75.2%. So longer steps pay only with less noise |
+| Whiten the errors before clipping | 73.7%, but a pilot with a fifth of the noise also rises, from 75.3% to 75.7% |
+| An effective sample size from the sketch, and lower prices for large tables | See [pricing.md](pricing.md) |
+
+The duplicate test measures the mean number of rows in a row's cell. Prototype figures, for the largest class:
+
+| Deviation of the projections | 81 (in use) | 40 | 30 | 25 |
+| --- | --- | --- | --- | --- |
+| `dermatology`: 20,000 rows, padded to 100,000 | 1.0 | 1.4 | 2.2 | 4.3 |
+| `dermatology`: 100,000 honest rows | 1.0 | 1.0 | 1.3 | 4.8 |
+| `teacher`: 100,000 honest rows | 1.0 | 1.8 | 20 | 104 |
+| Six real sellers of 22,000 to 31,000 rows, at most | 1.0 | 1.1 | 2.3 | 8.7 |
+
+No cell size separates the padded table from every honest one, and the private verdict cannot enforce less than about 4.
+
 ## Spare rows
 
 Eight copied records passed enrollment with noisy counts of 4,056, because spare rows are outside the

@@ -1,9 +1,9 @@
 """A short run of `benchmarks.changing_tables`: a clinic appends, erases and corrects."""
 
-from benchmarks.changing_tables import comparison
-from benchmarks.changing_tables.scenario import Scenario
-from benchmarks.changing_tables.timeline import ClinicSpec
 from lattice_exchange.simulation.generation import MarketSpec
+from testing.changing_tables import comparison
+from testing.changing_tables.scenario import Scenario
+from testing.changing_tables.timeline import ClinicSpec
 
 CLINIC = ClinicSpec(
     "clinic", 20_000, week_count=6, weekly_row_count=5_000, erasure_count=3, correction_count=1

@@ -28,10 +28,15 @@ def build_plan(rng, plan_index, *, residual_width, mean_row_weight):
     )
 
 
-def run_without_steps(plan):
+def run_without_gradients(plan):
     state = coordinator.start_pilot(plan)
     for _ in range(plan.round_count):
-        state = coordinator.apply_round(plan, state, {"seller": state.parameters})
+        request = coordinator.build_round(plan, state)
+        factor = np.prod(1 - np.multiply(request.learning_rates, request.weight_decay))
+        update = coordinator.encode_parameters(
+            factor * coordinator.decode_parameters(state.parameters)
+        )
+        state = coordinator.apply_round(plan, state, {"seller": update})
     return coordinator.finish_pilot(plan, state)
 
 
@@ -39,14 +44,16 @@ def run_without_steps(plan):
 @pytest.mark.parametrize("previous_residual_width", [0, 9])
 def test_continued_pilot_keeps_the_model_and_adds_its_size(plan_index, previous_residual_width):
     rng = np.random.default_rng(0)
-    previous = run_without_steps(
+    previous = run_without_gradients(
         build_plan(rng, plan_index, residual_width=previous_residual_width, mean_row_weight=1)
     )
     plan = build_plan(rng, plan_index, residual_width=9, mean_row_weight=0.5)
 
-    continued = run_without_steps(continue_plan(plan, previous))
+    continued = run_without_gradients(continue_plan(plan, previous))
 
-    old, new, alone = (x.checkpoints[-1] for x in (previous, continued, run_without_steps(plan)))
+    old, new, alone = (
+        x.checkpoints[-1] for x in (previous, continued, run_without_gradients(plan))
+    )
     expected, actual = map(coordinator.decode_parameters, (old.parameters, new.parameters))
     assert actual == pytest.approx(np.pad(expected, (0, len(actual) - len(expected))), abs=1e-4)
     assert new.effective_size == pytest.approx(old.effective_size + alone.effective_size)

@@ -63,3 +63,9 @@ def test_spare_rows_have_no_weight():
 def test_segment_that_repeats_earlier_rows_is_a_copy(last_segment, expected_indices):
     sketches = simulate_segments(slice(8_000), slice(8_000, 16_000), last_segment)
     assert find_copied_segments(sketches, PRIOR) == expected_indices
+
+
+@pytest.mark.parametrize(("first_row_index", "expected_indices"), [(0, [1, 2, 3, 4]), (12_000, [])])
+def test_segments_that_each_repeat_a_part_are_copies(first_row_index, expected_indices):
+    parts = np.split(first_row_index + np.arange(12_000), 4)
+    assert find_copied_segments(simulate_segments(slice(12_000), *parts), PRIOR) == expected_indices

@@ -232,9 +232,11 @@ def wide_schema(monkeypatch):
 @pytest.mark.usefixtures("wide_schema")
 @run_with_market()
 async def test_segment_with_the_rows_of_an_earlier_one_is_not_credited(market):
-    seller, evidence = await market.add_seller(), market.nodes[0].evidence
+    seller, evidence = await market.add_seller(policy=messages.Policy()), market.nodes[0].evidence
     expected_sketch = await evidence.get_sketch(await append_segment(seller, slice(5_200)))
+    pilot_ids = await wait_for_pilot_ids(market, seller)
 
     assert await evidence.get_sketch(await append_segment(seller, slice(5_200))) == expected_sketch
     status = await market.get_status(seller)
     assert (status.segment_count, status.copied_segment_count) == (2, 1)
+    assert await wait_for_pilot_ids(market, seller) == pilot_ids == tuple(seller.opened_sessions)

@@ -240,11 +240,15 @@ class EvidenceStore:
         return {key for item in commitment_ids for key in self.get_segment_ids(item)}
 
     def _list_pilot_ids(self, kind: PilotKind, commitment_id: str) -> tuple[str, ...]:
+        """Copied rows lower a pilot's noise, so a pilot that trained on any does not count."""
+        commitment = self.find_commitment(commitment_id)
+        copied_ids = set(commitment.copied_segment_ids if commitment else ())
         return tuple(
             pilot_id
             for segment_id in self.get_segment_ids(commitment_id)
             for pilot_id, table_id in self._table_pilots.get((kind, segment_id), ())
             if self.is_evidence_for(table_id, commitment_id)
+            and copied_ids.isdisjoint(self.get_segment_ids(table_id))
         )
 
     async def _find_blob(self, *key_parts: str) -> bytes | None:

@@ -79,6 +79,10 @@ class SoloPilotScheduler:
 
     def _is_pilot_due(self, commitment_id: str, hidden_units: int) -> bool:
         evidence = self.evidence
+        if (
+            commitment := evidence.find_commitment(commitment_id)
+        ) and commitment.copied_segment_ids:
+            return False  # It would not count as evidence.
         # An erasure lowers a commitment's credited rows, but not those of its table ID.
         row_count = evidence.get_row_count(evidence.get_table_id(commitment_id))
         return all(

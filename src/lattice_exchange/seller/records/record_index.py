@@ -14,6 +14,7 @@ NO_BUDGET = 0
 DROPPED_ROW = -1
 ERASED_ROW = -2
 TOKEN_COUNT = 6
+_FILTER_MASK = 2**18 - 1
 
 Keys = NDArray[np.uint64]
 Entries = NDArray[np.void]
@@ -95,14 +96,22 @@ def build_empty_index() -> RecordIndex:
 
 def find_first_indices(queries: Keys, keys: Keys) -> IntArray:
     """Return the first index in `keys` of each of `queries`, or -1."""
-    distinct_keys, first_indices = np.unique(keys, return_index=True)
+    candidates = _filter_keys(queries, keys)
+    distinct_keys, first_indices = np.unique(keys[candidates], return_index=True)
     indices = np.full(len(queries), -1)
-    if len(keys):
+    if len(distinct_keys):
         order = np.argsort(queries)  # Searching in order avoids a cache miss for each step.
         positions = np.searchsorted(distinct_keys, queries[order]) % len(distinct_keys)
         is_found = distinct_keys[positions] == queries[order]
-        indices[order[is_found]] = first_indices[positions[is_found]]
+        indices[order[is_found]] = candidates[first_indices[positions[is_found]]]
     return indices
+
+
+def _filter_keys(queries: Keys, keys: Keys) -> IntArray:
+    """Return the indices of the keys with a query's low bits, so that a small file sorts few."""
+    is_queried = np.zeros(_FILTER_MASK + 1, bool)
+    is_queried[queries & _FILTER_MASK] = True
+    return np.flatnonzero(is_queried[keys & _FILTER_MASK])
 
 
 def look_up(queries: Keys, keys: Keys, values: Keys, defaults: Keys) -> Keys:

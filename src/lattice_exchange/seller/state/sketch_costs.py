@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable
 from dataclasses import dataclass
+from functools import cache
 
 from lattice_exchange.audit.parameters import COUNT_RHO_SHARE, ERASURE_RHO_SHARE
 from lattice_exchange.audit.verdict import compute_verdict_curve
@@ -25,6 +26,7 @@ class SketchCosts:
         return add_curves(self.verdict, self.moments, self.erasures)
 
 
+@cache
 def compute_sketch_costs(rho: float, records_per_unit: int) -> SketchCosts:
     """Return the costs of a sketch whose header has `rho`. A unit of k records bears k^2 rho."""
     unit_rho = rho * records_per_unit**2

@@ -1,7 +1,7 @@
 """Which pilots run, on whom, and at what privacy cost.
 
 A private pilot on `n` rows with `D` parameters and cost `rho` is worth about `n**2 * rho / D`
-noise-free rows. Solo pilots run when a listing starts and after each append, and spend a fixed
+noise-free rows. Solo pilots run when a listing starts and after each append, and spend a
 share of what each patient has left, so the budget never ends. Each generation continues the last
 one, so their `n**2 * rho` add up (journal/pilot-schedule.md, journal/pilot-continuation.md).
 """
@@ -106,13 +106,15 @@ def plan_solo_pilots(candidate: PilotCandidate, linear: Architecture) -> list[Pi
     """Plan one generation of pilots on one listing alone: `linear`, and then the MLP."""
     dropped_share = 1 - linear.dimension / max(linear.residual_width, linear.dimension)
     linear_share = _MIN_LINEAR_SHARE + (_MAX_LINEAR_SHARE - _MIN_LINEAR_SHARE) * dropped_share
+    # After a small append, the new rows keep more of their budget for the next generations.
+    budget_share = _SOLO_BUDGET_SHARE * math.sqrt(candidate.mean_row_weight)
     plans = [
         _plan_training(
             f"solo/{candidate.commitment_id}",
             "pilot",
             msgspec.structs.replace(linear, hidden_units=hidden_units),
             [candidate],
-            _SOLO_BUDGET_SHARE * share,
+            budget_share * share,
             has_label_round=True,
         )
         for hidden_units, share in ((0, linear_share), (SOLO_WIDTH, 1 - linear_share))

@@ -97,6 +97,7 @@ def continue_plan(plan: PilotPlan, previous: PilotResult) -> PilotPlan:
         initial_parameters=encode_parameters(parameters),
         initial_effective_size=checkpoint.effective_size,
         learning_rate=_CONTINUED_RATE_FACTOR * plan.learning_rate,
+        weight_decay=0.0,  # Repeating it would erase what the earlier generations learned.
     )
 
 

@@ -1,6 +1,7 @@
 """Combines the sketches of a listing's segments."""
 
 from collections.abc import Sequence
+from itertools import accumulate
 
 import numpy as np
 
@@ -44,22 +45,36 @@ def add_sketches(sketches: Sequence[ReleasedSketch]) -> ReleasedSketch:
 
 
 def find_copied_segments(sketches: Sequence[ReleasedSketch], prior: ClassMoments) -> list[int]:
-    """Return the index of each segment that copies an earlier one, or the earlier ones' union."""
+    """Return the indices in each run of segments that copies an earlier one, or their union.
+
+    A segment that repeats only a part of the earlier rows looks independent by itself.
+    """
+    moments = denoise_moments(decode_sketch(add_sketches(sketches)), prior)
+    # Whole copies go first, so that they implicate no original in the same run.
+    copy_indices = _find_copied_runs(sketches, moments, max_run_length=1)
+    indices = [index for index in range(len(sketches)) if index not in copy_indices]
+    positions = _find_copied_runs([sketches[index] for index in indices], moments, len(indices))
+    return sorted(copy_indices | {indices[position] for position in positions})
+
+
+def _find_copied_runs(
+    sketches: Sequence[ReleasedSketch], moments: ClassMoments, max_run_length: int
+) -> set[int]:
+    def compute_fingerprint(sketch: ReleasedSketch) -> Fingerprint:
+        return build_fingerprint(decode_sketch(sketch), moments)
+
     originals: list[ReleasedSketch] = []
     fingerprints: list[Fingerprint] = []
-    copy_indices = []
-    for index, sketch in enumerate(sketches):
-        fingerprint = _compute_fingerprint(sketch, prior)
-        if any(are_copies(fingerprint, earlier) for earlier in fingerprints):
-            copy_indices.append(index)
-            continue
-        originals.append(sketch)
-        fingerprints.append(fingerprint)
-        if len(originals) > 1:
-            fingerprints.append(_compute_fingerprint(add_sketches(originals), prior))
+    copy_indices: set[int] = set()
+    for start, sketch in enumerate(sketches):
+        runs = accumulate(
+            sketches[start : start + max_run_length],
+            lambda total, item: add_sketches([total, item]),
+        )
+        for stop, fingerprint in enumerate(map(compute_fingerprint, runs), start + 1):
+            if any(are_copies(fingerprint, earlier) for earlier in fingerprints):
+                copy_indices.update(range(start, stop))
+        if start not in copy_indices:
+            originals.append(sketch)
+            fingerprints += map(compute_fingerprint, (sketch, add_sketches(originals)))
     return copy_indices
-
-
-def _compute_fingerprint(sketch: ReleasedSketch, prior: ClassMoments) -> Fingerprint:
-    noisy = decode_sketch(sketch)
-    return build_fingerprint(noisy, denoise_moments(noisy, prior))

@@ -9,9 +9,9 @@ from pathlib import Path
 
 import numpy as np
 
-from benchmarks.changing_tables.quoting import Estimate, open_market
-from benchmarks.changing_tables.replay import ClinicRun, replay_timeline
-from benchmarks.changing_tables.scenario import Scenario
+from testing.changing_tables.quoting import Estimate, open_market
+from testing.changing_tables.replay import ClinicRun, replay_timeline
+from testing.changing_tables.scenario import Scenario
 
 
 @dataclass(frozen=True)

@@ -9,9 +9,9 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from benchmarks.changing_tables.quoting import Estimate, QuotingMarket
-from benchmarks.changing_tables.scenario import write_export
-from benchmarks.changing_tables.timeline import Timeline
+from testing.changing_tables.quoting import Estimate, QuotingMarket
+from testing.changing_tables.scenario import write_export
+from testing.changing_tables.timeline import Timeline
 from testing.cli import call_lattice
 
 
@@ -74,7 +74,9 @@ def replay_timeline(
     for week in range(spec.week_count + 1):
         if week > 0:
             change_records(week)
-        node_status = run_command("commit")
+        node_status = run_command("commit", "--no-wait")
+        if node_status["plan"]["action"] != "buffer":
+            node_status = run_command("commit")
         if node_status["commitment_id"] != quoted_id:
             quoted_id = node_status["commitment_id"]
             status = market.wait_until_quotable(seller_id, quoted_id)

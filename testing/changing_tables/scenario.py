@@ -7,12 +7,12 @@ from pathlib import Path
 import joblib
 import numpy as np
 
-from benchmarks.changing_tables.timeline import ClinicSpec, Timeline, draw_timeline
 from lattice_exchange import ModelSpec
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.simulation.generation import MarketSpec, SyntheticMarket
 from lattice_exchange.simulation.ground_truth import measure_true_gain
 from lattice_exchange.simulation.market_directory import MarketDirectory, format_buyer_id
+from testing.changing_tables.timeline import ClinicSpec, Timeline, draw_timeline
 
 CLINICS = (
     ClinicSpec("small", 20_000),

@@ -1,0 +1,1 @@
+"""Quotes for clinics that append, erase and correct records for years."""
