@@ -24,6 +24,8 @@ from lattice_exchange.valuation.types import EarlierPurchase, Tariff, ValuationL
 _MIN_PRICED_GAIN = 0.2
 # The result of `python -m calibration.price_cap`, which must run again after the estimator's fit.
 CAP_SHARE = 0.5
+# Optimized weights rarely make a seller useful that loses more points than this when pooled.
+_MAX_REPAIRABLE_LOSS = 5.0
 # Sellers that harm alone, such as those with few classes, are sold if together they add this much.
 _MIN_COMPLEMENT_GAIN = 1.5
 # A pilot is not priced if the class shares that it predicts differ this much from its sketch's.
@@ -101,6 +103,8 @@ class OfferBuilder:
         named = sorted(profiles, key=lambda profile: profile.seller_id)
         if len(named) == 1 and not self._has_margin(named):
             return {}  # This saves the estimate, which costs more.
+        if len(named) == 1 and not self.entitlement.profiles:
+            return {named[0].seller_id: 1.0}  # `build_offer` requires a gain from it.
         eligible = list(filter(self._passes_solo_test, named))
         players = named if self._are_complementary(named, eligible) else eligible
         if len(players) < 2:
@@ -119,15 +123,15 @@ class OfferBuilder:
         profiles = [self.market.profiles[seller_id] for seller_id in sorted(shares)]
         if not (profiles and self._has_margin(profiles)):
             return None
-        estimate = self.estimate_mix(profiles).estimate
-        if round_figure(estimate.predicted_gain) < _MIN_PRICED_GAIN:
+        margin = self._measure_margin(profiles)
+        if (priced_gain := self._apply_cap(margin, profiles)) is None:
             return None
         entry = self.estimate_mix(profiles, is_final=is_final)
+        if not (
+            _predicts_gain(entry.estimate) or _predicts_gain(self.estimate_mix(profiles).estimate)
+        ):
+            return None
         deliverable = self.fuse_sellers(profiles)
-        margin = self._measure_margin(profiles)
-        # A fusion ignores a seller that harms pooled training, so naming one cannot lower the cap.
-        estimates = [estimate, *map(self.session.screen_seller, profiles)]
-        priced_gain = max(compute_priced_gain(margin, x) for x in estimates)
         reserve_gain = compute_reserve_gain(
             self.session, profiles, deliverable, self.entitlement, self.tariff.reserve_share
         )
@@ -150,6 +154,21 @@ class OfferBuilder:
             for profile, amount in zip(profiles, amounts, strict=True)
         )
         return Offer(lines, entry, deliverable, margin, priced_gain)
+
+    def _apply_cap(self, margin: float, profiles: Sequence[SellerProfile]) -> float | None:
+        """Return the priced gain under the highest cap of the mix and its sellers, if any gains.
+
+        A fusion ignores a seller that harms pooled training, so naming one cannot lower the cap.
+        """
+
+        def get_highest_gain(estimates: Iterable[Estimate]) -> float | None:
+            gains = (compute_priced_gain(margin, x) for x in estimates if _predicts_gain(x))
+            return max(gains, default=None)
+
+        estimates = list(map(self.session.screen_seller, profiles))
+        if get_highest_gain(estimates) != round_figure(margin):
+            estimates.append(self.estimate_mix(profiles).estimate)
+        return get_highest_gain(estimates)
 
     def _get_shapley_values(self, players: Sequence[SellerProfile]) -> FloatArray:
         fusion = self.session.fusion
@@ -177,11 +196,10 @@ class OfferBuilder:
         )
 
     def _passes_solo_test(self, profile: SellerProfile) -> bool:
-        """Try pooled weighting first, because optimizing the weights takes several estimates."""
-        return (
-            self.session.screen_seller(profile).predicted_gain > 0
-            or self.session.estimate_mix([profile]).estimate.predicted_gain > 0
-        )
+        """Return whether `profile` helps alone. Optimizing its weight takes several estimates."""
+        is_pooled = self.session.task.weighting == "pooled"
+        min_gain = 0.0 if is_pooled else -_MAX_REPAIRABLE_LOSS
+        return self.session.screen_seller(profile).predicted_gain > min_gain
 
     def _are_complementary(self, named: list[SellerProfile], eligible: list[SellerProfile]) -> bool:
         """Return whether all of `named` clearly beat `eligible`, by the proxy and by estimate."""
@@ -211,6 +229,10 @@ def compute_priced_gain(margin: float, estimate: Estimate, cap_share: float = CA
     """
     cap = max(estimate.predicted_gain - estimate.half_width, cap_share * estimate.predicted_gain)
     return max(round_figure(min(margin, cap)), _MIN_PRICED_GAIN)
+
+
+def _predicts_gain(estimate: Estimate) -> bool:
+    return round_figure(estimate.predicted_gain) >= _MIN_PRICED_GAIN
 
 
 def _get_priced_profile(profile: SellerProfile) -> SellerProfile:
