@@ -4,9 +4,10 @@ Distance and a cheap proxy shortlist the sellers, a beam search on the proxy pro
 only a few finalists get an estimate and a price.
 """
 
+import functools
 import math
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import astuple, dataclass
 
 import numpy as np
 
@@ -104,7 +105,7 @@ def _search_within_budget(
         return SearchResult(
             {}, 0, 0.0, selection.reasons, min(selection.excess_prices, default=None)
         )
-    row_values = np.array([finalist.row_values for finalist in finalists], float)
+    row_values = np.array([finalist.row_values for finalist in finalists], np.float32)
     best = max(finalists, key=lambda finalist: finalist.objective)
     return SearchResult(
         best.shares,
@@ -124,12 +125,17 @@ def estimate_selection_bias(row_values: FloatArray, row_weights: FloatArray) -> 
     Args:
         row_values: Shape (model_count, row_count).
     """
-    signs = np.random.default_rng(0).choice([-1.0, 1.0], (len(row_weights), _SPLIT_COUNT))
-    halves = (1 + np.hstack([signs, -signs])) * row_weights[:, None]
-    scores = (row_values - row_values.mean(axis=0)) @ halves
+    scores = (row_values - row_values.mean(axis=0)) * row_weights @ _draw_halves(len(row_weights))
     other_scores = np.roll(scores, _SPLIT_COUNT, axis=1)
     winners = scores.argmax(axis=0), np.arange(2 * _SPLIT_COUNT)
     return 100 * max(0.0, float(np.mean(scores[winners] - other_scores[winners]))) / math.sqrt(2)
+
+
+@functools.lru_cache(16)
+def _draw_halves(row_count: int) -> FloatArray:
+    """Return a column of weights, 0 or 2, for each random half, and then for their complements."""
+    signs = np.random.default_rng(0).choice([-1.0, 1.0], (row_count, _SPLIT_COUNT))
+    return 1 + np.hstack([signs, -signs], dtype=np.float32)
 
 
 def _compute_gains(builder: OfferBuilder, profiles: Sequence[SellerProfile]) -> tuple[float, float]:
@@ -141,6 +147,15 @@ def _compute_gains(builder: OfferBuilder, profiles: Sequence[SellerProfile]) -> 
     deliverable_gain = fusion.gain - fusion.optimism
     predicted_gain = builder.estimate_mix(profiles).estimate.predicted_gain
     return predicted_gain + _MEASURED_SHARE * (deliverable_gain - predicted_gain), deliverable_gain
+
+
+def _price_mix(builder: OfferBuilder, profiles: Sequence[SellerProfile]) -> _Finalist | None:
+    shares = builder.compute_shares(profiles)
+    if (offer := builder.build_offer(shares)) is None:
+        return None
+    sold = [profile for profile in profiles if profile.seller_id in shares]
+    objective = _compute_gains(builder, sold)[0] - _LINE_COST * len(shares)
+    return _Finalist(shares, offer.price_cents, objective, offer.entry.estimate.row_values)
 
 
 class _FinalistSelection:
@@ -176,19 +191,19 @@ class _FinalistSelection:
 
     def add_mix(self, profiles: Sequence[SellerProfile]) -> None:
         """Price `profiles`, and record a finalist or the reason against one."""
-        shares = self._builder.compute_shares(profiles)
-        offer = self._builder.build_offer(shares)
-        if offer is not None and offer.price_cents <= self._budget_cents:
-            sold = [profile for profile in profiles if profile.seller_id in shares]
-            objective = _compute_gains(self._builder, sold)[0] - _LINE_COST * len(shares)
-            self.finalists[tuple(shares)] = _Finalist(
-                shares, offer.price_cents, objective, offer.entry.estimate.row_values
-            )
+        builder, entitlement = self._builder, self._builder.entitlement
+        terms = *astuple(builder.tariff), entitlement.unpriced_gain, entitlement.operator_gain
+        finalist = builder.session.cache.get_or_compute(
+            ("finalist", builder.build_cache_key(profiles), terms),
+            lambda: _price_mix(builder, profiles),
+        )
+        if finalist is not None and finalist.price_cents <= self._budget_cents:
+            self.finalists[tuple(finalist.shares)] = finalist
             return
-        if offer is not None:
-            self.excess_prices.append(offer.price_cents)
+        if finalist is not None:
+            self.excess_prices.append(finalist.price_cents)
         if len(profiles) == 1:
-            self.reasons[profiles[0].seller_id] = "no_gain" if offer is None else "over_budget"
+            self.reasons[profiles[0].seller_id] = "no_gain" if finalist is None else "over_budget"
 
 
 class _BeamSearch:
