@@ -21,8 +21,10 @@ from lattice_exchange.protocol.arrays import FloatArray, IntArray
 _WEIGHT_PENALTY, _INTERCEPT_PENALTY = 5.0, 5.0
 _MAX_ROW_COUNT = 8_192
 _MAX_EVALUATION_COUNT = 30
-# A Newton decrement below this, in nats, is within the sampling error of one parameter.
-_TOLERANCE = 0.5
+# The loss is nearly quadratic along a Newton step within both of these, so it is the last.
+_MAX_UNCHECKED_DECREMENT, _MAX_UNCHECKED_STEP = 16.0, 0.3
+
+Sources = Sequence[FloatArray] | FloatArray
 
 
 @dataclass(frozen=True)
@@ -41,12 +43,17 @@ class Stack:
     weight_freedom: float
     intercept_freedom: float
 
-    def combine_sources(self, sources: Sequence[FloatArray]) -> FloatArray:
+    def combine_sources(self, sources: Sources) -> FloatArray:
         """Return the weighted sum of `sources`, plus the intercepts."""
-        return _combine_sources(self.weights, self.intercepts, np.asarray(sources))
+        stacked = np.asarray(sources)
+        logits: FloatArray = (self.weights @ stacked.reshape(len(stacked), -1)).reshape(
+            stacked.shape[1:]
+        )
+        logits += self.intercepts[:, None]
+        return logits
 
 
-def fit_stack(offsets: FloatArray, sources: Sequence[FloatArray], labels: IntArray) -> Stack:
+def fit_stack(offsets: FloatArray, sources: Sources, labels: IntArray) -> Stack:
     """Fit `offsets + stack.combine_sources(sources)` by Newton's method with step halving.
 
     Args:
@@ -55,7 +62,7 @@ def fit_stack(offsets: FloatArray, sources: Sequence[FloatArray], labels: IntArr
     """
     rows = slice(None, None, -(-len(labels) // _MAX_ROW_COUNT))
     offsets, labels = pack_floats(offsets[:, rows]), labels[rows].astype(np.int64)
-    stacked = np.array([source[:, rows] for source in sources], np.float32, order="C")
+    stacked = pack_floats(np.asarray(sources)[:, :, rows])
     source_count, class_count, row_count = stacked.shape
     penalties = np.repeat([_WEIGHT_PENALTY, _INTERCEPT_PENALTY], [source_count, class_count])
     point = step = np.zeros(len(penalties))
@@ -72,7 +79,9 @@ def fit_stack(offsets: FloatArray, sources: Sequence[FloatArray], labels: IntArr
         # The relative term exceeds float32's rounding, which could make the matrix indefinite.
         inverse = np.linalg.inv(hessian + np.diag(penalties + 1e-5 * hessian.diagonal()))
         step = inverse @ gradient
-        if gradient @ step < _TOLERANCE:
+        decrement = float(gradient @ step)
+        if decrement < _MAX_UNCHECKED_DECREMENT and abs(step).max() < _MAX_UNCHECKED_STEP:
+            point, losses = point - step, [*losses, losses[-1] - decrement / 2]
             break
     freedoms = (1 - penalties * inverse.diagonal()) / row_count
     return Stack(
@@ -104,14 +113,6 @@ def compute_expected_gain(
         find_top_classes(pack_floats(x)) for x in (decisions, other_decisions)
     )
     return 100 * float(np.sum(values[classes, rows] - values[other_classes, rows]))
-
-
-def _combine_sources(
-    weights: FloatArray, intercepts: FloatArray, sources: FloatArray
-) -> FloatArray:
-    logits: FloatArray = (weights @ sources.reshape(len(sources), -1)).reshape(sources.shape[1:])
-    logits += intercepts[:, None]
-    return logits
 
 
 @compile_kernel
