@@ -13,8 +13,12 @@ from lattice_exchange.models.compilation import (
     compile_kernel,
     pack_floats,
 )
-from lattice_exchange.models.kernels import add_inner_products, find_top_classes, normalize_logits
-from lattice_exchange.models.network import compute_softmax
+from lattice_exchange.models.kernels import (
+    add_inner_products,
+    compute_probabilities,
+    find_top_classes,
+    normalize_logits,
+)
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 
 # Precisions of the normal priors around zero. They matter for a class with a few rows.
@@ -107,7 +111,7 @@ def compute_expected_gain(
         decisions: A model predicts the class with the largest value in each column.
         class_weights: A row's share of the score, by its label. By default all rows count equally.
     """
-    values, rows = compute_softmax(logits), np.arange(logits.shape[1])
+    values, rows = compute_probabilities(logits)[0], np.arange(logits.shape[1])
     values *= 1 / len(rows) if class_weights is None else class_weights[:, None]
     classes, other_classes = (
         find_top_classes(pack_floats(x)) for x in (decisions, other_decisions)

@@ -6,6 +6,7 @@ import numpy as np
 
 from lattice_exchange.models.distillation import distill_network
 from lattice_exchange.models.network import Layer, apply_layers
+from lattice_exchange.valuation.estimation.free_ensemble import compute_gain
 from lattice_exchange.valuation.estimation.fused_layers import build_fused_layers
 from lattice_exchange.valuation.estimation.task_fusion import Fusion, TaskFusion
 from lattice_exchange.valuation.statistics.context import MarketContext
@@ -42,4 +43,4 @@ def build_delivered_model(
         np.random.default_rng(0),
     )
     logits = apply_layers(student, validation).astype(np.float32)
-    return DeliveredModel(task_fusion.compute_gain(logits), student)
+    return DeliveredModel(compute_gain(task_fusion.task, logits), student)

@@ -38,7 +38,7 @@ def build_fused_layers(
     members = [*free_members, *(member for group in source_members for member in group)]
 
     def combine_members(values: Sequence[FloatArray]) -> FloatArray:
-        remaining, free = iter(values), task_fusion.free_fit
+        remaining, free = iter(values), task_fusion.ensemble.fit
         free_logits = free.combine_models([next(remaining) for _ in free_members])
         terms = [
             task_fusion.get_source_fit(source).compute_terms(
@@ -46,7 +46,10 @@ def build_fused_layers(
             )
             for source, group in zip(fusion.sources, source_members, strict=True)
         ]
-        return combine_mix(free, free_logits, terms, fusion.stack) + task_fusion.decision_offsets
+        return (
+            combine_mix(free, free_logits, terms, fusion.stack)
+            + task_fusion.ensemble.decision_offsets
+        )
 
     # The fusion is affine in each column, so it maps coefficients as it maps logits. Its constant,
     # which the last column receives, belongs to the biases only.

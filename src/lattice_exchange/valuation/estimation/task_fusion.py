@@ -9,10 +9,14 @@ from typing import Self
 import numpy as np
 
 from lattice_exchange.models.full_width import FullWidthModel, linearize_model, merge_model_classes
-from lattice_exchange.models.network import compute_softmax
 from lattice_exchange.models.stacking import Stack, compute_expected_gain
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.specs import ModelSpec
+from lattice_exchange.valuation.estimation.free_ensemble import (
+    FreeEnsemble,
+    compute_gain,
+    fit_free_ensemble,
+)
 from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.pilots import fusion
 from lattice_exchange.valuation.result_cache import CacheKey, ResultCache, ValueT
@@ -81,23 +85,14 @@ class TaskFusion:
         self._cache = cache
 
     @cached_property
-    def free_fit(self) -> fusion.FreeFit:
+    def ensemble(self) -> FreeEnsemble:
         """The stack of the task's free models."""
-        return self._get_or_compute(("free_fit",), self._fit_free_models)
-
-    @cached_property
-    def decision_offsets(self) -> FloatArray:
-        """Shape (class_count, 1). The log class priors that are best for the task's metric."""
-        log_priors = self.free_fit.log_priors
-        if self.task.scorer.metric != "balanced_accuracy":
-            return log_priors
-        # Only a class without validation rows has a negative entry.
-        return np.minimum(log_priors, 0)
+        return self._get_or_compute(("ensemble",), lambda: fit_free_ensemble(self.task))
 
     @cached_property
     def free_terms(self) -> FloatArray:
         """The sum of no seller's terms."""
-        class_count, row_count = self._free_logits.shape
+        class_count, row_count = self.ensemble.logits.shape
         return np.zeros((class_count, row_count + 1), np.float32)
 
     def get_terms(self, profile: SellerProfile) -> FloatArray:
@@ -106,8 +101,8 @@ class TaskFusion:
 
     def score_terms(self, summed_terms: FloatArray) -> float:
         """Return the gain of a sum of terms."""
-        logits = fusion.combine_terms(self.free_fit, self._free_decisions, summed_terms)
-        return self.compute_gain(logits)
+        logits = fusion.combine_terms(self.ensemble.fit, self.ensemble.decisions, summed_terms)
+        return compute_gain(self.task, logits)
 
     def fuse_sellers(self, profiles: Iterable[SellerProfile]) -> Fusion:
         """Return the model that a purchase of `profiles` delivers. Their order has no effect."""
@@ -117,27 +112,23 @@ class TaskFusion:
         """Return the fusion of the free models with `sources`, which may be none."""
         selected = self._limit_hidden_units(sorted(sources, key=lambda source: source.key))
         fitted = [self._get_source_terms(source) for source in selected]
-        free, terms, stack = self.free_fit, [terms for _, terms in fitted], None
+        free, terms, stack = self.ensemble.fit, [terms for _, terms in fitted], None
         if len(selected) > 1:
             stack = self._get_or_compute(
                 ("mix_stack", *((source.key, source.is_linearized) for source in selected)),
-                lambda: fusion.fit_mix(free, self._free_logits, terms, self.task.scorer.labels),
+                lambda: fusion.fit_mix(free, self.ensemble.logits, terms, self.task.scorer.labels),
             )
-        logits = fusion.combine_mix(free, self._free_logits, terms, stack) + self.decision_offsets
+        logits = (
+            fusion.combine_mix(free, self.ensemble.logits, terms, stack)
+            + self.ensemble.decision_offsets
+        )
         freedom = free.stack.weight_freedom + free.stack.intercept_freedom
         freedom += sum(fit.stack.weight_freedom for fit, _ in fitted)
-        optimism = _OPTIMISM_FACTOR * self._row_deviation * freedom
-        gain = self.compute_gain(logits)
+        optimism = _OPTIMISM_FACTOR * self.ensemble.row_deviation * freedom
+        gain = compute_gain(self.task, logits) if selected else self.ensemble.gain
         is_distilled = selected and self.task.model.kind == "mlp"
         loss = self._estimate_distillation_loss(selected, gain) if is_distilled else 0.0
         return Fusion(logits, gain - loss, loss, optimism, tuple(selected), stack)
-
-    def compute_gain(self, logits: FloatArray) -> float:
-        """Return the gain of a model with these `logits` on the validation rows."""
-        scorer = self.task.scorer
-        is_argmax_enough = scorer.metric in ("accuracy", "balanced_accuracy")
-        score = scorer.compute_score(logits if is_argmax_enough else compute_softmax(logits))
-        return score - self.task.baseline_score
 
     def compute_expected_margin(self, fused: Fusion, other: Fusion) -> float:
         """Return the gain over `other` that the probabilities of `fused` imply.
@@ -148,7 +139,7 @@ class TaskFusion:
         if scorer.metric == "balanced_accuracy":
             class_weights = np.zeros(len(fused.logits), np.float32)
             class_weights[scorer.labels] = scorer.row_weights
-        logits = fused.logits + (self.free_fit.log_priors - self.decision_offsets)
+        logits = fused.logits + (self.ensemble.fit.log_priors - self.ensemble.decision_offsets)
         margin = compute_expected_gain(logits, fused.logits, other.logits, class_weights)
         return margin - fused.distillation_loss + other.distillation_loss
 
@@ -164,40 +155,12 @@ class TaskFusion:
             return models
         return [linearize_model(model, rows) for model in models]
 
-    @cached_property
-    def _free_logits(self) -> FloatArray:
-        return self.free_fit.combine_models([model.logits for model in self.task.free_models])
-
-    @cached_property
-    def _free_decisions(self) -> FloatArray:
-        return self._free_logits + self.decision_offsets
-
-    @cached_property
-    def _row_deviation(self) -> float:
-        """The standard error of the free fusion's score, times the root of the row count."""
-        weights = self.task.scorer.row_weights
-        values = self.task.scorer.score_rows(compute_softmax(self._free_decisions))
-        standard_error = 100 * np.linalg.norm((values - values @ weights) * weights)
-        return float(standard_error * np.sqrt(len(values)))
-
-    def _fit_free_models(self) -> fusion.FreeFit:
-        models = self.task.free_models
-        counts = np.stack([model.class_counts for model in models])
-        exponents = np.array([[model.spec.class_weight_exponent] for model in models])
-        return fusion.fit_free_models(
-            [model.logits for model in models],
-            counts * (counts.mean(axis=1, keepdims=True) / np.maximum(counts, 1)) ** exponents,
-            counts.max(axis=0),
-            self.task.scorer.labels,
-        )
-
     def _get_source_terms(self, source: ModelSource) -> tuple[fusion.SellerFit, FloatArray]:
         def fit_source() -> tuple[fusion.SellerFit, FloatArray]:
-            task, free = self.task, (self.free_fit, self._free_logits)
+            task, free = self.task, (self.ensemble.fit, self.ensemble.logits)
             logits = [x.compute_logits(task.validation_rows) for x in self.adapt_models(source)]
             class_counts = task.merge_classes(source.class_counts)
-            fit = fusion.fit_seller_models(*free, logits, class_counts, task.scorer.labels)
-            return fit, fit.compute_terms(*free, logits)
+            return fusion.fit_seller_models(*free, logits, class_counts, task.scorer.labels)
 
         return self._get_or_compute(("terms", source.key, source.is_linearized), fit_source)
 

@@ -10,6 +10,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from lattice_exchange.models.compilation import Matrix, compile_kernel, pack_floats
 from lattice_exchange.models.stacking import Stack, fit_stack
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 
@@ -35,7 +36,7 @@ class FreeFit:
 
     def combine_models(self, logits: Sequence[FloatArray]) -> FloatArray:
         """Return the free logits: those of the stack, for classes of equal frequency."""
-        return self.stack.combine_sources(_list_free_sources(logits, self.class_masses))
+        return self.stack.combine_sources(_build_free_sources(logits, self.class_masses))
 
 
 @dataclass(frozen=True)
@@ -57,12 +58,19 @@ class SellerFit:
         The last column is each class's precision, in rows. It follows from how far the stack moved
         away from the free models, so a large seller with useless pilots dilutes no other seller.
         """
-        sources = _list_seller_sources(free, free_logits, logits, self.class_counts)
-        free_share = np.clip(1 + self.stack.weights[:2].sum(), _MIN_FREE_SHARE, _MAX_FREE_SHARE)
+        sources = _build_seller_sources(free, free_logits, logits, self.class_counts)
+        return self.convert_sources(free, sources)
+
+    def convert_sources(self, free: FreeFit, sources: FloatArray) -> FloatArray:
+        """Return `compute_terms`, given the sources of the stack."""
+        free_share = min(
+            max(1 + float(self.stack.weights[:2].sum()), _MIN_FREE_SHARE), _MAX_FREE_SHARE
+        )
         row_count = free.class_counts.sum() * (1 / free_share - 1)
         precisions = (row_count / self.class_counts.sum() * self.class_counts)[:, None]
         correction = self.stack.combine_sources(sources)
-        return np.hstack([(precisions + free.class_counts) * correction, precisions])
+        correction *= precisions + free.class_counts
+        return np.concatenate([correction, precisions], axis=1)
 
 
 def fit_free_models(
@@ -76,7 +84,7 @@ def fit_free_models(
     validation_counts = np.maximum(validation_counts, (class_masses > 0).all(axis=0))
     log_priors = np.log(validation_counts + 0.1, dtype=np.float32)[:, None]
     class_masses = class_masses.astype(np.float32)
-    sources = _list_free_sources(logits, class_masses)
+    sources = _build_free_sources(logits, class_masses)
     stack = fit_stack(np.broadcast_to(log_priors, sources[0].shape), sources, labels)
     return FreeFit(class_masses, class_counts.astype(np.float32)[:, None] + 0.5, log_priors, stack)
 
@@ -87,64 +95,79 @@ def fit_seller_models(
     logits: Sequence[FloatArray],
     class_counts: FloatArray,
     labels: IntArray,
-) -> SellerFit:
-    """Stack models with these `logits`, which were trained on `class_counts` rows."""
+) -> tuple[SellerFit, FloatArray]:
+    """Stack models that were trained on `class_counts` rows. Return the fit and its terms."""
     class_counts = class_counts.astype(np.float32)
-    sources = _list_seller_sources(free, free_logits, logits, class_counts)
-    return SellerFit(class_counts, fit_stack(free_logits + free.log_priors, sources, labels))
+    sources = _build_seller_sources(free, free_logits, logits, class_counts)
+    fit = SellerFit(class_counts, fit_stack(free_logits + free.log_priors, sources, labels))
+    return fit, fit.convert_sources(free, sources)
 
 
 def fit_mix(
     free: FreeFit, free_logits: FloatArray, terms: Sequence[FloatArray], labels: IntArray
 ) -> Stack:
     """Fit how far to move from the precision-weighted mean of several sellers' corrections."""
-    sources = _list_mix_sources(free, free_logits, terms)
-    return fit_stack(sum(sources, free.log_priors), sources, labels)
+    variances = _compute_variances(free, terms)
+    sources = np.empty((1 + len(terms), *free_logits.shape), np.float32)
+    sources[0] = free_logits
+    for source, seller_terms in zip(sources[1:], terms, strict=True):
+        np.multiply(seller_terms[:, :-1], variances, out=source)
+    return fit_stack(sources.sum(axis=0) + free.log_priors, sources, labels)
 
 
 def combine_mix(
     free: FreeFit, free_logits: FloatArray, terms: Sequence[FloatArray], stack: Stack | None
 ) -> FloatArray:
     """Return the fused logits for classes of equal frequency. `stack` is from `fit_mix`."""
-    sources = _list_mix_sources(free, free_logits, terms)
-    logits = sum(sources[1:], free_logits)
-    return logits if stack is None else logits + stack.combine_sources(sources)
+    weights = [1.0] * (1 + len(terms)) if stack is None else (1 + stack.weights).tolist()
+    logits: FloatArray = weights[0] * free_logits
+    if terms:
+        weighted_terms = sum(map(np.multiply, weights[2:], terms[1:]), weights[1] * terms[0])
+        logits += weighted_terms[:, :-1] * _compute_variances(free, terms)
+    return logits if stack is None else logits + stack.intercepts[:, None]
 
 
 def combine_terms(free: FreeFit, free_logits: FloatArray, summed_terms: FloatArray) -> FloatArray:
     """Return `combine_mix` without a stack, from the sum of the sellers' terms."""
-    logits = summed_terms[:, :-1] * (1 / (summed_terms[:, -1:] + free.class_counts))
-    logits += free_logits
+    return _add_corrections(pack_floats(free_logits), pack_floats(summed_terms), free.class_counts)
+
+
+@compile_kernel
+def _add_corrections(free_logits: Matrix, terms: Matrix, free_counts: Matrix) -> FloatArray:
+    logits = np.empty(free_logits.shape, np.float32)
+    for label in range(len(logits)):
+        variance = np.float32(1) / (terms[label, -1] + free_counts[label, 0])
+        for row in range(free_logits.shape[1]):
+            logits[label, row] = free_logits[label, row] + variance * terms[label, row]
     return logits
 
 
-def _remove_priors(logits: FloatArray, class_masses: FloatArray) -> FloatArray:
-    return np.asarray(logits - np.log(class_masses + 0.5)[:, None])
+def _compute_log_priors(class_masses: FloatArray) -> FloatArray:
+    return np.expand_dims(np.log(class_masses + 0.5), -1)
 
 
-def _center_logits(logits: FloatArray, class_masses: FloatArray) -> FloatArray:
-    """Remove each row's arbitrary constant, using only the classes that have mass."""
-    return np.asarray(logits - class_masses / class_masses.sum() @ logits)
+def _center_logits(logits: FloatArray, class_masses: FloatArray) -> None:
+    """Remove each row's arbitrary constant from several models, using the classes with mass."""
+    logits -= (class_masses / class_masses.sum(axis=-1, keepdims=True))[..., None, :] @ logits
 
 
-def _list_free_sources(logits: Sequence[FloatArray], class_masses: FloatArray) -> list[FloatArray]:
-    return [
-        (masses > 0)[:, None] * _center_logits(_remove_priors(model_logits, masses), masses)
-        for model_logits, masses in zip(logits, class_masses, strict=True)
-    ]
+def _build_free_sources(logits: Sequence[FloatArray], class_masses: FloatArray) -> FloatArray:
+    sources: FloatArray = np.array(logits) - _compute_log_priors(class_masses)
+    _center_logits(sources, class_masses)
+    sources *= (class_masses > 0)[..., None]
+    return sources
 
 
-def _list_seller_sources(
+def _build_seller_sources(
     free: FreeFit, free_logits: FloatArray, logits: Sequence[FloatArray], class_counts: FloatArray
-) -> list[FloatArray]:
+) -> FloatArray:
     """A seller's models replace the free logits of a class only as far as it has that class."""
-    shares = class_counts[:, None] / (class_counts[:, None] + free.class_counts)
-    models = [free_logits, *(_remove_priors(x, class_counts) for x in logits)]
-    return [free_logits, *(shares * _center_logits(x, class_counts) for x in models)]
+    sources = np.array([free_logits, free_logits, *logits])
+    sources[2:] -= _compute_log_priors(class_counts)
+    _center_logits(sources[1:], class_counts)
+    sources[1:] *= class_counts[:, None] / (class_counts[:, None] + free.class_counts)
+    return sources
 
 
-def _list_mix_sources(
-    free: FreeFit, free_logits: FloatArray, terms: Sequence[FloatArray]
-) -> list[FloatArray]:
-    variances = 1 / sum((seller_terms[:, -1:] for seller_terms in terms), free.class_counts)
-    return [free_logits, *(seller_terms[:, :-1] * variances for seller_terms in terms)]
+def _compute_variances(free: FreeFit, terms: Sequence[FloatArray]) -> FloatArray:
+    return 1 / sum((seller_terms[:, -1:] for seller_terms in terms), free.class_counts)

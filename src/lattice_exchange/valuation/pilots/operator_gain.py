@@ -27,9 +27,9 @@ def measure_operator_gain(
     )
     free_logits, rows = free.combine_models([task.logits]), context.build_input_rows(task.features)
     logits = [model.compute_logits(rows) for model in models]
-    fit = fusion.fit_seller_models(free, free_logits, logits, class_counts, task.labels)
+    _, terms = fusion.fit_seller_models(free, free_logits, logits, class_counts, task.labels)
     decisions = free_logits + free.log_priors
-    fused = fusion.combine_terms(free, decisions, fit.compute_terms(free, free_logits, logits))
+    fused = fusion.combine_terms(free, decisions, terms)
     subset_decisions = subset.combine_models([task.subset_logits]) + free.log_priors
     return min(
         compute_expected_gain(fused, fused, decisions),

@@ -4,8 +4,8 @@ import math
 
 import numpy as np
 
+from lattice_exchange.models.kernels import compute_probabilities
 from lattice_exchange.models.metrics import Scorer
-from lattice_exchange.models.network import compute_softmax
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.estimation.session import TaskSession
 from lattice_exchange.valuation.estimation.task_fusion import Fusion
@@ -26,8 +26,11 @@ def predict_delivered_interval(
 ) -> tuple[float, float]:
     """Return the 90% interval of the model's gain on 3,000 new rows like the validation rows."""
     task, scorer = session.task, session.task.scorer
-    baseline = np.mean([*map(scorer.score_rows, task.baseline_probabilities)], axis=0)
-    differences = scorer.score_rows(compute_softmax(fusion.logits)) - baseline
+    baseline = session.cache.get_or_compute(
+        ("baseline_row_values",),
+        lambda: np.mean([*map(scorer.score_rows, task.baseline_probabilities)], axis=0),
+    )
+    differences = scorer.score_rows(compute_probabilities(fusion.logits)[0]) - baseline
     standard_error = _estimate_standard_error(scorer, differences, len(fusion.logits))
     standard_error *= math.sqrt(task.design_effect)
     half_width = (

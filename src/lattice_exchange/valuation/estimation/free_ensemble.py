@@ -1,0 +1,56 @@
+"""The weighted sum of a task's free models, from which every fusion starts."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from lattice_exchange.models.kernels import compute_probabilities
+from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.valuation.pilots.fusion import FreeFit, fit_free_models
+from lattice_exchange.valuation.tasks.task import PreparedTask
+
+
+@dataclass(frozen=True)
+class FreeEnsemble:
+    """The stack of the free models on the validation rows.
+
+    Attributes:
+        logits: Shape (class_count, row_count), for classes of equal frequency.
+        decision_offsets: Shape (class_count, 1). The log priors that are best for the metric.
+        decisions: The sum of those two.
+        row_deviation: The standard error of `gain`, times the root of the row count.
+    """
+
+    fit: FreeFit
+    logits: FloatArray
+    decision_offsets: FloatArray
+    decisions: FloatArray
+    gain: float
+    row_deviation: float
+
+
+def fit_free_ensemble(task: PreparedTask) -> FreeEnsemble:
+    """Stack `task.free_models` on the validation rows."""
+    models, scorer = task.free_models, task.scorer
+    counts = np.stack([model.class_counts for model in models])
+    exponents = np.array([[model.spec.class_weight_exponent] for model in models])
+    masses = counts * (counts.mean(axis=1, keepdims=True) / np.maximum(counts, 1)) ** exponents
+    model_logits = [model.logits for model in models]
+    fit = fit_free_models(model_logits, masses, counts.max(axis=0), scorer.labels)
+    logits, offsets = fit.combine_models(model_logits), fit.log_priors
+    if scorer.metric == "balanced_accuracy":
+        offsets = np.minimum(offsets, 0)  # Only a class that the buyer lacks has a negative entry.
+    decisions, weights = logits + offsets, scorer.row_weights
+    values = scorer.score_rows(compute_probabilities(decisions)[0])
+    standard_error = 100 * np.linalg.norm((values - values @ weights) * weights)
+    row_deviation = float(standard_error * np.sqrt(len(values)))
+    return FreeEnsemble(
+        fit, logits, offsets, decisions, compute_gain(task, decisions), row_deviation
+    )
+
+
+def compute_gain(task: PreparedTask, logits: FloatArray) -> float:
+    """Return the gain of a model with these `logits` on the validation rows."""
+    is_argmax_enough = task.scorer.metric in ("accuracy", "balanced_accuracy")
+    likelihoods = logits if is_argmax_enough else compute_probabilities(logits)[0]
+    return task.scorer.compute_score(likelihoods) - task.baseline_score
