@@ -15,7 +15,7 @@ from testing.cheating.fabrication import Records
 from testing.cheating.refitting import refit_models
 
 _MIN_ATTACKED_GAIN = 1.0
-_CRAFTED_PENALTIES = (1e3, 1e4, 1e5, 1e6)
+_CRAFTED_PENALTIES = {"logistic_regression": (1e3, 1e4, 1e5, 1e6), "mlp": (100.0, 1e3)}
 
 
 class Attack(NamedTuple):
@@ -66,7 +66,7 @@ def iterate_attacks(
         )
         for name, craft in PRICE_ATTACKS.items()
     ]
-    penalized = (replace(model, l2_penalty=penalty) for penalty in _CRAFTED_PENALTIES)
+    penalized = (replace(model, l2_penalty=penalty) for penalty in _CRAFTED_PENALTIES[model.kind])
     tasks = (simulation.create_task(buyer, spec, "accuracy") for spec in penalized)
     attacks.append(buy_cheapest("a crafted penalty", tasks))
     yield from attacks
