@@ -67,7 +67,10 @@ class SimulatedTask:
         return build_delivered_model(self.context, self.data, task_fusion, fusion).layers
 
     def score_purchase(self, seller_ids: Sequence[str]) -> float:
-        """Score `deliver_model`. A distillation takes seconds, so it is cached by its teacher."""
+        """Score `deliver_model`. A distillation takes seconds, so it is cached by its teacher.
+
+        Delete the directories `scores` after a change to the distillation.
+        """
         digest = hashlib.sha256(self._fuse_sellers(seller_ids).logits.tobytes()).hexdigest()
         path = self.cache_directory / "scores" / f"{self.data.metric}-{digest[:16]}.pickle"
         return get_or_compute(path, lambda: self.score_layers(self.deliver_model(seller_ids)))

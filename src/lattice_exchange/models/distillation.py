@@ -16,16 +16,16 @@ from lattice_exchange.models.network import (
 )
 from lattice_exchange.protocol.arrays import FloatArray
 
-_STEP_COUNT = 2_000
-_LEARNING_RATE_AT_UNIT_WIDTH = 0.08
+_STEP_COUNT = 3_000
+_LEARNING_RATE_AT_UNIT_WIDTH = 0.16
 _WEIGHT_DECAY = 1e-5
 _MAX_REAL_ROW_COUNT = 16_384
-_BLOCK_ROW_COUNT, _MAX_BLOCK_COUNT = 4_096, 12
+_BLOCK_ROW_COUNT, _MAX_BLOCK_COUNT = 4_096, 24
 _MAX_SYNTHETIC_VALUE_COUNT = 2**26
 # A synthetic row is a multiple of one real row, plus one of the difference of two others.
-_ROW_FACTOR, _DIFFERENCE_FACTOR = 0.9, 0.35
+_ROW_FACTOR, _DIFFERENCE_FACTOR = 0.8, 0.45
 # The rows of each batch that are drawn from `scored_features` alone.
-_SCORED_BATCH_SIZE = 40
+_SCORED_BATCH_SIZE = 24
 
 
 def distill_network(

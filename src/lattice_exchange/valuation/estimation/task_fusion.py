@@ -29,7 +29,7 @@ _MAX_MLP_SOURCE_COUNT = 8
 _OPTIMISM_FACTOR = 0.6
 # The points that a student of H units loses on K classes: a constant; this many times K / H of the
 # fusion's gain over a linear one; and this many times the squared halvings by which H is below K.
-_CONSTANT_LOSS, _NON_LINEAR_LOSS_FACTOR, _RANK_LOSS_FACTOR = 0.1, 0.8, 1.5
+_CONSTANT_LOSS, _NON_LINEAR_LOSS_FACTOR, _RANK_LOSS_FACTOR = 0.1, 0.55, 1.5
 
 
 @dataclass(frozen=True)
