@@ -49,6 +49,27 @@ pilot's hidden units.
 | Fitted, starting from the sizes | 4.76 / 6.32 | 6.42 / 7.85 |
 | **Fitted, starting from the proxy (kept)** | 4.82 / 6.61 | 6.44 / 8.13 |
 
+## What limits the value
+
+On GTSRB the delivery has about 0.6 of tuned pooled training's margin. Test points against the stack, for two large
+sellers on six real markets, as the range of the markets' means:
+
+| Change | Points |
+| --- | --- |
+| A second weight for each model, scaled by the class's size | -0.3 to +0.3 |
+| Refit each free model's weight with the seller's | 0.0 to +0.2 |
+| The estimator's calibrated teacher instead of sketch and linear pilot | -0.2 to +0.3 |
+| Add a discriminant with the seller's means and the buyer's covariance | -0.5 to +0.1 |
+| Add one that is self-trained on the buyer's rows | -1.2 to +0.2 |
+| Weights for each class | -1.3 to +0.2 |
+| 10 or 100 times the penalty on intercepts (accuracy) | -0.3 to +0.3 |
+| A class that only the validation set lacks keeps its prior (**kept**) | +0.3 and +0.5 balanced on two GTSRB markets, else 0 |
+| Add the sketch's quadratic discriminant, for MLP tasks | -0.2 to +2.5 |
+| The same without the market prior, which had leaked other sellers' rows | -0.1 to +0.6 |
+
+So the fusion is not the limit. On the two GTSRB markets with many classes, a model without privacy noise would add
+1.5 and 3.8 accuracy points. With the rows of the classes that are too small to be listed, it would add 4.4 and 4.2.
+
 ## Optimism
 
 The stack is scored on the rows that fitted it. With 600 rows, its score there exceeded that on other rows:
@@ -82,10 +103,26 @@ loses about K / H of the gain over the linear fusion, and more once H is below K
 balanced accuracy with very rare classes (2.2 against 7.6 points at 32 units in the worst case) and for
 24 classes in 8 units. A realized gain below the priced one is refunded.
 
+With 64 units on non-linear families, that student lost 0.95 points of the teacher's expected accuracy, a fifth of
+the margin. By itself, each change took that to:
+
+| Change | Loss | Core-seconds |
+| --- | --- | --- |
+| None | 0.95 | 0.43 |
+| 6,000 steps | 0.71 | 1.17 |
+| Four times the synthetic rows | 0.85 | 0.73 |
+| More noise in them; less | 0.81; 1.13 | 0.43 |
+| 2.5 times the learning rate; half | 0.89; 1.04 | 0.42 |
+| No extra validation rows in a batch | 0.90 | 0.43 |
+| More rows, noise and rate together, at 2,000; 4,000 steps (from 0.90, with a fifth market) | 0.71; 0.56 | 0.46; 0.77 |
+
+The last is kept at 3,000 steps, and the allowance's factor fell from 0.8 to 0.55.
+
 A linear model needs no student, which would only converge to the same weights. It is a sum of three
 models with independent noise and unknown weights. The combination of it and the free models that is
 nearest to the linear pilot, found by knowing the pilot, still differs by 6 to 58% of its norm on ten
 markets (median 25%). For a seller without pilots the buyer does learn the sketch's linear model.
+That distance protects nothing: see [reserve.md](reserve.md).
 
 ## Cost
 

@@ -29,12 +29,61 @@ cheat's records. Median priced over delivered gain on ten markets, for the offer
 | The predicted gain | 0.92 | An excess of 2.0 in the seeded test, with the previous estimator |
 | Less one half-width | 0.76 | Small sellers have wide intervals, so padding paid more |
 | And at least a third of the prediction | 0.81 | |
-| And no optimism subtracted where the single tuned model beats the ensemble | 0.83 | **Kept**, at 1.05 half-widths |
+| And no optimism subtracted where the single tuned model beats the ensemble | 0.83 | |
 
 The docs' markets had read 0.76 under the second row, which prompted the last two. The 1.05 was chosen against the tests. At 1.0 the seeded cheat's excess is 1.03 for a limit of 1, on one
 task whose prediction is 4.5 too high. At 1.1 the cap takes 0.3 from a large honest seller in another test.
 Harm to pooled training also keeps a third of the offers with a positive margin from being sold at all.
 Dropping the cap and that rule would sell them, but would show a negative offered gain beside a price.
+
+**Calibrating the cap.** That test took a 95th percentile of two tasks. It now has 40, and the limit of 0.5.
+`calibration.price_cap` prices five cheats on 240 other tasks, and 370 honest offers. Only markets with weak free
+models constrain the cap: in the default ones, no cheat exceeds 0.01 even without it.
+
+| Cap, for a prediction g and a half-width h | The worst cheat's excess | Priced over delivered: real, synthetic |
+| --- | --- | --- |
+| None | 2.38 | 0.94, 0.96 |
+| g; g - 0.4 h; g - 0.6 h; g - h | 1.32; 0.96; 0.20; 0.07 | 0.91, 0.95; 0.89, 0.92; 0.88, 0.82; 0.85, 0.76 |
+| g^3 / (g^2 + h^2); with 2 h | 0.78; 0.20 | 0.88, 0.85; 0.86, 0.78 |
+| 0.5 g; 0.65 g | 0.21; 0.41 | 0.88, 0.85; 0.90, 0.93 |
+| **The larger of g - h and 0.5 g** | 0.34 | 0.89, 0.88 |
+
+A multiple of h meets both limits only from 0.5 to 0.65, and would move with every refit. A plain share underpays
+even a certain prediction. The kept rule has the interval's own lower end, and its share is feasible from about 0.3 to
+0.7. The excess is a percentile: 5% of the worst cheat's quotes exceed 0.5, by up to 3 points.
+
+On the synthetic markets of the docs the ratio was still 0.68. Most of that was not the cap, but the allowance for
+distillation ([fusion.md](fusion.md)), and a free alternative that is the best of many on the rows that score it.
+The second remains, because a priced gain never exceeds the difference that the quote shows.
+
+**Which sellers are sold, and the search's objective.** Regret in points, for the best two of five sellers, with each
+source's constants left out. "Nearest first" has 1.01 on 11 real markets and 4.50 on 8 synthetic ones.
+
+| A seller's own prediction must exceed | Weight of the prediction: 0 | 0.5 | 0.75 | 1 |
+| --- | --- | --- | --- | --- |
+| 0.7 h - 1 | 0.83, 1.34 | 0.28, 0.89 (before) | 0.24, 0.84 | 0.26, 0.85 |
+| 0 | 0.89, 1.21 | 0.26, 0.51 | **0.22, 0.46** | 0.24, 0.47 |
+| Nothing | 1.05, 1.46 | 0.26, 0.47 | 0.22, 0.41 | 0.24, 0.42 |
+
+The implied margin in place of the measured one gave 0.24, 0.47. The test stays, so that harmful sellers do not dilute
+the offered gain. A search no longer lowers the price by its selection bias, only the intervals: a budget equal to the
+best mix's price had returned a worse mix.
+
+**Padding.** Mean priced gain on ten markets. The twin has 20,000 rows, and the large seller 200,000 of another site.
+
+| Rule | Twin | 4 copies | Tenfold jitter | Honest large seller |
+| --- | --- | --- | --- | --- |
+| **Today** | 1.62 | 2.42 | 2.50 | 2.72 |
+| Larger tables' pilots get noise of 15% of their weights | 1.62 | 2.19 | 2.24 | 2.41 |
+| 30% | 1.62 | 1.70 | 1.64 | 1.83 |
+| Only the sketch is priced | 0.34 | 0.42 | 0.45 | 0.41 |
+| A cap of 0.2 g, which padding hardly raises | 1.24 | 1.50 | 1.48 | 1.38 |
+| 0.1 g | 0.68 | 0.77 | 0.75 | 0.71 |
+| A cap of g less the free alternative | 0.35 | 0.91 | 0.95 | 1.27 |
+
+The padded table really delivers its margin, and looks like the large seller. Every rule that holds it to 1.1 times
+its twin takes about 30% or more from that seller, whose priced over delivered gain would fall to about 0.6. The two
+limits conflict, and I kept the honest seller's.
 
 **Borrowed pilots.** Honest class-share errors reach 0.16, so the limit is 0.15, with no market median. A
 linear pilot's excess error on its own sketch separated all 8 borrowed pilots on `dermatology` (0.05 or more
@@ -44,6 +93,15 @@ On tuning seeds 102 to 109, with the previous estimator and a cap at 0.7 half-wi
 **The interval on new rows.** The paired standard error alone covered 65 to 88%. Adding the test rows' own
 error and shrinking rare classes' variances gave 79 to 94%, and 59 to 75% for sensitivity. The multiplier of
 1.9, sensitivity's factor and a bias of 0.3 standard errors were then chosen on 17 markets.
+
+On GTSRB, with dozens of rows of each sign, the squared errors were 6 to 15 times those of independent rows. Three
+measures of that factor, on GTSRB and on the other markets:
+
+| Measure | GTSRB | Others |
+| --- | --- | --- |
+| Covariance of neighboring rows' outcomes | 5 to 24 | 1 to 22: models fail in whole regions |
+| Dispersion of the class shares between the training and validation sets | 7 to 20 | 0.5 to 1.7, but a balanced validation set would set it off |
+| **Dispersion of the class means** | 6 to 8 | 1.0 to 1.6 |
 
 ## The first reserves
 
@@ -235,3 +293,13 @@ other metrics and larger validation sets, and led to two changes. Both used its 
 | --- | --- |
 | At most 24 steps a round instead of 64, because a payment waits for the pilot | At 64 steps, a seller of 300,000 to 1,500,000 rows took 9 to 17 core-seconds, and at 16 steps 2.4 to 3.8. On nine markets, 24 steps took honest MLP failures from 0.4 to 0.3%. It left the detection of borrowed updates (31%) and of an unchanged start (22%) as they were, and replays fell from 2 to 1 of 32 |
 | The standard error stops shrinking at 3,000 rows | The margin for the pilots' own noise was a multiple of that error, so it vanished on large sets: 1.1% of honest MLP audits and 0.4% of logistic ones failed on 30,000 rows. Now 0.6% and none do, and nothing changes on 3,000 |
+
+With both, 12 markets of five sellers gave these failures:
+
+| Seller | Logistic | MLP | Among losses over 8 points |
+| --- | --- | --- | --- |
+| Honest, under each metric | 0 of 1,760 | 0 of 1,120 | 0 of 14 |
+| Solo pilot from another seller's table | 14 of 48 | 10 of 40 | 19 of 20 |
+| Solo pilot without noise | 0 | 0 | |
+| Replays its first round in the audit | 0 | 4 | 4 of 4 |
+| Returns the starting model | 3 | 14 | 14 of 15 |
