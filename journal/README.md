@@ -29,6 +29,7 @@ are those of the code at that time; `docs/` has the current ones.
 - [When pilots run, and who pays](pilot-schedule.md)
 - [Solo pilots, once a commitment](pilots.md)
 - [Pricing and search](pricing.md)
+- [The reserve](reserve.md)
 - [Privacy accounting and noise](privacy-accounting.md)
 - [Review of the proofs and of everything that a seller releases](privacy-review.md)
 - [Serving quotes from any node](quote-serving.md)

@@ -120,3 +120,40 @@ after the possession audit, or report an empty budget, which even overrode a sto
 fallen short. The first two no longer pass, and a stored pilot is always compared. An empty budget
 before the first audit still passes. The exchange cannot tell it from a clinic that lowered its
 ceiling, and a modified node can already pass by repeating its forgery.
+
+## Whole payments
+
+This section and the next two are single runs of commit `1b2b989` on an idle 8-core AMD EPYC virtual
+machine.
+
+`python -m benchmarks.settlement`: Zipf buyers and mixes of up to four among 16 sellers, logistic
+tasks, two workers a node, closed loop. Latency runs from the request to the signed receipt, and
+includes waits after `rate_limited`. CPU time covers every process, delivery included.
+
+| Clients | Settled a second | Latency: p50, p99 | Audits for each line | Delivered a second | Core-seconds a purchase |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 1.6 | 0.42, 2.3 s | 1.00 | 1.5 | 1.39 |
+| 16 | 16.1 | 0.87, 1.5 s | 0.67 | 8.8 | 0.49 |
+| 64 | 20.1 | 1.6, 7.5 s | 0.37 | 9.7 | 0.38 |
+
+## A distant seller
+
+`python -m benchmarks.settlement --seller-count 4 --client-counts 1`, without and with
+`--round-trip-ms 80 --loss-rate 0.01`. A proxy emulates the link: its delay, TCP's throughput at that
+loss (about 220 KB/s) and retransmission stalls. [scaling.md](../docs/scaling.md#distant-sellers) has the
+same conditions between separate machines.
+
+| Link | Start-up, enrollment and all 8 solo pilots | Quote: p50, p99 | Payment: p50, p99 |
+| --- | --- | --- | --- |
+| Loopback | 61 s | 0.07, 0.19 s | 0.44, 0.89 s |
+| 80 ms, 1% loss | 89 s | 0.07, 0.18 s | 0.66, 1.07 s |
+
+## Loss of the paying node
+
+`python -m benchmarks.settlement.failover`: the time from the fault to settlement by the other node,
+over six faults each, with no retry by the buyer.
+
+| Fault | Median | Longest |
+| --- | --- | --- |
+| Killed | 3.8 s | 3.9 s |
+| Frozen | 7.2 s | 8.8 s |
