@@ -15,14 +15,14 @@ _NUISANCE_WIDTH = 192
 
 
 class WideFamily:
-    """The default family and class-independent factors, seen through 768 random ReLU units.
+    """The default family and class-independent factors, seen through `width` random ReLU units.
 
     As in a real embedding, the spectrum decays slowly, and a projection loses part of the signal.
     """
 
-    def __init__(self, random: np.random.Generator) -> None:
+    def __init__(self, random: np.random.Generator, width: int = 768) -> None:
         self._source = FAMILIES[DEFAULT_FAMILY](random)
-        self.width, self.class_prior = 768, self._source.class_prior
+        self.width, self.class_prior = width, self._source.class_prior
         self._signal_weights = draw_normal(random, self._source.width, self.width, scale=0.125)
         spectrum = np.arange(1, _NUISANCE_WIDTH + 1, dtype=np.float32)[:, None] ** -0.5
         self._nuisance_weights = draw_normal(random, _NUISANCE_WIDTH, self.width) * (
