@@ -19,22 +19,22 @@ from lattice_exchange.protocol.arrays import FloatArray, IntArray
 FunctionT = TypeVar("FunctionT", bound=Callable[..., Any])
 
 
-def _build_array_type(dtype: Any, axis_count: int, *, is_mutable: bool = False) -> Any:
-    return numba.types.Array(dtype, axis_count, "C", readonly=not is_mutable)
+def build_array_type(dtype: type, axis_count: int, *, is_mutable: bool = False) -> Any:
+    """Return the annotation of a contiguous array parameter of a kernel."""
+    return numba.types.Array(
+        numba.from_dtype(np.dtype(dtype)), axis_count, "C", readonly=not is_mutable
+    )
 
 
 Scalar: TypeAlias = Annotated[Any, numba.float32]
 Index: TypeAlias = Annotated[int, numba.int64]
-Indices: TypeAlias = Annotated[IntArray, _build_array_type(numba.int64, 1)]
-Vector: TypeAlias = Annotated[FloatArray, _build_array_type(numba.float32, 1)]
-Matrix: TypeAlias = Annotated[FloatArray, _build_array_type(numba.float32, 2)]
-Matrices: TypeAlias = Annotated[FloatArray, _build_array_type(numba.float32, 3)]
-MutableVector: TypeAlias = Annotated[
-    FloatArray, _build_array_type(numba.float32, 1, is_mutable=True)
-]
-MutableMatrix: TypeAlias = Annotated[
-    FloatArray, _build_array_type(numba.float32, 2, is_mutable=True)
-]
+Indices: TypeAlias = Annotated[IntArray, build_array_type(np.int64, 1)]
+Doubles: TypeAlias = Annotated[FloatArray, build_array_type(np.float64, 1)]
+Vector: TypeAlias = Annotated[FloatArray, build_array_type(np.float32, 1)]
+Matrix: TypeAlias = Annotated[FloatArray, build_array_type(np.float32, 2)]
+Matrices: TypeAlias = Annotated[FloatArray, build_array_type(np.float32, 3)]
+MutableVector: TypeAlias = Annotated[FloatArray, build_array_type(np.float32, 1, is_mutable=True)]
+MutableMatrix: TypeAlias = Annotated[FloatArray, build_array_type(np.float32, 2, is_mutable=True)]
 
 _CACHE_LINE_BYTES = 64
 # Sums may be reordered, which vectorizes them. NaN and infinity keep their meaning.
@@ -49,6 +49,16 @@ def compile_kernel(function: FunctionT) -> FunctionT:
 def compile_exact_kernel(function: FunctionT) -> FunctionT:
     """Like `compile_kernel`, but with NumPy's rounding on every processor."""
     return _compile_function(function, set())
+
+
+def compile_helper(function: FunctionT) -> FunctionT:
+    """Make `function` callable from kernels, with the argument types of each call."""
+    return cast(FunctionT, numba.njit(fastmath=_FAST_MATH_FLAGS, error_model="numpy")(function))
+
+
+def compile_inline(function: FunctionT) -> FunctionT:
+    """Like `compile_helper`, for a `function` that takes a kernel, which could not be cached."""
+    return cast(FunctionT, numba.njit(inline="always")(function))
 
 
 def _compile_function(function: FunctionT, fast_math_flags: set[str]) -> FunctionT:
@@ -69,3 +79,11 @@ def allocate_aligned(*shape: int) -> FloatArray:
     memory = np.empty(size + _CACHE_LINE_BYTES, np.float32)
     start = -memory.ctypes.data % _CACHE_LINE_BYTES // memory.itemsize
     return memory[start : start + size].reshape(shape)
+
+
+@compile_helper
+def allocate_buffer(row_count: int, column_count: int) -> FloatArray:
+    """Like `allocate_aligned`, for a matrix of zeros inside a kernel."""
+    memory = np.zeros(row_count * column_count + _CACHE_LINE_BYTES, np.float32)
+    start = -np.int64(memory.ctypes.data) % _CACHE_LINE_BYTES // memory.itemsize
+    return memory[start : start + row_count * column_count].reshape(row_count, column_count)

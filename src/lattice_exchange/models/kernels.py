@@ -10,7 +10,9 @@ from lattice_exchange.models.compilation import (
     Indices,
     Matrix,
     MutableMatrix,
+    MutableVector,
     Scalar,
+    Vector,
     compile_kernel,
     pack_floats,
 )
@@ -79,6 +81,13 @@ def find_top_classes(values: Matrix) -> Indices:
             choices[row] = label if value > maximum else choices[row]
             maxima[row] = max(maximum, value)
     return choices
+
+
+@compile_kernel
+def add_multiple(factor: Scalar, values: Vector, sums: MutableVector) -> None:
+    """Add `factor * values` to `sums`."""
+    for index in range(len(sums)):
+        sums[index] += factor * values[index]
 
 
 @compile_kernel

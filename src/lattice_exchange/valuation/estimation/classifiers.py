@@ -6,10 +6,22 @@ from functools import cached_property
 from typing import Literal, NamedTuple
 
 import numpy as np
-from scipy.special import expit
 
-from lattice_exchange.models.kernels import compute_probabilities
-from lattice_exchange.models.network import compute_softmax
+from lattice_exchange.models.compilation import (
+    Matrix,
+    MutableMatrix,
+    Scalar,
+    Vector,
+    compile_kernel,
+    pack_floats,
+)
+from lattice_exchange.models.kernels import (
+    add_multiple,
+    compute_exp,
+    compute_log,
+    compute_probabilities,
+    normalize_logits,
+)
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.specs import ModelKind
 from lattice_exchange.valuation.estimation.dropped_columns import (
@@ -22,7 +34,7 @@ from lattice_exchange.valuation.estimation.training_set import ClassCounts, coun
 from lattice_exchange.valuation.market.mix import Mix
 from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.result_cache import ResultCache
-from lattice_exchange.valuation.statistics.gaussian import SiteDensity
+from lattice_exchange.valuation.statistics.density import SiteDensity
 from lattice_exchange.valuation.tasks.baseline import FreeModel
 from lattice_exchange.valuation.tasks.task import PreparedTask
 
@@ -66,9 +78,20 @@ class Classifiers:
 
 
 class _SellerPredictions(NamedTuple):
-    density_ratios: FloatArray
-    probabilities: FloatArray
+    """One seller on the validation rows.
+
+    Attributes:
+        densities: Shape (class_count, row_count). The teacher's probabilities, times the seller's
+            density relative to the validation set's.
+    """
+
+    densities: FloatArray
     residual_logits: FloatArray | None
+
+
+class _BuyerPredictions(NamedTuple):
+    log_density: FloatArray
+    dropped_columns: DroppedColumns
 
 
 class ClassifierBuilder:
@@ -76,28 +99,22 @@ class ClassifierBuilder:
 
     def __init__(self, task: PreparedTask, cache: ResultCache) -> None:
         self._task, self._cache = task, cache
-        self._logistic_surrogate = LogisticSurrogate(task, cache)
 
     def build_classifiers(self, mix: Mix, stage: Stage) -> Classifiers:
         """Train the surrogates of `stage` on `mix`, and evaluate every classifier."""
         task, counts = self._task, count_classes(self._task, mix)
-        is_mlp = task.model.kind == "mlp"
+        is_mlp, dropped_columns = task.model.kind == "mlp", self._buyer.dropped_columns
         weights = counts.loss_weights ** (_MLP_CLASS_WEIGHT_EXPONENT if is_mlp else 1)
         sellers = [self._get_seller_predictions(profile) for profile in mix.profiles]
-        ratios = np.array([seller.density_ratios for seller in sellers])
-        densities = ratios * mix.seller_masses.astype(np.float32)[:, None]
-        total_densities = densities.sum(axis=0)
-        # Up-weighted rows are memorized, so their reach grows more slowly than their weight.
-        buyer_density = mix.buyer_row_count * math.sqrt(mix.buyer_row_weight)
-        influence = expit(np.log(buyer_density / total_densities) / _INFLUENCE_TEMPERATURE)
-        gates = densities / total_densities
-        mixture = sum(gate * x.probabilities for gate, x in zip(gates, sellers, strict=True))
-        residual_logits = _average_residual_logits(counts, sellers, self._dropped_columns.logits)
-        linear = residual_logits + self._logistic_surrogate.predict_logits(mix, weights)
+        teachers, influence = _mix_teachers(mix, sellers, weights)
+        residual_logits = _average_residual_logits(counts, sellers, dropped_columns.logits)
+        linear = self._logistic_surrogate.predict_logits(mix, weights)
+        linear += residual_logits
+        log_priors = np.log((counts.pooled + 1) * weights, dtype=np.float32)
         models = {
             "surrogate": _normalize_logits(linear),
-            "teachers": _normalize_logits(np.log(mixture * weights[:, None])),
-            "free": _normalize_logits(self._shift_free_model((counts.pooled + 1) * weights)),
+            "teachers": teachers,
+            "free": _normalize_logits(self._free_logits + log_priors[:, None]),
             "baseline": self._baseline_log_probabilities,
         }
         if is_mlp:
@@ -106,23 +123,19 @@ class ClassifierBuilder:
             if stage == "mlp":
                 logits = predict_with_mlp_surrogate(task, mix, weights) + residual_logits
             else:
-                logits = _blend_without_training(models, influence)
-            models["surrogate"] = _normalize_logits(logits)
-        return Classifiers(stage, models, counts, influence, self._dropped_columns.signal)
+                baseline = pack_floats(task.baseline_probabilities[0])
+                logits = _blend_without_training(teachers, baseline, models["linear"], influence)
+            models["surrogate"] = _normalize_logits(pack_floats(logits))
+        return Classifiers(stage, models, counts, influence, dropped_columns.signal)
+
+    @cached_property
+    def _logistic_surrogate(self) -> LogisticSurrogate:
+        return LogisticSurrogate(self._task, self._cache, self._free_logits)
 
     @cached_property
     def _baseline_log_probabilities(self) -> FloatArray:
         probabilities = self._task.baseline_probabilities[0]
-        return np.asarray(np.log(probabilities + math.exp(_MIN_LOG_PROBABILITY)))
-
-    @cached_property
-    def _inputs(self) -> FloatArray:
-        return np.ascontiguousarray(self._task.validation_rows.projected)
-
-    @cached_property
-    def _buyer_log_density(self) -> FloatArray:
-        density = SiteDensity.from_moments(self._task.validation_moments)
-        return density.compute_log_density(self._inputs)
+        return pack_floats(np.log(probabilities + math.exp(_MIN_LOG_PROBABILITY)))
 
     @cached_property
     def _free_model(self) -> FreeModel:
@@ -133,18 +146,22 @@ class ClassifierBuilder:
         )
 
     @cached_property
-    def _dropped_columns(self) -> DroppedColumns:
-        return self._cache.get_or_compute(
-            ("dropped_columns",),
-            lambda: measure_dropped_columns(self._task, self._free_model.logits),
-        )
-
-    def _shift_free_model(self, class_masses: FloatArray) -> FloatArray:
-        """Return the free logistic model's logits under the class prior `class_masses`."""
+    def _free_logits(self) -> FloatArray:
+        """The free logistic model's logits for classes of equal frequency."""
         model = self._free_model
-        own_masses = (model.class_counts + 1) ** (1 - model.spec.class_weight_exponent)
-        offsets: FloatArray = np.log(class_masses / own_masses).astype(np.float32)
-        return model.logits + offsets[:, None]
+        log_priors = (1 - model.spec.class_weight_exponent) * np.log1p(model.class_counts)
+        return pack_floats(model.logits - log_priors.astype(np.float32)[:, None])
+
+    @cached_property
+    def _buyer(self) -> _BuyerPredictions:
+        def evaluate_buyer() -> _BuyerPredictions:
+            density = SiteDensity.from_moments(self._task.validation_moments)
+            return _BuyerPredictions(
+                density.compute_log_density(self._task.validation_blocks),
+                measure_dropped_columns(self._task, self._free_model.logits),
+            )
+
+        return self._cache.get_or_compute(("buyer_predictions",), evaluate_buyer)
 
     def _get_seller_predictions(self, profile: SellerProfile) -> _SellerPredictions:
         key = ("seller_predictions", profile.evidence_id)
@@ -152,45 +169,101 @@ class ClassifierBuilder:
 
     def _evaluate_seller(self, profile: SellerProfile) -> _SellerPredictions:
         task, teacher = self._task, profile.teachers[self._task.model.kind]
-        log_ratios = profile.density.compute_log_density(self._inputs) - self._buyer_log_density
-        limit = _MAX_LOG_DENSITY_RATIO
-        ratios = np.exp(np.clip(_DENSITY_EXPONENT * log_ratios, -limit, limit))
-        logits = teacher.compute_projected_logits(self._inputs)
-        projected = task.merge_classes(compute_softmax(logits))
+        rows, limit = task.validation_blocks, _MAX_LOG_DENSITY_RATIO
+        log_ratios = profile.density.compute_log_density(rows) - self._buyer.log_density
+        ratios = np.exp((_DENSITY_EXPONENT * log_ratios).clip(-limit, limit))
+        logits = teacher.compute_projected_logits(rows)
+        projected = task.merge_classes(compute_probabilities(logits)[0])
         if (residual_logits := teacher.compute_residual_logits(task.validation_rows)) is None:
-            return _SellerPredictions(ratios, projected, None)
-        probabilities = task.merge_classes(compute_softmax(logits + residual_logits))
+            return _SellerPredictions(ratios * projected, None)
+        probabilities = task.merge_classes(compute_probabilities(logits + residual_logits)[0])
         effects = np.log(probabilities / projected)
         effects -= task.merge_classes(profile.moments.shares) @ effects
-        return _SellerPredictions(ratios, probabilities, effects)
+        return _SellerPredictions(ratios * probabilities, effects)
+
+
+def _mix_teachers(
+    mix: Mix, sellers: list[_SellerPredictions], class_weights: FloatArray
+) -> tuple[FloatArray, FloatArray]:
+    """Return the log probabilities of the classifier `teachers`, and the buyer's influence."""
+    mixture = np.zeros(sellers[0].densities.shape, np.float32)
+    for mass, seller in zip(mix.seller_masses.tolist(), sellers, strict=True):
+        add_multiple(mass, seller.densities.ravel(), mixture.ravel())
+    # Up-weighted rows are memorized, so their reach grows more slowly than their weight.
+    buyer_density = mix.buyer_row_count * math.sqrt(mix.buyer_row_weight)
+    return mixture, _normalize_mixture(mixture, class_weights, buyer_density)
+
+
+@compile_kernel
+def _add_scaled_rows(factors: Vector, values: Matrix, sums: MutableMatrix) -> None:
+    for label, factor in enumerate(factors):
+        for row in range(values.shape[1]):
+            sums[label, row] += factor * values[label, row]
+
+
+@compile_kernel
+def _normalize_mixture(
+    mixture: MutableMatrix, class_weights: Vector, buyer_density: Scalar
+) -> FloatArray:
+    """Turn the densities `mixture` into log probabilities, and return the buyer's influence."""
+    row_count = mixture.shape[1]
+    totals, scales = np.zeros(row_count, np.float32), np.zeros(row_count, np.float32)
+    for label, weight in enumerate(class_weights):
+        for row in range(row_count):
+            totals[row] += mixture[label, row]
+            scales[row] += weight * mixture[label, row]
+    influence = np.empty(row_count, np.float32)
+    for row in range(row_count):
+        log_odds = compute_log(totals[row] / buyer_density) / np.float32(_INFLUENCE_TEMPERATURE)
+        influence[row] = np.float32(1) / (np.float32(1) + compute_exp(log_odds))
+        scales[row] = np.float32(1) / scales[row]
+    for label, weight in enumerate(class_weights):
+        for row in range(row_count):
+            log_probability = compute_log(weight * mixture[label, row] * scales[row])
+            mixture[label, row] = max(log_probability, np.float32(_MIN_LOG_PROBABILITY))
+    return influence
 
 
 def _average_residual_logits(
     counts: ClassCounts, sellers: list[_SellerPredictions], free_logits: FloatArray | float
-) -> FloatArray:
+) -> FloatArray | float:
     """Return what the dropped columns add to a surrogate, by each source's share of each class.
 
     `free_logits` stand for the buyer, and for the sellers without a full-width pilot.
     """
-    shares = (counts.sellers / (counts.pooled + 1)).astype(np.float32)[:, :, None]
-    return np.asarray(
-        free_logits
-        + sum(
-            class_shares * (seller.residual_logits - free_logits)
-            for class_shares, seller in zip(shares, sellers, strict=True)
-            if seller.residual_logits is not None
-        ),
-        dtype=np.float32,
-    )
+    if isinstance(free_logits, float):
+        return free_logits
+    shares = pack_floats(counts.sellers / (counts.pooled + 1))
+    logits, free_shares = np.zeros_like(free_logits), np.ones(len(free_logits), np.float32)
+    for class_shares, seller in zip(shares, sellers, strict=True):
+        if seller.residual_logits is not None:
+            _add_scaled_rows(class_shares, seller.residual_logits, logits)
+            free_shares -= class_shares
+    _add_scaled_rows(free_shares, free_logits, logits)
+    return logits
 
 
-def _blend_without_training(models: dict[str, FloatArray], influence: FloatArray) -> FloatArray:
+@compile_kernel
+def _blend_without_training(
+    teachers: Matrix, baseline_probabilities: Matrix, linear: Matrix, influence: Vector
+) -> FloatArray:
     """Imitate a flexible model, which predicts the labels of the sources that have rows nearby."""
-    local = np.log(
-        (1 - influence) * np.exp(models["teachers"]) + influence * np.exp(models["baseline"])
-    )
-    return np.asarray(local + _SCREENING_LINEAR_SHARE * (models["linear"] - local))
+    logits, floor = np.empty_like(linear), compute_exp(np.float32(_MIN_LOG_PROBABILITY))
+    for label in range(len(linear)):
+        for row in range(len(influence)):
+            sellers_part = (np.float32(1) - influence[row]) * compute_exp(teachers[label, row])
+            buyer_part = influence[row] * (baseline_probabilities[label, row] + floor)
+            local = compute_log(sellers_part + buyer_part)
+            change = np.float32(_SCREENING_LINEAR_SHARE) * (linear[label, row] - local)
+            logits[label, row] = local + change
+    return logits
 
 
-def _normalize_logits(logits: FloatArray) -> FloatArray:
-    return compute_probabilities(logits)[1].clip(_MIN_LOG_PROBABILITY, 0)
+@compile_kernel
+def _normalize_logits(logits: MutableMatrix) -> FloatArray:
+    """Overwrite `logits` with bounded log probabilities, and return them."""
+    normalize_logits(logits, np.empty_like(logits))
+    entries = logits.reshape(-1)
+    for index in range(len(entries)):
+        entries[index] = max(entries[index], np.float32(_MIN_LOG_PROBABILITY))
+    return logits

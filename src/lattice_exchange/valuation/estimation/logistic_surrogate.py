@@ -1,198 +1,215 @@
-"""The logistic surrogate: the buyer's penalized loss, minimized on the synthetic training set."""
+"""The logistic surrogate: the buyer's penalized loss, minimized on a `PooledTable`."""
 
-from functools import cached_property
-from typing import NamedTuple, Self
+from functools import cached_property, partial
+from typing import NamedTuple
 
 import numpy as np
-from cachetools import LRUCache
-from scipy.linalg import cholesky, eigh
-from scipy.linalg.lapack import strtri
+from scipy.linalg import eigh
+from scipy.linalg.lapack import spotrf, strtri
 
+from lattice_exchange.models.column_blocks import evaluate_linear_model
 from lattice_exchange.models.compilation import (
+    Doubles,
+    Indices,
     Matrices,
     Matrix,
     MutableMatrix,
-    allocate_aligned,
+    MutableVector,
+    Scalar,
+    Vector,
     compile_kernel,
     pack_floats,
 )
-from lattice_exchange.models.kernels import add_combinations, add_inner_products, normalize_logits
-from lattice_exchange.models.logistic import append_bias_column
+from lattice_exchange.models.kernels import add_multiple
 from lattice_exchange.protocol.arrays import FloatArray
-from lattice_exchange.valuation.estimation.training_set import (
-    SoftLabels,
-    allocate_seller_rows,
-    draw_pooled_rows,
-    select_buyer_rows,
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.valuation.estimation.pooled_table import (
+    InputBlocks,
+    PooledTable,
+    compute_penalized_loss,
 )
 from lattice_exchange.valuation.market.mix import Mix
+from lattice_exchange.valuation.market.synthetic_table import QuantizedTable, get_quantization_step
 from lattice_exchange.valuation.result_cache import ResultCache
-from lattice_exchange.valuation.statistics.sketch import clip_inputs
-from lattice_exchange.valuation.statistics.solver import Eigenbasis, minimize_objective
+from lattice_exchange.valuation.statistics.sketch import clip_inputs, compute_clipping_scales
+from lattice_exchange.valuation.statistics.solver import Preconditioner, minimize_objective
 from lattice_exchange.valuation.tasks.task import PreparedTask
 
-# The preconditioner's second moment comes from every this many rows.
-_PRECONDITIONER_STRIDE = 3
-_PRECONDITIONER_RIDGE = 0.02
-# Below this, relative to that moment, the penalty's diagonal preconditions as well as all of it.
+_MAX_BUYER_ROW_COUNT = 16_384
+# In nats a row. The solver's error is then below the sampling error of the synthetic rows.
+_LOSS_TOLERANCE = 1e-4
+_DAMPING = np.float32(0.02)
+# The free model stands for this many further rows of each class in the initial weights.
+_PRIOR_ROW_COUNT = 0.5
+# Below this, relative to the second moment, the penalty's diagonal suffices as a preconditioner.
 _MAX_WEAK_PENALTY = 1e-2
-# A block's logits fit in the first-level cache, and its inputs are read from memory once.
-_BLOCK_ROW_COUNT = 512
+_REGRESSION_ROWS_PER_COLUMN = 8
 
 
-class _BlockedRows(NamedTuple):
-    """Inputs with a bias column.
+class _BuyerTerms(NamedTuple):
+    """What every surrogate of one task shares. Rows are clipped, as those of a sketch are.
 
     Attributes:
-        blocks: Shape (block_count, dimension + 1, _BLOCK_ROW_COUNT), padded with rows of zeros.
-        sample: The rows of the preconditioner.
+        free_weights: The free model on the projected columns, for classes of equal frequency.
+        validation_scales: The factor by which clipping shortens each validation row.
     """
 
-    blocks: FloatArray
-    sample: FloatArray
-
-    @classmethod
-    def from_inputs(cls, inputs: FloatArray) -> Self:
-        starts = range(0, len(inputs), _BLOCK_ROW_COUNT)
-        blocks = allocate_aligned(len(starts), inputs.shape[1] + 1, _BLOCK_ROW_COUNT)
-        blocks[-1], blocks[:, -1] = 0, 1
-        for block, start in zip(blocks, starts, strict=True):
-            rows = inputs[start : start + _BLOCK_ROW_COUNT]
-            block[:-1, : len(rows)] = rows.T
-        return cls(blocks, append_bias_column(inputs[::_PRECONDITIONER_STRIDE]))
-
-    def estimate_second_moment(self, masses: FloatArray) -> FloatArray:
-        row_masses = _PRECONDITIONER_STRIDE * masses.sum(axis=0)[::_PRECONDITIONER_STRIDE]
-        rows = self.sample * np.sqrt(row_masses)[:, None]
-        return np.asarray(rows.T @ rows)
-
-
-# One for the whole process, because a draw takes megabytes.
-_latest_draw: LRUCache[object, tuple[_BlockedRows, SoftLabels]] = LRUCache(1)
+    table: QuantizedTable
+    class_counts: FloatArray
+    free_weights: FloatArray
+    validation_scales: FloatArray
 
 
 class LogisticSurrogate:
-    """Fits one task's surrogates. Consecutive weightings of a mix share their drawn rows."""
+    """Fits one task's surrogates."""
 
-    def __init__(self, task: PreparedTask, cache: ResultCache) -> None:
-        self._task, self._cache = task, cache
-        self._buyer_rows: _BlockedRows | None = None
+    def __init__(self, task: PreparedTask, cache: ResultCache, free_logits: FloatArray) -> None:
+        """Take a free linear model's validation logits, for classes of equal frequency."""
+        self._task, self._cache, self._free_logits = task, cache, free_logits
 
     def predict_logits(self, mix: Mix, class_weights: FloatArray) -> FloatArray:
         """Return the logits on the projected validation rows. `mix` determines `class_weights`."""
         key = ("logistic_surrogate", mix.key)
         weights = self._cache.get_or_compute(key, lambda: self._fit_weights(mix, class_weights))
-        logits = np.zeros((len(weights), len(self._task.validation_inputs)), np.float32)
-        add_combinations(weights, self._validation_columns, logits)
-        return logits
-
-    def _fit_weights(self, mix: Mix, class_weights: FloatArray) -> FloatArray:
-        task, buyer = self._task, select_buyer_rows(self._task, mix, class_weights)
-        # A sketch describes rows after clipping, so the buyer's rows are clipped too.
-        self._buyer_rows = self._buyer_rows or _BlockedRows.from_inputs(clip_inputs(buyer.inputs))
-        parts = [self._draw_seller_rows(mix, class_weights), (self._buyer_rows, buyer.masses)]
-        class_masses = np.sum([masses.sum(axis=1) for _, masses in parts], axis=0)
-        total_mass = float(class_masses.sum())
-        parts = [(rows, pack_floats(masses / total_mass)) for rows, masses in parts]
-        penalty = task.train.penalty / total_mass
-        buffers = [*allocate_aligned(2, task.class_count, _BLOCK_ROW_COUNT)]
-
-        def compute_objective(weights: FloatArray) -> tuple[float, FloatArray, FloatArray]:
-            gradient, hessian = weights @ penalty, np.zeros((len(weights),) * 2, np.float32)
-            loss = float(np.vdot(gradient, weights)) / 2
-            for rows, masses in parts:
-                loss += _accumulate_loss(weights, rows.blocks, masses, gradient, hessian, *buffers)
-            return loss, gradient, hessian
-
-        moment = np.sum([rows.estimate_second_moment(masses) for rows, masses in parts], axis=0)
-        return minimize_objective(
-            compute_objective,
-            _average_teachers(task, mix, class_weights),
-            feature_basis=_diagonalize_penalty(penalty, moment),
-            class_shares=(class_masses + 1) / total_mass,
-        )
+        blocks = self._task.validation_blocks.blocks
+        return _compute_clipped_logits(weights, blocks, self._buyer.validation_scales)
 
     @cached_property
-    def _validation_columns(self) -> FloatArray:
-        return pack_floats(append_bias_column(clip_inputs(self._task.validation_rows.projected)).T)
+    def _buyer(self) -> _BuyerTerms:
+        return self._cache.get_or_compute(
+            ("surrogate_buyer",), partial(_build_buyer_terms, self._task, self._free_logits)
+        )
 
-    def _draw_seller_rows(
-        self, mix: Mix, class_weights: FloatArray
-    ) -> tuple[_BlockedRows, FloatArray]:
-        row_counts = allocate_seller_rows(self._task, mix, "logistic_regression")
-        key = self, tuple(profile.evidence_id for profile in mix.profiles), tuple(row_counts)
-        if (draw := _latest_draw.get(key)) is None:
-            inputs, labels = draw_pooled_rows(
-                self._task, mix.profiles, row_counts, "logistic_regression"
+    def _fit_weights(self, mix: Mix, class_weights: FloatArray) -> FloatArray:
+        buyer, groups = self._buyer, self._task.class_groups
+        class_masses = mix.buyer_row_weight * buyer.class_counts + _PRIOR_ROW_COUNT
+        weights = buyer.free_weights.copy()
+        for profile, row_weight in zip(mix.profiles, mix.row_weights, strict=True):
+            teacher = profile.teachers["logistic_regression"].models[0].parameters
+            counts = profile.class_row_counts
+            _add_teacher(
+                teacher, counts, row_weight, groups, buyer.free_weights, weights, class_masses
             )
-            _latest_draw[key] = draw = _BlockedRows.from_inputs(inputs), labels
-        rows, labels = draw
-        return rows, labels.compute_masses(mix, class_weights)
+        scale = 1 / float(class_masses @ class_weights)
+        row_shares, penalty = scale * class_weights, scale * self._task.train.penalty
+        table = PooledTable.from_mix(mix, buyer.table, groups, row_shares)
+        eigenbasis = _diagonalize_penalty(penalty, _average_second_moments(mix, buyer.table))
+        step = get_quantization_step(len(penalty) - 1)
+        return _minimize_loss(
+            weights, class_masses * row_shares, *eigenbasis, penalty, *table, step
+        )
+
+
+def _build_buyer_terms(task: PreparedTask, free_logits: FloatArray) -> _BuyerTerms:
+    inputs, labels = task.train.inputs[:, :-1], task.train.labels
+    if len(labels) > _MAX_BUYER_ROW_COUNT:
+        ranks = np.linspace(0, len(labels) - 1, _MAX_BUYER_ROW_COUNT).astype(int)
+        indices = np.argsort(labels, kind="stable")[ranks]
+        inputs, labels = inputs[indices], labels[indices]
+    masses = np.eye(task.class_count, dtype=np.float32).take(labels, axis=1)
+    row_count, width = task.validation_inputs.shape
+    stride = max(row_count // (_REGRESSION_ROWS_PER_COLUMN * width), 1)
+    design = task.validation_inputs[::stride].astype(float)
+    gram = design.T @ design
+    gram += (1 + 1e-9 * gram.max()) * np.eye(width)
+    return _BuyerTerms(
+        QuantizedTable.from_rows(clip_inputs(inputs), labels, masses),
+        pack_floats(np.bincount(task.train.labels, minlength=task.class_count)),
+        pack_floats(np.linalg.solve(gram, design.T @ free_logits[:, ::stride].T).T),
+        compute_clipping_scales(task.validation_rows.projected),
+    )
 
 
 @compile_kernel
-def _accumulate_loss(
-    weights: Matrix,
-    blocks: Matrices,
-    masses: Matrix,
-    gradient: MutableMatrix,
-    hessian: MutableMatrix,
-    values: MutableMatrix,
-    probabilities: MutableMatrix,
-) -> float:
-    """Return the rows' loss, and add its `gradient` and its `hessian` in the logits.
-
-    Args:
-        values: A buffer for one block's logits, then its predicted masses, then its errors.
-        probabilities: A buffer of the same shape.
-    """
-    loss, row_masses = 0.0, np.empty(_BLOCK_ROW_COUNT, np.float32)
-    overlaps = np.zeros_like(hessian)
-    for index in range(len(blocks)):
-        rows = slice(index * _BLOCK_ROW_COUNT, (index + 1) * _BLOCK_ROW_COUNT)
-        values.fill(0)
-        row_masses.fill(0)
-        add_combinations(weights, blocks[index], values)
-        normalize_logits(values, probabilities)
-        for label in range(len(weights)):
-            targets, class_loss = masses[label][rows], np.float32(0)
-            for row in range(len(targets)):
-                class_loss -= targets[row] * values[label, row]
-                row_masses[row] += targets[row]
-            loss += float(class_loss)
-        for label in range(len(weights)):
-            for row in range(len(row_masses)):
-                values[label, row] = probabilities[label, row] * row_masses[row]
-        add_inner_products(values, probabilities, overlaps)
-        for label in range(len(weights)):
-            targets = masses[label][rows]
-            for row in range(len(targets)):
-                values[label, row] -= targets[row]
-        add_inner_products(values, blocks[index], gradient)
-    for label in range(len(weights)):
-        for other in range(len(weights)):
-            hessian[label, label] += overlaps[label, other]
-            hessian[label, other] -= overlaps[label, other]
-    return loss
+def _add_teacher(
+    parameters: Vector,
+    class_counts: Doubles,
+    row_weight: Scalar,
+    class_groups: Indices,
+    free_weights: Matrix,
+    mean_weights: MutableMatrix,
+    class_masses: MutableVector,
+) -> None:
+    """Add a linear teacher to each class's mean model, weighted by its mass of that class."""
+    teacher = parameters.reshape(-1, len(class_counts)).T.copy()
+    # A softmax ignores what all classes share, so the teacher takes that from the free model.
+    offsets, row_count = np.zeros(teacher.shape[1], np.float32), class_counts.sum()
+    for label, group in enumerate(class_groups):
+        teacher[label, -1] -= np.log1p(class_counts[label])
+        add_multiple(class_counts[label] / row_count, free_weights[group], offsets)
+        add_multiple(-class_counts[label] / row_count, teacher[label], offsets)
+    for label, group in enumerate(class_groups):
+        class_masses[group] += row_weight * class_counts[label]
+        share = np.float32(row_weight * class_counts[label] / class_masses[group])
+        for column in range(len(offsets)):
+            change = teacher[label, column] + offsets[column] - mean_weights[group, column]
+            mean_weights[group, column] += share * change
 
 
-def _diagonalize_penalty(penalty: FloatArray, second_moment: FloatArray) -> Eigenbasis:
+def _average_second_moments(mix: Mix, buyer: QuantizedTable) -> FloatArray:
+    masses = mix.seller_masses.tolist()
+    total_mass = sum(masses) + mix.buyer_mass
+    moment: FloatArray = mix.buyer_mass / total_mass * buyer.second_moment
+    for mass, profile in zip(masses, mix.profiles, strict=True):
+        add_multiple(
+            mass / total_mass, profile.synthetic_table.second_moment.ravel(), moment.ravel()
+        )
+    return moment
+
+
+def _diagonalize_penalty(
+    penalty: FloatArray, second_moment: FloatArray
+) -> tuple[FloatArray, FloatArray]:
     """Return a basis that whitens `second_moment`, after the diagonal of `penalty` in it."""
-    ridge = _PRECONDITIONER_RIDGE * np.eye(len(penalty), dtype=np.float32)
-    basis = strtri(cholesky(second_moment + ridge, check_finite=False))[0]
-    whitened = basis.T @ penalty @ basis
-    if whitened.diagonal().max() < _MAX_WEAK_PENALTY:
-        return whitened.diagonal(), basis
-    eigenvalues, rotation = eigh(whitened, driver="evd", check_finite=False)
+    factor, status = spotrf(second_moment.T, lower=True, overwrite_a=True)
+    if status:
+        raise LatticeError(ErrorCode.NUMERICAL_FAILURE, "a second moment is not positive definite")
+    basis = strtri(factor, lower=True, overwrite_c=True)[0].T
+    if (diagonal := _find_weak_diagonal(penalty, basis)) is not None:
+        return diagonal, basis
+    eigenvalues, rotation = eigh(basis.T @ penalty @ basis, driver="evd", check_finite=False)
     return eigenvalues, basis @ rotation
 
 
-def _average_teachers(task: PreparedTask, mix: Mix, class_weights: FloatArray) -> FloatArray:
-    """Return initial weights: for each class, the linear teachers' mean by their rows of it."""
-    counts = np.array([profile.class_row_counts for profile in mix.profiles])
-    teachers = (profile.teachers["logistic_regression"] for profile in mix.profiles)
-    stacked = np.array([x.models[0].parameters.reshape(-1, counts.shape[1]) for x in teachers])
-    weights = task.merge_classes(np.einsum("sdk,sk->kd", stacked, counts))
-    weights /= task.merge_classes(counts.sum(axis=0))[:, None] + 1
-    weights[:, -1] += np.log(class_weights)
-    return weights
+@compile_kernel
+def _find_weak_diagonal(penalty: Matrix, basis: Matrix) -> FloatArray | None:
+    """Transform only the diagonal of `penalty`. Return None if it is too strong for that."""
+    diagonal = np.zeros(len(basis), np.float32)
+    for row in range(len(basis)):
+        for column in range(len(basis)):
+            diagonal[column] += penalty[row, row] * basis[row, column] ** 2
+    return diagonal if diagonal.max() < _MAX_WEAK_PENALTY else None
+
+
+@compile_kernel
+def _minimize_loss(
+    weights: MutableMatrix,
+    class_shares: Vector,
+    feature_values: Vector,
+    feature_vectors: Matrix,
+    penalty: Matrix,
+    inputs: InputBlocks,
+    masses: Matrices,
+    step: Scalar,
+) -> FloatArray:
+    """Start from `weights`, which are for classes of equal frequency."""
+    for label, share in enumerate(class_shares):
+        weights[label, -1] += np.log(share)
+    preconditioner = Preconditioner(feature_values, feature_vectors, _DAMPING * class_shares)
+    arguments = penalty, inputs, masses, step
+    solution, next_step = minimize_objective(
+        compute_penalized_loss, arguments, weights, preconditioner, _LOSS_TOLERANCE
+    )
+    return solution + next_step
+
+
+@compile_kernel
+def _compute_clipped_logits(weights: Matrix, blocks: Matrices, scales: Vector) -> FloatArray:
+    layer, logits = weights.T.copy(), np.empty((len(weights), len(scales)), np.float32)
+    layer[-1].fill(0)
+    evaluate_linear_model(blocks, layer, logits)
+    for label in range(len(weights)):
+        bias = weights[label, -1]
+        for row in range(len(scales)):
+            logits[label, row] = scales[row] * logits[label, row] + bias
+    return logits

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
+from itertools import pairwise
 
 import numpy as np
 from cachetools import LRUCache
@@ -24,10 +25,15 @@ from lattice_exchange.valuation.tasks.task import PreparedTask
 _CACHED_MIX_COUNT = 48
 # Under optimized weighting, a seller that screens this many points lower gets 1/e of the weight.
 _WEIGHT_TEMPERATURE = 3.0
+_MIN_GAIN_WEIGHT = 1e-3
 # Any change of the weights redraws the surrogates' rows, so a processor's rounding must cause none.
 _GAIN_RESOLUTION = 0.5
-# A division that is this many points behind the other is not tried with further buyer shares.
-_MAX_DIVISION_DEFICIT = 0.25
+# Sellers keep their pooled weights if their mean gain is within this many points of the best one's.
+_MAX_POOLED_DEFICIT = 0.5
+# Sellers that gain less are mostly best with the largest buyer's share, so that is tried first.
+_MAX_WEAK_GAIN = 0.9
+# The gain is concave in the buyer's share, so little is left after a step of fewer points.
+_MIN_RISE = 0.3
 
 
 @dataclass(frozen=True)
@@ -87,30 +93,25 @@ class TaskSession:
         return self.cache.get_or_compute(("estimate", stage, mix.key), compute_estimate)
 
     def _optimize_weights(self, pooled: Mix) -> Mix:
-        """Return the best of two divisions among the sellers, each with its best buyer's share."""
-        pooled_share = 1 - float(pooled.loss_shares.sum())
-        shares = [share for share in BUYER_SHARES if share > pooled_share]
-        by_size = [pooled, *(pooled.reweight_sources(pooled.row_counts, x) for x in shares)]
-        if len(pooled.profiles) == 1:
-            return by_size[self._find_local_maximum(by_size, 0)]
+        """Divide the sellers' share by their solo gains, and hill-climb along the buyer's share."""
         gains = np.array([self.screen_seller(p).predicted_gain for p in pooled.profiles])
         gains = _GAIN_RESOLUTION * np.rint(gains / _GAIN_RESOLUTION)
-        gain_weights = np.exp((gains - gains.max()) / _WEIGHT_TEMPERATURE) + 1e-3
-        seller_shares = np.sqrt(pooled.row_counts) * gain_weights
-        by_gain = [pooled.reweight_sources(seller_shares, x) for x in (pooled_share, *shares)]
-        index, get_gain = self._find_local_maximum(by_gain, 0), self._get_screening_gain
-        if get_gain(by_size[index]) < get_gain(by_gain[index]) - _MAX_DIVISION_DEFICIT:
-            return by_gain[index]
-        return max(by_size[self._find_local_maximum(by_size, index)], by_gain[index], key=get_gain)
+        pooled_share, sizes = 1 - float(pooled.loss_shares.sum()), pooled.row_counts
+        seller_shares, candidates = sizes, [pooled]
+        if gains.max() - gains @ sizes / sizes.sum() > _MAX_POOLED_DEFICIT:
+            gain_weights = np.exp((gains - gains.max()) / _WEIGHT_TEMPERATURE) + _MIN_GAIN_WEIGHT
+            seller_shares = np.sqrt(sizes) * gain_weights
+            candidates = [pooled.reweight_sources(seller_shares, pooled_share)]
+        buyer_shares = (share for share in BUYER_SHARES if share > pooled_share)
+        candidates += [pooled.reweight_sources(seller_shares, share) for share in buyer_shares]
+        if gains @ seller_shares < _MAX_WEAK_GAIN * seller_shares.sum():
+            candidates.reverse()
+        return self._find_local_maximum(candidates)
 
-    def _find_local_maximum(self, mixes: Sequence[Mix], index: int) -> int:
-        """Move from `index` in the first direction in which the screening gain rises."""
-        start_index, get_gain = index, self._get_screening_gain
-        for step in (1, -1):
-            while 0 <= index + step < len(mixes) and get_gain(mixes[index]) < get_gain(
-                mixes[index + step]
-            ):
-                index += step
-            if index != start_index:
-                break
-        return index
+    def _find_local_maximum(self, mixes: Sequence[Mix]) -> Mix:
+        """Advance through `mixes` for as long as the screening gain clearly rises."""
+        for current, following in pairwise(mixes):
+            rise = self._get_screening_gain(following) - self._get_screening_gain(current)
+            if rise < _MIN_RISE:
+                return following if rise > 0 else current
+        return mixes[-1]

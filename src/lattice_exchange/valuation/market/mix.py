@@ -1,5 +1,7 @@
 """A set of sellers and the weight of each source in the training loss."""
 
+import hashlib
+from array import array
 from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import cached_property
@@ -36,28 +38,30 @@ class Mix:
             raise LatticeError(ErrorCode.INVALID_REQUEST, "a mix must have at least 1 seller")
         return cls(ordered, (1.0,) * len(ordered), buyer_row_count)
 
-    @property
-    def key(self) -> tuple[object, ...]:
+    @cached_property
+    def key(self) -> str:
         """Identifies the evidence and the weights in a task's cache."""
-        evidence_ids = tuple(profile.evidence_id for profile in self.profiles)
-        return evidence_ids, self.row_weights, self.buyer_row_weight
+        digest = hashlib.sha256(" ".join([x.evidence_id for x in self.profiles]).encode())
+        digest.update(array("d", (*self.row_weights, self.buyer_row_weight)))
+        return digest.hexdigest()
 
     @cached_property
     def row_counts(self) -> FloatArray:
         """Each seller's number of rows, by its sketch."""
-        return np.array([profile.moments.counts.sum() for profile in self.profiles])
+        return np.array([profile.moments.row_count for profile in self.profiles])
 
-    @property
+    @cached_property
     def seller_masses(self) -> FloatArray:
         """Each seller's summed row weight."""
-        return self.row_counts * self.row_weights
+        pairs = zip(self.profiles, self.row_weights, strict=True)
+        return np.array([profile.moments.row_count * weight for profile, weight in pairs])
 
     @property
     def buyer_mass(self) -> float:
         """The buyer's summed row weight."""
         return self.buyer_row_count * self.buyer_row_weight
 
-    @property
+    @cached_property
     def loss_shares(self) -> FloatArray:
         """Each seller's share of the loss. The buyer has the rest."""
         shares: FloatArray = self.seller_masses / (self.seller_masses.sum() + self.buyer_mass)

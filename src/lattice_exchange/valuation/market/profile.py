@@ -11,6 +11,7 @@ from lattice_exchange.models.network import compute_logits
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.specs import ModelKind
 from lattice_exchange.valuation.market.label_errors import ErrorRates, estimate_error_rates
+from lattice_exchange.valuation.market.synthetic_table import QuantizedTable, draw_synthetic_table
 from lattice_exchange.valuation.market.teachers import Teacher, build_teachers, measure_error_rate
 from lattice_exchange.valuation.pilots.consistency import compute_share_error
 from lattice_exchange.valuation.pilots.coordinator import PilotResult
@@ -23,9 +24,9 @@ from lattice_exchange.valuation.pilots.models import (
 from lattice_exchange.valuation.pilots.operator_gain import measure_operator_gain
 from lattice_exchange.valuation.statistics.clones import is_reference_copy
 from lattice_exchange.valuation.statistics.context import MarketContext
+from lattice_exchange.valuation.statistics.density import SiteDensity
 from lattice_exchange.valuation.statistics.distance import Embedding, embed_moments
 from lattice_exchange.valuation.statistics.fingerprints import Fingerprint, build_fingerprint
-from lattice_exchange.valuation.statistics.gaussian import SiteDensity
 from lattice_exchange.valuation.statistics.moments import ClassMoments
 from lattice_exchange.valuation.statistics.sketch import decode_sketch, denoise_moments
 from lattice_exchange.valuation.statistics.surrogate import train_surrogate
@@ -70,6 +71,7 @@ class SellerProfile:
     embedding: Embedding
     density: SiteDensity
     teachers: dict[ModelKind, Teacher]
+    synthetic_table: QuantizedTable
     error_rates: ErrorRates | None
     operator_gain: float
     pilot_share_errors: dict[ModelKind, float]
@@ -102,6 +104,7 @@ def build_seller_profile(
     teachers = build_teachers(moments, weights, seller_pilots)
     sketch_model = train_sketch_model(context, noisy)
     linear_models = [sketch_model, *filter(None, [seller_pilots.linear])]
+    class_row_counts = sketch.counts * (sketch.credited_row_count / sketch.counts.sum())
     return SellerProfile(
         seller_id=seller_id,
         commitment_id=commitment_id,
@@ -111,12 +114,15 @@ def build_seller_profile(
         moments=moments,
         fingerprint=fingerprint,
         is_reference_copy=is_reference_copy(fingerprint, context.reference_table_moments),
-        class_row_counts=sketch.counts * (sketch.credited_row_count / sketch.counts.sum()),
+        class_row_counts=class_row_counts,
         sketch_noise=float(moments.shares @ np.sqrt(noisy.covariance_variances)),
         sketch_error_rate=measure_error_rate(teachers["logistic_regression"], moments),
         embedding=embed_moments(moments),
         density=SiteDensity.from_moments(moments),
         teachers=teachers,
+        synthetic_table=draw_synthetic_table(
+            moments, class_row_counts, teachers["logistic_regression"]
+        ),
         error_rates=estimate_error_rates(seller_pilots),
         operator_gain=measure_operator_gain(context, linear_models, moments.counts),
         pilot_share_errors={

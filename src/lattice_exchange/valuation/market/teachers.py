@@ -9,12 +9,12 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from lattice_exchange.models.column_blocks import BlockedRows
 from lattice_exchange.models.full_width import FullWidthModel
 from lattice_exchange.models.kernels import apply_linear_model
 from lattice_exchange.models.network import (
     Architecture,
     InputRows,
-    compute_logits,
     compute_softmax,
     split_layers,
 )
@@ -49,9 +49,13 @@ class Teacher:
     models: tuple[FullWidthModel, ...]
     class_offsets: FloatArray
 
-    def compute_projected_logits(self, inputs: FloatArray) -> FloatArray:
+    def compute_projected_logits(self, rows: BlockedRows) -> FloatArray:
         """Return logits of shape (class_count, row_count) for rows whose residual is zero."""
-        return sum((_compute_logits(model, inputs) for model in self.models), self.class_offsets)
+        return sum((_compute_logits(model, rows) for model in self.models), self.class_offsets)
+
+    def get_layer(self) -> FloatArray:
+        """Return the linear model's parameters, with shape (dimension + 1, class_count)."""
+        return self.models[0].parameters.reshape(-1, len(self.class_offsets))
 
     def compute_residual_logits(self, rows: InputRows) -> FloatArray | None:
         """Return what the dropped columns add to those logits, or None if no model reads them."""
@@ -60,7 +64,7 @@ class Teacher:
 
     def predict(self, inputs: FloatArray) -> FloatArray:
         """Return the probabilities of `compute_projected_logits`."""
-        return compute_softmax(self.compute_projected_logits(inputs))
+        return compute_softmax(self.compute_projected_logits(BlockedRows.from_rows(inputs)))
 
 
 def build_teachers(
@@ -74,7 +78,8 @@ def build_teachers(
     class_count, dimension = moments.means.shape
     labels = sample_systematically(moments.counts, _SAMPLE_ROW_COUNT)
     offsets = np.where(moments.counts > 0, 0, _ABSENT_CLASS_LOGIT).astype(np.float32)[:, None]
-    sample = _SketchSample(draw_fixed_rows(moments, labels), labels, moments.shares, offsets)
+    rows = BlockedRows.from_rows(draw_fixed_rows(moments, labels))
+    sample = _SketchSample(rows, labels, moments.shares, offsets)
     linear = FullWidthModel(
         Architecture(dimension, 0, class_count),
         sketch_weights.T.ravel(),
@@ -102,13 +107,15 @@ def build_teachers(
 def measure_error_rate(teacher: Teacher, moments: ClassMoments) -> float:
     """Return the error rate of `teacher` on rows drawn from `moments`."""
     labels = sample_systematically(moments.counts, _SAMPLE_ROW_COUNT)
-    logits = teacher.compute_projected_logits(draw_fixed_rows(moments, labels))
+    logits = teacher.compute_projected_logits(
+        BlockedRows.from_rows(draw_fixed_rows(moments, labels))
+    )
     return float(np.mean(logits.argmax(axis=0) != labels))
 
 
 @dataclass(frozen=True)
 class _SketchSample:
-    inputs: FloatArray
+    rows: BlockedRows
     labels: IntArray
     class_shares: FloatArray
     class_offsets: FloatArray
@@ -136,10 +143,10 @@ class _SketchSample:
         return scale * max(1 + float(stack.weights[0]), _MIN_SCALE), stack.intercepts
 
     def _standardize_logits(self, model: FullWidthModel) -> tuple[FloatArray, float]:
-        logits = _compute_logits(self.scale_model(model, 1), self.inputs)
+        logits = _compute_logits(self.scale_model(model, 1), self.rows)
         scale = 1 / math.sqrt(self.class_shares @ logits.var(axis=1, dtype=np.float64) + 1e-2)
         return logits * np.float32(scale), scale
 
 
-def _compute_logits(model: FullWidthModel, inputs: FloatArray) -> FloatArray:
-    return compute_logits(model.parameters, model.architecture, inputs)
+def _compute_logits(model: FullWidthModel, rows: BlockedRows) -> FloatArray:
+    return rows.compute_logits(model.parameters, model.architecture)

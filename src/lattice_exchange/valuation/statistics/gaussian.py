@@ -1,45 +1,15 @@
-"""Class Gaussians: samples, and log densities up to a constant that depends on the dimension."""
+"""Samples of class Gaussians."""
 
 import functools
-from dataclasses import dataclass
 from itertools import pairwise
-from typing import Self
 
 import numpy as np
-from scipy.linalg import cholesky
 from scipy.linalg.blas import strmm
-from scipy.linalg.lapack import strtri
 
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.valuation.statistics.moments import ClassMoments
-from lattice_exchange.valuation.statistics.sketch import MIN_VARIANCE
 
 _NORMAL_ROW_COUNT = 12_288
-
-
-@dataclass(frozen=True)
-class SiteDensity:
-    """A source's feature density: one Gaussian per class, with a shared covariance."""
-
-    whitening: FloatArray
-    whitened_means: FloatArray
-    offsets: FloatArray
-
-    @classmethod
-    def from_moments(cls, moments: ClassMoments) -> Self:
-        """Build the density of the classes present in `moments`."""
-        whitening, log_scale = _compute_whitening(moments.compute_within_covariance())
-        is_present = moments.counts > 0
-        means = moments.means[is_present] @ whitening
-        offsets = np.log(moments.shares[is_present]) + log_scale - np.vecdot(means, means) / 2
-        return cls(whitening, means, offsets.astype(np.float32))
-
-    def compute_log_density(self, inputs: FloatArray) -> FloatArray:
-        """Return the log density of each row under its most likely class."""
-        whitened = _multiply_triangular(inputs, self.whitening)
-        joint = self.whitened_means @ whitened.T + self.offsets[:, None]
-        log_density: FloatArray = joint.max(axis=0) - np.vecdot(whitened, whitened) / 2
-        return log_density
 
 
 def sample_systematically(weights: FloatArray, row_count: int) -> IntArray:
@@ -78,10 +48,3 @@ def _multiply_triangular(rows: FloatArray, upper: FloatArray) -> FloatArray:
     """Return `rows @ upper` in float32, skipping the zeros of the triangular matrix."""
     products: FloatArray = strmm(1.0, upper, rows.T, trans_a=1).T
     return products
-
-
-def _compute_whitening(covariance: FloatArray) -> tuple[FloatArray, float]:
-    """Return the inverse upper Cholesky factor of `covariance`, and its log determinant."""
-    floor = MIN_VARIANCE + 1e-6 * float(np.trace(covariance))
-    factor = cholesky(covariance + floor * np.eye(len(covariance), dtype=np.float32))
-    return strtri(factor)[0], -float(np.log(np.diag(factor)).sum())

@@ -22,10 +22,15 @@ class ClassMoments:
     means: FloatArray
     covariances: FloatArray
 
-    @property
+    @cached_property
+    def row_count(self) -> float:
+        """The sum of `counts`."""
+        return float(self.counts.sum())
+
+    @cached_property
     def shares(self) -> FloatArray:
         """Each class's share of the rows, as float32."""
-        return np.asarray(self.counts / self.counts.sum(), dtype=np.float32)
+        return np.asarray(self.counts / self.row_count, dtype=np.float32)
 
     @cached_property
     def cholesky_factors(self) -> FloatArray:

@@ -58,9 +58,14 @@ def decode_sketch(sketch: ReleasedSketch) -> NoisyMoments:
 
 def clip_inputs(inputs: FloatArray) -> FloatArray:
     """Scale each of the model `inputs` into the ball that holds a committed table's rows."""
+    return inputs * compute_clipping_scales(inputs)[:, None]
+
+
+def compute_clipping_scales(inputs: FloatArray) -> FloatArray:
+    """Return the factor that `clip_inputs` applies to each row."""
     radius = MAX_ROW_NORM * get_input_scale(inputs.shape[1])
     scales: FloatArray = radius / np.maximum(np.sqrt(np.vecdot(inputs, inputs)), radius)
-    return inputs * scales[:, None]
+    return scales
 
 
 def denoise_moments(noisy: NoisyMoments, prior: ClassMoments) -> ClassMoments:

@@ -1,82 +1,121 @@
-"""L-BFGS for logistic regression from a Kronecker-factored Hessian, in 10 to 20 gradients."""
+"""L-BFGS for logistic regression from a Kronecker-factored Hessian, in 5 to 20 gradients."""
 
+import inspect
 from collections.abc import Callable
+from typing import NamedTuple
 
 import numpy as np
 
 from lattice_exchange.models.compilation import (
     Matrices,
     Matrix,
+    MutableMatrix,
+    Scalar,
     Vector,
+    compile_helper,
+    compile_inline,
     compile_kernel,
-    pack_floats,
 )
-from lattice_exchange.models.kernels import add_combinations, add_inner_products
+from lattice_exchange.models.kernels import add_combinations, add_inner_products, add_multiple
 from lattice_exchange.protocol.arrays import FloatArray
-
-Eigenbasis = tuple[FloatArray, FloatArray]
 
 _MAX_BACKTRACK_COUNT = 6
 _MAX_ITERATION_COUNT = 40
 _HISTORY_LENGTH = 10
-_DAMPING = 0.2
 _MAX_LOSS_RISE = 2e-3
-# Stop when the quadratic model promises less than this many nats a row.
-_LOSS_TOLERANCE = 2e-5
+_BACKTRACK_FACTOR = np.float32(0.3)
 
 
+class Preconditioner(NamedTuple):
+    """The constant parts of the initial Hessian.
+
+    Attributes:
+        feature_values: With `feature_vectors`, the eigendecomposition of the penalty relative to
+            the inputs' second moment.
+        damping: Added to the diagonal of the Hessian in the logits, which is singular.
+    """
+
+    feature_values: FloatArray
+    feature_vectors: FloatArray
+    damping: FloatArray
+
+
+@compile_inline
 def minimize_objective(
-    compute_objective: Callable[[FloatArray], tuple[float, FloatArray, FloatArray]],
+    compute_objective: Callable[..., tuple[float, FloatArray, FloatArray]],
+    arguments: tuple[object, ...],
     initial_weights: FloatArray,
-    *,
-    feature_basis: Eigenbasis,
-    class_shares: FloatArray,
-) -> FloatArray:
+    preconditioner: Preconditioner,
+    loss_tolerance: float,
+) -> tuple[FloatArray, FloatArray]:
     """Run L-BFGS from `initial_weights`, keeping the mean over the classes at zero.
 
     Args:
-        compute_objective: Returns the loss, its gradient, and its Hessian in the logits.
-        feature_basis: The eigenvalues and vectors of the penalty, relative to the second moment.
-        class_shares: Each class's share of the loss. They damp that Hessian, which is singular.
+        compute_objective: From the weights and `arguments` to the loss, its gradient, and its
+            Hessian in the logits. Arrays are contiguous float32.
+        loss_tolerance: Stop when the next step promises a smaller decrease.
+
+    Returns:
+        The last weights that were evaluated, and that next step, or zeros.
     """
-    weights = pack_floats(initial_weights - initial_weights.mean(axis=0))
-    damping = np.diag(_DAMPING * class_shares).astype(np.float32)
-    loss, gradient, hessian = compute_objective(weights)
-    feature_values, feature_vectors = map(pack_floats, feature_basis)
+    feature_values, feature_vectors, damping = preconditioner
+    weights = initial_weights.copy()
+    _center_classes(weights)
+    loss, gradient, hessian = compute_objective(weights, *arguments)
     history, pair_count = np.empty((_MAX_ITERATION_COUNT, 2, weights.size), np.float32), 0
     for _ in range(_MAX_ITERATION_COUNT):
-        pairs = history[:pair_count][-_HISTORY_LENGTH:]
-        step = _compute_step(
-            pack_floats(gradient),
-            pairs,
-            pack_floats(hessian + damping),
-            feature_values,
-            feature_vectors,
-        )
-        decrement = -float(np.vdot(step, gradient))
-        if not decrement > 2 * _LOSS_TOLERANCE:
-            break
+        pairs = history[max(pair_count - _HISTORY_LENGTH, 0) : pair_count]
+        step = _compute_step(gradient, pairs, hessian, feature_values, feature_vectors, damping)
+        slope = _compute_inner_product(step.ravel(), gradient.ravel())
+        if not slope < -2 * loss_tolerance:
+            return weights, step if slope < 0 else np.zeros_like(step)
         # The Stein gradient is closer to the truth than the quadrature loss, and not exactly its
         # derivative. So the search accepts a small rise in loss, and tests the slope instead.
         for _ in range(_MAX_BACKTRACK_COUNT):
-            new_loss, new_gradient, hessian = compute_objective(weights + step)
-            if new_loss < loss + _MAX_LOSS_RISE and np.vdot(step, new_gradient + gradient) < 0:
+            new_loss, new_gradient, hessian = compute_objective(weights + step, *arguments)
+            new_slope = _compute_inner_product(step.ravel(), new_gradient.ravel())
+            if new_loss < loss + _MAX_LOSS_RISE and slope + new_slope < 0:
                 break
-            step *= 0.3
+            step, slope = _BACKTRACK_FACTOR * step, _BACKTRACK_FACTOR * slope
         else:
             break
-        if np.vdot(step, change := new_gradient - gradient) > 0:
-            history[pair_count] = step.ravel(), change.ravel()
+        if new_slope > slope:
+            history[pair_count].fill(0)
+            add_multiple(1, step.ravel(), history[pair_count, 0])
+            add_multiple(1, (new_gradient - gradient).ravel(), history[pair_count, 1])
             pair_count += 1
         weights, loss, gradient = weights + step, new_loss, new_gradient
-    return weights
+    return weights, np.zeros_like(weights)
+
+
+minimize_python_objective = inspect.unwrap(minimize_objective)
+"""The same function in the interpreter, for an objective that is not compiled."""
 
 
 @compile_kernel
-def _rotate_weights(weights: Vector, class_vectors: Matrix, feature_vectors: Matrix) -> FloatArray:
-    shape = len(class_vectors), len(feature_vectors)
+def _compute_inner_product(left: Vector, right: Vector) -> Scalar:
+    product = np.float32(0)
+    for index in range(len(left)):
+        product += left[index] * right[index]
+    return product
+
+
+@compile_kernel
+def _center_classes(weights: MutableMatrix) -> None:
+    total = np.zeros(weights.shape[1], np.float32)
+    for label in range(len(weights)):
+        add_multiple(1, weights[label], total)
+    for label in range(len(weights)):
+        add_multiple(-1 / len(weights), total, weights[label])
+
+
+@compile_helper
+def _rotate_weights(
+    weights: FloatArray, class_rotation: FloatArray, feature_vectors: FloatArray
+) -> FloatArray:
+    shape = len(class_rotation), len(feature_vectors)
     combined, rotated = np.zeros(shape, np.float32), np.zeros(shape, np.float32)
-    add_combinations(class_vectors.T.copy(), weights.reshape(shape), combined)
+    add_combinations(class_rotation, weights.reshape(shape), combined)
     add_combinations(combined, feature_vectors, rotated)
     return rotated
 
@@ -88,37 +127,35 @@ def _compute_step(
     class_hessian: Matrix,
     feature_values: Vector,
     feature_vectors: Matrix,
+    damping: Vector,
 ) -> FloatArray:
     """Run the two-loop recursion (Nocedal, 1980) on the (step, gradient change) pairs of `history`.
 
     The initial Hessian is (class Hessian) x (second moment) + (identity) x (penalty). It is
     diagonal in the class Hessian's eigenvectors and the generalized eigenvectors of the others.
     """
-    direction, coefficients = gradient.flatten(), np.empty(len(history), np.float32)
+    direction, factors = -gradient.ravel(), np.empty((len(history), 2), np.float32)
     for index in range(len(history) - 1, -1, -1):
-        step, change = history[index, 0], history[index, 1]
-        coefficients[index] = (step @ direction) / (step @ change)
-        direction = direction - coefficients[index] * change
-    class_values, eigenvectors = np.linalg.eigh(class_hessian)
-    class_vectors = np.ascontiguousarray(eigenvectors)
-    curvatures, ratio = np.empty_like(gradient), 0.0
-    for label, feature in np.ndindex(gradient.shape):
-        class_value = max(float(class_values[label]), 1e-9)
-        curvatures[label, feature] = class_value + max(float(feature_values[feature]), 0.0)
+        curvature = _compute_inner_product(history[index, 0], history[index, 1])
+        coefficient = _compute_inner_product(history[index, 0], direction) / curvature
+        add_multiple(-coefficient, history[index, 1], direction)
+        factors[index, 0], factors[index, 1] = coefficient, curvature
+    class_values, eigenvectors = np.linalg.eigh(class_hessian + np.diag(damping))
+    rotation, scales = np.ascontiguousarray(eigenvectors.T), np.empty_like(gradient)
+    for label, class_value in enumerate(class_values):
+        for feature in range(len(feature_values)):
+            value = max(class_value, np.float32(1e-9)) + max(feature_values[feature], np.float32(0))
+            scales[label, feature] = np.float32(1) / value
     if len(history):
-        step, change = history[-1, 0], history[-1, 1]
-        rotated = _rotate_weights(change, class_vectors, feature_vectors)
-        ratio = np.sum(rotated * rotated / curvatures) / (step @ change)
-    rotated = _rotate_weights(direction, class_vectors, feature_vectors)
-    combined, restored = np.zeros_like(gradient), np.zeros_like(gradient)
-    add_combinations(class_vectors, rotated / (np.float32(max(ratio, 1)) * curvatures), combined)
-    add_inner_products(combined, feature_vectors, restored)
-    direction = restored.ravel()
+        change = _rotate_weights(history[-1, 1], rotation, feature_vectors).ravel()
+        ratio = _compute_inner_product(change * change, scales.ravel()) / factors[-1, 1]
+        direction = direction / max(ratio, np.float32(1))
+    rotated = _rotate_weights(direction, rotation, feature_vectors).ravel() * scales.ravel()
+    combined, step = np.zeros_like(gradient), np.zeros_like(gradient)
+    add_combinations(rotation.T.copy(), rotated.reshape(step.shape), combined)
+    add_inner_products(combined, feature_vectors, step)
     for index in range(len(history)):
-        step, change = history[index, 0], history[index, 1]
-        direction = (
-            direction + (coefficients[index] - (change @ direction) / (step @ change)) * step
-        )
-    restored = direction.reshape(gradient.shape)
-    centered: FloatArray = restored.sum(axis=0) / np.float32(len(gradient)) - restored
-    return centered
+        overlap = _compute_inner_product(history[index, 1], step.ravel()) / factors[index, 1]
+        add_multiple(factors[index, 0] - overlap, history[index, 0], step.ravel())
+    _center_classes(step)
+    return step

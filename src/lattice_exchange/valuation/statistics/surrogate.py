@@ -11,16 +11,20 @@ import numpy as np
 from scipy.linalg import eigh
 from scipy.special import ndtri
 
+from lattice_exchange.models.compilation import pack_floats
 from lattice_exchange.models.logistic import append_bias_column, compute_summed_loss
 from lattice_exchange.models.network import compute_softmax_pair
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.valuation.statistics.moments import ClassMoments
-from lattice_exchange.valuation.statistics.solver import minimize_objective
+from lattice_exchange.valuation.statistics.solver import Preconditioner, minimize_python_objective
 
 _POINTS_PER_CLASS = 16
 _MIN_POINT_COUNT = 192
 _MAX_POINT_COUNT = 512
+_DAMPING = 0.2
+# In nats a row.
+_LOSS_TOLERANCE = 2e-5
 
 
 @dataclass(frozen=True)
@@ -85,17 +89,18 @@ def train_surrogate(
         penalty_gradient = weights @ penalty
         return (
             gaussian_share * loss + row_share * row_loss + np.vdot(penalty_gradient, weights) / 2,
-            gaussian_share * gradient + row_share * row_gradient + penalty_gradient,
-            hessian,
+            pack_floats(gaussian_share * gradient + row_share * row_gradient + penalty_gradient),
+            pack_floats(hessian),
         )
 
     row_counts = np.bincount(rows.labels, minlength=len(initial_weights))
-    return minimize_objective(
-        compute_objective,
-        initial_weights,
-        feature_basis=eigh(penalty, _compute_second_moment(moments), check_finite=False),
-        class_shares=(moments.counts + row_counts + 1) / total_count,
-    )
+    eigenbasis = eigh(penalty, _compute_second_moment(moments), check_finite=False)
+    damping = _DAMPING * (moments.counts + row_counts + 1) / total_count
+    preconditioner = Preconditioner(*map(pack_floats, (*eigenbasis, damping)))
+    weights: FloatArray = minimize_python_objective(
+        compute_objective, (), pack_floats(initial_weights), preconditioner, _LOSS_TOLERANCE
+    )[0]
+    return weights
 
 
 def _compute_second_moment(moments: ClassMoments) -> FloatArray:

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from lattice_exchange.models.column_blocks import BlockedRows
 from lattice_exchange.models.input_map import get_input_scale
 from lattice_exchange.models.logistic import append_bias_column, get_effective_penalty
 from lattice_exchange.models.metrics import Scorer
@@ -57,6 +58,7 @@ class PreparedTask:
         class_groups: The task's class for each of the schema's.
         train: The buyer's rows, and the task's L2 penalty as a quadratic form in those units.
         validation_inputs: Shape (row_count, dimension + 1), with a bias column.
+        validation_blocks: Those rows without the bias column, for evaluating models.
         validation_residuals: What the projection drops of those rows.
         validation_classes: Their classes in the schema. See `infer_schema_classes`.
         baseline_probabilities: Shape (seed_count, class_count, row_count), from the buyer's model
@@ -73,6 +75,7 @@ class PreparedTask:
     class_groups: IntArray
     train: ObservedRows
     validation_inputs: FloatArray
+    validation_blocks: BlockedRows
     validation_residuals: FloatArray
     validation_classes: IntArray
     validation_groups: IntArray | None
@@ -167,6 +170,7 @@ def prepare_task(
         class_groups=class_groups,
         train=ObservedRows(append_bias_column(train_inputs), task.train_labels, penalty),
         validation_inputs=append_bias_column(validation_inputs),
+        validation_blocks=BlockedRows.from_rows(validation_inputs),
         validation_residuals=context.transform.compute_residuals(task.validation_features),
         validation_classes=classes,
         validation_groups=task.validation_groups,

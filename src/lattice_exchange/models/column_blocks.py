@@ -1,0 +1,182 @@
+"""Dense layers on blocks of rows that are stored by column.
+
+The inner loops run along a block's rows at a compile-time stride, in tiles of 4 inputs by 4
+outputs. LLVM vectorizes them to near the processor's peak, without the copies that the BLAS makes.
+"""
+
+from typing import Any, NamedTuple, Self
+
+import numpy as np
+from numpy import float32
+from numpy.typing import NDArray
+
+from lattice_exchange.models.compilation import (
+    Matrices,
+    Matrix,
+    MutableMatrix,
+    allocate_aligned,
+    allocate_buffer,
+    compile_helper,
+    compile_kernel,
+    pack_floats,
+)
+from lattice_exchange.models.network import Architecture
+from lattice_exchange.protocol.arrays import FloatArray
+
+BLOCK_ROW_COUNT = 256
+_TILE_SIZE = 4
+_Tile = tuple[Any, Any, Any, Any]
+
+
+class BlockedRows(NamedTuple):
+    """Float32 rows on which many models are evaluated. See `pack_blocks`."""
+
+    blocks: FloatArray
+    row_count: int
+    dimension: int
+
+    @classmethod
+    def from_rows(cls, rows: FloatArray) -> Self:
+        """Pack `rows` of shape (row_count, dimension)."""
+        return cls(pack_blocks(rows.astype(float32, copy=False)), len(rows), rows.shape[1])
+
+    def compute_logits(self, parameters: FloatArray, architecture: Architecture) -> FloatArray:
+        """Return a network's logits of shape (class_count, row_count), without a residual path."""
+        if architecture.dimension != self.dimension:
+            raise ValueError(f"shape mismatch: {architecture.dimension=}, {self.dimension=}")
+        parameters, layers = pack_floats(parameters), []
+        for input_count, output_count in architecture.layer_shapes:
+            size = (input_count + 1) * output_count
+            layers.append(parameters[:size].reshape(input_count + 1, output_count))
+            parameters = parameters[size:]
+        logits = np.empty((architecture.class_count, self.row_count), float32)
+        if architecture.hidden_units:
+            _evaluate_mlp(self.blocks, layers[0], layers[1], logits)
+        else:
+            evaluate_linear_model(self.blocks, layers[0], logits)
+        return logits
+
+
+def pack_blocks(rows: NDArray[Any]) -> NDArray[Any]:
+    """Return `rows` with shape (block_count, padded width, BLOCK_ROW_COUNT). Padding is zero."""
+    starts, width = range(0, len(rows), BLOCK_ROW_COUNT), rows.shape[1]
+    float_count = BLOCK_ROW_COUNT * rows.itemsize // np.dtype(float32).itemsize
+    blocks = allocate_aligned(len(starts), width + -width % _TILE_SIZE, float_count).view(
+        rows.dtype
+    )
+    blocks[:, width:], blocks[-1:] = 0, 0
+    for block, start in zip(blocks, starts, strict=True):
+        part = rows[start : start + BLOCK_ROW_COUNT]
+        block[:width, : len(part)] = part.T
+    return blocks
+
+
+@compile_helper
+def pad_layer(layer: FloatArray, input_scale: float) -> FloatArray:
+    """Pad a layer to whole tiles, and scale its weights. Its last row has the biases."""
+    input_count, output_count = layer.shape[0] - 1, layer.shape[1]
+    shape = input_count + -input_count % _TILE_SIZE + 1, output_count + -output_count % _TILE_SIZE
+    padded = np.zeros(shape, float32)
+    for j in range(input_count):
+        for i in range(output_count):
+            padded[j, i] = float32(input_scale) * layer[j, i]
+    for i in range(output_count):
+        padded[-1, i] = layer[-1, i]
+    return padded
+
+
+@compile_helper
+def _load_tile(layer: FloatArray, j: int, i: int) -> _Tile:
+    return layer[j, i], layer[j + 1, i], layer[j + 2, i], layer[j + 3, i]
+
+
+@compile_helper
+def _load_columns(columns: NDArray[Any], row: int) -> _Tile:
+    first, second = float32(columns[row]), float32(columns[row + BLOCK_ROW_COUNT])
+    third, fourth = columns[row + 2 * BLOCK_ROW_COUNT], columns[row + 3 * BLOCK_ROW_COUNT]
+    return first, second, float32(third), float32(fourth)
+
+
+@compile_helper
+def _compute_inner_product(a: _Tile, x: _Tile) -> Any:
+    return a[0] * x[0] + a[1] * x[1] + a[2] * x[2] + a[3] * x[3]
+
+
+@compile_helper
+def _add_multiple(a: _Tile, factor: Any, x: _Tile) -> _Tile:
+    return a[0] + factor * x[0], a[1] + factor * x[1], a[2] + factor * x[2], a[3] + factor * x[3]
+
+
+@compile_helper
+def apply_layer(
+    layer: FloatArray, block: NDArray[Any], outputs: FloatArray, is_triangular: bool = False
+) -> None:
+    """Write the `outputs` of a padded `layer`, whose weights may be upper triangular."""
+    flat_block, flat_outputs = block.reshape(-1), outputs.reshape(-1)
+    for i in range(0, layer.shape[1], _TILE_SIZE):
+        sums, bias = flat_outputs[i * BLOCK_ROW_COUNT :], layer[-1]
+        for index in range(i, i + _TILE_SIZE):
+            outputs[index].fill(bias[index])
+        for j in range(0, i + 1 if is_triangular else len(block), _TILE_SIZE):
+            columns = flat_block[j * BLOCK_ROW_COUNT :]
+            a, b = _load_tile(layer, j, i), _load_tile(layer, j, i + 1)
+            c, d = _load_tile(layer, j, i + 2), _load_tile(layer, j, i + 3)
+            for row in range(BLOCK_ROW_COUNT):
+                x = _load_columns(columns, row)
+                sums[row] += _compute_inner_product(a, x)
+                sums[row + BLOCK_ROW_COUNT] += _compute_inner_product(b, x)
+                sums[row + 2 * BLOCK_ROW_COUNT] += _compute_inner_product(c, x)
+                sums[row + 3 * BLOCK_ROW_COUNT] += _compute_inner_product(d, x)
+
+
+@compile_helper
+def add_block_products(left: FloatArray, right: NDArray[Any], sums: FloatArray) -> None:
+    """Add `left @ right.T` to `sums`, for two padded blocks."""
+    flat_left, flat_right = left.reshape(-1), right.reshape(-1)
+    for i in range(0, len(left), _TILE_SIZE):
+        left_columns = flat_left[i * BLOCK_ROW_COUNT :]
+        for j in range(0, len(right), _TILE_SIZE):
+            right_columns = flat_right[j * BLOCK_ROW_COUNT :]
+            a = b = c = d = float32(0), float32(0), float32(0), float32(0)
+            for row in range(left.shape[1]):
+                y, x = _load_columns(left_columns, row), _load_columns(right_columns, row)
+                a, b = _add_multiple(a, y[0], x), _add_multiple(b, y[1], x)
+                c, d = _add_multiple(c, y[2], x), _add_multiple(d, y[3], x)
+            for offset in range(_TILE_SIZE):
+                sums[i, j + offset] += a[offset]
+                sums[i + 1, j + offset] += b[offset]
+                sums[i + 2, j + offset] += c[offset]
+                sums[i + 3, j + offset] += d[offset]
+
+
+@compile_helper
+def _store_block(outputs: FloatArray, block_index: int, matrix: FloatArray) -> None:
+    for index in range(len(matrix)):
+        target = matrix[index][block_index * BLOCK_ROW_COUNT :][:BLOCK_ROW_COUNT]
+        for row in range(len(target)):
+            target[row] = outputs[index, row]
+
+
+@compile_kernel
+def evaluate_linear_model(blocks: Matrices, layer: Matrix, logits: MutableMatrix) -> None:
+    """Write the `logits` of a `layer` whose last row has the biases."""
+    padded = pad_layer(layer, 1.0)
+    outputs = allocate_buffer(padded.shape[1], BLOCK_ROW_COUNT)
+    for index in range(len(blocks)):
+        apply_layer(padded, blocks[index], outputs)
+        _store_block(outputs, index, logits)
+
+
+@compile_kernel
+def _evaluate_mlp(
+    blocks: Matrices, hidden_layer: Matrix, output_layer: Matrix, logits: MutableMatrix
+) -> None:
+    first, second = pad_layer(hidden_layer, 1.0), pad_layer(output_layer, 1.0)
+    hidden = allocate_buffer(first.shape[1], BLOCK_ROW_COUNT)
+    outputs, activations = allocate_buffer(second.shape[1], BLOCK_ROW_COUNT), hidden.reshape(-1)
+    for index in range(len(blocks)):
+        apply_layer(first, blocks[index], hidden)
+        for entry in range(len(activations)):
+            activations[entry] = max(activations[entry], float32(0))
+        apply_layer(second, hidden, outputs)
+        _store_block(outputs, index, logits)

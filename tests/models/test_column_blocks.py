@@ -1,0 +1,26 @@
+"""The blocked kernels against NumPy, on shapes that do not fill a tile or a block."""
+
+import numpy as np
+import pytest
+
+from lattice_exchange.models.column_blocks import BlockedRows
+from lattice_exchange.models.network import Architecture, compute_logits, initialize_parameters
+
+
+@pytest.mark.parametrize("row_count", [1, 256, 601])
+@pytest.mark.parametrize("sizes", [(1, 0, 2), (64, 0, 8), (7, 0, 5), (7, 17, 3), (32, 128, 8)])
+def test_blocked_logits_equal_the_networks(row_count, sizes):
+    random, architecture = np.random.default_rng(0), Architecture(*sizes)
+    rows = random.standard_normal((row_count, architecture.dimension), np.float32)
+    parameters = initialize_parameters(architecture, random)
+
+    logits = BlockedRows.from_rows(rows).compute_logits(parameters, architecture)
+
+    np.testing.assert_allclose(logits, compute_logits(parameters, architecture, rows), atol=1e-5)
+
+
+def test_a_network_of_another_dimension_is_refused():
+    rows, architecture = BlockedRows.from_rows(np.zeros((3, 7))), Architecture(8, 0, 2)
+
+    with pytest.raises(ValueError, match="shape mismatch"):
+        rows.compute_logits(np.zeros(architecture.parameter_count), architecture)
