@@ -75,7 +75,7 @@ class PaymentService:
 
     def __post_init__(self) -> None:
         self._purchases = PurchaseStore(self.store)
-        self._settlements: KeyedTasks[None] = KeyedTasks("settlement")
+        self._settlements: KeyedTasks[Payment] = KeyedTasks("settlement")
         self._stall_detector = StallDetector()
         self._sweep_fence: Fence | None = None
         self._outcome_counter = Counter(
@@ -133,6 +133,8 @@ class PaymentService:
                 await asyncio.sleep(min(remaining, _POLL_INTERVAL_SECONDS))
             else:
                 await asyncio.wait([settlement], timeout=min(remaining, 5 * _POLL_INTERVAL_SECONDS))
+                if settlement.done() and not (settlement.cancelled() or settlement.exception()):
+                    return settlement.result()
             payment = await self.ledger.get_payment(payment.payment_id) or payment
         return payment
 
@@ -175,28 +177,34 @@ class PaymentService:
             if await self.ledger.get_payment(payment_id) is None:
                 raise
 
-    async def _run_settlement(self, payment: Payment) -> None:
+    async def _run_settlement(self, payment: Payment) -> Payment:
         payment = await self._settle_payment(payment)
         self._outcome_counter.labels(payment.void_reason or payment.status).inc()
+        return payment
 
     async def _settle_payment(self, payment: Payment) -> Payment:
         ledger, payment_id = self.ledger, payment.payment_id
-        purchase = await self.deliveries.reserve_job(payment_id)
+        audit = asyncio.create_task(self._audit_possession(payment))
+        try:
+            purchase = await self.deliveries.reserve_job(payment_id)
+            audit_cause = await audit
+        finally:
+            audit.cancel()
+            await asyncio.gather(audit, return_exceptions=True)
         cause = (
-            await self._audit_possession(payment)
+            audit_cause
             or await self._audit_outcome(payment, purchase)
             or await self._check_parties(payment)
         )
         if cause is not None:
             return await self.void_payment(payment_id, *cause)
 
-        if not purchase.is_confirmed:
-            quote = purchase.decode_quote()
-            await asyncio.gather(
-                self.retain_quote(purchase.signed_quote),
-                self.tasks.retain_task(quote.buyer_id, quote.task_id),
-            )
-            await self._purchases.confirm_purchase(payment_id)
+        quote = purchase.decode_quote()
+        await asyncio.gather(
+            self.retain_quote(purchase.signed_quote),
+            self.tasks.retain_task(quote.buyer_id, quote.task_id),
+            self._purchases.confirm_purchase(payment_id),
+        )
 
         # The ledger checks the commitments again, and voids the payment if one was replaced.
         commitment_ids = [line.commitment_id for line in payment.lines]
@@ -219,8 +227,7 @@ class PaymentService:
 
     async def _check_parties(self, payment: Payment) -> _VoidCause | None:
         """Return a cause if a party is inactive, or a clinic has withdrawn its approval."""
-        await self.directory.refresh_state()
-        await self.presence_feed.catch_up()
+        await asyncio.gather(self.directory.refresh_state(), self.presence_feed.catch_up())
         seller_ids = [line.seller_id for line in payment.lines]
         for seller_id in (None, *seller_ids):
             if self.directory.require_party(seller_id or payment.buyer_id).status != "active":

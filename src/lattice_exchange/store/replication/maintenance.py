@@ -28,7 +28,9 @@ from lattice_exchange.store.replication.transport import PeerNotRunningError, Su
 # A replica regains its vote once it reaches a barrier that is at most this old.
 _MAX_ADMISSION_LAG_SECONDS = 5.0
 # Follows the heartbeats' timeout of 1 s. A silent primary may be merely slow, unlike a stopped one.
-_ELECTION_DELAY_SECONDS = 0.45
+# The election must end before the other secondary's fetch times out after 2 s, or that secondary
+# finds no source and sleeps for another second.
+_ELECTION_DELAY_SECONDS = 0.2
 _MAX_LOG_IDLE_TIME = timedelta(milliseconds=200)
 # Over twice the longest interval between a primary's keepalive entries.
 _CHAINED_LOG_TIMEOUT_SECONDS = 1.2
