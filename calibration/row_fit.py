@@ -7,7 +7,7 @@ from scipy.special import expit
 
 from calibration.regression import compute_absolute_loss, round_coefficients
 from calibration.row_sample import RowSample, get_typical_settings
-from lattice_exchange.models.mlp import Adam
+from lattice_exchange.models.adam import Adam
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.estimation.constants import (
     INTERCEPT,

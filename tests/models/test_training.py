@@ -6,16 +6,14 @@ import numpy as np
 import pytest
 from sklearn.linear_model import LogisticRegression
 
+from lattice_exchange.models import logistic
 from lattice_exchange.models.logistic import append_bias_column, train_logistic
 from lattice_exchange.models.metrics import Scorer
 from lattice_exchange.models.mlp import train_mlp
 from lattice_exchange.models.network import (
     Architecture,
-    compute_gradient_sum,
-    compute_log_softmax,
     compute_logits,
     compute_softmax,
-    initialize_parameters,
 )
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.simulation.ground_truth import fit_mlp, score_probabilities
@@ -49,11 +47,11 @@ def test_wide_logistic_fit_decomposes_no_matrix_of_its_width(row_count, monkeypa
     rng = np.random.default_rng(0)
     features = rows @ rng.normal(0, 0.1, (10, 1_200)) + rng.normal(size=(row_count, 1_200))
     expected = LogisticRegression(C=1 / 30, tol=1e-8, max_iter=1000).fit(features, labels)
-    monkeypatch.setattr(np.linalg, "eigh", Mock(wraps=np.linalg.eigh))
+    monkeypatch.setattr(logistic, "eigh", Mock(wraps=logistic.eigh))
 
     weights = train_logistic(features, labels, 5, l2_penalty=30)
 
-    assert max(len(call.args[0]) for call in np.linalg.eigh.call_args_list) <= 256
+    assert max(len(call.args[0]) for call in logistic.eigh.call_args_list) <= 256
     probabilities = compute_softmax(weights @ append_bias_column(features).T)
     np.testing.assert_allclose(probabilities.T, expected.predict_proba(features), atol=1e-2)
 
@@ -111,21 +109,3 @@ def test_metrics_break_ties_as_scikit_learn_does(metric, level_count):
     assert Scorer.from_sorted_labels(labels, metric).compute_score(likelihoods) == pytest.approx(
         expected
     )
-
-
-@pytest.mark.parametrize("hidden_units", [0, 6])
-def test_gradient_matches_finite_differences(hidden_units):
-    features, labels = draw_rows(20, 3, 1)
-    architecture = Architecture(10, hidden_units, 3)
-    rng = np.random.default_rng(0)
-    parameters = initialize_parameters(architecture, rng).astype(float)
-    direction = rng.normal(size=len(parameters)) * 1e-6
-
-    def compute_loss(point):
-        logits = compute_logits(point, architecture, features.astype(float))
-        return -compute_log_softmax(logits)[labels, np.arange(20)].sum()
-
-    gradient = compute_gradient_sum(parameters, architecture, features.astype(float), labels)
-
-    expected = (compute_loss(parameters + direction) - compute_loss(parameters - direction)) / 2
-    assert gradient @ direction == pytest.approx(expected, rel=1e-5)

@@ -21,11 +21,16 @@ from lattice_exchange.models.compilation import (
     pack_floats,
 )
 from lattice_exchange.models.network import Architecture
+from lattice_exchange.models.tiles import (
+    TILE_SIZE,
+    Tile,
+    add_scaled_tile,
+    load_tile,
+    multiply_tiles,
+)
 from lattice_exchange.protocol.arrays import FloatArray
 
 BLOCK_ROW_COUNT = 256
-_TILE_SIZE = 4
-_Tile = tuple[Any, Any, Any, Any]
 
 
 class BlockedRows(NamedTuple):
@@ -61,9 +66,7 @@ def pack_blocks(rows: NDArray[Any]) -> NDArray[Any]:
     """Return `rows` with shape (block_count, padded width, BLOCK_ROW_COUNT). Padding is zero."""
     starts, width = range(0, len(rows), BLOCK_ROW_COUNT), rows.shape[1]
     float_count = BLOCK_ROW_COUNT * rows.itemsize // np.dtype(float32).itemsize
-    blocks = allocate_aligned(len(starts), width + -width % _TILE_SIZE, float_count).view(
-        rows.dtype
-    )
+    blocks = allocate_aligned(len(starts), width + -width % TILE_SIZE, float_count).view(rows.dtype)
     blocks[:, width:], blocks[-1:] = 0, 0
     for block, start in zip(blocks, starts, strict=True):
         part = rows[start : start + BLOCK_ROW_COUNT]
@@ -75,7 +78,7 @@ def pack_blocks(rows: NDArray[Any]) -> NDArray[Any]:
 def pad_layer(layer: FloatArray, input_scale: float) -> FloatArray:
     """Pad a layer to whole tiles, and scale its weights. Its last row has the biases."""
     input_count, output_count = layer.shape[0] - 1, layer.shape[1]
-    shape = input_count + -input_count % _TILE_SIZE + 1, output_count + -output_count % _TILE_SIZE
+    shape = input_count + -input_count % TILE_SIZE + 1, output_count + -output_count % TILE_SIZE
     padded = np.zeros(shape, float32)
     for j in range(input_count):
         for i in range(output_count):
@@ -86,25 +89,8 @@ def pad_layer(layer: FloatArray, input_scale: float) -> FloatArray:
 
 
 @compile_helper
-def _load_tile(layer: FloatArray, j: int, i: int) -> _Tile:
+def _load_weights(layer: FloatArray, j: int, i: int) -> Tile:
     return layer[j, i], layer[j + 1, i], layer[j + 2, i], layer[j + 3, i]
-
-
-@compile_helper
-def _load_columns(columns: NDArray[Any], row: int) -> _Tile:
-    first, second = float32(columns[row]), float32(columns[row + BLOCK_ROW_COUNT])
-    third, fourth = columns[row + 2 * BLOCK_ROW_COUNT], columns[row + 3 * BLOCK_ROW_COUNT]
-    return first, second, float32(third), float32(fourth)
-
-
-@compile_helper
-def _compute_inner_product(a: _Tile, x: _Tile) -> Any:
-    return a[0] * x[0] + a[1] * x[1] + a[2] * x[2] + a[3] * x[3]
-
-
-@compile_helper
-def _add_multiple(a: _Tile, factor: Any, x: _Tile) -> _Tile:
-    return a[0] + factor * x[0], a[1] + factor * x[1], a[2] + factor * x[2], a[3] + factor * x[3]
 
 
 @compile_helper
@@ -113,36 +99,37 @@ def apply_layer(
 ) -> None:
     """Write the `outputs` of a padded `layer`, whose weights may be upper triangular."""
     flat_block, flat_outputs = block.reshape(-1), outputs.reshape(-1)
-    for i in range(0, layer.shape[1], _TILE_SIZE):
+    for i in range(0, layer.shape[1], TILE_SIZE):
         sums, bias = flat_outputs[i * BLOCK_ROW_COUNT :], layer[-1]
-        for index in range(i, i + _TILE_SIZE):
+        for index in range(i, i + TILE_SIZE):
             outputs[index].fill(bias[index])
-        for j in range(0, i + 1 if is_triangular else len(block), _TILE_SIZE):
+        for j in range(0, i + 1 if is_triangular else len(block), TILE_SIZE):
             columns = flat_block[j * BLOCK_ROW_COUNT :]
-            a, b = _load_tile(layer, j, i), _load_tile(layer, j, i + 1)
-            c, d = _load_tile(layer, j, i + 2), _load_tile(layer, j, i + 3)
+            a, b = _load_weights(layer, j, i), _load_weights(layer, j, i + 1)
+            c, d = _load_weights(layer, j, i + 2), _load_weights(layer, j, i + 3)
             for row in range(BLOCK_ROW_COUNT):
-                x = _load_columns(columns, row)
-                sums[row] += _compute_inner_product(a, x)
-                sums[row + BLOCK_ROW_COUNT] += _compute_inner_product(b, x)
-                sums[row + 2 * BLOCK_ROW_COUNT] += _compute_inner_product(c, x)
-                sums[row + 3 * BLOCK_ROW_COUNT] += _compute_inner_product(d, x)
+                x = load_tile(columns, row, BLOCK_ROW_COUNT)
+                sums[row] += multiply_tiles(a, x)
+                sums[row + BLOCK_ROW_COUNT] += multiply_tiles(b, x)
+                sums[row + 2 * BLOCK_ROW_COUNT] += multiply_tiles(c, x)
+                sums[row + 3 * BLOCK_ROW_COUNT] += multiply_tiles(d, x)
 
 
 @compile_helper
 def add_block_products(left: FloatArray, right: NDArray[Any], sums: FloatArray) -> None:
     """Add `left @ right.T` to `sums`, for two padded blocks."""
     flat_left, flat_right = left.reshape(-1), right.reshape(-1)
-    for i in range(0, len(left), _TILE_SIZE):
+    for i in range(0, len(left), TILE_SIZE):
         left_columns = flat_left[i * BLOCK_ROW_COUNT :]
-        for j in range(0, len(right), _TILE_SIZE):
+        for j in range(0, len(right), TILE_SIZE):
             right_columns = flat_right[j * BLOCK_ROW_COUNT :]
             a = b = c = d = float32(0), float32(0), float32(0), float32(0)
             for row in range(left.shape[1]):
-                y, x = _load_columns(left_columns, row), _load_columns(right_columns, row)
-                a, b = _add_multiple(a, y[0], x), _add_multiple(b, y[1], x)
-                c, d = _add_multiple(c, y[2], x), _add_multiple(d, y[3], x)
-            for offset in range(_TILE_SIZE):
+                y = load_tile(left_columns, row, BLOCK_ROW_COUNT)
+                x = load_tile(right_columns, row, BLOCK_ROW_COUNT)
+                a, b = add_scaled_tile(a, y[0], x), add_scaled_tile(b, y[1], x)
+                c, d = add_scaled_tile(c, y[2], x), add_scaled_tile(d, y[3], x)
+            for offset in range(TILE_SIZE):
                 sums[i, j + offset] += a[offset]
                 sums[i + 1, j + offset] += b[offset]
                 sums[i + 2, j + offset] += c[offset]

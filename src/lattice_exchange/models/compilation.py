@@ -1,17 +1,19 @@
 """Compilation of numerical loops with Numba, for the exact types in their annotations.
 
-A kernel is compiled when its module is imported, so no request waits for the compiler. Numba caches
-the result until the kernel's own file changes: after editing a kernel that other files call, delete
-their `__pycache__` directories. Sellers and the SDK never import this module.
+A kernel is compiled when its module is imported, so no request waits for the compiler. Sellers and
+the SDK never import this module.
 """
 
 import inspect
 import math
+import zlib
 from collections.abc import Callable
+from pathlib import Path
 from typing import Annotated, Any, TypeAlias, TypeVar, cast
 
 import numba
 import numpy as np
+from numba.extending import is_jitted
 from numpy.typing import NDArray
 
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
@@ -43,12 +45,13 @@ _FAST_MATH_FLAGS = {"arcp", "contract", "nsz", "reassoc"}
 
 def compile_kernel(function: FunctionT) -> FunctionT:
     """Compile `function`, whose parameters have this module's types. It checks no index."""
-    return _compile_function(function, _FAST_MATH_FLAGS)
-
-
-def compile_exact_kernel(function: FunctionT) -> FunctionT:
-    """Like `compile_kernel`, but with NumPy's rounding on every processor."""
-    return _compile_function(function, set())
+    parameters = inspect.signature(function).parameters.values()
+    signature = tuple(parameter.annotation.__metadata__[0] for parameter in parameters)
+    # Numba's cache only notices changes to the kernel's own file. Its entries have this name.
+    sources = (Path(name).read_bytes() for name in sorted(_find_source_files(function)))
+    function.__qualname__ += f"_{zlib.crc32(b''.join(sources)):08x}"
+    compiler = numba.njit([signature], cache=True, fastmath=_FAST_MATH_FLAGS, error_model="numpy")
+    return cast(FunctionT, compiler(function))
 
 
 def compile_helper(function: FunctionT) -> FunctionT:
@@ -61,11 +64,10 @@ def compile_inline(function: FunctionT) -> FunctionT:
     return cast(FunctionT, numba.njit(inline="always")(function))
 
 
-def _compile_function(function: FunctionT, fast_math_flags: set[str]) -> FunctionT:
-    parameters = inspect.signature(function).parameters.values()
-    signature = tuple(parameter.annotation.__metadata__[0] for parameter in parameters)
-    compiler = numba.njit([signature], cache=True, fastmath=fast_math_flags, error_model="numpy")
-    return cast(FunctionT, compiler(function))
+def _find_source_files(function: Callable[..., Any]) -> set[str]:
+    """Return the files of `function` and of the compiled functions that it calls, at any depth."""
+    callees = filter(is_jitted, map(function.__globals__.get, function.__code__.co_names))
+    return {inspect.getfile(function)}.union(*(_find_source_files(x.py_func) for x in callees))
 
 
 def pack_floats(values: NDArray[Any]) -> FloatArray:

@@ -1,18 +1,18 @@
 """Multinomial logistic regression. Weights have shape (class_count, dimension + 1), bias last."""
 
-from collections.abc import Callable
-
 import numpy as np
+from scipy.linalg import eigh, qr
 from scipy.optimize import minimize
 
-from lattice_exchange.models.network import compute_softmax_pair
+from lattice_exchange.models.compilation import Indices, Matrix, Vector, compile_kernel, pack_floats
+from lattice_exchange.models.kernels import add_combinations, add_inner_products, normalize_logits
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 
 # Exact whitening costs the cube of the width: a minute at 6,144 (journal/interfaces.md).
-_MAX_EXACTLY_WHITENED_WIDTH = 1_025
+_MAX_EXACTLY_WHITENED_WIDTH = 1_024
 _WHITENED_DIRECTION_COUNT = 256
-
-LinearMap = Callable[[FloatArray], FloatArray]
+# A block of rows stays in the second-level cache between its logits and its gradient.
+_BLOCK_VALUE_COUNT, _MIN_BLOCK_ROW_COUNT = 2**16, 16
 
 
 def append_bias_column(features: FloatArray) -> FloatArray:
@@ -21,16 +21,50 @@ def append_bias_column(features: FloatArray) -> FloatArray:
 
 
 def compute_summed_loss(
-    weights: FloatArray, inputs: FloatArray, labels: IntArray, row_weights: FloatArray | None = None
+    weights: FloatArray,
+    features: FloatArray,
+    labels: IntArray,
+    row_weights: FloatArray | None = None,
 ) -> tuple[float, FloatArray]:
-    """Return the summed cross-entropy of `inputs` (with a bias column) and its gradient."""
-    residuals, log_probabilities = compute_softmax_pair(weights @ inputs.T)
-    targets = (labels, np.arange(len(labels)))
-    residuals[targets] -= 1
-    losses = -log_probabilities[targets]
-    if row_weights is not None:
-        losses, residuals = losses * row_weights, residuals * row_weights
-    return float(losses.sum(dtype=np.float64)), residuals @ inputs
+    """Return the summed cross-entropy of `features` and its float32 gradient."""
+    row_weights = np.ones(len(labels)) if row_weights is None else row_weights
+    if not features.shape == (len(labels), weights.shape[1] - 1) or len(row_weights) != len(labels):
+        raise ValueError(f"shape mismatch: {features.shape=}, {labels.shape=}, {weights.shape=}")
+    if not 0 <= labels.min() <= labels.max() < len(weights):
+        raise ValueError(f"labels must be in [0, {len(weights)})")
+    arrays = map(pack_floats, (weights[:, :-1], weights[:, -1], features, row_weights))
+    loss, gradient, bias_gradient = _sum_losses(labels.astype(np.int64), *arrays)
+    return loss, np.column_stack([gradient, bias_gradient])
+
+
+@compile_kernel
+def _sum_losses(
+    labels: Indices, weights: Matrix, biases: Vector, features: Matrix, row_weights: Vector
+) -> tuple[float, FloatArray, FloatArray]:
+    loss, gradient = 0.0, np.zeros(weights.shape, np.float32)
+    bias_gradient = np.zeros(len(biases), np.float32)
+    block_row_count = _MIN_BLOCK_ROW_COUNT * (
+        1 + _BLOCK_VALUE_COUNT // (_MIN_BLOCK_ROW_COUNT * features.shape[1])
+    )
+    for start in range(0, len(features), block_row_count):
+        block = features[start : start + block_row_count]
+        logits = np.empty((len(biases), len(block)), np.float32)
+        for label in range(len(biases)):
+            logits[label].fill(biases[label])
+        add_inner_products(weights, block, logits)
+        errors, block_weights = np.empty_like(logits), row_weights[start:]
+        normalize_logits(logits, errors)
+        for row in range(len(block)):
+            errors[labels[start + row], row] -= 1
+            loss -= block_weights[row] * logits[labels[start + row], row]
+        for label in range(len(biases)):
+            total = np.float32(0)
+            for row in range(len(block)):
+                errors[label, row] *= block_weights[row]
+                total += errors[label, row]
+            bias_gradient[label] += total
+        add_combinations(errors, block, gradient)
+    return loss, gradient, bias_gradient
 
 
 def get_effective_penalty(l2_penalty: float, class_count: int) -> float:
@@ -46,66 +80,72 @@ def train_logistic(
     l2_penalty: float,
     row_weights: FloatArray | None = None,
 ) -> FloatArray:
-    """Minimize the summed cross-entropy plus `l2_penalty / 2` times the squared weights."""
-    inputs = append_bias_column(features.astype(np.float32))
-    row_count = len(inputs)
-    penalties = np.full(inputs.shape[1], get_effective_penalty(l2_penalty, class_count))
-    penalties[-1] = 0
-    # L-BFGS runs in coordinates that whiten the inputs and even out the classes' curvature.
-    is_wide = inputs.shape[1] > _MAX_EXACTLY_WHITENED_WIDTH
-    build_whitening = _build_low_rank_whitening if is_wide else _build_exact_whitening
-    map_coordinates, map_gradient = build_whitening(inputs, class_count * penalties)
-    class_scales = np.sqrt(row_count / (np.bincount(labels, minlength=class_count) + 10))[:, None]
-
-    def get_weights(coordinates: FloatArray) -> FloatArray:
-        weights = map_coordinates(class_scales * coordinates.reshape(class_count, -1))
-        return np.asarray(weights, dtype=np.float32)
-
-    def compute_objective(coordinates: FloatArray) -> tuple[float, FloatArray]:
-        weights = get_weights(coordinates)
-        loss, gradient = compute_summed_loss(weights, inputs, labels, row_weights)
-        loss += 0.5 * float((penalties * weights**2).sum())
-        gradient = map_gradient(class_scales * (gradient + penalties * weights))
-        return loss / row_count, gradient.ravel() / row_count
-
-    result = minimize(
-        compute_objective,
-        np.zeros(class_count * inputs.shape[1]),
-        jac=True,
-        method="L-BFGS-B",
-        # Where a direction is not whitened, a small gradient can still be far from the optimum.
-        options={"maxiter": 500, "gtol": 1e-5 if is_wide else 1e-4, "ftol": 1e-7},
-    )
-    return get_weights(result.x)
+    """Return the only fit of a `LogisticTrainer`."""
+    return LogisticTrainer(features, labels, class_count).fit_weights(l2_penalty, row_weights)
 
 
-def _build_exact_whitening(
-    inputs: FloatArray, penalties: FloatArray
-) -> tuple[LinearMap, LinearMap]:
-    """Return the map from whitened coordinates to weights, and its transpose."""
-    curvature = (inputs.T @ inputs + np.diag(penalties)) / len(inputs)
-    eigenvalues, eigenvectors = np.linalg.eigh(curvature)
-    whitening = eigenvectors / np.sqrt(np.maximum(eigenvalues, 1e-6 * eigenvalues[-1]))
-    return lambda rows: rows @ whitening.T, lambda rows: rows @ whitening
+class LogisticTrainer:
+    """Fits of one table. They share its principal axes, along which L-BFGS whitens the features."""
+
+    def __init__(self, features: FloatArray, labels: IntArray, class_count: int) -> None:
+        self._center = pack_floats(features.mean(axis=0, dtype=float))
+        self._features, self._labels = pack_floats(features - self._center), labels
+        self._class_counts = np.bincount(labels, minlength=class_count)
+        self._variances, self._axes = _find_principal_axes(self._features)
+
+    def fit_weights(self, l2_penalty: float, row_weights: FloatArray | None = None) -> FloatArray:
+        """Minimize the summed cross-entropy plus `l2_penalty / 2` times the squared weights."""
+        (row_count, width), class_count = self._features.shape, len(self._class_counts)
+        penalty = get_effective_penalty(l2_penalty, class_count)
+        curvatures = np.maximum(self._variances, 1e-6 * max(self._variances[-1], 1))
+        scales = pack_floats((curvatures + class_count * penalty / row_count) ** -0.5)
+        # These even out the classes' curvature.
+        class_scales = np.sqrt(row_count / (self._class_counts + 10))[:, None]
+
+        def precondition(values: FloatArray) -> FloatArray:
+            scaled = pack_floats(class_scales * values.reshape(class_count, -1))
+            scaled[:, :-1] = _scale_axes(pack_floats(scaled[:, :-1]), self._axes, scales)
+            return scaled
+
+        def compute_objective(coordinates: FloatArray) -> tuple[float, FloatArray]:
+            weights = precondition(coordinates)
+            loss, gradient = compute_summed_loss(weights, self._features, self._labels, row_weights)
+            loss += penalty / 2 * np.sum(weights[:, :-1] ** 2, dtype=float)
+            gradient[:, :-1] += penalty * weights[:, :-1]
+            return loss / row_count, precondition(gradient).ravel() / row_count
+
+        is_whitened = len(self._axes) == width
+        result = minimize(
+            compute_objective,
+            np.zeros(class_count * (width + 1)),
+            jac=True,
+            method="L-BFGS-B",
+            # Where a direction is not whitened, a small gradient can still be far from the optimum.
+            options={"maxiter": 500, "gtol": 1e-4 if is_whitened else 1e-5, "ftol": 1e-7},
+        )
+        weights = precondition(result.x)
+        weights[:, -1] -= weights[:, :-1] @ self._center
+        return weights
 
 
-def _build_low_rank_whitening(
-    inputs: FloatArray, penalties: FloatArray
-) -> tuple[LinearMap, LinearMap]:
-    """Whiten the leading directions, found by subspace iteration (Halko et al., 2011)."""
-    shape = (inputs.shape[1], _WHITENED_DIRECTION_COUNT)
+def _find_principal_axes(rows: FloatArray) -> tuple[FloatArray, FloatArray]:
+    """Return ascending variances, and their axes as rows. Wide `rows` get only leading ones."""
+    if rows.shape[1] <= _MAX_EXACTLY_WHITENED_WIDTH:
+        variances, axes = eigh(rows.T @ rows / len(rows), driver="evd", check_finite=False)
+        return variances, pack_floats(axes.T)
+    # Subspace iteration (Halko et al., 2011).
+    shape = (rows.shape[1], _WHITENED_DIRECTION_COUNT)
     basis = np.random.default_rng(0).standard_normal(shape, np.float32)
     for _ in range(2):
-        basis = np.linalg.qr(inputs.T @ (inputs @ basis))[0]
-    projected = inputs @ basis
-    curvature = (projected.T @ projected + (basis.T * penalties) @ basis) / len(inputs)
-    eigenvalues, eigenvectors = np.linalg.eigh(curvature)
-    scales = np.maximum(eigenvalues, 1e-6 * eigenvalues[-1]) ** -0.5
-    directions = basis @ eigenvectors
+        basis = qr(rows.T @ (rows @ basis), mode="economic", check_finite=False)[0]
+    variances, axes = _find_principal_axes(rows @ basis)
+    return variances, axes @ basis.T
 
-    def whiten_rows(rows: FloatArray) -> FloatArray:
-        # Every other direction gets the scale of the weakest leading one.
-        corrections = (rows @ directions * (scales - scales[0])) @ directions.T
-        return np.asarray(scales[0] * rows + corrections)
 
-    return whiten_rows, whiten_rows
+def _scale_axes(rows: FloatArray, axes: FloatArray, scales: FloatArray) -> FloatArray:
+    """Scale `rows` along each of `axes`. Every other direction gets the first of `scales`."""
+    other_scale = scales[0] if len(axes) < rows.shape[1] else np.float32(0)
+    coordinates, scaled = np.zeros((len(rows), len(axes)), np.float32), other_scale * rows
+    add_inner_products(rows, axes, coordinates)
+    add_combinations(coordinates * (scales - other_scale), axes, scaled)
+    return np.asarray(scaled)

@@ -1,89 +1,24 @@
 """MLP training by the procedure that quotes predict."""
 
 import math
-from collections.abc import Iterator
 
 import numpy as np
 
-from lattice_exchange.models.compilation import (
-    MutableMatrix,
-    MutableVector,
-    Scalar,
-    Vector,
-    compile_exact_kernel,
-    pack_floats,
-)
-from lattice_exchange.models.network import (
-    Architecture,
-    compute_gradient_sum,
-    initialize_parameters,
-    split_layers,
-)
+from lattice_exchange.models.adam import DEFAULT_MOMENT_DECAYS, MomentDecays
+from lattice_exchange.models.mlp_kernels import PackedMlp
+from lattice_exchange.models.network import Architecture, initialize_parameters, split_layers
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 
 BATCH_SIZE = 256
 MIN_EPOCH_COUNT = 12
 MIN_STEP_COUNT = 1500
 LEARNING_RATES = (3e-3, 3e-4)
+SHORT_MOMENT_DECAYS = (0.9, 0.99)
 
 
 def count_epochs(row_count: int) -> int:
     """Return the least epoch count that meets `MIN_EPOCH_COUNT` and `MIN_STEP_COUNT`."""
     return max(MIN_EPOCH_COUNT, math.ceil(MIN_STEP_COUNT / math.ceil(row_count / BATCH_SIZE)))
-
-
-def _iterate_batches(row_count: int, rng: np.random.Generator) -> Iterator[tuple[IntArray, float]]:
-    """Yield the row indices and the learning rate of each step."""
-    epoch_count = count_epochs(row_count)
-    for epoch in range(epoch_count):
-        learning_rate = LEARNING_RATES[epoch >= epoch_count - epoch_count // 4]
-        order = rng.permutation(row_count)
-        for start in range(0, row_count, BATCH_SIZE):
-            yield order[start : start + BATCH_SIZE], learning_rate
-
-
-class Adam:
-    """The optimizer of Kingma and Ba (2015), which updates the float32 `parameters` in place.
-
-    It adds `penalties * parameters` to each gradient.
-    """
-
-    def __init__(
-        self, parameters: FloatArray, penalties: FloatArray, *, second_moment_decay: float = 0.999
-    ) -> None:
-        self._state = parameters, np.zeros((2, len(parameters)), np.float32), penalties
-        self._decay = second_moment_decay
-        self._step_count = 0
-
-    def apply_gradient(
-        self, gradient: FloatArray, learning_rate: float, divisor: float = 1.0
-    ) -> None:
-        """Take one step on the penalized `gradient` over `divisor`."""
-        self._step_count += 1
-        correction = math.sqrt(1 - self._decay**self._step_count) / (1 - 0.9**self._step_count)
-        step_size = learning_rate * correction
-        _update_parameters(*self._state, pack_floats(gradient), divisor, 1 - self._decay, step_size)
-
-
-# Training amplifies any change of rounding into tenths of a point (journal/valuation-cost.md).
-@compile_exact_kernel
-def _update_parameters(
-    parameters: MutableVector,
-    moments: MutableMatrix,
-    penalties: Vector,
-    gradient: Vector,
-    divisor: Scalar,
-    second_moment_rate: Scalar,
-    step_size: Scalar,
-) -> None:
-    for index in range(len(parameters)):
-        slope = (gradient[index] + penalties[index] * parameters[index]) / divisor
-        # The moments of inactive units would decay to subnormal values, which are slow.
-        slope += np.float32(1e-15)
-        first, second = moments[0, index], moments[1, index]
-        moments[0, index] = first = first + np.float32(0.1) * (slope - first)
-        moments[1, index] = second = second + second_moment_rate * (slope * slope - second)
-        parameters[index] -= step_size * first / (np.sqrt(second) + np.float32(1e-8))
 
 
 def train_mlp(
@@ -106,15 +41,26 @@ def train_mlp(
     penalties = np.zeros_like(parameters)
     for weights, _ in split_layers(penalties, architecture):
         weights[:] = l2_penalty * min(BATCH_SIZE, row_count) / row_count
-    optimizer = Adam(parameters, penalties)
-    for indices, learning_rate in _iterate_batches(row_count, rng):
-        batch_weights = None if row_weights is None else row_weights[indices]
-        gradient = compute_gradient_sum(
-            parameters, architecture, features[indices], labels[indices], row_weights=batch_weights
-        )
-        total_weight = len(indices) if batch_weights is None else batch_weights.sum()
-        optimizer.apply_gradient(gradient, learning_rate, divisor=total_weight)
-    return parameters
+    masses = np.eye(architecture.class_count, dtype=np.float32)[labels]
+    epochs = np.arange(count_epochs(row_count))
+    batch_sizes = np.diff(np.arange(0, row_count, BATCH_SIZE), append=row_count)
+    learning_rates = np.where(epochs < len(epochs) - len(epochs) // 4, *LEARNING_RATES)
+    network = PackedMlp(parameters, architecture)
+    network.run_adam(
+        features,
+        masses if row_weights is None else masses * row_weights[:, None],
+        row_indices=np.concatenate([rng.permutation(row_count) for _ in epochs]),
+        batch_sizes=np.tile(batch_sizes, len(epochs)),
+        learning_rates=np.repeat(learning_rates, len(batch_sizes)),
+        penalties=penalties,
+        moment_decays=DEFAULT_MOMENT_DECAYS,
+    )
+    return network.unpack_parameters()
+
+
+def compute_short_schedule(step_count: int) -> FloatArray:
+    """Return the factors of the learning rate, which fall linearly in the second half."""
+    return np.minimum(1.0, 2.05 - 2 * np.arange(step_count) / step_count)
 
 
 def train_on_batches(
@@ -126,28 +72,24 @@ def train_on_batches(
     batches: IntArray,
     learning_rate: float,
     weight_decay: float,
-    row_weights: FloatArray | None = None,
+    moment_decays: MomentDecays = SHORT_MOMENT_DECAYS,
 ) -> FloatArray:
-    """Run a short Adam schedule, whose learning rate falls linearly in the second half.
+    """Train an MLP by Adam under `compute_short_schedule`.
 
     Args:
-        targets: Class probabilities of shape (class_count, row_count).
+        targets: The loss weight of each (class, row). A batch is divided by its total weight.
         batches: Row indices of shape (step_count, batch_size).
-        row_weights: The weight of each position of a batch. By default, the loss is the mean.
     """
-    if row_weights is None:
-        row_weights = np.full(batches.shape[1], 1 / batches.shape[1], dtype=np.float32)
-    # One row's targets are contiguous here, so a batch reads one cache line a row.
-    row_targets = np.ascontiguousarray(targets.T)
-    parameters = initial_parameters.astype(np.float32)
-    optimizer = Adam(parameters, np.full_like(parameters, weight_decay), second_moment_decay=0.99)
-    for step, indices in enumerate(batches):
-        gradient = compute_gradient_sum(
-            parameters,
-            architecture,
-            inputs.take(indices, axis=0),
-            row_targets.take(indices, axis=0).T,
-            row_weights=row_weights,
-        )
-        optimizer.apply_gradient(gradient, learning_rate * min(1, 2.05 - 2 * step / len(batches)))
-    return parameters
+    step_count, batch_size = batches.shape
+    batch_weight = float(targets.sum(axis=0).take(batches).sum()) / step_count
+    network = PackedMlp(initial_parameters, architecture)
+    network.run_adam(
+        inputs,
+        targets.T,
+        row_indices=batches.ravel(),
+        batch_sizes=np.full(step_count, batch_size),
+        learning_rates=learning_rate * compute_short_schedule(step_count),
+        penalties=np.full(architecture.parameter_count, weight_decay * batch_weight, np.float32),
+        moment_decays=moment_decays,
+    )
+    return network.unpack_parameters()

@@ -146,34 +146,6 @@ def compute_softmax_pair(logits: FloatArray, axis: int = 0) -> tuple[FloatArray,
     return exponentials, shifted
 
 
-def compute_gradient_sum(
-    parameters: FloatArray,
-    architecture: Architecture,
-    features: FloatArray,
-    targets: IntArray | FloatArray,
-    *,
-    row_weights: FloatArray | None = None,
-) -> FloatArray:
-    """Sum the cross-entropy gradients of the rows of `features`, without a residual path.
-
-    Args:
-        targets: Class indices of shape (row_count,), or probabilities of shape
-            (class_count, row_count).
-        row_weights: Factors of the rows' losses, of shape (row_count,).
-    """
-    layers = split_layers(parameters, architecture)
-    activations = compute_activations(layers, features)
-    errors = compute_softmax(_apply_output_layer(layers[-1], activations[-1]))
-    if targets.ndim == 1:
-        errors[targets.astype(np.intp, copy=False), np.arange(len(targets))] -= 1
-    else:
-        errors -= targets
-    if row_weights is not None:
-        errors *= row_weights
-    deltas = propagate_errors(layers, activations, np.ascontiguousarray(errors.T))
-    return sum_layer_gradients(architecture, activations, deltas)
-
-
 def propagate_errors(
     layers: list[Layer],
     activations: list[FloatArray],

@@ -15,7 +15,7 @@ def prune_network(
         return original, parameters.copy()
     layers = split_layers(parameters, original)
     (weights, biases), (output_weights, output_biases) = layers
-    hidden = compute_activations(layers, inputs)[-1]
+    hidden = compute_activations(layers, inputs.reshape(-1, original.dimension))[-1]
     importances = hidden.std(axis=0) * output_weights.std(axis=1)
     kept = np.argsort(-importances, kind="stable")[:hidden_units]
     design = append_bias_column(hidden[:, kept])

@@ -10,10 +10,17 @@ import math
 import msgspec
 import numpy as np
 
+from lattice_exchange.models.adam import Adam
 from lattice_exchange.models.input_map import InputMap, get_input_scale
-from lattice_exchange.models.mlp import BATCH_SIZE, train_on_batches
+from lattice_exchange.models.logistic import compute_summed_loss
+from lattice_exchange.models.mlp import (
+    BATCH_SIZE,
+    SHORT_MOMENT_DECAYS,
+    compute_short_schedule,
+    train_on_batches,
+)
 from lattice_exchange.models.network import Architecture, initialize_parameters
-from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.valuation.pilots.coordinator import (
     PilotPlan,
     PilotResult,
@@ -66,15 +73,8 @@ def initialize_plan(
     inputs = draw_gaussian_rows(moments, labels, normals)
     network = msgspec.structs.replace(architecture, residual_width=0)
     parameters = np.zeros(architecture.parameter_count)
-    parameters[: network.parameter_count] = train_on_batches(
-        initialize_parameters(network, rng),
-        network,
-        input_map.map_rows(inputs / get_input_scale(context.dimension), inputs[:, :0]).projected,
-        np.eye(context.class_count, dtype=np.float32)[:, labels],
-        batches=rng.integers(_SAMPLE_COUNT, size=(_STEP_COUNT, BATCH_SIZE)),
-        learning_rate=_LEARNING_RATE,
-        weight_decay=_WEIGHT_DECAY,
-    )
+    rows = input_map.map_rows(inputs / get_input_scale(context.dimension), inputs[:, :0])
+    parameters[: network.parameter_count] = _train_network(network, rows.projected, labels, rng)
     return msgspec.structs.replace(
         plan,
         input_map=input_map.encode(),
@@ -99,6 +99,30 @@ def continue_plan(plan: PilotPlan, previous: PilotResult) -> PilotPlan:
         learning_rate=_CONTINUED_RATE_FACTOR * plan.learning_rate,
         weight_decay=0.0,  # Repeating it would erase what the earlier generations learned.
     )
+
+
+def _train_network(
+    network: Architecture, inputs: FloatArray, labels: IntArray, rng: np.random.Generator
+) -> FloatArray:
+    parameters = initialize_parameters(network, rng)
+    batches = rng.integers(len(labels), size=(_STEP_COUNT, BATCH_SIZE))
+    if network.hidden_units:
+        return train_on_batches(
+            parameters,
+            network,
+            inputs,
+            np.eye(network.class_count, dtype=np.float32)[:, labels],
+            batches=batches,
+            learning_rate=_LEARNING_RATE,
+            weight_decay=_WEIGHT_DECAY,
+        )
+    penalties = np.full_like(parameters, _WEIGHT_DECAY)
+    optimizer = Adam(parameters, penalties, second_moment_decay=SHORT_MOMENT_DECAYS[1])
+    weights = parameters.reshape(-1, network.class_count).T
+    for indices, factor in zip(batches, compute_short_schedule(_STEP_COUNT), strict=True):
+        _, gradient = compute_summed_loss(weights, inputs[indices], labels[indices])
+        optimizer.apply_gradient(gradient.T.ravel() / BATCH_SIZE, factor * _LEARNING_RATE)
+    return parameters
 
 
 def _build_preconditioner(

@@ -28,13 +28,11 @@ def draw_fixed_rows(moments: ClassMoments, labels: IntArray, first_index: int = 
 
 def draw_gaussian_rows(moments: ClassMoments, labels: IntArray, normals: FloatArray) -> FloatArray:
     """Turn standard normal rows into rows of the classes `labels`, which must be sorted."""
-    rows = np.empty_like(normals)
+    rows, factors = np.empty_like(normals), moments.compute_cholesky_factors()
     bounds = np.searchsorted(labels, np.arange(len(moments.means) + 1)).tolist()
     for label, (start, stop) in enumerate(pairwise(bounds)):
         if stop > start:
-            deviations = _multiply_triangular(
-                normals[start:stop], moments.cholesky_factors[label].T
-            )
+            deviations = _multiply_triangular(normals[start:stop], factors[label].T)
             np.add(deviations, moments.means[label], out=rows[start:stop])
     return rows
 

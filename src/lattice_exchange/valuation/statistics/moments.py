@@ -32,9 +32,8 @@ class ClassMoments:
         """Each class's share of the rows, as float32."""
         return np.asarray(self.counts / self.row_count, dtype=np.float32)
 
-    @cached_property
-    def cholesky_factors(self) -> FloatArray:
-        """The covariances' lower triangular factors. A profile is stored with them."""
+    def compute_cholesky_factors(self) -> FloatArray:
+        """The covariances' lower triangular factors."""
         covariances = self.covariances.astype(np.float64)
         floor = 1e-4 * (1 + covariances[self.counts > 0].max(initial=0))
         covariances += floor * np.eye(self.means.shape[1])

@@ -85,7 +85,7 @@ def train_surrogate(
 
     def compute_objective(weights: FloatArray) -> tuple[float, FloatArray, FloatArray]:
         loss, gradient, hessian = compute_gaussian_loss(weights, moments)
-        row_loss, row_gradient = compute_summed_loss(weights, rows.inputs, rows.labels)
+        row_loss, row_gradient = compute_summed_loss(weights, rows.inputs[:, :-1], rows.labels)
         penalty_gradient = weights @ penalty
         return (
             gaussian_share * loss + row_share * row_loss + np.vdot(penalty_gradient, weights) / 2,

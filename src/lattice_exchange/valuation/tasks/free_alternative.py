@@ -7,7 +7,7 @@ validation rows, as the buyer could tune them. journal/free-alternative.md compa
 
 import functools
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -18,14 +18,16 @@ from lattice_exchange.protocol.api_quotes import FreeModelSpec
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.specs import ModelKind, ModelSpec
 from lattice_exchange.valuation.statistics.context import MarketContext
+from lattice_exchange.valuation.statistics.gaussian import sample_systematically
 from lattice_exchange.valuation.tasks.baseline import (
     FreeModel,
     FreeRows,
     Network,
     TrainedNetworks,
+    build_free_rows,
     train_baseline,
-    train_network,
 )
+from lattice_exchange.valuation.tasks.task_limits import validate_task
 from lattice_exchange.valuation.types import TaskData
 
 _MLP_SEED_COUNT = 3
@@ -76,14 +78,18 @@ def run_task_fits(
     context: MarketContext, task: TaskData, fits: Sequence[TaskFit], networks: TrainedNetworks
 ) -> dict[TaskFit, FreeModel]:
     """Like `run_task_fit` for each of `fits`, but train only what `networks` lacks, and add it."""
-    rows = {
-        has_reference: FreeRows.from_task(context, task, networks, has_reference=has_reference)
-        for has_reference in {fit.has_reference for fit in fits}
-    }
+    rows = build_free_rows(context, validate_task(context, task).task, networks)
+    return fit_free_models(rows, task.model, fits)
+
+
+def fit_free_models(
+    rows: Mapping[bool, FreeRows], model: ModelSpec, fits: Sequence[TaskFit]
+) -> dict[TaskFit, FreeModel]:
+    """Run `fits` on the result of `build_free_rows`."""
     return {
-        fit: train_baseline(rows[fit.has_reference], task.model, fit.seed)
+        fit: train_baseline(rows[fit.has_reference], model, fit.seed)
         if fit.tuned_kind is None
-        else _tune_model(rows[fit.has_reference], fit.tuned_kind, task.model.hidden_units)
+        else _tune_model(rows[fit.has_reference], fit.tuned_kind, model.hidden_units)
         for fit in fits
     }
 
@@ -104,7 +110,7 @@ def train_free_model(rows: FreeRows, spec: FreeModelSpec, hidden_units: int) -> 
         row_weights = rows.compute_row_weights(spec.class_weight_exponent)
         if spec.kind == "mlp":
             return _train_mlp_briefly(rows, model, row_weights)
-        return train_network(model, rows.features, rows.targets, row_weights=row_weights)
+        return rows.train_network(model, row_weights=row_weights)
 
     return rows.build_model(spec, *rows.get_or_train(spec, train_candidate))
 
@@ -135,14 +141,14 @@ def _train_mlp_briefly(rows: FreeRows, model: ModelSpec, row_weights: FloatArray
     (row_count, width), rng = rows.features.shape, np.random.default_rng(0)
     architecture = Architecture(width, model.hidden_units, int(rows.targets.max()) + 1)
     step_count = max(_MLP_STEP_COUNT, _MLP_EPOCH_COUNT * row_count // BATCH_SIZE)
-    probabilities = row_weights / row_weights.sum(dtype=np.float64)
+    indices = sample_systematically(row_weights, step_count * BATCH_SIZE)
     learning_rate = min(_MAX_MLP_LEARNING_RATE, _MLP_LEARNING_RATE_AT_UNIT_WIDTH / math.sqrt(width))
     return architecture, train_on_batches(
         initialize_parameters(architecture, rng),
         architecture,
         rows.features,
         np.eye(architecture.class_count, dtype=np.float32)[rows.targets].T,
-        batches=rng.choice(row_count, (step_count, BATCH_SIZE), p=probabilities),
+        batches=rng.permutation(indices).reshape(step_count, -1),
         learning_rate=learning_rate,
         weight_decay=model.l2_penalty / row_count,
     )

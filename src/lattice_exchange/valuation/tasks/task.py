@@ -1,8 +1,8 @@
 """The part of a valuation that depends on the buyer's task but on no seller."""
 
-import functools
 from collections.abc import Mapping
 from dataclasses import dataclass
+from functools import cached_property
 
 import numpy as np
 
@@ -25,8 +25,8 @@ from lattice_exchange.valuation.statistics.surrogate import ObservedRows
 from lattice_exchange.valuation.tasks.baseline import (
     FreeModel,
     FreeRows,
-    Scaler,
     TrainedNetworks,
+    build_free_rows,
 )
 from lattice_exchange.valuation.tasks.class_groups import (
     get_class_groups,
@@ -36,8 +36,8 @@ from lattice_exchange.valuation.tasks.class_groups import (
 from lattice_exchange.valuation.tasks.design_effect import estimate_design_effect
 from lattice_exchange.valuation.tasks.free_alternative import (
     TaskFit,
+    fit_free_models,
     list_task_fits,
-    run_task_fits,
     select_free_models,
 )
 from lattice_exchange.valuation.tasks.task_limits import validate_task
@@ -57,6 +57,8 @@ class PreparedTask:
     Attributes:
         class_groups: The task's class for each of the schema's.
         train: The buyer's rows, and the task's L2 penalty as a quadratic form in those units.
+        standardization: The map from model inputs to coordinates in which that penalty is
+            isotropic, and its inverse.
         validation_inputs: Shape (row_count, dimension + 1), with a bias column.
         validation_blocks: Those rows without the bias column, for evaluating models.
         validation_residuals: What the projection drops of those rows.
@@ -74,6 +76,7 @@ class PreparedTask:
     weighting: Weighting
     class_groups: IntArray
     train: ObservedRows
+    standardization: FloatArray
     validation_inputs: FloatArray
     validation_blocks: BlockedRows
     validation_residuals: FloatArray
@@ -90,19 +93,28 @@ class PreparedTask:
     validation_defect: ValidationDefect | None
     design_effect: float
 
-    @property
+    @cached_property
     def class_count(self) -> int:
         """The number of the task's classes."""
         return int(self.class_groups.max()) + 1
 
-    @property
+    @cached_property
+    def train_class_counts(self) -> FloatArray:
+        """The buyer's rows of each class."""
+        return np.bincount(self.train.labels, minlength=self.class_count).astype(float)
+
+    @cached_property
+    def _has_schema_classes(self) -> bool:
+        return np.array_equal(self.class_groups, np.arange(self.class_count))
+
+    @cached_property
     def feature_count(self) -> int:
         """The width of the original features."""
         return max(len(part.T) for part in self.validation_rows)
 
     def merge_classes(self, values: FloatArray) -> FloatArray:
-        """Sum the leading axis of `values` from the schema's classes to the task's."""
-        return merge_classes(self.class_groups, values)
+        """Sum the leading axis of `values` to the task's classes. The result may be `values`."""
+        return values if self._has_schema_classes else merge_classes(self.class_groups, values)
 
     @property
     def validation_rows(self) -> InputRows:
@@ -118,14 +130,6 @@ class PreparedTask:
     def free_gain(self) -> float:
         """The gain of `free_model`. The baseline is a candidate, so it is never negative."""
         return self.free_model.score - self.baseline_score
-
-    @functools.cached_property
-    def standardization(self) -> FloatArray:
-        """The map from model inputs to coordinates in which the penalty is isotropic."""
-        eigenvalues, eigenvectors = np.linalg.eigh(self.train.penalty[:-1, :-1].astype(np.float64))
-        penalty = get_effective_penalty(self.model.l2_penalty, self.class_count)
-        scales = np.sqrt(penalty / np.maximum(eigenvalues, 1e-6 * eigenvalues[-1]))
-        return rebuild_matrices(scales, eigenvectors).astype(np.float32)
 
 
 def prepare_task(
@@ -144,15 +148,15 @@ def prepare_task(
     Raises:
         LatticeError: See `run_task_fit`.
     """
-    networks = {} if networks is None else networks
+    task, train_inputs, validation_inputs = validate_task(context, task)
+    rows = build_free_rows(context, task, {} if networks is None else networks)
     if models is None:
         fits = list_task_fits(task.model, task.train_features.shape[1])
-        models = run_task_fits(context, task, fits, networks)
-    task, train_inputs, validation_inputs = validate_task(context, task)
+        models = fit_free_models(rows, task.model, fits)
     with_reference = models[TaskFit(has_reference=True)].compute_probabilities()
     baseline_fits = [fit for fit in models if not (fit.has_reference or fit.tuned_kind)]
     baseline = np.stack([models[fit].compute_probabilities() for fit in baseline_fits])
-    scorer = Scorer.from_sorted_labels(task.validation_labels, task.metric, task.operating_point)
+    scorer = rows[True].scorer
     baseline_score = float(
         np.mean([scorer.compute_score(probabilities) for probabilities in baseline])
     )
@@ -160,15 +164,15 @@ def prepare_task(
     validation_moments = measure_moments(
         validation_inputs, classes, context.class_count, shrinkage_row_count=context.dimension
     )
-    scaler = Scaler.from_features(task.train_features)
     class_groups = get_class_groups(context, task)
     l2_penalty = get_effective_penalty(task.model.l2_penalty, int(class_groups.max()) + 1)
-    penalty = _build_penalty(context, scaler.deviations, l2_penalty)
+    penalty = _build_penalty(context, rows[True].scaler.deviations, l2_penalty)
     return PreparedTask(
         model=task.model,
         weighting=task.weighting,
         class_groups=class_groups,
         train=ObservedRows(append_bias_column(train_inputs), task.train_labels, penalty),
+        standardization=_build_standardization(penalty),
         validation_inputs=append_bias_column(validation_inputs),
         validation_blocks=BlockedRows.from_rows(validation_inputs),
         validation_residuals=context.transform.compute_residuals(task.validation_features),
@@ -180,28 +184,27 @@ def prepare_task(
         baseline_probabilities=baseline,
         baseline_score=baseline_score,
         reference_gain=scorer.compute_score(with_reference) - baseline_score,
-        spectrum=_estimate_task_spectrum(context, task, scaler),
+        spectrum=_estimate_task_spectrum(context, rows[True]),
         free_models=select_free_models(models.values()),
-        validation_defect=compare_with_training_rows(
-            FreeRows.from_task(context, task, networks, has_reference=True), len(task.train_labels)
-        ),
+        validation_defect=compare_with_training_rows(rows[True], len(task.train_labels)),
         design_effect=estimate_design_effect(
             (train_inputs, task.train_labels), (validation_inputs, scorer.labels)
         ),
     )
 
 
-def _estimate_task_spectrum(context: MarketContext, task: TaskData, scaler: Scaler) -> Spectrum:
+def _estimate_task_spectrum(context: MarketContext, rows: FreeRows) -> Spectrum:
     """Use validation rows, and reference rows for other sites, each about its own class means."""
+    reference_labels = context.reference_labels.astype(int) + context.class_count
     tables = [
-        (task.validation_features, task.validation_labels),
-        (context.reference_features, context.reference_labels.astype(int) + context.class_count),
+        (rows.validation_features, rows.scorer.labels),
+        (rows.features[-len(reference_labels) :], reference_labels),
     ]
     features, labels = (
         np.concatenate([part[:: -(-len(part) // _MAX_SPECTRUM_ROW_COUNT)] for part in column])
         for column in zip(*tables, strict=True)
     )
-    return estimate_spectrum(scaler.standardize_features(features), labels)
+    return estimate_spectrum(features, labels)
 
 
 def _build_penalty(context: MarketContext, deviations: FloatArray, l2_penalty: float) -> FloatArray:
@@ -212,3 +215,11 @@ def _build_penalty(context: MarketContext, deviations: FloatArray, l2_penalty: f
     penalty = np.zeros((context.dimension + 1, context.dimension + 1), dtype=np.float32)
     penalty[:-1, :-1] = l2_penalty * (scaled.T @ scaled)
     return penalty
+
+
+def _build_standardization(penalty: FloatArray) -> FloatArray:
+    """Return a symmetric map that keeps the mean variance of isotropic inputs, and its inverse."""
+    eigenvalues, eigenvectors = np.linalg.eigh(penalty[:-1, :-1].astype(np.float64))
+    scales = np.maximum(eigenvalues, 1e-6 * eigenvalues[-1]) ** -0.5
+    scales /= np.sqrt(np.mean(scales**2))
+    return rebuild_matrices(np.array([scales, 1 / scales]), eigenvectors).astype(np.float32)

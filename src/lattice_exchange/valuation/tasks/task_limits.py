@@ -48,12 +48,6 @@ def validate_task(context: MarketContext, task: TaskData) -> ValidatedTask:
     )
 
 
-def find_oversized_feature(features: FloatArray, max_magnitude: float) -> int | None:
-    """Return the index of the first column with a value beyond `max_magnitude`."""
-    magnitudes = np.maximum(features.max(axis=0), -features.min(axis=0))
-    return next(map(int, np.flatnonzero(magnitudes > np.float64(max_magnitude))), None)
-
-
 def _validate_penalty(model: ModelSpec) -> None:
     minimum, maximum = L2_PENALTY_RANGES[model.kind]
     if not minimum <= model.l2_penalty <= maximum:
@@ -79,7 +73,8 @@ def _project_set(
 ) -> FloatArray:
     if len(np.unique(labels)) < 2:
         raise LatticeError(ErrorCode.INVALID_REQUEST, f"{name} must have at least 2 classes")
-    if (index := find_oversized_feature(features, _MAX_FEATURE_MAGNITUDE)) is not None:
+    magnitudes = np.maximum(features.max(axis=0), -features.min(axis=0))
+    for index in np.flatnonzero(magnitudes > np.float64(_MAX_FEATURE_MAGNITUDE)):
         raise LatticeError(
             ErrorCode.NUMERICAL_FAILURE,
             f"{name} has a magnitude over {_MAX_FEATURE_MAGNITUDE:g} in feature {index + 1}",

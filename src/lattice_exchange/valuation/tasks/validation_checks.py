@@ -6,13 +6,14 @@ merely hard, as real ones are, pass.
 """
 
 import math
+from dataclasses import replace
 
 import numpy as np
 
-from lattice_exchange.models.network import compute_logits, compute_softmax
+from lattice_exchange.models.network import compute_softmax
 from lattice_exchange.protocol.arrays import BoolArray, FloatArray, IntArray
 from lattice_exchange.protocol.specs import ModelSpec, ValidationDefect
-from lattice_exchange.valuation.tasks.baseline import FreeRows, train_network
+from lattice_exchange.valuation.tasks.baseline import FreeRows, Network, evaluate_network
 
 MIN_ROW_COUNT = 500
 # Near copies, such as many images of one lesion, may make up this much of an honest set.
@@ -94,15 +95,15 @@ def _predict_probabilities(
 ) -> list[FloatArray]:
     """Fit a logistic model, and apply it to the held-out rows and to the validation rows."""
     targets, dense_targets = np.unique(rows.targets[fitted_indices], return_inverse=True)
-    architecture, parameters = rows.get_or_train(
-        ("subset", fitted_indices.tobytes()),
-        lambda: train_network(
-            ModelSpec(l2_penalty=_L2_PENALTY), rows.features[fitted_indices], dense_targets
-        ),
-    )
+
+    def train_subset() -> Network:
+        subset = replace(rows, features=rows.features[fitted_indices], targets=dense_targets)
+        return subset.train_network(ModelSpec(l2_penalty=_L2_PENALTY))
+
+    network = rows.get_or_train(("subset", fitted_indices.tobytes()), train_subset)
     to_all_classes = np.eye(len(rows.class_counts))[:, np.flatnonzero(rows.class_counts)[targets]]
     return [
-        to_all_classes @ compute_softmax(compute_logits(parameters, architecture, features))
+        to_all_classes @ compute_softmax(evaluate_network(*network, features))
         for features in (rows.features[held_out_indices], rows.validation_features)
     ]
 

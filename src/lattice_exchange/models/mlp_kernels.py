@@ -1,0 +1,302 @@
+"""The compiled forward pass and Adam loop of an MLP.
+
+Rows pass through in chunks of `PANEL_WIDTH`, and hidden units in groups of `PANEL_WIDTH`, so every
+operand is a panel (see `panels`). The packed parameters have one panel for each group. Its rows are
+the input weights, the biases and the transposed output weights. The output biases come last.
+A chunk of inputs has one panel for every `PANEL_WIDTH` columns.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy import float32, uint64
+
+from lattice_exchange.models.adam import MomentDecays, compute_bias_corrections, update_parameters
+from lattice_exchange.models.compilation import (
+    Indices,
+    Matrix,
+    MutableMatrix,
+    MutableVector,
+    Scalar,
+    Vector,
+    allocate_aligned,
+    allocate_buffer,
+    compile_helper,
+    compile_kernel,
+    pack_floats,
+)
+from lattice_exchange.models.kernels import compute_exp
+from lattice_exchange.models.network import MIN_SHIFTED_LOGIT, Architecture, split_layers
+from lattice_exchange.models.panels import (
+    PANEL_SIZE,
+    PANEL_WIDTH,
+    add_panel_inner_products,
+    add_panel_product,
+)
+from lattice_exchange.models.tiles import TILE_SIZE
+from lattice_exchange.protocol.arrays import FloatArray, IntArray
+
+# A unit that only pads a group is never active, so it gets no gradient.
+_PADDING_BIAS = -1e9
+
+
+class PackedMlp:
+    """A copy of an MLP's parameters in the kernels' layout."""
+
+    def __init__(self, parameters: FloatArray, architecture: Architecture) -> None:
+        self._architecture = architecture
+        self._input_width = _round_up(architecture.dimension, TILE_SIZE)
+        self._output_width = _round_up(architecture.class_count, TILE_SIZE)
+        self._group_count = _round_up(architecture.hidden_units, PANEL_WIDTH) // PANEL_WIDTH
+        self._values = self._pack_parameters(parameters, _PADDING_BIAS)
+
+    def compute_logits(self, inputs: FloatArray) -> FloatArray:
+        """Return float32 logits of shape (class_count, row_count)."""
+        self._check_shape(inputs, (len(inputs), self._architecture.dimension))
+        logits = np.empty((self._architecture.class_count, len(inputs)), np.float32)
+        _compute_logits(self._values, pack_floats(inputs), logits, self._get_sizes())
+        return logits
+
+    def run_adam(
+        self,
+        inputs: FloatArray,
+        masses: FloatArray,
+        *,
+        row_indices: IntArray,
+        batch_sizes: IntArray,
+        learning_rates: FloatArray,
+        penalties: FloatArray,
+        moment_decays: MomentDecays,
+    ) -> None:
+        """Take one step of Adam for each of `batch_sizes`.
+
+        A step's gradient is that of the batch's summed cross-entropy, plus `penalties` times the
+        parameters, over the batch's total mass.
+
+        Args:
+            masses: The loss weight of each (row, class).
+            row_indices: The concatenated batches.
+        """
+        self._check_shape(inputs, (len(inputs), self._architecture.dimension))
+        self._check_shape(masses, (len(inputs), self._architecture.class_count))
+        self._check_shape(row_indices, (batch_sizes.sum(),))
+        if not 0 <= row_indices.min() <= row_indices.max() < len(inputs):
+            raise ValueError(f"row_indices must be in [0, {len(inputs)})")
+        corrections = compute_bias_corrections(1 + np.arange(len(batch_sizes)), moment_decays)
+        _run_adam(
+            self._values,
+            self._pack_parameters(penalties, 0),
+            pack_floats(inputs),
+            pack_floats(masses),
+            row_indices,
+            batch_sizes,
+            pack_floats(learning_rates * corrections),
+            pack_floats(1 - np.array(moment_decays)),
+            self._get_sizes(),
+        )
+
+    def unpack_parameters(self) -> FloatArray:
+        """Return the flat parameter vector, which `split_layers` reads."""
+        architecture, width = self._architecture, self._input_width
+        units = np.hstack(list(self._get_panels(self._values)))[:, : architecture.hidden_units]
+        output_weights = units[width + 1 :][: architecture.class_count].T
+        output_biases = self._values[-self._output_width :][: architecture.class_count]
+        parts = units[: architecture.dimension], units[width], output_weights, output_biases
+        return np.concatenate(parts, axis=None)
+
+    def _get_sizes(self) -> IntArray:
+        return np.array([self._input_width, self._group_count, self._output_width])
+
+    def _get_panels(self, values: FloatArray) -> FloatArray:
+        return values[: -self._output_width].reshape(self._group_count, -1, PANEL_WIDTH)
+
+    def _pack_parameters(self, parameters: FloatArray, padding_bias: float) -> FloatArray:
+        (weights, biases), (output_weights, output_biases) = split_layers(
+            parameters, self._architecture
+        )
+        width, unit_count, class_count = self._input_width, len(biases), len(output_biases)
+        units = np.zeros((width + 1 + self._output_width, self._group_count * PANEL_WIDTH), float32)
+        units[: len(weights), :unit_count] = weights
+        units[width, :unit_count], units[width, unit_count:] = biases, padding_bias
+        units[width + 1 :][:class_count, :unit_count] = output_weights.T
+        values = allocate_aligned(units.size + self._output_width)
+        values[units.size :] = 0
+        self._get_panels(values)[:] = units.reshape(len(units), -1, PANEL_WIDTH).swapaxes(0, 1)
+        values[units.size :][:class_count] = output_biases
+        return values
+
+    def _check_shape(self, array: FloatArray | IntArray, expected_shape: tuple[int, ...]) -> None:
+        if array.shape != expected_shape:
+            raise ValueError(f"{self._architecture} needs {expected_shape=}, got {array.shape}")
+
+
+def _round_up(count: int, multiple: int) -> int:
+    return count + -count % multiple
+
+
+class _Chunk(NamedTuple):
+    """The buffers for `PANEL_WIDTH` rows. `outputs` has a row for each class."""
+
+    input_width: int
+    inputs: FloatArray
+    activations: FloatArray
+    outputs: FloatArray
+    deltas: FloatArray
+
+
+@compile_helper
+def _allocate_chunk(sizes: IntArray) -> _Chunk:
+    input_width, group_count, output_width = sizes[0], sizes[1], sizes[2]
+    return _Chunk(
+        input_width,
+        allocate_buffer(-(-input_width // PANEL_WIDTH), PANEL_SIZE),
+        allocate_buffer(group_count, PANEL_SIZE),
+        allocate_buffer(1, output_width * PANEL_WIDTH)[0],
+        allocate_buffer(1, PANEL_SIZE)[0],
+    )
+
+
+@compile_helper
+def _split_group(
+    parameters: FloatArray, group: int, chunk: _Chunk
+) -> tuple[FloatArray, FloatArray, FloatArray]:
+    """Return the input weights, the biases and the output weights of one group of units."""
+    input_size, output_size = chunk.input_width * PANEL_WIDTH, len(chunk.outputs)
+    start = group * (input_size + PANEL_WIDTH + output_size) + input_size
+    stop = start + PANEL_WIDTH
+    return (
+        parameters[start - input_size : start],
+        parameters[start:stop],
+        parameters[stop : stop + output_size],
+    )
+
+
+@compile_helper
+def _gather_rows(inputs: FloatArray, row_indices: IntArray, panels: FloatArray) -> None:
+    for row in range(len(row_indices)):
+        index, offset = uint64(row_indices[row]), row * PANEL_WIDTH
+        for panel in range(len(panels)):
+            start = panel * PANEL_WIDTH
+            for column in range(min(PANEL_WIDTH, inputs.shape[1] - start)):
+                panels[panel, uint64(offset + column)] = inputs[index, uint64(start + column)]
+
+
+@compile_helper
+def _propagate_forward(parameters: FloatArray, chunk: _Chunk) -> None:
+    """Write the activations and the logits of the chunk's inputs."""
+    outputs, output_width = chunk.outputs, len(chunk.outputs) // PANEL_WIDTH
+    for label in range(output_width):
+        bias = parameters[label - output_width]
+        for row in range(PANEL_WIDTH):
+            outputs[uint64(label * PANEL_WIDTH + row)] = bias
+    for group in range(len(chunk.activations)):
+        weights, biases, output_weights = _split_group(parameters, group, chunk)
+        hidden = chunk.activations[group]
+        for row in range(PANEL_WIDTH):
+            for unit in range(len(biases)):
+                hidden[uint64(row * PANEL_WIDTH + unit)] = biases[unit]
+        for panel in range(len(chunk.inputs)):
+            panel_weights = weights[panel * PANEL_SIZE : (panel + 1) * PANEL_SIZE]
+            add_panel_product(chunk.inputs[panel], PANEL_WIDTH, 1, panel_weights, hidden)
+        for offset in range(len(hidden)):
+            hidden[offset] = float32(0) if hidden[offset] < float32(0) else hidden[offset]
+        add_panel_inner_products(output_weights, hidden, outputs)
+
+
+@compile_kernel
+def _compute_logits(
+    parameters: MutableVector, inputs: Matrix, logits: MutableMatrix, sizes: Indices
+) -> None:
+    chunk = _allocate_chunk(sizes)
+    outputs = chunk.outputs
+    for start in range(0, len(inputs), PANEL_WIDTH):
+        row_indices = np.arange(start, min(start + PANEL_WIDTH, len(inputs)))
+        _gather_rows(inputs, row_indices, chunk.inputs)
+        _propagate_forward(parameters, chunk)
+        for label in range(len(logits)):
+            for row in range(len(row_indices)):
+                logits[label, uint64(start + row)] = outputs[uint64(label * PANEL_WIDTH + row)]
+
+
+@compile_helper
+def _compute_errors(outputs: FloatArray, masses: FloatArray, row_indices: IntArray) -> Scalar:
+    """Replace the logits `outputs` by the loss's derivatives, and return the rows' total mass."""
+    class_count, values = masses.shape[1], outputs.reshape(-1, PANEL_WIDTH)
+    scratch = np.zeros((3, PANEL_WIDTH), float32)
+    maxima, totals, row_masses = scratch[0], scratch[1], scratch[2]
+    maxima.fill(-np.inf)
+    for label in range(class_count):
+        for row in range(PANEL_WIDTH):
+            maxima[row] = max(maxima[row], values[label, row])
+    for label in range(class_count):
+        for row in range(PANEL_WIDTH):
+            value = compute_exp(max(values[label, row] - maxima[row], float32(MIN_SHIFTED_LOGIT)))
+            values[label, row] = value
+            totals[row] += value
+    for row in range(len(row_indices)):
+        index, row_mass = uint64(row_indices[row]), float32(0)
+        for label in range(class_count):
+            row_mass += masses[index, label]
+        row_masses[row] = row_mass
+    for label in range(class_count):
+        for row in range(PANEL_WIDTH):
+            values[label, row] *= row_masses[row] / totals[row]
+    for row in range(len(row_indices)):
+        index = uint64(row_indices[row])
+        for label in range(class_count):
+            values[label, row] -= masses[index, label]
+    outputs[class_count * PANEL_WIDTH :].fill(0)
+    return row_masses.sum()
+
+
+@compile_helper
+def _propagate_backward(parameters: FloatArray, chunk: _Chunk, gradient: FloatArray) -> None:
+    """Add the chunk's gradient to `gradient`. Its outputs must hold the errors."""
+    errors, deltas, output_width = chunk.outputs, chunk.deltas, len(chunk.outputs) // PANEL_WIDTH
+    for label in range(output_width):
+        total = float32(0)
+        for row in range(PANEL_WIDTH):
+            total += errors[uint64(label * PANEL_WIDTH + row)]
+        gradient[label - output_width] += total
+    for group in range(len(chunk.activations)):
+        weight_sums, bias_sums, output_sums = _split_group(gradient, group, chunk)
+        hidden = chunk.activations[group]
+        add_panel_product(errors, PANEL_WIDTH, 1, hidden, output_sums)
+        deltas.fill(0)
+        add_panel_product(errors, 1, PANEL_WIDTH, _split_group(parameters, group, chunk)[2], deltas)
+        for row in range(PANEL_WIDTH):
+            for unit in range(len(bias_sums)):
+                offset = uint64(row * PANEL_WIDTH + unit)
+                deltas[offset] = delta = deltas[offset] * float32(hidden[offset] > float32(0))
+                bias_sums[unit] += delta
+        for panel in range(len(chunk.inputs)):
+            panel_sums = weight_sums[panel * PANEL_SIZE : (panel + 1) * PANEL_SIZE]
+            add_panel_product(chunk.inputs[panel], 1, PANEL_WIDTH, deltas, panel_sums)
+
+
+@compile_kernel
+def _run_adam(
+    parameters: MutableVector,
+    penalties: Vector,
+    inputs: Matrix,
+    masses: Matrix,
+    row_indices: Indices,
+    batch_sizes: Indices,
+    step_sizes: Vector,
+    rates: Vector,
+    sizes: Indices,
+) -> None:
+    chunk, stop = _allocate_chunk(sizes), 0
+    gradient = allocate_buffer(1, len(parameters))[0]
+    means, squares = allocate_buffer(1, len(parameters))[0], allocate_buffer(1, len(parameters))[0]
+    for step in range(len(batch_sizes)):
+        start, stop, total_mass = stop, stop + batch_sizes[step], float32(0)
+        for first in range(start, stop, PANEL_WIDTH):
+            indices = row_indices[first : min(first + PANEL_WIDTH, stop)]
+            _gather_rows(inputs, indices, chunk.inputs)
+            _propagate_forward(parameters, chunk)
+            total_mass += _compute_errors(chunk.outputs, masses, indices)
+            _propagate_backward(parameters, chunk, gradient)
+        update_parameters(
+            parameters, means, squares, penalties, gradient, total_mass, step_sizes[step], rates
+        )
