@@ -16,7 +16,6 @@ from lattice_exchange.valuation.estimation.constants import (
 )
 from lattice_exchange.valuation.estimation.covariates import Covariates
 from lattice_exchange.valuation.estimation.row_model import (
-    MARGIN_SETTINGS,
     RATE_SETTINGS,
     SETTING_NAMES,
     SHARPNESS_SETTINGS,
@@ -25,6 +24,7 @@ from lattice_exchange.valuation.estimation.row_model import (
     compute_competitor_log_odds,
     compute_sharpness,
 )
+from lattice_exchange.valuation.estimation.votes import MARGIN_SETTINGS
 
 # `dropped_signal` nearly identifies an image set, so its effect does not transfer to another.
 INPUT_NAMES = (INTERCEPT, *(name for name in Covariates._fields if name != "dropped_signal"))

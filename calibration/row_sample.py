@@ -6,12 +6,12 @@ import numpy as np
 
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.valuation.estimation.row_model import (
-    COMPETITOR_COUNT,
     SETTING_NAMES,
     RowTerms,
     average_rows,
     predict_row_accuracies,
 )
+from lattice_exchange.valuation.estimation.votes import COMPETITOR_COUNT
 from lattice_exchange.valuation.statistics.gaussian import sample_systematically
 
 _ROW_COUNT = 384

@@ -10,12 +10,12 @@ from lattice_exchange.valuation.estimation.constants import INTERCEPT
 from lattice_exchange.valuation.estimation.error_sources import ErrorSources
 from lattice_exchange.valuation.estimation.prediction import Prediction
 from lattice_exchange.valuation.estimation.row_model import (
-    MARGIN_SETTINGS,
     SHARPNESS_SETTINGS,
     RowTerms,
     average_rows,
     predict_row_accuracies,
 )
+from lattice_exchange.valuation.estimation.votes import MARGIN_SETTINGS
 
 SAMPLE_COUNT, SOURCE_COUNT, ROW_COUNT = 6_000, 15, 2_000
 

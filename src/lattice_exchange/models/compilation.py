@@ -28,6 +28,11 @@ def build_array_type(dtype: type, axis_count: int, *, is_mutable: bool = False) 
     )
 
 
+def build_tuple_type(annotation: Any, length: int) -> Any:
+    """Return the annotation of a tuple of `length` parameters that each have `annotation`."""
+    return numba.types.UniTuple(annotation.__metadata__[0], length)
+
+
 Scalar: TypeAlias = Annotated[Any, numba.float32]
 Index: TypeAlias = Annotated[int, numba.int64]
 Indices: TypeAlias = Annotated[IntArray, build_array_type(np.int64, 1)]
@@ -37,6 +42,7 @@ Matrix: TypeAlias = Annotated[FloatArray, build_array_type(np.float32, 2)]
 Matrices: TypeAlias = Annotated[FloatArray, build_array_type(np.float32, 3)]
 MutableVector: TypeAlias = Annotated[FloatArray, build_array_type(np.float32, 1, is_mutable=True)]
 MutableMatrix: TypeAlias = Annotated[FloatArray, build_array_type(np.float32, 2, is_mutable=True)]
+VectorPair: TypeAlias = Annotated[tuple[FloatArray, FloatArray], build_tuple_type(Vector, 2)]
 
 _CACHE_LINE_BYTES = 64
 # Sums may be reordered, which vectorizes them. NaN and infinity keep their meaning.

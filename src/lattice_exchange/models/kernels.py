@@ -84,6 +84,15 @@ def find_top_classes(values: Matrix) -> Indices:
 
 
 @compile_kernel
+def compute_sum(values: Vector) -> Scalar:
+    """Return `values.sum()`, which Numba would not vectorize."""
+    total = float32(0)
+    for index in range(len(values)):
+        total += values[index]
+    return total
+
+
+@compile_kernel
 def add_multiple(factor: Scalar, values: Vector, sums: MutableVector) -> None:
     """Add `factor * values` to `sums`."""
     for index in range(len(sums)):

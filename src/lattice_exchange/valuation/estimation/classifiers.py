@@ -3,7 +3,7 @@
 import math
 from dataclasses import dataclass
 from functools import cached_property
-from typing import Literal, NamedTuple
+from typing import Annotated, Literal, NamedTuple, TypeAlias
 
 import numpy as np
 
@@ -12,6 +12,7 @@ from lattice_exchange.models.compilation import (
     MutableMatrix,
     Scalar,
     Vector,
+    build_tuple_type,
     compile_kernel,
     pack_floats,
 )
@@ -47,6 +48,12 @@ SCREENING_STAGES: dict[ModelKind, Stage] = {
 }
 FINAL_STAGES: dict[ModelKind, Stage] = {"logistic_regression": "logistic", "mlp": "mlp"}
 
+VOTER_NAMES = ("surrogate", "teachers", "free", "baseline", "linear")
+SURROGATE, TEACHERS, FREE, BASELINE, LINEAR = range(len(VOTER_NAMES))
+VoterMatrices: TypeAlias = Annotated[
+    tuple[FloatArray, ...], build_tuple_type(Matrix, len(VOTER_NAMES))
+]
+
 _MIN_LOG_PROBABILITY = -30.0
 # A trained network tells sites apart less sharply than the Gaussians would.
 _DENSITY_EXPONENT = 0.25
@@ -75,6 +82,12 @@ class Classifiers:
     counts: ClassCounts
     buyer_influence: FloatArray
     dropped_signal: float
+
+    @property
+    def voters(self) -> tuple[FloatArray, ...]:
+        """`log_probabilities` by `VOTER_NAMES`. For a logistic task, `linear` is the surrogate."""
+        models = self.log_probabilities
+        return tuple([models.get(name, models["surrogate"]) for name in VOTER_NAMES])
 
 
 class _SellerPredictions(NamedTuple):

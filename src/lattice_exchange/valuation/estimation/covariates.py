@@ -1,18 +1,29 @@
 """Dimensionless measurements of one mix on one task. None identifies a market."""
 
 import math
+import operator
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 import numpy as np
 
-from lattice_exchange.models.kernels import compute_probabilities
+from lattice_exchange.models.kernels import compute_sum
 from lattice_exchange.models.logistic import get_effective_penalty
-from lattice_exchange.protocol.arrays import BoolArray, FloatArray, IntArray
-from lattice_exchange.valuation.estimation.classifiers import FINAL_STAGES, Classifiers
+from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.valuation.estimation.classifiers import (
+    BASELINE,
+    FINAL_STAGES,
+    FREE,
+    LINEAR,
+    SURROGATE,
+    TEACHERS,
+    VOTER_NAMES,
+    Classifiers,
+)
+from lattice_exchange.valuation.estimation.row_statistics import RowStatistics, measure_rows
 from lattice_exchange.valuation.estimation.scaling_law import Overfitting, predict_overfitting
 from lattice_exchange.valuation.estimation.training_set import ClassCounts
 from lattice_exchange.valuation.estimation.untested_rows import UntestedRows
-from lattice_exchange.valuation.market.label_errors import CONFIDENT_ROW_SHARE
 from lattice_exchange.valuation.market.mix import Mix
 from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.tasks.task import PreparedTask
@@ -28,6 +39,9 @@ _SKETCH_EFFICIENCY = 0.01
 _HALF_NOISE_ROWS_PER_COLUMN = 4
 # Keeps the ratio of two class sizes finite.
 _PRIOR_ROW_COUNT = 5
+_PRIOR_CHOICE_COUNT, _MAX_CHOICE_DEFICIT = 3, 2.0
+# No class is certain: these are added to its information, for each row and once.
+_MIN_ROW_INFORMATION, _MIN_CLASS_INFORMATION = 0.02, 0.5
 
 
 class Covariates(NamedTuple):
@@ -129,87 +143,107 @@ class MixDescription(NamedTuple):
     """The measurements of one mix.
 
     Attributes:
+        class_matrix: The arrays of `classes` as its rows.
         presence: For each class, the probability that real training has a row of it.
     """
 
     covariates: Covariates
     classes: ClassCovariates
+    class_matrix: FloatArray
     presence: FloatArray
+    rows: RowStatistics
 
 
 def describe_mix(
     task: PreparedTask, mix: Mix, classifiers: Classifiers, untested: UntestedRows
 ) -> MixDescription:
     """Measure the training that is predicted, and the evidence for it."""
-    labels, counts, models = task.scorer.labels, classifiers.counts, classifiers.log_probabilities
-    is_correct = {name: task.scorer.find_correct_rows(model) for name, model in models.items()}
-    errors = _estimate_label_errors(task, mix, classifiers, is_correct)
-    temperature, probabilities = _calibrate_probabilities(models["surrogate"], labels)
-    overfitting = _predict_overfitting(task, counts, probabilities, errors.random)
-    shares = (counts.pooled + 1) / (counts.pooled + 1).sum()
-    capacity = shares @ overfitting.interpolation
+    counts, rows = classifiers.counts, measure_rows(classifiers, task.scorer.labels)
+    pooled_counts, true_counts = counts.pooled.tolist(), rows.label_counts.tolist()
+    shares = _normalize_counts(pooled_counts, prior_count=1)
+    seller_shares = _normalize_counts(mix.seller_masses.tolist())
+    errors = _estimate_label_errors(task, mix, classifiers, rows.confident_error_rate)
+    overfitting = _predict_overfitting(task, counts.pooled, rows.informations, errors.random)
+    capacity = _sum_products(shares, overfitting.interpolation.tolist())
     if task.model.kind == "mlp":
         weight_count = task.model.hidden_units * min(task.feature_count, _MAX_MEMORIZING_WIDTH)
-        capacity = weight_count / (weight_count + counts.pooled.sum())
+        capacity = weight_count / (weight_count + sum(pooled_counts))
         capacity /= 1 + task.model.l2_penalty / _HALF_CAPACITY_PENALTY
-    true_counts = np.bincount(labels, minlength=task.class_count)
-    chosen_counts = np.count_nonzero(probabilities == probabilities.max(axis=0), axis=1)
-    classes = ClassCovariates(
+    log_weights = [*map(math.log, counts.loss_weights.tolist())]
+    classes: dict[str, Sequence[float]] = {
         **_describe_class_evidence(task, counts, untested),
-        log_prior=np.log(shares),
-        log_loss_weight=np.log(counts.loss_weights),
-        fitted_loss_weight=np.log(counts.loss_weights) * overfitting.interpolation,
-        choice_deficit=np.log((true_counts + 3) / (chosen_counts + 3)).clip(-2, 2),
-        shrinkage=overfitting.shrinkage,
-        logit_noise=np.log1p(overfitting.noise_variances),
-    )
-    covariates = {
-        **_describe_training(task, mix),
-        **_describe_evidence(task, mix),
-        **_compare_classifiers(is_correct),
-        **_summarize_classes(classes, true_counts),
-        "log_temperature": math.log(temperature),
-        "dropped_signal": math.sqrt(classifiers.dropped_signal),
-        "buyer_influence": classifiers.buyer_influence.mean(),
-        "sketch_error_rate": errors.sketch,
-        "seller_error_rate": errors.overall,
-        "root_random_error_rate": math.sqrt(errors.random),
-        "capacity": capacity,
-        "fitted_sketch_errors": capacity * errors.sketch,
-        "fitted_label_errors": capacity * errors.random,
+        "log_prior": [*map(math.log, shares)],
+        "log_loss_weight": log_weights,
+        "fitted_loss_weight": [*map(operator.mul, log_weights, overfitting.interpolation.tolist())],
+        "choice_deficit": [*map(_compute_deficit, true_counts, rows.choice_counts.tolist())],
+        "shrinkage": overfitting.shrinkage.tolist(),
+        "logit_noise": [*map(math.log1p, overfitting.noise_variances.tolist())],
     }
-    softness, teachers_softness = (
-        _compute_log_odds(np.exp(models[name][labels, np.arange(len(labels))]).mean())
-        - covariates["surrogate_log_odds"]
-        for name in ("surrogate", "teachers")
+    comparisons = _compare_classifiers(rows)
+    log_odds = comparisons["surrogate_log_odds"]
+    covariates = Covariates(
+        **_describe_training(task, mix, seller_shares),
+        **_describe_evidence(task, mix, seller_shares),
+        **_summarize_classes(classes, shares, true_counts),
+        **comparisons,
+        log_temperature=math.log(rows.temperature),
+        dropped_signal=math.sqrt(classifiers.dropped_signal),
+        buyer_influence=compute_sum(classifiers.buyer_influence) / len(task.scorer.labels),
+        surrogate_softness=_compute_log_odds(rows.surrogate_probability) - log_odds,
+        sketch_error_rate=errors.sketch,
+        seller_error_rate=errors.overall,
+        root_random_error_rate=math.sqrt(errors.random),
+        capacity=capacity,
+        memorization_effect=capacity * (_compute_log_odds(rows.teachers_probability) - log_odds),
+        fitted_sketch_errors=capacity * errors.sketch,
+        fitted_label_errors=capacity * errors.random,
     )
-    covariates.update(surrogate_softness=softness, memorization_effect=capacity * teachers_softness)
-    return MixDescription(
-        Covariates(**{name: float(value) for name, value in covariates.items()}),
-        ClassCovariates(*np.array(classes, np.float32)),
-        np.where(counts.pooled > 0, 1, untested.unlisted_probabilities).astype(np.float32),
-    )
+    presence = [
+        1.0 if count else x
+        for count, x in zip(pooled_counts, classes["unlisted_share"], strict=True)
+    ]
+    matrix = np.array([presence, *(classes[name] for name in ClassCovariates._fields)], np.float32)
+    return MixDescription(covariates, ClassCovariates(*matrix[1:]), matrix[1:], matrix[0], rows)
 
 
-def _summarize_classes(classes: ClassCovariates, true_counts: IntArray) -> dict[str, float]:
-    """Average `classes` by their pooled rows, or by their `true_counts` of validation rows."""
-    shares, true_shares = np.exp(classes.log_prior), (true_counts + 1) / (true_counts + 1).sum()
-    log_ratios = classes.log_prior - np.log(true_shares)
-    prior_shift = math.sqrt(true_shares @ (log_ratios - true_shares @ log_ratios) ** 2)
+# The helpers below take lists, because a NumPy call costs more than a loop over the classes.
+def _sum_products(left: Iterable[float], right: Iterable[float]) -> float:
+    return float(sum(map(operator.mul, left, right)))
+
+
+def _normalize_counts(counts: Sequence[float], prior_count: float = 0) -> list[float]:
+    total_count = sum(counts) + prior_count * len(counts)
+    return [(count + prior_count) / total_count for count in counts]
+
+
+def _compute_deficit(true_count: int, choice_count: float) -> float:
+    ratio = (true_count + _PRIOR_CHOICE_COUNT) / (choice_count + _PRIOR_CHOICE_COUNT)
+    return min(max(math.log(ratio), -_MAX_CHOICE_DEFICIT), _MAX_CHOICE_DEFICIT)
+
+
+def _summarize_classes(
+    classes: dict[str, Sequence[float]], shares: list[float], true_counts: list[int]
+) -> dict[str, float]:
+    """Average `classes` by their pooled `shares`, or by their `true_counts` of validation rows."""
+    true_shares = _normalize_counts(true_counts, prior_count=1)
+    log_shares, log_weights = [*map(math.log, true_shares)], classes["log_loss_weight"]
+    log_ratios = [*map(operator.sub, classes["log_prior"], log_shares)]
+    mean_ratio = _sum_products(true_shares, log_ratios)
+    prior_shift = math.sqrt(_sum_products(true_shares, [(x - mean_ratio) ** 2 for x in log_ratios]))
+    equal_shares = _normalize_counts([*map(bool, true_counts)])
     return {
-        "class_weighting": math.sqrt(shares @ classes.log_loss_weight**2),
-        "class_imbalance": true_shares @ np.log(true_shares * len(shares)),
+        "class_weighting": math.sqrt(_sum_products(shares, [x * x for x in log_weights])),
+        "class_imbalance": _sum_products(true_shares, log_shares) + math.log(len(shares)),
         "log_prior_shift": math.log(prior_shift + 0.1),
-        "unlisted_share": classes.unlisted_share[true_counts > 0].mean(),
-        "log_untested_factor": true_shares @ classes.log_untested_factor,
-        "logit_noise": shares @ classes.logit_noise,
-        "shrinkage": shares @ classes.shrinkage,
+        "unlisted_share": _sum_products(equal_shares, classes["unlisted_share"]),
+        "log_untested_factor": _sum_products(true_shares, classes["log_untested_factor"]),
+        "logit_noise": _sum_products(shares, classes["logit_noise"]),
+        "shrinkage": _sum_products(shares, classes["shrinkage"]),
     }
 
 
-def _describe_training(task: PreparedTask, mix: Mix) -> dict[str, float]:
-    model, shares = task.model, mix.seller_masses / mix.seller_masses.sum()
-    row_count = float(mix.row_counts.sum()) + mix.buyer_row_count
+def _describe_training(task: PreparedTask, mix: Mix, shares: list[float]) -> dict[str, float]:
+    model, row_count = task.model, mix.seller_row_count + mix.buyer_row_count
     return {
         "log_row_count": math.log(row_count),
         "log_l2_penalty": math.log(model.l2_penalty + 0.1),
@@ -217,7 +251,7 @@ def _describe_training(task: PreparedTask, mix: Mix) -> dict[str, float]:
         "log_class_count": math.log(task.class_count),
         "log_feature_count": math.log(task.feature_count),
         "log_effective_width": math.log(task.spectrum.participation_ratio),
-        "log_seller_count": -math.log(shares @ shares),
+        "log_seller_count": -math.log(_sum_products(shares, shares)),
         "log_buyer_row_count": math.log(mix.buyer_row_count),
         "log_buyer_row_weight": math.log(mix.buyer_row_weight),
         "buyer_row_share": mix.buyer_row_count / row_count,
@@ -226,38 +260,45 @@ def _describe_training(task: PreparedTask, mix: Mix) -> dict[str, float]:
     }
 
 
-def _describe_evidence(task: PreparedTask, mix: Mix) -> dict[str, float]:
-    profiles, shares = mix.profiles, mix.seller_masses / mix.seller_masses.sum()
-    pilots = [profile.pilots.linear for profile in profiles]
-    sizes = _SKETCH_EFFICIENCY * mix.row_counts + [
-        x.effective_row_count if x else 0 for x in pilots
-    ]
-    lacks_residual = [not (pilot and len(pilot.residual_weights)) for pilot in pilots]
-    dropped_share = 1 - task.validation_rows.projected.shape[1] / task.feature_count
+def _describe_evidence(task: PreparedTask, mix: Mix, shares: list[float]) -> dict[str, float]:
+    variance = sketch_noise = unpiloted_share = projected_share = 0.0
+    for profile, share in zip(mix.profiles, shares, strict=True):
+        pilot, sketch_size = profile.pilots.linear, _SKETCH_EFFICIENCY * profile.moments.row_count
+        variance += share**2 / (sketch_size + (pilot.effective_row_count if pilot else 0))
+        sketch_noise += share * profile.sketch_noise
+        unpiloted_share += share * (task.model.kind not in profile.pilots.get_models())
+        projected_share += share * (not (pilot and len(pilot.residual_weights)))
+    dropped_share = 1 - task.validation_blocks.dimension / task.feature_count
     return {
-        "log_pilot_efficiency": -math.log(mix.row_counts.sum() * np.sum(shares**2 / sizes)),
-        "log_sketch_noise": math.log(shares @ [p.sketch_noise for p in profiles] + 0.01),
-        "unpiloted_share": shares
-        @ [task.model.kind not in p.pilots.get_models() for p in profiles],
+        "log_pilot_efficiency": -math.log(mix.seller_row_count * variance),
+        "log_sketch_noise": math.log(sketch_noise + 0.01),
+        "unpiloted_share": unpiloted_share,
         "dropped_column_share": dropped_share,
-        "unseen_column_share": dropped_share * (shares @ lacks_residual),
+        "unseen_column_share": dropped_share * projected_share,
     }
 
 
 def _describe_class_evidence(
     task: PreparedTask, counts: ClassCounts, untested: UntestedRows
-) -> dict[str, FloatArray]:
-    seller_counts, is_listed = counts.sellers.sum(axis=0), counts.sellers > 0
-    seller_shares = seller_counts / (counts.pooled + 1)
-    # The noise of several sellers adds in quadrature.
-    effective_counts = seller_counts / np.sqrt(np.maximum(is_listed.sum(axis=0), 1))
-    half_noise_count = _HALF_NOISE_ROWS_PER_COLUMN * task.validation_rows.projected.shape[1]
-    untested_counts = untested.unlisted_counts + untested.margin_counts
+) -> dict[str, Sequence[float]]:
+    half_noise_count = _HALF_NOISE_ROWS_PER_COLUMN * task.validation_blocks.dimension
+    untested_counts = (untested.unlisted_counts + untested.margin_counts).tolist()
+    noise, factors, buyer_shares = [], [], []
+    for seller_counts, pooled_count, untested_count in zip(
+        counts.sellers.T.tolist(), counts.pooled.tolist(), untested_counts, strict=True
+    ):
+        row_count, listing_count = sum(seller_counts), len(seller_counts) - seller_counts.count(0)
+        seller_share = row_count / (pooled_count + 1)
+        # The noise of several sellers adds in quadrature.
+        effective_count = row_count / math.sqrt(listing_count or 1)
+        noise.append(seller_share / (1 + effective_count / half_noise_count))
+        factors.append(math.log1p(untested_count / (pooled_count + _PRIOR_ROW_COUNT)))
+        buyer_shares.append(1 - seller_share)
     return {
-        "privacy_noise": seller_shares / (1 + effective_counts / half_noise_count),
-        "unlisted_share": untested.compute_unlisted_shares(counts.pooled),
-        "log_untested_factor": np.log1p(untested_counts / (counts.pooled + _PRIOR_ROW_COUNT)),
-        "buyer_share": 1 - seller_shares,
+        "privacy_noise": noise,
+        "unlisted_share": untested.compute_unlisted_shares(counts.pooled).tolist(),
+        "log_untested_factor": factors,
+        "buyer_share": buyer_shares,
     }
 
 
@@ -265,17 +306,16 @@ def _compute_log_odds(accuracy: float) -> float:
     return math.log((accuracy + 0.01) / (1.01 - accuracy))
 
 
-def _compare_classifiers(is_correct: dict[str, BoolArray]) -> dict[str, float]:
-    accuracies = {name: float(rows.mean()) for name, rows in is_correct.items()}
-    log_odds = {name: _compute_log_odds(x) for name, x in accuracies.items()}
-    error_rate = 1 - accuracies["surrogate"]
-    covariates = {"surrogate_error_rate": error_rate, "surrogate_log_odds": log_odds["surrogate"]}
-    for name in ("linear", "teachers", "free", "baseline"):
-        advantage = log_odds.get(name, log_odds["surrogate"]) - log_odds["surrogate"]
-        covariates[f"{name}_advantage"] = math.tanh(advantage)
-    for name in ("teachers", "free"):
-        share = np.mean(is_correct[name] != is_correct["surrogate"])
-        covariates[f"{name}_disagreement"] = math.log(share / (error_rate + 0.02) + 0.03)
+def _compare_classifiers(rows: RowStatistics) -> dict[str, float]:
+    accuracies, disagreements = rows.accuracies.tolist(), rows.disagreements.tolist()
+    log_odds, error_rate = [*map(_compute_log_odds, accuracies)], 1 - accuracies[SURROGATE]
+    covariates = {"surrogate_error_rate": error_rate, "surrogate_log_odds": log_odds[SURROGATE]}
+    for voter in (TEACHERS, FREE, BASELINE, LINEAR):
+        advantage = math.tanh(log_odds[voter] - log_odds[SURROGATE])
+        covariates[f"{VOTER_NAMES[voter]}_advantage"] = advantage
+    for voter in (TEACHERS, FREE):
+        ratio = disagreements[voter] / (error_rate + 0.02)
+        covariates[f"{VOTER_NAMES[voter]}_disagreement"] = math.log(ratio + 0.03)
     return covariates
 
 
@@ -286,52 +326,42 @@ class _LabelErrors(NamedTuple):
 
 
 def _estimate_label_errors(
-    task: PreparedTask, mix: Mix, classifiers: Classifiers, is_correct: dict[str, BoolArray]
+    task: PreparedTask, mix: Mix, classifiers: Classifiers, validation_error_rate: float
 ) -> _LabelErrors:
     """Count as random the confident errors that exceed those on the validation rows."""
+    is_final, masses = classifiers.stage in FINAL_STAGES.values(), mix.seller_masses.tolist()
 
     def list_rates(profile: SellerProfile) -> tuple[float, ...]:
         rate = profile.sketch_error_rate
-        if profile.error_rates is None or classifiers.stage not in FINAL_STAGES.values():
+        if profile.error_rates is None or not is_final:
             return rate, rate, rate**2
         return rate, *profile.error_rates
 
-    rates = [list_rates(profile) for profile in mix.profiles]
-    sketch, overall, confident = np.average(rates, axis=0, weights=mix.seller_masses)
-    rank, validation_rates = int((1 - CONFIDENT_ROW_SHARE) * len(task.scorer.labels)), []
-    for name in ("surrogate", "free"):
-        rows = classifiers.log_probabilities[name].max(axis=0).argpartition(rank)[rank:]
-        validation_rates.append(1 - is_correct[name][rows].mean())
-    excess = max(confident - min(validation_rates), 0) * mix.loss_shares.sum()
-    # An error between two classes of one group is none for the task.
+    columns, seller_mass = zip(*map(list_rates, mix.profiles), strict=True), sum(masses)
+    sketch, overall, confident = (_sum_products(masses, rates) / seller_mass for rates in columns)
+    excess = (
+        max(confident - validation_error_rate, 0) * seller_mass / (seller_mass + mix.buyer_mass)
+    )
+    visible_share = _compute_visible_share(task, mix)
+    return _LabelErrors(visible_share * sketch, visible_share * overall, visible_share * excess)
+
+
+def _compute_visible_share(task: PreparedTask, mix: Mix) -> float:
+    """Return the share of label errors that cross the task's groups of classes."""
+    if task.class_count == len(task.class_groups):
+        return 1.0
     counts = np.sum([profile.class_row_counts for profile in mix.profiles], axis=0) + 1
     shares = counts / counts.sum()
-    visible_share = max(1 - np.sum(task.merge_classes(shares) ** 2), 0) / (1 - np.sum(shares**2))
-    return _LabelErrors(*(visible_share * rate for rate in (sketch, overall, excess)))
-
-
-def _calibrate_probabilities(logits: FloatArray, labels: IntArray) -> tuple[float, FloatArray]:
-    """Return the temperature with the least log loss by Newton's method, and its softmax."""
-    logits, scale = logits.clip(-14, 0), 0.5
-    label_sum = logits[labels, np.arange(len(labels))].sum()
-    for _ in range(3):
-        weighted = compute_probabilities(scale * logits)[0] * logits
-        means = weighted.sum(axis=0)
-        curvature = np.vdot(weighted, logits) - means @ means
-        step = (label_sum - means.sum() + 5 * (1 - scale)) / (max(curvature, 0) + 5)
-        scale = float(np.clip(scale + step, 0.2, 3))
-    return 1 / scale, compute_probabilities(scale * logits)[0]
+    return float(max(1 - np.sum(task.merge_classes(shares) ** 2), 0) / (1 - np.sum(shares**2)))
 
 
 def _predict_overfitting(
-    task: PreparedTask, counts: ClassCounts, probabilities: FloatArray, label_error_rate: float
+    task: PreparedTask, pooled_counts: FloatArray, informations: FloatArray, label_error_rate: float
 ) -> Overfitting:
-    """Let the validation rows, reweighted to the pooled classes, stand for the training rows."""
-    row_weights = ((counts.pooled + 1) / (probabilities.mean(axis=1) + 1e-3)) @ probabilities
-    row_weights *= counts.pooled.sum() / row_weights.sum()
-    informations = (probabilities * (1 - probabilities)) @ row_weights + 0.02 * counts.pooled + 0.5
+    informations = informations + _MIN_ROW_INFORMATION * pooled_counts + _MIN_CLASS_INFORMATION
     penalty = get_effective_penalty(task.model.l2_penalty, task.class_count)
     if task.model.kind == "mlp":
         penalty += _MLP_PENALTY_PER_FEATURE * task.feature_count
-    error_counts = label_error_rate * counts.pooled
-    return predict_overfitting(task.spectrum, penalty, informations, error_counts)
+    return predict_overfitting(
+        task.spectrum, penalty, informations, label_error_rate * pooled_counts
+    )

@@ -1,19 +1,19 @@
 """The gain of one mix on one task. docs/estimates.md describes the method."""
 
 from dataclasses import dataclass
+from typing import NamedTuple, Self
 
 import numpy as np
 
 from lattice_exchange.protocol.arrays import FloatArray
-from lattice_exchange.valuation.estimation.classifiers import Classifiers
+from lattice_exchange.valuation.estimation.classifiers import Classifiers, Stage
 from lattice_exchange.valuation.estimation.constants import StageConstants
 from lattice_exchange.valuation.estimation.covariates import describe_mix
 from lattice_exchange.valuation.estimation.error_sources import TaskNoise
 from lattice_exchange.valuation.estimation.prediction import predict_score
 from lattice_exchange.valuation.estimation.row_model import (
-    average_rows,
-    build_row_terms,
-    predict_row_accuracies,
+    measure_baseline_accuracies,
+    predict_rows,
 )
 from lattice_exchange.valuation.estimation.scaling_law import interpolate_learning_curve
 from lattice_exchange.valuation.estimation.scores import RANKING_METRICS, score_classifiers
@@ -44,26 +44,44 @@ class Estimate:
     learning_curve: tuple[tuple[int, float], ...]
 
 
+class BaselineTerms(NamedTuple):
+    """What all estimates of one task and stage share. See `measure_baseline_accuracies`."""
+
+    row_accuracies: FloatArray
+    noise: TaskNoise
+
+    @classmethod
+    def from_task(cls, task: PreparedTask, stage: Stage) -> Self:
+        """Measure the baseline of `task`."""
+        return cls(measure_baseline_accuracies(task), TaskNoise.from_task(task, task.scorer, stage))
+
+
 def estimate_gain(
-    task: PreparedTask, mix: Mix, classifiers: Classifiers, constants: StageConstants
+    task: PreparedTask,
+    mix: Mix,
+    classifiers: Classifiers,
+    constants: StageConstants,
+    baseline: BaselineTerms,
 ) -> Estimate:
     """Predict the gain of training with the full tables of `mix`."""
     untested = estimate_untested_rows(task, mix)
     classifiers = add_unlisted_classes(classifiers, untested)
     description, scorer = describe_mix(task, mix, classifiers, untested), task.scorer
-    terms = build_row_terms(task, classifiers, description)
     scores, surrogate_values = score_classifiers(scorer, classifiers, description)
     standard_scores = constants.standardize_covariates(description.covariates)
     settings = constants.settings.compute_settings(standard_scores)
-    row_values = row_accuracies = predict_row_accuracies(terms, settings)
+    row_accuracies, row_means = predict_rows(
+        scorer.labels, classifiers, description, baseline.row_accuracies, settings
+    )
     prediction = predict_score(
         constants,
         scorer.metric,
-        average_rows(terms, row_accuracies),
+        row_means,
         scores=scores,
         covariates=description.covariates,
-        noise=TaskNoise.from_task(task, scorer, classifiers.stage),
+        noise=baseline.noise,
     )
+    row_values = row_accuracies
     if scorer.metric in RANKING_METRICS:
         row_values = _adjust_row_values(surrogate_values, scorer.row_weights, prediction.score)
     gain = 100 * prediction.score - task.baseline_score
@@ -71,10 +89,10 @@ def estimate_gain(
     return Estimate(
         predicted_gain=gain,
         half_width=100 * prediction.compute_half_width(constants.intervals[scorer.metric]),
-        row_values=row_values.astype(np.float16),
-        row_accuracies=row_accuracies.astype(np.float16),
+        row_values=row_values,
+        row_accuracies=row_accuracies,
         pilot_ids=tuple(pilot.pilot_id for pilot in pilots),
-        learning_curve=interpolate_learning_curve(mix.buyer_row_count, mix.row_counts.sum(), gain),
+        learning_curve=interpolate_learning_curve(mix.buyer_row_count, mix.seller_row_count, gain),
     )
 
 

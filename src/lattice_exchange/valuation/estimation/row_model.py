@@ -8,27 +8,30 @@ The functions that take `settings` also accept a batch of mixes, along a leading
 """
 
 import math
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from scipy.special import expit
 
-from lattice_exchange.models.compilation import pack_floats
-from lattice_exchange.models.kernels import find_top_classes
+from lattice_exchange.models.compilation import (
+    Doubles,
+    Indices,
+    Matrix,
+    MutableVector,
+    Scalar,
+    Vector,
+    VectorPair,
+    compile_helper,
+    compile_kernel,
+)
+from lattice_exchange.models.kernels import compute_exp, compute_sum
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
-from lattice_exchange.valuation.estimation.classifiers import Classifiers
-from lattice_exchange.valuation.estimation.covariates import ClassCovariates, MixDescription
+from lattice_exchange.valuation.estimation.classifiers import SURROGATE, Classifiers
+from lattice_exchange.valuation.estimation.covariates import MixDescription
+from lattice_exchange.valuation.estimation.row_statistics import select_label_probabilities
+from lattice_exchange.valuation.estimation.votes import MARGIN_SETTINGS, Votes
 from lattice_exchange.valuation.tasks.task import PreparedTask
 
-COMPETITOR_COUNT = 3
-_VOTERS = ("teachers", "free", "baseline", "linear")
-MARGIN_SETTINGS = (
-    *(f"{name}_weight" for name in _VOTERS),
-    *("isolated_teachers_weight", "isolated_baseline_weight"),
-    *("unlisted_free_weight", "privacy_free_weight", "uncompressed_weight"),
-    *("label_bonus", "confident_label_bonus", "unlisted_label_bonus", "privacy_label_bonus"),
-    *(f"{name}_bias" for name in ClassCovariates._fields),
-)
 SHARPNESS_SETTINGS = (
     *("log_sharpness", "isolated_log_sharpness", "privacy_log_sharpness"),
     *("noise_log_sharpness", "prior_log_sharpness"),
@@ -37,7 +40,7 @@ RATE_SETTINGS = ("memorization_log_odds", "random_error_log_odds")
 SETTING_NAMES = (*MARGIN_SETTINGS, *SHARPNESS_SETTINGS, *RATE_SETTINGS)
 """The order of an array of settings."""
 
-_MIN_VOTE_LOG_PROBABILITY = -14.0
+_MAX_LOG_ODDS = 30
 # The baseline's own outcome gets the buyer's share of the rows to this power as its weight.
 _BASELINE_SHARE_EXPONENT = 4
 
@@ -87,83 +90,158 @@ def compute_baseline_weight(buyer_row_share: float) -> float:
     return buyer_row_share**_BASELINE_SHARE_EXPONENT
 
 
+def predict_rows(
+    labels: IntArray,
+    classifiers: Classifiers,
+    description: MixDescription,
+    baseline_accuracies: FloatArray,
+    settings: FloatArray,
+) -> tuple[FloatArray, FloatArray]:
+    """Return the results of `predict_row_accuracies` and `average_rows`, without `RowTerms`."""
+    influence, votes = classifiers.buyer_influence, Votes.from_classifiers(classifiers, labels)
+    accuracies = _compute_vote_accuracies(
+        votes.combine_margins(labels, influence, description, settings),
+        _combine_log_sharpness(labels, influence, description, settings),
+    )
+    _blend_rows(
+        accuracies,
+        labels,
+        classifiers.log_probabilities["teachers"],
+        (influence, baseline_accuracies),
+        description.presence,
+        compute_baseline_weight(description.covariates.buyer_row_share),
+        settings[-len(RATE_SETTINGS) :],
+    )
+    label_counts = description.rows.label_counts
+    return accuracies, _average_sorted_rows(accuracies, votes.margins[SURROGATE], label_counts)
+
+
+def measure_baseline_accuracies(task: PreparedTask) -> FloatArray:
+    """Return the share of the baseline's seeds that classify each validation row correctly."""
+    outcomes = [task.scorer.find_correct_rows(x) for x in task.baseline_probabilities]
+    return np.asarray(np.mean(outcomes, axis=0, dtype=np.float32))
+
+
 def build_row_terms(
     task: PreparedTask, classifiers: Classifiers, description: MixDescription
 ) -> RowTerms:
-    """Measure each validation row."""
-    labels, classes = task.scorer.labels, description.classes
-    influence, ones = classifiers.buyer_influence, np.ones(len(labels), np.float32)
-    label_counts = np.bincount(labels)
-    noise, priors = classes.logit_noise[labels], classes.log_prior[labels]
-    sharpness_terms = {
-        "log_sharpness": ones,
-        "isolated_log_sharpness": influence,
-        "privacy_log_sharpness": classes.privacy_noise[labels],
-        "noise_log_sharpness": noise - noise.mean(),
-        "prior_log_sharpness": priors - priors.mean(),
-    }
+    """Expand the model of `predict_rows` for a fit, by evaluating it at each unit setting."""
+    labels, influence = task.scorer.labels, classifiers.buyer_influence
+    votes, ones = Votes.from_classifiers(classifiers, labels), np.ones(len(labels), np.float32)
+    units = dict(zip(SETTING_NAMES, np.eye(len(SETTING_NAMES), dtype=np.float32), strict=True))
+    arguments, label_counts = (labels, influence, description), np.bincount(labels)
+    margins = np.array([votes.combine_margins(*arguments, units[x]) for x in MARGIN_SETTINGS])
+    sharpness = [_combine_log_sharpness(*arguments, units[x]) for x in SHARPNESS_SETTINGS]
     teachers = classifiers.log_probabilities["teachers"]
-    baselines = [task.scorer.find_correct_rows(x) for x in task.baseline_probabilities]
     balanced_weights = 1 / (np.count_nonzero(label_counts) * label_counts[labels])
     return RowTerms(
-        *_measure_margins(labels, classifiers, description),
-        sharpness_terms=np.array([sharpness_terms[x] for x in SHARPNESS_SETTINGS], np.float32),
-        seller_influence=pack_floats(1 - influence),
+        surrogate_margins=votes.margins[SURROGATE],
+        margin_terms=margins - votes.margins[SURROGATE],
+        sharpness_terms=np.array(sharpness),
+        seller_influence=1 - influence,
         teacher_accuracies=np.exp(teachers[labels, np.arange(len(labels))]),
         presence=description.presence[labels],
-        baseline_accuracies=np.mean(baselines, axis=0, dtype=np.float32),
+        baseline_accuracies=measure_baseline_accuracies(task),
         baseline_weights=ones * compute_baseline_weight(description.covariates.buyer_row_share),
         metric_weights=np.array([ones / len(labels), balanced_weights], np.float32),
     )
 
 
-def _measure_margins(
-    labels: IntArray, classifiers: Classifiers, description: MixDescription
-) -> tuple[FloatArray, FloatArray]:
-    """Compress log probabilities into votes, so that no overconfident model can veto a class."""
-    models, influence = classifiers.log_probabilities, classifiers.buyer_influence
-    support = np.exp(models["surrogate"] / 2) + sum(np.exp(x / 2) for x in models.values())
-    candidates = _select_candidates(pack_floats(support), labels)
-    indices = candidates * len(labels) + np.arange(len(labels))
-    losses = {key: -x.take(indices).clip(_MIN_VOTE_LOG_PROBABILITY, 0) for key, x in models.items()}
-    margins = {name: -_subtract_competitors(np.log1p(x)) for name, x in losses.items()}
-    surrogate = margins["surrogate"]
-    changes = {name: margins.get(name, surrogate) - surrogate for name in _VOTERS}
-    classes = ClassCovariates(*np.take(description.classes, candidates, axis=1))
-    unlisted, privacy = classes.unlisted_share, classes.privacy_noise
-    # At this scale, a calibrated logit is about as large as its vote.
-    logit_scale = math.exp(-description.covariates.log_temperature) / 3
-    uncompressed = -logit_scale * _subtract_competitors(losses["surrogate"])
-    terms: dict[str, FloatArray | float] = {
-        **{f"{name}_weight": change for name, change in changes.items()},
-        "isolated_teachers_weight": changes["teachers"] * influence,
-        "isolated_baseline_weight": changes["baseline"] * influence,
-        "unlisted_free_weight": changes["free"] * np.maximum(unlisted[0], unlisted[1:]),
-        "privacy_free_weight": changes["free"] * np.maximum(privacy[0], privacy[1:]),
-        "uncompressed_weight": uncompressed - surrogate,
-        "label_bonus": 1.0,
-        "confident_label_bonus": np.abs(surrogate),
-        "unlisted_label_bonus": unlisted[0],
-        "privacy_label_bonus": privacy[0],
-        **{f"{name}_bias": _subtract_competitors(x) for name, x in classes._asdict().items()},
-    }
-    stacked = np.empty((len(MARGIN_SETTINGS), *surrogate.shape), np.float32)
-    for index, name in enumerate(MARGIN_SETTINGS):
-        stacked[index] = terms[name]
-    return surrogate, stacked
+def _combine_log_sharpness(
+    labels: IntArray, influence: FloatArray, description: MixDescription, settings: FloatArray
+) -> FloatArray:
+    classes, weights = description.classes, settings[len(MARGIN_SETTINGS) : -len(RATE_SETTINGS)]
+    return _add_sharpness_terms(
+        labels, influence, classes.privacy_noise, classes.logit_noise, classes.log_prior, weights
+    )
 
 
-def _select_candidates(support: FloatArray, labels: IntArray) -> IntArray:
-    """Return each row's label, then its other classes of most `support`. That is overwritten."""
-    candidates, rows = [labels], np.arange(len(labels))
-    for _ in range(min(COMPETITOR_COUNT, len(support) - 1)):
-        support[candidates[-1], rows] = -1
-        candidates.append(find_top_classes(support))
-    return np.array(candidates)
+@compile_kernel
+def _add_sharpness_terms(
+    labels: Indices,
+    influence: Vector,
+    privacy: Vector,
+    noise: Vector,
+    priors: Vector,
+    weights: Vector,
+) -> FloatArray:
+    """Read `weights` in the order of `SHARPNESS_SETTINGS`. `noise` and `priors` are centered."""
+    intercept, isolated_weight, privacy_weight, noise_weight, prior_weight = weights
+    values, mean = np.empty(len(labels), np.float32), 0.0
+    for label in range(len(priors)):
+        start, stop = np.searchsorted(labels, label), np.searchsorted(labels, label + 1)
+        centered = noise_weight * noise[label] + prior_weight * priors[label]
+        values[start:stop].fill(intercept + privacy_weight * privacy[label] + centered)
+        mean += centered * (stop - start) / len(labels)
+    for row in range(len(labels)):
+        values[row] += isolated_weight * influence[row] - np.float32(mean)
+    return values
 
 
-def _subtract_competitors(candidate_values: FloatArray) -> FloatArray:
-    return candidate_values[:1] - candidate_values[1:]
+@compile_kernel
+def _compute_vote_accuracies(margins: Matrix, log_sharpness: Vector) -> FloatArray:
+    row_count, limit = len(log_sharpness), np.float32(_MAX_LOG_ODDS)
+    sharpness, totals = np.empty(row_count, np.float32), np.zeros(row_count, np.float32)
+    for row in range(row_count):
+        sharpness[row] = compute_exp(min(max(log_sharpness[row], -limit), limit))
+    for rank in range(len(margins)):
+        for row in range(row_count):
+            totals[row] += compute_exp(
+                min(max(-sharpness[row] * margins[rank, row], -limit), limit)
+            )
+    for row in range(row_count):
+        totals[row] = np.float32(1) / (np.float32(1) + totals[row])
+    return totals
+
+
+def _mix_outcomes(vote: Any, teacher: Any, baseline: Any, shares: tuple[Any, Any, Any]) -> Any:
+    """Take scalars or arrays. A model that memorizes reproduces the sellers' label errors."""
+    memorized_share, error_free_share, baseline_share = shares
+    accuracy = error_free_share * (vote + memorized_share * (teacher - vote))
+    return accuracy + baseline_share * (baseline - accuracy)
+
+
+_mix_row_outcomes = compile_helper(_mix_outcomes)
+
+
+@compile_kernel
+def _blend_rows(
+    accuracies: MutableVector,
+    labels: Indices,
+    teachers: Matrix,
+    buyer_terms: VectorPair,
+    presence: Vector,
+    baseline_weight: Scalar,
+    rate_log_odds: Vector,
+) -> None:
+    (influence, baseline), teacher = buyer_terms, select_label_probabilities(teachers, labels)
+    memorization = np.float32(1 / (1 + math.exp(-rate_log_odds[0])))
+    error_free_share = np.float32(1 / (1 + math.exp(rate_log_odds[1])))
+    present_shares = np.empty(len(labels), np.float32)
+    for row in range(len(labels)):
+        present_shares[row] = error_free_share * presence[np.uint64(labels[row])]
+    for row in range(len(labels)):
+        memorized_share = memorization * (np.float32(1) - influence[row])
+        shares = memorized_share, present_shares[row], baseline_weight
+        accuracies[row] = _mix_row_outcomes(accuracies[row], teacher[row], baseline[row], shares)
+
+
+@compile_kernel
+def _average_sorted_rows(accuracies: Vector, margins: Matrix, label_counts: Doubles) -> FloatArray:
+    outcomes = np.ones(len(accuracies), np.float32)
+    for rank in range(len(margins)):
+        for row in range(len(outcomes)):
+            outcomes[row] *= np.float32(margins[rank, row] > 0)
+    means, start = np.zeros((2, 3)), 0
+    for label_count in label_counts:
+        rows = slice(start, start + int(label_count))
+        values, variance, start = accuracies[rows], np.float32(0), rows.stop
+        for row in range(len(values)):
+            variance += abs(values[row] * (np.float32(1) - values[row]))
+        for index, total in enumerate((compute_sum(values), compute_sum(outcomes[rows]), variance)):
+            means[0, index] += total / len(accuracies)
+            means[1, index] += total / (max(label_count, 1.0) * np.count_nonzero(label_counts))
+    return means
 
 
 def predict_row_accuracies(terms: RowTerms, settings: FloatArray) -> FloatArray:
@@ -183,7 +261,8 @@ def compute_competitor_log_odds(terms: RowTerms, settings: FloatArray) -> FloatA
     margin_terms = terms.margin_terms.reshape(*terms.margin_terms.shape[:-2], -1)
     changes = np.vecmat(settings[..., : len(MARGIN_SETTINGS)], margin_terms)
     margins = terms.surrogate_margins + changes.reshape(terms.surrogate_margins.shape)
-    return np.asarray(-compute_sharpness(terms, settings)[..., None, :] * margins).clip(-30, 30)
+    log_odds = -compute_sharpness(terms, settings)[..., None, :] * margins
+    return np.asarray(log_odds).clip(-_MAX_LOG_ODDS, _MAX_LOG_ODDS)
 
 
 def blend_outcomes(
@@ -191,12 +270,11 @@ def blend_outcomes(
 ) -> FloatArray:
     """Add the outcomes that no vote decides. The result is affine in `vote_accuracies`."""
     memorization, error_rate = expit(settings.T[-len(RATE_SETTINGS) :, ..., None])
-    # A model that memorizes reproduces the sellers' label distribution, errors included.
     memorized_shares = memorization * terms.seller_influence
-    accuracies = vote_accuracies + memorized_shares * (terms.teacher_accuracies - vote_accuracies)
-    accuracies *= (1 - error_rate) * terms.presence
-    accuracies += terms.baseline_weights * (terms.baseline_accuracies - accuracies)
-    return np.asarray(accuracies)
+    shares = memorized_shares, (1 - error_rate) * terms.presence, terms.baseline_weights
+    return np.asarray(
+        _mix_outcomes(vote_accuracies, terms.teacher_accuracies, terms.baseline_accuracies, shares)
+    )
 
 
 def average_rows(terms: RowTerms, row_accuracies: FloatArray) -> FloatArray:

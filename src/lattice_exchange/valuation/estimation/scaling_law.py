@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from lattice_exchange.models.compilation import Doubles, Scalar, compile_kernel
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.statistics.spectrum import Spectrum
 
@@ -11,7 +12,7 @@ from lattice_exchange.valuation.statistics.spectrum import Spectrum
 _BOUNDARY_ROW_INFORMATION = 1 / 6
 # Class signal falls with this power of a direction's variance.
 _SIGNAL_EXPONENT = 0.7
-_ITERATION_COUNT = 25
+_ITERATION_COUNT = 24
 _CURVE_SHARES = (0.125, 0.25, 0.5, 1.0)
 _CURVE_EXPONENT = 0.3
 
@@ -42,28 +43,48 @@ def predict_overfitting(
         informations: Each class's sum of p * (1 - p) over the training rows, with correct labels.
         error_counts: Each class's number of random label errors.
     """
-    variances, multiplicities = spectrum.variances, spectrum.multiplicities
-    curvatures = informations + error_counts
-    row_counts = curvatures / _BOUNDARY_ROW_INFORMATION
-    explicit_ridges = l2_penalty / curvatures
-    ridges = explicit_ridges + spectrum.total_variance / row_counts
-    for _ in range(_ITERATION_COUNT):
-        filters = variances / (variances + ridges[:, None])
-        ridges = explicit_ridges + ridges * (filters @ multiplicities) / row_counts
-    effective_widths = filters**2 @ multiplicities
-    signals = multiplicities * variances**_SIGNAL_EXPONENT
-    return Overfitting(
-        noise_variances=effective_widths * curvatures / informations**2,
-        interpolation=effective_widths / row_counts,
-        shrinkage=1 - filters @ signals / signals.sum(),
-    )
+    arrays = spectrum.variances, spectrum.multiplicities, informations, error_counts
+    return Overfitting(*_solve_fixed_points(l2_penalty, *[np.asarray(x, float) for x in arrays]))
+
+
+@compile_kernel
+def _solve_fixed_points(
+    l2_penalty: Scalar,
+    variances: Doubles,
+    multiplicities: Doubles,
+    informations: Doubles,
+    error_counts: Doubles,
+) -> FloatArray:
+    """Return the fields of `Overfitting` as the rows of one matrix."""
+    fields = np.empty((3, len(informations)))
+    for label, information in enumerate(informations):
+        curvature, total_variance = information + error_counts[label], 0.0
+        row_count, explicit_ridge = curvature / _BOUNDARY_ROW_INFORMATION, l2_penalty / curvature
+        for index in range(len(variances)):
+            total_variance += multiplicities[index] * variances[index]
+        ridge = explicit_ridge + total_variance / row_count
+        for _ in range(_ITERATION_COUNT):
+            freedom = 0.0
+            for index in range(len(variances)):
+                freedom += multiplicities[index] * variances[index] / (variances[index] + ridge)
+            ridge = explicit_ridge + ridge * freedom / row_count
+        effective_width = total_signal = lost_signal = 0.0
+        for index, variance in enumerate(variances):
+            signal = multiplicities[index] * variance**_SIGNAL_EXPONENT
+            effective_width += multiplicities[index] * (variance / (variance + ridge)) ** 2
+            lost_signal += signal * ridge / (variance + ridge)
+            total_signal += signal
+        fields[0, label] = effective_width * curvature / information**2
+        fields[1, label], fields[2, label] = effective_width / row_count, lost_signal / total_signal
+    return fields
 
 
 def interpolate_learning_curve(
     buyer_row_count: int, seller_row_count: float, gain: float
 ) -> tuple[tuple[int, float], ...]:
     """Return (row_count, gain) on the power law from no seller rows and no gain to all of both."""
-    row_counts = seller_row_count * np.array(_CURVE_SHARES)
-    progress = 1 - (1 + row_counts / buyer_row_count) ** -_CURVE_EXPONENT
-    gains = gain * progress / progress[-1]
-    return tuple(zip(map(int, row_counts), gains.tolist(), strict=True))
+    row_counts = [share * seller_row_count for share in _CURVE_SHARES]
+    progress = {
+        count: 1 - (1 + count / buyer_row_count) ** -_CURVE_EXPONENT for count in row_counts
+    }
+    return tuple((int(x), gain * progress[x] / progress[row_counts[-1]]) for x in row_counts)

@@ -4,10 +4,25 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from lattice_exchange.models.compilation import (
+    Doubles,
+    Indices,
+    MutableMatrix,
+    Scalar,
+    Vector,
+    compile_kernel,
+)
+from lattice_exchange.models.kernels import compute_sum
 from lattice_exchange.models.metrics import Scorer
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.specs import Metric
-from lattice_exchange.valuation.estimation.classifiers import Classifiers
+from lattice_exchange.valuation.estimation.classifiers import (
+    BASELINE,
+    FREE,
+    SURROGATE,
+    VOTER_NAMES,
+    Classifiers,
+)
 from lattice_exchange.valuation.estimation.covariates import MixDescription
 
 RANKING_METRICS: tuple[Metric, ...] = ("auroc", "sensitivity")
@@ -43,29 +58,71 @@ def score_classifiers(
     """Return the scores of `classifiers`, and the surrogate's value of the metric for each row."""
     models, weights, labels = classifiers.log_probabilities, scorer.row_weights, scorer.labels
     classes, presence = description.classes, description.presence
-    values = {name: scorer.score_rows(np.exp(model)) for name, model in models.items()}
-    if scorer.metric in RANKING_METRICS and classes.unlisted_share.any():
-        # A few unlisted rows rank their class about as well as the reference set's rows do.
-        has_rows, shares = classifiers.counts.pooled[labels] > 0, classes.unlisted_share[labels]
-        for name in values.keys() - {"free", "baseline"}:
-            listed = np.where(has_rows, values[name], ABSENT_CLASS_VALUES[scorer.metric])
-            values[name] = listed + shares * (values["free"] - listed)
-    class_weights = np.bincount(labels, weights, len(presence))
+    values = description.rows.outcomes[: len(models)]
+    if scorer.metric in RANKING_METRICS:
+        values = np.array([_score_ranking(scorer, x) for x in classifiers.voters[: len(models)]])
+        absent_value, pooled_counts = ABSENT_CLASS_VALUES[scorer.metric], classifiers.counts.pooled
+        _blend_unlisted_values(values, labels, pooled_counts, classes.unlisted_share, absent_value)
     scores = ClassifierScores(
-        scores={name: float(row_values @ weights) for name, row_values in values.items()},
-        sampling_variance=compute_sampling_variance(values["surrogate"], weights),
-        effective_row_count=1 / float(weights @ weights),
-        privacy_noise=float(class_weights @ classes.privacy_noise),
-        unlisted_share=float(class_weights @ classes.unlisted_share),
-        absent_share=float(class_weights @ (1 - presence)),
-        presence_variance=float(class_weights**2 @ (presence * (1 - presence))),
+        dict(zip(VOTER_NAMES, (values @ weights).tolist(), strict=False)),
+        compute_sampling_variance(values[SURROGATE], weights),
+        *_average_classes(labels, weights, classes.privacy_noise, classes.unlisted_share, presence),
     )
-    return scores, values["surrogate"]
+    return scores, values[SURROGATE]
 
 
-def compute_sampling_variance(row_values: FloatArray, row_weights: FloatArray) -> float:
+def _score_ranking(scorer: Scorer, log_probabilities: FloatArray) -> FloatArray:
+    return scorer.score_rows(np.exp(log_probabilities))
+
+
+@compile_kernel
+def _blend_unlisted_values(
+    values: MutableMatrix,
+    labels: Indices,
+    pooled_counts: Doubles,
+    unlisted_shares: Vector,
+    absent_value: Scalar,
+) -> None:
+    """A few unlisted rows rank their class about as well as the reference set's rows do."""
+    for label, share in enumerate(unlisted_shares):
+        start, stop = np.searchsorted(labels, label), np.searchsorted(labels, label + 1)
+        for voter in range(len(values)):
+            if voter not in (FREE, BASELINE) and (share or not pooled_counts[label]):
+                for row in range(start, stop):
+                    listed = values[voter, row] if pooled_counts[label] else absent_value
+                    values[voter, row] = listed + share * (values[FREE, row] - listed)
+
+
+@compile_kernel
+def _average_classes(
+    labels: Indices,
+    row_weights: Vector,
+    privacy_noise: Vector,
+    unlisted_shares: Vector,
+    presence: Vector,
+) -> tuple[float, float, float, float, float]:
+    """Return the fields of `ClassifierScores` from `effective_row_count` on."""
+    squared_weight = noise = unlisted_share = absent_share = variance = 0.0
+    for label in range(len(presence)):
+        start, stop = np.searchsorted(labels, label), np.searchsorted(labels, label + 1)
+        weight = compute_sum(row_weights[start:stop])
+        squared_weight += weight**2 / max(int(stop - start), 1)
+        noise += weight * privacy_noise[label]
+        unlisted_share += weight * unlisted_shares[label]
+        absent_share += weight * (1 - presence[label])
+        variance += weight**2 * presence[label] * (1 - presence[label])
+    return 1 / squared_weight, noise, unlisted_share, absent_share, variance
+
+
+@compile_kernel
+def compute_sampling_variance(row_values: Vector, row_weights: Vector) -> float:
     """Return the variance of the weighted mean of independent `row_values`."""
-    return float(row_weights**2 @ (row_values - row_values @ row_weights) ** 2)
+    mean = variance = np.float32(0)
+    for row in range(len(row_values)):
+        mean += row_weights[row] * row_values[row]
+    for row in range(len(row_values)):
+        variance += (row_weights[row] * (row_values[row] - mean)) ** 2
+    return float(variance)
 
 
 def compute_baseline_variance(scorer: Scorer, baseline_probabilities: FloatArray) -> float:

@@ -5,13 +5,27 @@ rows get no weight in any surrogate. Their expected number follows from the test
 published rho alone, so nothing that a seller reports or chooses can raise it.
 """
 
+import math
 from dataclasses import replace
-from typing import NamedTuple
+from typing import Annotated, NamedTuple, TypeAlias
 
 import numpy as np
-from scipy.special import ndtr
 
-from lattice_exchange.models.kernels import compute_probabilities
+from lattice_exchange.models.compilation import (
+    Doubles,
+    Indices,
+    Matrix,
+    Vector,
+    build_array_type,
+    compile_helper,
+    compile_kernel,
+)
+from lattice_exchange.models.kernels import (
+    add_multiple,
+    compute_exp,
+    compute_log,
+    compute_probabilities,
+)
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.estimation.classifiers import Classifiers
 from lattice_exchange.valuation.market.mix import Mix
@@ -25,6 +39,8 @@ _ABSENCE_PROBABILITY, _LOG_SHARE_DEVIATION = 0.1, 0.7
 _PRIOR_ROW_COUNT, _INITIAL_UNLISTED_COUNT = 3, 20.0
 _ITERATION_COUNT = 4
 _NEGLIGIBLE_SHARE = 0.01
+
+_Fields: TypeAlias = Annotated[FloatArray, build_array_type(np.float64, 2, is_mutable=True)]
 
 
 class UntestedRows(NamedTuple):
@@ -42,34 +58,19 @@ class UntestedRows(NamedTuple):
 
     def compute_unlisted_shares(self, known_counts: FloatArray) -> FloatArray:
         """Return the unlisted rows' share of each class, or their probability if none is known."""
-        shares = self.unlisted_counts / (self.unlisted_counts + np.maximum(known_counts, 1))
-        return np.where(known_counts, shares, self.unlisted_probabilities).astype(np.float32)
+        return _compute_unlisted_shares(
+            known_counts, self.unlisted_counts, self.unlisted_probabilities
+        )
 
 
 def estimate_untested_rows(task: PreparedTask, mix: Mix) -> UntestedRows:
     """Treat unlisted classes as censored counts, and estimate each seller's size by EM."""
-    tested_counts = np.array([profile.class_row_counts for profile in mix.profiles])
-    is_unlisted = tested_counts == 0
-    margins = COUNT_MARGIN * (1.0 - is_unlisted)
-    margin_counts = task.merge_classes(margins.sum(axis=0))
-    if not is_unlisted.any():
-        return UntestedRows(margin_counts, *np.zeros((2, len(margin_counts))))
-    shares = task.validation_moments.counts + _PRIOR_ROW_COUNT
-    shares /= shares.sum()
-    counts, deviation = _INITIAL_UNLISTED_COUNT * is_unlisted, _LOG_SHARE_DEVIATION
-    absence_odds = _ABSENCE_PROBABILITY / (1 - _ABSENCE_PROBABILITY)
-    for _ in range(_ITERATION_COUNT):
-        means = (tested_counts + margins + counts).sum(axis=1, keepdims=True) * shares
-        limits = np.log(MIN_LISTED_COUNT / means) / deviation + deviation / 2
-        censored_shares = ndtr(limits)
-        factors = is_unlisted / (censored_shares + absence_odds)
-        counts = factors * means * ndtr(limits - deviation)
-    absences = 1 + factors * censored_shares * np.expm1(-means)
-    return UntestedRows(
-        margin_counts,
-        task.merge_classes(counts.sum(axis=0)),
-        -np.expm1(task.merge_classes(np.log(absences).sum(axis=0))),
-    )
+    fields = np.zeros((len(UntestedRows._fields), task.class_count))
+    for profile in mix.profiles:
+        _add_untested_rows(
+            profile.class_row_counts, task.validation_moments.counts, task.class_groups, fields
+        )
+    return UntestedRows(*fields)
 
 
 def add_unlisted_classes(classifiers: Classifiers, untested: UntestedRows) -> Classifiers:
@@ -79,14 +80,71 @@ def add_unlisted_classes(classifiers: Classifiers, untested: UntestedRows) -> Cl
     """
     counts, models = classifiers.counts, dict(classifiers.log_probabilities)
     shares = untested.compute_unlisted_shares(counts.pooled)
-    if shares.max() < _NEGLIGIBLE_SHARE:
+    if max(shares.tolist()) < _NEGLIGIBLE_SHARE:
         return classifiers
     masses = (counts.pooled + 1) * counts.loss_weights
-    is_balanced = np.ptp(counts.loss_weights) > 0
+    is_balanced = len(set(counts.loss_weights.tolist())) > 1
     expected_masses = 1 if is_balanced else masses + untested.unlisted_counts
     offsets = np.log(expected_masses / masses, dtype=np.float32)
     free, models["free"] = compute_probabilities(models["free"] + offsets[:, None])
-    unlisted, listed_totals = shares[:, None] * free, (1 - shares) @ free
     for name in models.keys() - {"free", "baseline"}:
-        models[name] = np.log(listed_totals * np.exp(models[name]) + unlisted)
+        models[name] = _blend_unlisted(models[name], free, shares)
     return replace(classifiers, log_probabilities=models)
+
+
+@compile_helper
+def _compute_normal_cdf(value: float) -> float:
+    return math.erfc(-value / math.sqrt(2)) / 2
+
+
+@compile_kernel
+def _add_untested_rows(
+    tested_counts: Doubles, validation_counts: Doubles, class_groups: Indices, fields: _Fields
+) -> None:
+    """Add one seller to the `fields` of `UntestedRows`."""
+    share_scale = 1 / (validation_counts.sum() + _PRIOR_ROW_COUNT * len(class_groups))
+    listed_count, unlisted_count, deviation = 0.0, 0.0, _LOG_SHARE_DEVIATION
+    for label, group in enumerate(class_groups):
+        if tested_counts[label]:
+            fields[0, group] += COUNT_MARGIN
+            listed_count += tested_counts[label] + COUNT_MARGIN
+        else:
+            unlisted_count += _INITIAL_UNLISTED_COUNT
+    for iteration in range(_ITERATION_COUNT):
+        row_count, unlisted_count = listed_count + unlisted_count, 0.0
+        for label, group in enumerate(class_groups):
+            if tested_counts[label]:
+                continue
+            mean = row_count * (validation_counts[label] + _PRIOR_ROW_COUNT) * share_scale
+            limit = math.log(MIN_LISTED_COUNT / mean) / deviation + deviation / 2
+            censored_share = _compute_normal_cdf(limit)
+            factor = 1 / (censored_share + _ABSENCE_PROBABILITY / (1 - _ABSENCE_PROBABILITY))
+            count = factor * mean * _compute_normal_cdf(limit - deviation)
+            unlisted_count += count
+            if iteration == _ITERATION_COUNT - 1:
+                probability = -factor * censored_share * math.expm1(-mean)
+                fields[1, group] += count
+                fields[2, group] += probability * (1 - fields[2, group])
+
+
+@compile_kernel
+def _compute_unlisted_shares(
+    known_counts: Doubles, unlisted_counts: Doubles, probabilities: Doubles
+) -> FloatArray:
+    shares = np.empty(len(known_counts), np.float32)
+    for label, known_count in enumerate(known_counts):
+        share = unlisted_counts[label] / (unlisted_counts[label] + max(known_count, 1.0))
+        shares[label] = share if known_count else probabilities[label]
+    return shares
+
+
+@compile_kernel
+def _blend_unlisted(log_probabilities: Matrix, free: Matrix, shares: Vector) -> FloatArray:
+    blended, listed_totals = np.empty(free.shape, np.float32), np.zeros(free.shape[1], np.float32)
+    for label, share in enumerate(shares):
+        add_multiple(1 - share, free[label], listed_totals)
+    for label, share in enumerate(shares):
+        for row in range(len(listed_totals)):
+            listed = listed_totals[row] * compute_exp(log_probabilities[label, row])
+            blended[label, row] = compute_log(listed + share * free[label, row])
+    return blended

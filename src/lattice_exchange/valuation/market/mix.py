@@ -51,6 +51,11 @@ class Mix:
         return np.array([profile.moments.row_count for profile in self.profiles])
 
     @cached_property
+    def seller_row_count(self) -> float:
+        """The sum of `row_counts`."""
+        return sum(profile.moments.row_count for profile in self.profiles)
+
+    @cached_property
     def seller_masses(self) -> FloatArray:
         """Each seller's summed row weight."""
         pairs = zip(self.profiles, self.row_weights, strict=True)
@@ -69,7 +74,7 @@ class Mix:
 
     def reweight_sources(self, seller_shares: FloatArray, buyer_share: float) -> Self:
         """Give the buyer `buyer_share` of the loss, and split the rest by `seller_shares`."""
-        total_count = float(self.row_counts.sum()) + self.buyer_row_count
+        total_count = self.seller_row_count + self.buyer_row_count
         masses = seller_shares / seller_shares.sum() * (1 - buyer_share) * total_count
         return type(self)(
             self.profiles,

@@ -1,6 +1,7 @@
 """The eigenvalues of the within-class covariance, which determine how much training overfits."""
 
 from dataclasses import dataclass
+from functools import cached_property
 
 import numpy as np
 from scipy.optimize import nnls
@@ -23,7 +24,7 @@ class Spectrum:
         """The trace of the covariance."""
         return float(self.variances @ self.multiplicities)
 
-    @property
+    @cached_property
     def participation_ratio(self) -> float:
         """The number of equal eigenvalues that would be as concentrated as these."""
         return self.total_variance**2 / float(self.variances**2 @ self.multiplicities)
