@@ -80,7 +80,9 @@ class SyntheticCache:
         """Write `profile` to a cache file."""
         file = self._directory.allocate_file("profile")
         save_object(profile, file)
-        return CachedProfile(ProfileInputs(profile.evidence_id, (), 0, ""), file, ())
+        return CachedProfile(
+            ProfileInputs(profile.seller_id, profile.evidence_id, (), 0, ""), file, ()
+        )
 
     def build_snapshot(
         self, previous: MarketSnapshot | None, profiles: dict[str, CachedProfile]

@@ -5,6 +5,7 @@ import random
 
 import pytest
 
+from lattice_exchange.exchange.background import run_in_background, run_periodically
 from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.store.base import (
     MAX_VALUE_BYTES,
@@ -15,6 +16,7 @@ from lattice_exchange.store.base import (
     StoreError,
 )
 from lattice_exchange.store.blobs import CHUNK_BYTES, get_blob, put_blob
+from lattice_exchange.store.events import EventBus
 from lattice_exchange.store.leases import LeaseManager
 from lattice_exchange.store.logs import LogFollower
 
@@ -292,6 +294,24 @@ async def test_follower_applies_each_acknowledged_log_entry_once(store, other_st
     await follower.resolve_undecided()
 
     assert len(documents) == len(keys)
+
+
+async def test_events_and_writes_under_a_watched_prefix_are_pushed(store, other_store):
+    sender, recipient, payloads = EventBus(store), EventBus(other_store), asyncio.Queue()
+    sender.watch_prefixes("watched/")
+    has_changed = recipient.watch_prefixes("watched/")
+    recipient.subscribe_to_topic("topic", payloads.put_nowait)
+
+    async with run_in_background(
+        run_periodically(sender.send_events, 0), run_periodically(recipient.receive_events, 0.1)
+    ):
+        while not (payload := await payloads.get()):  # The stream has started again.
+            sender.publish_event("topic", b"payload")
+        has_changed.clear()
+        await store.put_document("watched/key", b"")
+        await has_changed.wait()
+
+    assert payload == b"payload"
 
 
 async def read_feed_until(store, name, after_version, expected_version):

@@ -9,6 +9,8 @@ from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from pathlib import Path
 
+import msgspec
+
 from benchmarks.load.multi_host.layout import PORT_STRIDE, Host
 from lattice_exchange.client import OperatorClient
 from lattice_exchange.exchange.provisioning import MarketKeys, NodeEndpoint, provision_node
@@ -139,6 +141,9 @@ def _configure_nodes(
     layout = host.layout
     settings = {
         "worker_count": layout.worker_count or compute_total_worker_count(layout.seller_count),
+        "buyer_stores": {
+            f"buyers-{index}": msgspec.to_builtins(x) for index, x in enumerate(stores[1:])
+        },
         **layout.node_settings,
     }
     for node in layout.list_nodes():

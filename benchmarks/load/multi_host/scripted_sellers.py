@@ -27,11 +27,14 @@ from lattice_exchange.audit.sketch import SKETCH_ENTRY_TYPE, Sketch
 from lattice_exchange.client import Client
 from lattice_exchange.datasets.schema import Schema
 from lattice_exchange.datasets.transform import quantize_rows
-from lattice_exchange.exchange.background import run_in_background
+from lattice_exchange.exchange.background import run_in_background, run_periodically
+from lattice_exchange.exchange.market import evidence
 from lattice_exchange.exchange.market.evidence import EvidenceStore
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
+from lattice_exchange.exchange.parties import directory
 from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.exchange.provisioning import MarketKeys
+from lattice_exchange.ledger.keys import CATALOGUE_PREFIX
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.privacy.sketch_budget import get_published_rho
 from lattice_exchange.protocol.api_operator import AdmissionRequest
@@ -41,6 +44,7 @@ from lattice_exchange.protocol.tls import TlsFiles
 from lattice_exchange.simulation.cluster import ClusterState, read_state
 from lattice_exchange.simulation.cluster.options import get_core_count
 from lattice_exchange.store.base import Store
+from lattice_exchange.store.events import SEND_INTERVAL_SECONDS, EventBus
 
 _WIDTH, _CLASS_COUNT = 16, 4
 _ROW_COUNT = 20_000
@@ -210,7 +214,10 @@ async def _create_driver(host: Host, state: ClusterState, stack: AsyncExitStack)
 async def _open_writer(host: Host) -> AsyncIterator[ListingWriter]:
     async with open_main_store(host) as store:
         writer = ListingWriter(store, await SchemaRegistry(store, None).require_schema())
-        yield writer
+        bus = EventBus(store)
+        bus.watch_prefixes(directory.LOG_PREFIX, evidence.LOG_PREFIX, CATALOGUE_PREFIX)
+        async with run_in_background(run_periodically(bus.send_events, SEND_INTERVAL_SECONDS)):
+            yield writer
         await writer.ledger.close()
 
 

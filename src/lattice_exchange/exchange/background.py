@@ -2,7 +2,8 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
+from functools import wraps
 from typing import Any
 
 import structlog
@@ -10,6 +11,9 @@ import structlog
 from lattice_exchange.protocol.errors import LatticeError
 
 Clock = Callable[[], float]  # Returns Unix time in seconds.
+
+# The longest delay that a lost event causes.
+_FALLBACK_INTERVAL_SECONDS = 5.0
 
 _logger = structlog.get_logger()
 
@@ -29,6 +33,27 @@ async def run_periodically(
         if (task := asyncio.current_task()) is not None and task.cancelling():
             raise asyncio.CancelledError
         await asyncio.sleep(interval_seconds)
+
+
+async def run_on_change(
+    function: Callable[[], Awaitable[bool | None]],
+    has_changed: asyncio.Event,
+    delay_seconds: float,
+) -> None:
+    """Call `function` now, and `delay_seconds` after each time that `has_changed` is set.
+
+    It is also repeated after an error, or if it returns True because work remains.
+    """
+
+    @wraps(function)
+    async def call_and_wait() -> None:
+        has_changed.clear()
+        if not await function():
+            with suppress(TimeoutError):
+                async with asyncio.timeout(_FALLBACK_INTERVAL_SECONDS):
+                    await has_changed.wait()
+
+    await run_periodically(call_and_wait, delay_seconds)
 
 
 @asynccontextmanager

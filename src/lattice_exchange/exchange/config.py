@@ -26,6 +26,9 @@ class ExchangeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
         ca_key_file: Signs the certificates of joining sellers.
         certificate_file: Presented on the API and gateway ports, and to other nodes.
         operator_key_hash: `api_keys.hash_secret` of the operator's API key.
+        buyer_stores: Further stores by name, for the tasks and quotes of new buyers. They take most
+            writes off `store`. There are none by default, because each needs three more replicas;
+            add them beyond about 8 nodes (journal/quote-traffic.md).
         worker_count: Valuation processes; each uses at most one core.
         result_cache_bytes_per_worker: Shared memory for intermediate results of valuations. It is
             allocated at start-up.
@@ -50,6 +53,7 @@ class ExchangeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     signing_key_file: str
     operator_key_hash: str
     store: StoreConfig
+    buyer_stores: dict[Identifier, StoreConfig] = {}
     market: MarketConfig = MarketConfig()
     worker_count: PositiveInt = 2
     result_cache_bytes_per_worker: Annotated[int, msgspec.Meta(ge=2**20)] = DEFAULT_CACHE_BYTES

@@ -1,7 +1,8 @@
 """The components of one exchange node, and how they are wired together."""
 
+import asyncio
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from contextlib import AsyncExitStack, asynccontextmanager
 from pathlib import Path
 
@@ -12,7 +13,7 @@ from lattice_exchange.exchange.audits import possession
 from lattice_exchange.exchange.audits.challenges import Challenger
 from lattice_exchange.exchange.audits.outcome import OutcomeAuditor
 from lattice_exchange.exchange.audits.possession import PossessionAuditor
-from lattice_exchange.exchange.background import run_in_background, run_periodically
+from lattice_exchange.exchange.background import run_in_background, run_on_change, run_periodically
 from lattice_exchange.exchange.config import ExchangeConfig
 from lattice_exchange.exchange.enrollment.credentials import SellerCredentials
 from lattice_exchange.exchange.enrollment.enrollment import EnrollmentService
@@ -22,21 +23,25 @@ from lattice_exchange.exchange.enrollment.status import SellerStatusReader
 from lattice_exchange.exchange.gateway import liveness, rosters
 from lattice_exchange.exchange.gateway.gateway import Gateway
 from lattice_exchange.exchange.gateway.outages import OutageTracker
+from lattice_exchange.exchange.gateway.peer_cache import PeerCache
 from lattice_exchange.exchange.gateway.presence import PresenceView
 from lattice_exchange.exchange.gateway.presence_feed import PresenceFeed
 from lattice_exchange.exchange.gateway.router import SellerRouter
 from lattice_exchange.exchange.http.services import ApiServices
+from lattice_exchange.exchange.market import evidence
 from lattice_exchange.exchange.market.evidence import EvidenceStore
 from lattice_exchange.exchange.market.market_cache import MarketCache
 from lattice_exchange.exchange.market.market_snapshots import SnapshotBuilder
 from lattice_exchange.exchange.market.profile_cache import ProfileCache
-from lattice_exchange.exchange.market.schemas import SchemaRegistry
+from lattice_exchange.exchange.market.schemas import SCHEMA_KEY, SchemaRegistry
 from lattice_exchange.exchange.metrics import NodeMetrics
+from lattice_exchange.exchange.parties import directory
+from lattice_exchange.exchange.parties.buyer_stores import BuyerStores
 from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.exchange.quotes.quote_service import QuoteService
 from lattice_exchange.exchange.quotes.quote_store import QuoteStore
 from lattice_exchange.exchange.quotes.seller_selection import SellerSelector
-from lattice_exchange.exchange.quotes.valuation_jobs import ValuationJobService
+from lattice_exchange.exchange.quotes.valuation_jobs import PENDING_PREFIX, ValuationJobService
 from lattice_exchange.exchange.settlement import suspensions
 from lattice_exchange.exchange.settlement.delivery import DeliveryService
 from lattice_exchange.exchange.settlement.delivery_reader import DeliveryReader
@@ -50,28 +55,35 @@ from lattice_exchange.exchange.settlement.payments import PaymentService
 from lattice_exchange.exchange.settlement.stall_detector import SWEEP_INTERVAL_SECONDS
 from lattice_exchange.exchange.settlement.suspensions import SuspensionService
 from lattice_exchange.exchange.settlement.training_jobs import TrainingJobService
-from lattice_exchange.exchange.tasks.prepared_tasks import PreparedTaskStore
+from lattice_exchange.exchange.tasks.network_store import NetworkStore
 from lattice_exchange.exchange.tasks.task_service import TaskService
 from lattice_exchange.exchange.tasks.task_store import TaskStore
 from lattice_exchange.exchange.training import solo_pilots
 from lattice_exchange.exchange.training.runner import PilotRunner
 from lattice_exchange.exchange.training.solo_pilots import SoloPilotScheduler
 from lattice_exchange.exchange.worker_setup import initialize_worker
-from lattice_exchange.exchange.workers.cache_files import CacheDirectory
+from lattice_exchange.exchange.workers.cache_files import CacheDirectory, compute_code_fingerprint
 from lattice_exchange.exchange.workers.shared_cache import create_cache_memory
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.exchange.workers.worker_process import WorkerSetup
+from lattice_exchange.ledger.keys import CATALOGUE_PREFIX, UNDELIVERED_PREFIX
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.protocol.certificates import CertificateAuthority
 from lattice_exchange.protocol.signatures import load_signer
 from lattice_exchange.protocol.tls import TlsFiles
+from lattice_exchange.store import events
 from lattice_exchange.store.base import Fence, Store
-from lattice_exchange.store.config import open_store
+from lattice_exchange.store.config import StoreConfig, open_store
 from lattice_exchange.store.leases import LeaseManager
 
 _LEASE_SECONDS = 3.0
 _LEASE_RETRY_SECONDS = 0.5
-_REFRESH_INTERVAL_SECONDS = 0.5
+# With more peers, each checks a lease only once in its duration. One still notices a lapse early.
+_MAX_EAGER_PEER_COUNT = 8
+# The nodes that watch one piece of pending work, besides the node that accepted it.
+_STANDBY_NODE_COUNT = 3
+# Events that arrive within this time share one refresh.
+_REFRESH_DELAY_SECONDS = 0.2
 _JOB_RESUME_INTERVAL_SECONDS = 2.0
 _PURGE_INTERVAL_SECONDS = 10.0
 
@@ -79,22 +91,22 @@ _PURGE_INTERVAL_SECONDS = 10.0
 class ExchangeNode:
     """Every service of one node. Only `main` and tests may depend on this class."""
 
-    def __init__(self, config: ExchangeConfig, store: Store) -> None:
+    def __init__(
+        self, config: ExchangeConfig, store: Store, buyer_stores: Mapping[str, Store]
+    ) -> None:
         cache_directory = CacheDirectory(Path(config.data_directory) / "cache")
         self.config = config
         self.store = store
+        self.buyer_stores = buyer_stores
+        self.events = events.EventBus(store)
         self.ledger = Ledger(store)
         self.leases = LeaseManager(store, config.node_id)
         self.signer = load_signer(Path(config.signing_key_file))
         self.metrics = NodeMetrics()
-        self.directory = Directory(store, config.operator_key_hash)
+        self.directory = Directory(store, config.operator_key_hash, sorted(buyer_stores))
+        get_buyer_store = BuyerStores(store, buyer_stores, self.directory).get_store
         self.evidence = EvidenceStore(store)
-        self.outages = OutageTracker()
-        self.presence = PresenceView(config.node_id, config.gateway_url)
-        self.roster_publisher = rosters.RosterPublisher(store, self.presence, self.outages)
-        self.presence_feed = PresenceFeed(
-            store, self.presence, self.roster_publisher, config.market.presence_timeout_seconds
-        )
+        self._build_presence()
         self.workers = WorkerPool(config.worker_count, config.max_queue_seconds, self.metrics)
         self.schemas = SchemaRegistry(store, self.workers)
         self.market_cache = MarketCache(
@@ -103,24 +115,32 @@ class ExchangeNode:
             self.evidence,
             self.schemas,
             SnapshotBuilder(self.workers, cache_directory),
-            ProfileCache(self.evidence, self.workers, Path(config.data_directory) / "profiles"),
+            ProfileCache(
+                self.evidence,
+                self.workers,
+                self.peer_cache,
+                Path(config.data_directory) / "profiles",
+            ),
         )
         self.selector = SellerSelector(
             self.ledger, self.directory, self.presence_feed, self.market_cache
         )
         self.tasks = TaskService(
             config,
-            store,
+            get_buyer_store,
+            self.ledger,
             self.directory,
             self.schemas,
             self.market_cache,
             self.workers,
             cache_directory,
-            PreparedTaskStore(store, self.signer, config.task_lifetime_seconds),
+            NetworkStore(get_buyer_store, self.signer, config.task_lifetime_seconds),
         )
-        self.quotes = QuoteStore(store, config.unsold_quote_retention_seconds)
+        self.quotes = QuoteStore(get_buyer_store, config.unsold_quote_retention_seconds)
         self.lineage_migration = LineageMigration(
-            store=store, ledger=self.ledger, tasks=TaskStore(store, config.market.hold_seconds)
+            store=store,
+            ledger=self.ledger,
+            tasks=TaskStore(get_buyer_store, config.market.hold_seconds),
         )
         self.owned_models = OwnedModels(
             lineage_migration=self.lineage_migration,
@@ -143,12 +163,28 @@ class ExchangeNode:
         )
         self.valuation_jobs = ValuationJobService(store, self.leases, self.quote_service)
         self.nodes = node_registry.NodeRegistry(config, store, self.workers, self.metrics)
-        self.tls_files = TlsFiles(config.ca_file, config.certificate_file, config.key_file)
-        self.router = SellerRouter(store, self.presence, self.tls_files)
         self._build_training()
         self._build_audits()
         self._build_enrollment()
         self._build_settlement()
+
+    def _build_presence(self) -> None:
+        config, store = self.config, self.store
+        self.outages = OutageTracker()
+        self.presence = PresenceView(config.node_id, config.gateway_url)
+        self.roster_publisher = rosters.RosterPublisher(
+            store, self.events, self.presence, self.outages
+        )
+        self.presence_feed = PresenceFeed(
+            store,
+            self.events,
+            self.presence,
+            self.roster_publisher,
+            config.market.presence_timeout_seconds,
+        )
+        self.tls_files = TlsFiles(config.ca_file, config.certificate_file, config.key_file)
+        self.router = SellerRouter(store, self.presence, self.tls_files)
+        self.peer_cache = PeerCache(self.presence, self.router, compute_code_fingerprint())
 
     def _build_training(self) -> None:
         self.runner = PilotRunner(
@@ -248,6 +284,7 @@ class ExchangeNode:
             credentials=self.credentials,
             handle_request=self.seller_requests.handle_request,
             audit_locally=self.possession_auditor.audit_locally,
+            answer_cache_query=self.market_cache.answer_peer_query,
         )
 
     def _build_settlement(self) -> None:
@@ -281,6 +318,7 @@ class ExchangeNode:
             runner=self.runner,
             jobs=self.training_jobs,
             builder=self.model_builder,
+            is_assigned=self.is_assigned,
         )
         self.delivery_reader = DeliveryReader(
             store=self.store, evidence=self.evidence, schemas=self.schemas, runner=self.runner
@@ -335,38 +373,70 @@ class ExchangeNode:
             snapshot = await self.market_cache.refresh_snapshot()
             self.metrics.cached_profiles.set(len(snapshot.profiles))
 
-    async def purge_expired_documents(self) -> None:
-        """Delete the unsold tasks and quotes, and finished jobs whose retention has ended."""
-        await self.store.purge_expired(time.time())
+    def is_assigned(self, key: str) -> bool:
+        """Return whether this node is among those that take over the pending work `key`."""
+        return self.config.gateway_url in self.presence.rank_nodes(key)[:_STANDBY_NODE_COUNT]
+
+    async def run_payment_sweeps(self, fence: Fence) -> None:
+        """Finish the payments that other nodes have left, until cancelled."""
+
+        async def sweep_payments() -> None:
+            await self.payments.sweep_payments(fence)
+
+        await run_periodically(sweep_payments, SWEEP_INTERVAL_SECONDS)
+
+    async def run_maintenance(self, _: Fence) -> None:
+        """Reconcile suspensions and purge every store's expired documents, until cancelled."""
+        reconcile = self.suspensions.reconcile_suspensions
+        await asyncio.gather(
+            run_periodically(reconcile, suspensions.RECONCILE_INTERVAL_SECONDS),
+            *map(_run_purges, [self.store, *self.buyer_stores.values()]),
+        )
 
 
 @asynccontextmanager
 async def open_node(config: ExchangeConfig) -> AsyncIterator[ExchangeNode]:
     """Connect to the store, and run the workers and the periodic work while the context is open."""
     async with AsyncExitStack() as stack:
-        store = await open_store(config.store)
-        stack.push_async_callback(store.close)
-        node = ExchangeNode(config, store)
+        store = await stack.enter_async_context(_connect_store(config.store))
+        buyer_stores = {
+            name: await stack.enter_async_context(_connect_store(store_config))
+            for name, store_config in config.buyer_stores.items()
+        }
+        node = ExchangeNode(config, store, buyer_stores)
         stack.push_async_callback(node.ledger.close)
         cache_bytes = config.worker_count * config.result_cache_bytes_per_worker
         cache_memory = stack.enter_context(create_cache_memory(cache_bytes))
         setup = WorkerSetup(initialize_worker, (cache_memory.fileno(),))
         await stack.enter_async_context(node.workers.start_workers(setup))
+        stack.push_async_callback(node.market_cache.close)
         stack.push_async_callback(node.tasks.close)
         stack.push_async_callback(node.valuation_jobs.close)
         stack.push_async_callback(node.lineage_migration.close)
+        watch_prefixes = node.events.watch_prefixes
         async with run_in_background(
             run_periodically(node.lineage_migration.migrate_payments, MIGRATION_INTERVAL_SECONDS),
-            run_periodically(node.directory.refresh_state, _REFRESH_INTERVAL_SECONDS),
-            run_periodically(node.refresh_market_cache, _REFRESH_INTERVAL_SECONDS),
+            run_on_change(
+                node.directory.refresh_state,
+                watch_prefixes(directory.LOG_PREFIX),
+                _REFRESH_DELAY_SECONDS,
+            ),
+            run_on_change(
+                node.refresh_market_cache,
+                watch_prefixes(SCHEMA_KEY, CATALOGUE_PREFIX, evidence.LOG_PREFIX),
+                _REFRESH_DELAY_SECONDS,
+            ),
             run_periodically(
                 node.nodes.publish_heartbeat, node_registry.HEARTBEAT_INTERVAL_SECONDS
             ),
             run_periodically(
                 node.nodes.log_certificate_warning, node_registry.CERTIFICATE_CHECK_INTERVAL_SECONDS
             ),
-            run_periodically(node.valuation_jobs.resume_jobs, _JOB_RESUME_INTERVAL_SECONDS),
-            run_periodically(node.purge_expired_documents, _PURGE_INTERVAL_SECONDS),
+            run_on_change(
+                lambda: node.valuation_jobs.resume_jobs(node.is_assigned),
+                watch_prefixes(PENDING_PREFIX),
+                _JOB_RESUME_INTERVAL_SECONDS,
+            ),
         ):
             yield node
 
@@ -392,38 +462,50 @@ async def run_market_services(node: ExchangeNode) -> AsyncIterator[None]:
             run_periodically(
                 node.roster_publisher.publish_roster, rosters.PUBLICATION_INTERVAL_SECONDS
             ),
-            run_periodically(node.presence_feed.poll_rosters, rosters.PUBLICATION_INTERVAL_SECONDS),
+            run_on_change(
+                node.presence_feed.poll_rosters, node.presence_feed.has_gap, _REFRESH_DELAY_SECONDS
+            ),
+            run_periodically(node.events.send_events, events.SEND_INTERVAL_SECONDS),
+            run_periodically(node.events.receive_events, events.RECONNECT_INTERVAL_SECONDS),
             run_periodically(node.presence_feed.monitor_peers, liveness.HEARTBEAT_INTERVAL_SECONDS),
             run_periodically(auditor.schedule_audits, possession.SCHEDULE_INTERVAL_SECONDS),
             run_periodically(solo.schedule_pilots, solo_pilots.SCHEDULE_INTERVAL_SECONDS),
-            _run_on_one_node(node, "payments", payments.sweep_payments, SWEEP_INTERVAL_SECONDS),
-            run_periodically(deliveries.sweep_deliveries, SWEEP_INTERVAL_SECONDS),
-            _run_on_one_node(
-                node,
-                "suspensions",
-                lambda _: node.suspensions.reconcile_suspensions(),
-                suspensions.RECONCILE_INTERVAL_SECONDS,
+            _run_on_one_node(node, "payments", node.run_payment_sweeps),
+            run_on_change(
+                deliveries.sweep_deliveries,
+                node.events.watch_prefixes(UNDELIVERED_PREFIX),
+                SWEEP_INTERVAL_SECONDS,
             ),
+            _run_on_one_node(node, "maintenance", node.run_maintenance),
         )
         await stack.enter_async_context(loops)
         yield
 
 
+@asynccontextmanager
+async def _connect_store(config: StoreConfig) -> AsyncIterator[Store]:
+    store = await open_store(config)
+    try:
+        yield store
+    finally:
+        await store.close()
+
+
+async def _run_purges(store: Store) -> None:
+    async def purge_expired_documents() -> None:
+        await store.purge_expired(time.time())
+
+    await run_periodically(purge_expired_documents, _PURGE_INTERVAL_SECONDS)
+
+
 async def _run_on_one_node(
-    node: ExchangeNode,
-    lease_name: str,
-    function: Callable[[Fence], Awaitable[None]],
-    interval_seconds: float,
+    node: ExchangeNode, lease_name: str, work: Callable[[Fence], Awaitable[None]]
 ) -> None:
-    """Compete for the lease `lease_name`, and call `function` periodically while holding it."""
-
-    async def run_while_holding(fence: Fence) -> None:
-        async def run_leased_step() -> None:
-            await function(fence)
-
-        await run_periodically(run_leased_step, interval_seconds)
+    """Compete for the lease `lease_name`, and run `work` while holding it."""
 
     async def compete_for_lease() -> None:
-        await node.leases.run_exclusively(lease_name, run_while_holding, _LEASE_SECONDS)
+        await node.leases.run_exclusively(lease_name, work, _LEASE_SECONDS)
+        if len(node.presence.peer_announcements) > _MAX_EAGER_PEER_COUNT:
+            await asyncio.sleep(_LEASE_SECONDS - _LEASE_RETRY_SECONDS)
 
     await run_periodically(compete_for_lease, _LEASE_RETRY_SECONDS)

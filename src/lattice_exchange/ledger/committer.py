@@ -25,6 +25,7 @@ class CommandBatch:
 
     Attributes:
         results: For each command, its answer or its `LatticeError`, from the latest attempt.
+        inserted_keys: The rows that the latest attempt created.
         head: The head that the latest attempt produced. Before that, the last confirmed one.
     """
 
@@ -35,6 +36,7 @@ class CommandBatch:
         create_state: Callable[[Mapping[str, bytes | None]], LedgerState],
     ) -> None:
         self.results: list[object] = []
+        self.inserted_keys: list[str] = []
         self.head = confirmed_head
         self._commands = commands
         self._create_state = create_state
@@ -61,7 +63,9 @@ class CommandBatch:
             except LatticeError as refusal:
                 self.results.append(refusal)
         self.head = state.head
-        return state.collect_changes()
+        changes = state.collect_changes()
+        self.inserted_keys = list(changes.inserts)
+        return changes
 
     def _require_confirmed_entry(self, encoded_entry: bytes | None) -> None:
         confirmed = self._confirmed_head
@@ -95,6 +99,7 @@ class Committer:
         batch = CommandBatch(commands, self._confirmed_head, self._create_state)
         await self._store.run_transaction(batch)
         self._confirmed_head = batch.head
+        self._store.report_written_keys(batch.inserted_keys)
         return batch.results
 
     def _create_state(self, rows: Mapping[str, bytes | None]) -> LedgerState:

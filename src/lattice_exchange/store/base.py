@@ -18,6 +18,7 @@ TRANSACTION_PREFIX = "ledger/"
 _FEED_PREFIX = "feed/"
 
 T = TypeVar("T")
+EventHandler = Callable[[bytes | None], None]
 
 
 class StoreError(LatticeError):
@@ -85,12 +86,10 @@ class LogTail(msgspec.Struct, frozen=True):
     Attributes:
         committed: Documents in key order.
         undecided: Later documents that some replica has. They may yet be rolled back.
-        is_truncated: Whether the log ends before the key that the reader has already seen.
     """
 
     committed: Sequence[Document] = ()
     undecided: Sequence[Document] = ()
-    is_truncated: bool = False
 
 
 class FeedChanges(msgspec.Struct, frozen=True):
@@ -161,10 +160,14 @@ class Store(ABC):
     linearizable for each key. With `allow_stale` any one replica may answer, so they may miss
     writes that an earlier read saw, but never return one that can be rolled back. Every method
     raises `StoreError` at its deadline. An instance belongs to one event loop.
+
+    Attributes:
+        key_listener: Receives the arguments of `report_written_keys`.
     """
 
     replica_count: int
     quorum_size: int
+    key_listener: Callable[[Collection[str]], None] | None = None
 
     @abstractmethod
     async def get_many(
@@ -195,6 +198,14 @@ class Store(ABC):
     @abstractmethod
     async def run_transaction(self, program: TransactionProgram) -> None:
         """Run `program` under the one exclusive lock, and commit its changes atomically."""
+
+    @abstractmethod
+    async def append_events(self, batch: bytes) -> None:
+        """Offer `batch` to every client that is in `watch_events`. It may be lost."""
+
+    @abstractmethod
+    async def watch_events(self, handle_batch: EventHandler) -> None:
+        """Pass None to `handle_batch`, then each later batch in order, until the stream ends."""
 
     @abstractmethod
     async def get_status(self) -> StoreStatus:
@@ -235,14 +246,21 @@ class Store(ABC):
                 return
             after = page[-1].key
 
-    async def read_log_tail(self, prefix: str, after: str) -> LogTail:
-        """Return what follows the key `after`, or "", in a log. `LogFollower` is the usual caller.
+    def report_written_keys(self, keys: Collection[str]) -> None:
+        """Note a committed write. The caller of `run_transaction` reports its own keys."""
+        if self.key_listener is not None:
+            self.key_listener(keys)
+
+    async def find_last_key(self, prefix: str) -> str:
+        """Return an upper bound on the last committed key of a log, or "" if it is empty.
 
         A log is a prefix under which each write adds a key above all earlier ones.
         """
         last_documents = await self.scan_documents(prefix, limit=1, reverse=True)
-        if (last_key := last_documents[0].key if last_documents else "") <= after:
-            return LogTail(is_truncated=last_key < after)
+        return last_documents[0].key if last_documents else ""
+
+    async def read_log_tail(self, prefix: str, after: str) -> LogTail:
+        """Return what follows the key `after`, or "", in a log. See `LogFollower`."""
         return LogTail([document async for document in self.iterate_documents(prefix, after=after)])
 
     async def get_monotonic(self, key: str) -> Document | None:
@@ -333,6 +351,7 @@ class Store(ABC):
             conditions[fence.key] = fence.revision
         batch = WriteBatch(create_revision(), puts, deletes, conditions)
         if await self._apply_batch(batch):
+            self.report_written_keys([put.key for put in puts])
             return batch.revision
         if fence is not None:
             owner = await self.get_document(fence.key)

@@ -117,6 +117,18 @@ class OverlappingBatcher(Batcher[RequestT, ResultT]):
         task.add_done_callback(self._batch_tasks.discard)
 
 
+class CoalescedLookup(Batcher[str, ResultT]):
+    """A `Batcher` that calls `function` once for each distinct key of a batch."""
+
+    def __init__(self, function: Callable[[str], Awaitable[ResultT]]) -> None:
+        async def share_results(keys: list[str]) -> list[ResultT]:
+            distinct_keys = set(keys)
+            results = await asyncio.gather(*map(function, distinct_keys))
+            return list(map(dict(zip(distinct_keys, results, strict=True)).__getitem__, keys))
+
+        super().__init__(share_results, max_batch_size=_MAX_QUEUE_SIZE)
+
+
 class CoalescedCall(Batcher[None, ResultT]):
     """A `Batcher` for a `function` without arguments, whose one result answers the whole batch."""
 

@@ -26,7 +26,15 @@ class LogFollower:
         Returns:
             The undecided documents. Each write before this call is applied or among them.
         """
-        return await self._shared_tail_read()
+        known_key = self._last_key
+        last_key = await self._store.find_last_key(self._prefix)
+        if last_key < known_key:
+            raise StoreError(
+                ErrorCode.UNAVAILABLE,
+                f"the store lacks {known_key!r}, which it confirmed earlier; "
+                "after a restore or a forced recovery, restart this node",
+            )
+        return await self._shared_tail_read() if last_key > self._last_key else ()
 
     async def resolve_undecided(self) -> None:
         """Apply every write before this call, as the primary reports them."""
@@ -43,14 +51,7 @@ class LogFollower:
         await self._shared_scan.close()
 
     async def _read_tail(self) -> Sequence[Document]:
-        last_key = self._last_key
-        tail = await self._store.read_log_tail(self._prefix, last_key)
-        if tail.is_truncated:
-            raise StoreError(
-                ErrorCode.UNAVAILABLE,
-                f"the store lacks {last_key!r}, which it confirmed earlier; "
-                "after a restore or a forced recovery, restart this node",
-            )
+        tail = await self._store.read_log_tail(self._prefix, self._last_key)
         self._apply_new(tail.committed)
         return [document for document in tail.undecided if document.key > self._last_key]
 

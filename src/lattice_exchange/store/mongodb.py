@@ -17,6 +17,7 @@ from lattice_exchange.protocol.formats import require_format_version
 from lattice_exchange.store.base import (
     STORE_FORMAT_VERSION,
     Document,
+    EventHandler,
     FeedChanges,
     Put,
     ReplicaRole,
@@ -27,7 +28,7 @@ from lattice_exchange.store.base import (
     WriteBatch,
     create_revision,
 )
-from lattice_exchange.store.batching import Batcher
+from lattice_exchange.store.batching import Batcher, CoalescedLookup
 from lattice_exchange.store.config import MongoConfig
 from lattice_exchange.store.mongodb_client import (
     COLLECTION_NAME,
@@ -44,6 +45,7 @@ from lattice_exchange.store.mongodb_client import (
     insert_absent_rows,
     run_driver_call,
 )
+from lattice_exchange.store.mongodb_events import MongoEvents
 from lattice_exchange.store.mongodb_feeds import (
     FEED_COLLECTION_NAME,
     build_feed_update,
@@ -110,6 +112,8 @@ class MongoStore(Store):
         self._linearizable = self._collection.with_options(read_concern=ReadConcern("linearizable"))
         self._is_format_checked = False
         self._replicas = ReplicaGroup(config, self._client)
+        self._events = MongoEvents(self._database, self._replicas, config.tls)
+        self._last_key_reads = CoalescedLookup(super().find_last_key)
         self._key_reads = Batcher(
             self._read_key_groups,
             max_batch_size=_MAX_BATCH_SIZE,
@@ -169,6 +173,15 @@ class MongoStore(Store):
     async def read_feed(self, name: str, after_version: int) -> FeedChanges:
         return await self._run_read(partial(find_feed_changes, self._database, name, after_version))
 
+    async def find_last_key(self, prefix: str) -> str:
+        return await self._last_key_reads.submit_request(prefix)
+
+    async def append_events(self, batch: bytes) -> None:
+        await self._run_operation(self._events.append_batch(batch), ErrorCode.OUTCOME_UNKNOWN)
+
+    async def watch_events(self, handle_batch: EventHandler) -> None:
+        await self._events.watch_batches(handle_batch)
+
     async def purge_expired(self, now: float) -> int:
         total_count = 0
         while deleted_count := await self._run_operation(
@@ -196,6 +209,7 @@ class MongoStore(Store):
 
     async def close(self) -> None:
         await self._key_reads.close()
+        await self._last_key_reads.close()
         await self._insertions.close()
         await asyncio.gather(
             self._replicas.close(), self._exclusive_transactions.close(), close_client(self._client)

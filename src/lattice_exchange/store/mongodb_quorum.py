@@ -1,5 +1,6 @@
 """The replicated store, with every operation of a quote independent of the primary."""
 
+import asyncio
 from collections.abc import Awaitable, Callable, Collection, Iterable
 from functools import partial
 from typing import TypeVar
@@ -43,14 +44,10 @@ class QuorumMongoStore(MongoStore):
         super().__init__(config)
         self._hedger = Hedger(_MIN_HEDGE_DELAY_SECONDS)
         self._spool = Spool(self._replicas, self._insertions.submit_request)
-        self._applied_reads = Batcher(
-            self._read_applied,
-            max_batch_size=_MAX_READ_BATCH_SIZE,
-            min_interval_seconds=_READ_INTERVAL_SECONDS,
+        self._selections = OverlappingBatcher(
+            self._read_selectors, min_interval_seconds=_READ_INTERVAL_SECONDS
         )
-        self._monotonic_reads = OverlappingBatcher(
-            self._read_monotonic, min_interval_seconds=_READ_INTERVAL_SECONDS / 3
-        )
+        self._applied_reads = Batcher(self._read_applied, max_batch_size=_MAX_READ_BATCH_SIZE)
         self._committed_documents: LRUCache[str, Document] = LRUCache(_MAX_CACHED_DOCUMENT_COUNT)
 
     async def get_many(
@@ -98,20 +95,18 @@ class QuorumMongoStore(MongoStore):
         # The primary is preferred, because a scan's caller cannot tell that a secondary lags.
         return await self._hedge_read(scan_primary, lambda: self._replicas.call_any(scan_replica))
 
-    async def read_log_tail(self, prefix: str, after: str) -> LogTail:
-        async def read_from_quorum() -> LogTail:
-            replies = await self._applied_reads.submit_request([Selector(prefix, is_prefix=True)])
-            if (last_key := quorum_reads.find_last_key(replies, prefix)) <= after:
-                return LogTail(is_truncated=last_key < after)
-            return await quorum_reads.read_log_tail(self._replicas, prefix, after)
+    async def find_last_key(self, prefix: str) -> str:
+        replies = await self._selections.submit_request(Selector(prefix, is_prefix=True))
+        return quorum_reads.find_last_key(replies, prefix)
 
-        # The alternative serves a node that reaches no secondary.
+    async def read_log_tail(self, prefix: str, after: str) -> LogTail:
         return await self._hedge_read(
-            read_from_quorum, partial(super().read_log_tail, prefix, after)
+            partial(quorum_reads.read_log_tail, self._replicas, prefix, after),
+            partial(super().read_log_tail, prefix, after),
         )
 
     async def get_monotonic(self, key: str) -> Document | None:
-        replies = await self._monotonic_reads.submit_request(key)
+        replies = await self._selections.submit_request(Selector(key))
         try:
             document = await self._confirm_document(key, replies)
         except StoreError:
@@ -157,7 +152,7 @@ class QuorumMongoStore(MongoStore):
         return purged_count
 
     async def close(self) -> None:
-        await self._monotonic_reads.close()
+        await self._selections.close()
         await self._applied_reads.close()
         await self._spool.close()
         await super().close()
@@ -170,14 +165,22 @@ class QuorumMongoStore(MongoStore):
         selectors = [selector for group in groups for selector in group]
         return [await quorum_reads.read_applied(self._replicas, selectors)] * len(groups)
 
-    async def _read_monotonic(self, keys: list[str]) -> list[AppliedDocuments]:
-        async def read_from_primary() -> AppliedDocuments:
-            documents = await self.get_many(set(keys))
-            self._committed_documents.update(documents)
-            return [documents] * self.quorum_size
+    async def _read_selectors(self, selectors: list[Selector]) -> list[AppliedDocuments]:
+        # The alternative serves a node that reaches no secondary.
+        replies = await self._hedge_read(
+            partial(self._applied_reads.submit_request, selectors),
+            partial(self._select_on_primary, set(selectors)),
+        )
+        return [replies] * len(selectors)
 
-        read_from_quorum = partial(self._applied_reads.submit_request, [*map(Selector, keys)])
-        return [await self._hedge_read(read_from_quorum, read_from_primary)] * len(keys)
+    async def _select_on_primary(self, selectors: set[Selector]) -> AppliedDocuments:
+        prefixes = [key for key, is_prefix in selectors if is_prefix]
+        documents, last_keys = await asyncio.gather(
+            super().get_many(key for key, is_prefix in selectors if not is_prefix),
+            asyncio.gather(*map(super().find_last_key, prefixes)),
+        )
+        self._committed_documents.update(documents)
+        return [{key: Document(key, b"", "") for key in last_keys} | documents] * self.quorum_size
 
     async def _confirm_document(self, key: str, replies: AppliedDocuments) -> Document | None:
         """Return what both `replies` hold at `key`, if it is committed, or raise `StoreError`."""

@@ -17,6 +17,7 @@ from lattice_exchange.protocol.formats import require_format_version
 from lattice_exchange.store.base import (
     STORE_FORMAT_VERSION,
     Document,
+    EventHandler,
     Put,
     ReplicaRole,
     Store,
@@ -26,13 +27,16 @@ from lattice_exchange.store.base import (
     WriteBatch,
     compute_key_range,
 )
-from lattice_exchange.store.batching import Batcher
+from lattice_exchange.store.batching import Batcher, CoalescedLookup
 
 T = TypeVar("T")
 
 # SQLite's own busy handler backs off to 100 ms, so a waiter would starve behind a busy writer.
 _LOCK_POLL_SECONDS = 0.001
 _PURGE_BATCH_SIZE = 2000
+# SQLite cannot notify another process.
+_EVENT_POLL_SECONDS = 0.1
+_MAX_EVENT_BATCH_COUNT = 1000
 _SNAPSHOT_PAGE_SIZE = 64
 _SELECT = "SELECT key, value, revision, expires_at FROM documents"
 _UPSERT = (
@@ -97,6 +101,7 @@ class SqliteStore(Store):
         self._reader = _ConnectionThread(path, timeout_seconds, ErrorCode.UNAVAILABLE)
         self._writer = _ConnectionThread(path, timeout_seconds, ErrorCode.OUTCOME_UNKNOWN)
         self._batcher = Batcher(self._commit_batches, max_batch_size=256)
+        self._last_key_reads = CoalescedLookup(super().find_last_key)
 
     @classmethod
     async def open(cls, path: str | Path, timeout_seconds: float = 10.0) -> Self:
@@ -171,6 +176,33 @@ class SqliteStore(Store):
     async def run_transaction(self, program: TransactionProgram) -> None:
         await self._writer.run_exclusively(lambda connection: _run_program(connection, program))
 
+    async def find_last_key(self, prefix: str) -> str:
+        return await self._last_key_reads.submit_request(prefix)
+
+    async def append_events(self, batch: bytes) -> None:
+        def insert_batch(connection: sqlite3.Connection) -> None:
+            position = connection.execute("INSERT INTO events VALUES (NULL, ?)", (batch,)).lastrowid
+            connection.execute(
+                "DELETE FROM events WHERE position <= ? - ?", (position, _MAX_EVENT_BATCH_COUNT)
+            )
+
+        await self._writer.run_exclusively(insert_batch)
+
+    async def watch_events(self, handle_batch: EventHandler) -> None:
+        def select_batches(connection: sqlite3.Connection) -> list[tuple[int, bytes]]:
+            query = "SELECT position, batch FROM events WHERE position > ? ORDER BY position"
+            return connection.execute(query, (last_position,)).fetchall()
+
+        (last_position,) = await self._reader.run_operation(
+            lambda x: x.execute("SELECT coalesce(max(position), 0) FROM events").fetchone()
+        )
+        handle_batch(None)
+        while True:
+            for position, batch in await self._reader.run_operation(select_batches):
+                last_position = position
+                handle_batch(batch)
+            await asyncio.sleep(_EVENT_POLL_SECONDS)
+
     async def get_status(self) -> StoreStatus:
         try:
             await self.get_document("")
@@ -180,6 +212,7 @@ class SqliteStore(Store):
 
     async def close(self) -> None:
         await self._batcher.close()
+        await self._last_key_reads.close()
         await self._reader.close()
         await self._writer.close()
 
@@ -228,6 +261,9 @@ def _create_schema(connection: sqlite3.Connection) -> None:
         connection.execute(f"PRAGMA user_version = {STORE_FORMAT_VERSION}")
     else:
         require_format_version("the store", version, STORE_FORMAT_VERSION)
+    connection.execute(
+        "CREATE TABLE IF NOT EXISTS events (position INTEGER PRIMARY KEY, batch BLOB NOT NULL)"
+    )
 
 
 def _select_keys(connection: sqlite3.Connection, keys: Sequence[str]) -> dict[str, Document]:

@@ -128,11 +128,12 @@ class TestMarket:
         self._stacks.append(stack)
         store = await open_store(store_config)
         stack.push_async_callback(store.close)
-        node = ExchangeNode(load_config(config_file), store)
+        node = ExchangeNode(load_config(config_file), store, {})
         node.workers.run_job = node.workers.run_urgent = asyncio.to_thread
         node.workers.run_for_buyer = lambda _buyer, _key, *call, **_: asyncio.to_thread(*call)
         node.tasks.retain_task = functools.partial(_retain_stored_task, node.tasks.retain_task)
         stack.push_async_callback(node.ledger.close)
+        stack.push_async_callback(node.market_cache.close)
         refreshes = (
             node.directory.refresh_state,
             node.evidence.refresh_index,

@@ -5,10 +5,13 @@ import gc
 import os
 from collections import Counter
 from pathlib import Path
+from unittest.mock import AsyncMock
 
 import msgspec
+import pytest
 
 from lattice_exchange.exchange.errors import WorkerCrashError
+from lattice_exchange.exchange.market import profile_cache
 from lattice_exchange.exchange.wiring import ExchangeNode
 from lattice_exchange.exchange.workers.cache_files import load_object
 from lattice_exchange.protocol.api_operator import PartyUpdate
@@ -32,7 +35,7 @@ def count_jobs(node, crashing_name=None):
 
 async def restart_cache(node):
     """Return a new context on the directory and store of `node`, and its job counts."""
-    restarted = ExchangeNode(node.config, node.store)
+    restarted = ExchangeNode(node.config, node.store, {})
     counts = count_jobs(restarted)
     await restarted.schemas.find_schema()
     await restarted.market_cache.refresh_snapshot()
@@ -82,7 +85,7 @@ async def test_a_replaced_commitment_rebuilds_one_profile_and_deletes_the_old_fi
     gc.collect()
 
     assert counts["write_profile"] == 1
-    assert snapshot.profiles["seller-0"].inputs.commitment_id == commitment_id
+    assert snapshot.listings["seller-0"].commitment_id == commitment_id
     assert old_path not in set(old_path.parent.iterdir())
 
 
@@ -96,7 +99,6 @@ async def test_a_profile_keeps_its_pilots_after_a_reissue_of_its_commitment(mark
     snapshot = await node.market_cache.get_purchase_snapshot(purchased_ids)
 
     profile = load_object(snapshot.profiles[seller.seller_id].file)
-    assert profile.commitment_id != (await market.get_status(seller)).commitment_id
     assert None not in (profile.pilots.linear, profile.pilots.mlp)
 
 
@@ -135,3 +137,64 @@ async def test_a_search_follows_presence_policies_and_the_operator(market):
     third.policy = NO_PILOTS
     await node.directory.update_party("seller-1", PartyUpdate(paused=True))
     await wait_for_selection(node, expected | {"seller-1": "paused_by_operator"})
+
+
+@run_with_market()
+async def test_a_reissue_runs_no_job_and_keeps_every_file(market):
+    node, seller = market.nodes[0], await market.add_listed_seller()
+    before, counts = await node.market_cache.refresh_snapshot(), count_jobs(node)
+
+    commitment_id = await seller.publish_segments(seller.segments)
+    await market.wait_for_reason(seller, None)
+    selection = await node.selector.select_sellers(BUYER_ID, [seller.seller_id])
+
+    assert before.listings[seller.seller_id].commitment_id != commitment_id
+    assert selection.get_commitment_id(seller.seller_id) == commitment_id
+    assert (selection.snapshot.files, counts) == (before.files, {})
+
+
+async def replace_shared_table(market):
+    """Replace a table once all nodes share profiles. Return the nodes, its owner first."""
+    seller = await market.add_listed_seller()
+    for node in market.nodes:
+        await node.market_cache.refresh_snapshot()
+    version, key = market.nodes[0].peer_cache.cache_version, seller.seller_id
+    await wait_until(
+        lambda: (
+            {len(x.presence.rank_nodes(key, version)) for x in market.nodes} == {len(market.nodes)}
+        )
+    )
+    await seller.enroll_table()
+    urls = market.nodes[0].presence.rank_nodes(key)
+    return sorted(market.nodes, key=lambda node: urls.index(node.config.gateway_url))
+
+
+@run_with_market(node_count=3)
+async def test_only_the_owner_builds_a_profile(market, monkeypatch):
+    monkeypatch.setattr(profile_cache, "_URGENT_FETCH_TIMEOUT_SECONDS", 1e6)
+    nodes = await replace_shared_table(market)
+    counts = list(map(count_jobs, nodes))
+
+    snapshots = [await node.market_cache.refresh_snapshot() for node in reversed(nodes)]
+
+    assert [item["write_profile"] for item in counts] == [1, 0, 0]
+    assert len({load_object(x.profiles["seller-0"].file).evidence_id for x in snapshots}) == 1
+
+
+@pytest.mark.parametrize("fault", ["dead", "silent", "damaged", "upgraded"])
+@run_with_market(node_count=2)
+async def test_a_node_builds_a_profile_that_its_owner_does_not_provide(market, fault):
+    owner, node = await replace_shared_table(market)
+    counts = count_jobs(node)
+    if fault == "dead":
+        await market.crash_node(market.nodes.index(owner))
+    elif fault == "silent":
+        owner.gateway.answer_cache_query = lambda _: asyncio.Event().wait()
+    elif fault == "damaged":
+        owner.gateway.answer_cache_query = AsyncMock(return_value=b"truncated")
+    else:
+        owner.presence.cache_version = "other code"
+
+    snapshot = await node.market_cache.refresh_snapshot()
+
+    assert (counts["write_profile"], snapshot.profiles["seller-0"].class_indices) == (1, (0, 1))

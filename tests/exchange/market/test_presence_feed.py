@@ -16,6 +16,7 @@ from lattice_exchange.exchange.gateway import (
 from lattice_exchange.exchange.gateway.presence import Presence, PresenceView
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.seller_messages import Heartbeat, Policy
+from lattice_exchange.store.events import EventBus
 from lattice_exchange.store.sqlite import SqliteStore
 from tests.exchange.market.harness import BUDGET
 
@@ -32,13 +33,16 @@ class SteppedNodes:
 
     def __init__(self, store):
         self.store, self.seconds = store, 0.0
-        self.publishers, self.feeds = {}, {}
+        self.publishers, self.feeds, self.buses = {}, {}, {}
 
     def create_view(self, index):
-        view = PresenceView(f"exchange-{index}", "wss://gateway")
-        publisher = rosters.RosterPublisher(self.store, view, outages.OutageTracker())
+        view = PresenceView(f"exchange-{index}", f"wss://gateway-{index}")
+        bus = self.buses[view] = EventBus(self.store)
+        publisher = rosters.RosterPublisher(self.store, bus, view, outages.OutageTracker())
         self.publishers[view] = publisher
-        self.feeds[view] = presence_feed.PresenceFeed(self.store, view, publisher, TIMEOUT_SECONDS)
+        self.feeds[view] = presence_feed.PresenceFeed(
+            self.store, bus, view, publisher, TIMEOUT_SECONDS
+        )
         connect_seller(view, f"s{index}")
         return view
 
@@ -50,6 +54,15 @@ class SteppedNodes:
             for view in views:
                 await self.feeds[view].poll_rosters()
                 await self.feeds[view].monitor_peers()
+
+    async def push_changes(self, sender, recipients):
+        """Publish the roster of `sender`, and deliver its event only to `recipients`."""
+        self.buses[sender]._unsent_events.clear()
+        await self.publishers[sender].publish_roster()
+        with patch.object(self.store, "append_events") as append_events:
+            await self.buses[sender].send_events()
+        for view in recipients:
+            self.buses[view]._dispatch_batch(*append_events.call_args.args)
 
 
 def connect_seller(view, seller_id, connected_at=0.0, is_paused=False):
@@ -84,12 +97,13 @@ async def views(nodes):
 
 
 async def test_idle_node_reads_no_roster_and_only_its_successors_heartbeats(nodes, views):
+    await nodes.run_views(views, seconds=6)
     with patch.object(nodes.store, "get_many", wraps=nodes.store.get_many) as get_many:
-        await nodes.run_views(views[:1], seconds=1)
+        await nodes.feeds[views[0]].monitor_peers()
 
     keys = [key for call in get_many.call_args_list for key in call.args[0]]
-    assert [key for key in keys if "/heartbeat/" not in key] == ["feed/rosters"]
-    assert len(keys) == 2 + liveness._SUCCESSOR_COUNT
+    assert [key for key in keys if "/heartbeat/" not in key] == []
+    assert len(keys) == 1 + liveness._SUCCESSOR_COUNT
 
 
 @pytest.mark.parametrize("stopped_count", [1, VIEW_COUNT - 2])
@@ -191,3 +205,32 @@ async def test_node_that_joins_a_running_exchange_waits_for_no_seller(nodes, vie
     await nodes.run_views([*views, joining], seconds=2)
 
     assert joining.is_initialized
+
+
+async def test_events_replace_reads_until_one_is_lost(nodes, views):
+    sender, complete, incomplete = views[:3]
+    connect_seller(sender, "first")
+    await nodes.push_changes(sender, [complete])
+    connect_seller(sender, "second")
+    sender.set_local("s0", None)
+    await nodes.push_changes(sender, [complete, incomplete])
+
+    expected_ids = ALL_SELLER_IDS - {"s0"} | {"first", "second"}
+    assert (complete.sellers.keys(), incomplete.sellers.keys()) == (expected_ids, ALL_SELLER_IDS)
+    assert [nodes.feeds[x].has_gap.is_set() for x in (complete, incomplete)] == [False, True]
+
+    connect_seller(sender, "third")
+    await nodes.run_views(views[:3], seconds=1)
+    assert complete.sellers.keys() == incomplete.sellers.keys() == expected_ids | {"third"}
+
+
+async def test_lost_node_changes_the_owner_of_only_its_own_keys(nodes, views):
+    lost, *survivors = views
+    owners = {key: lost.rank_nodes(key)[0] for key in map(str, range(400))}
+
+    await nodes.run_views(survivors, NODE_TIMEOUT_SECONDS + 2)
+
+    expected_keys = {key for key, url in owners.items() if url == lost.gateway_url}
+    assert 0 < len(expected_keys) < 2 * len(owners) / VIEW_COUNT
+    for view in survivors:
+        assert {key for key in owners if view.rank_nodes(key)[0] != owners[key]} == expected_keys

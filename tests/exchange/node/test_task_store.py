@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from unittest.mock import patch
+from unittest.mock import AsyncMock, patch
 
 import pytest
 
@@ -27,7 +27,7 @@ def run_with_store(directory, scenario):
     async def run_scenario():
         store = await open_store(SqliteConfig(str(directory / "store.db")))
         try:
-            await scenario(store, TaskStore(store, PURGE_DELAY_SECONDS))
+            await scenario(store, TaskStore(AsyncMock(return_value=store), PURGE_DELAY_SECONDS))
         finally:
             await store.close()
 

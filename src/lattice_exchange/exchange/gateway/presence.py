@@ -4,6 +4,7 @@ Presence decides who is offered in a quote and where a request is routed. No pay
 depends on it, so it may lag by the bound of `PresenceFeed`, which keeps it current.
 """
 
+import hashlib
 import math
 from functools import reduce
 
@@ -58,17 +59,18 @@ class Presence(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class Announcements(msgspec.Struct, frozen=True):
-    """What a node tells the others, apart from its connections.
+    """What a node tells the others apart from its connections: fields of its `PresenceView`.
 
     Attributes:
         refusals: The `ConnectionRefusal` of each seller that the node has recently refused.
         relay_node_ids: The nodes for which it has recently stored a request.
-        is_initialized: Its `PresenceView.is_initialized`.
     """
 
     refusals: dict[str, str] = {}
     relay_node_ids: frozenset[str] = frozenset()
     is_initialized: bool = False
+    gateway_url: str = ""
+    cache_version: str | None = None
 
 
 class PresenceView:
@@ -79,6 +81,7 @@ class PresenceView:
         peer_announcements: Those of each live peer, by process ID.
         is_initialized: Whether the running sellers have had time to connect since the exchange
             started. Until then, a seller's absence says nothing about it.
+        cache_version: Identifies the code of the profiles that this node offers, once it has all.
     """
 
     def __init__(self, node_id: str, gateway_url: str) -> None:
@@ -87,6 +90,7 @@ class PresenceView:
         self.sellers: dict[str, Presence] = {}
         self.peer_announcements: dict[str, Announcements] = {}
         self.is_initialized = False
+        self.cache_version: str | None = None
         self._reports: dict[str, dict[str, Presence]] = {}  # By seller ID and process ID.
         self._changed_ids: set[str] = set()
         self._local_changes: dict[str, Presence | None] = {}
@@ -139,8 +143,25 @@ class PresenceView:
 
     def build_announcements(self) -> Announcements:
         """Return this node's current announcements."""
-        relay_node_ids = frozenset(self._relay_node_ids)
-        return Announcements(dict(self._refusals), relay_node_ids, self.is_initialized)
+        return Announcements(
+            dict(self._refusals),
+            frozenset(self._relay_node_ids),
+            self.is_initialized,
+            self.gateway_url,
+            self.cache_version,
+        )
+
+    def rank_nodes(self, key: str, cache_version: str | None = None) -> list[str]:
+        """Return the gateway URLs of the live nodes in the rendezvous order of `key`.
+
+        A node that joins or leaves changes the first entry only for its own share of the keys.
+
+        Args:
+            cache_version: If set, only the nodes that announce it are ranked.
+        """
+        nodes: list[Announcements | PresenceView] = [self, *self.peer_announcements.values()]
+        urls = {x.gateway_url for x in nodes if cache_version in (None, x.cache_version)}
+        return sorted(urls - {""}, key=lambda x: hashlib.sha256(f"{x} {key}".encode()).digest())
 
     def record_refusal(self, seller_id: str, refusal: str) -> None:
         """Let every node know why this one has refused a connection of `seller_id`."""

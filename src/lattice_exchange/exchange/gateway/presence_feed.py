@@ -1,13 +1,18 @@
 """Keeps a node's `PresenceView` current with the rosters of the other nodes.
 
+Changes arrive as events. The feed is read after a gap in them, and to confirm that none is missing.
+
 An answer must not rest on what the node has missed or cannot know yet. So it first calls
 `catch_up`, and `require_known` for the sellers that it omits.
 """
 
+import asyncio
 import math
 import time
 from collections.abc import Iterable
 from dataclasses import dataclass, field
+
+from msgspec.structs import replace
 
 from lattice_exchange.exchange.gateway.liveness import LivenessMonitor
 from lattice_exchange.exchange.gateway.presence import Presence, PresenceView
@@ -15,12 +20,15 @@ from lattice_exchange.exchange.gateway.rosters import (
     FEED_NAME,
     ROSTER_PREFIX,
     Roster,
+    RosterChange,
     RosterPublisher,
     build_seller_key,
 )
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.formats import decode_record
 from lattice_exchange.store.base import Store
 from lattice_exchange.store.batching import CoalescedCall
+from lattice_exchange.store.events import EventBus
 
 MAX_LAG_SECONDS = 2.0
 
@@ -42,10 +50,19 @@ class _Peer:
 
 
 class PresenceFeed:
-    """Follows the announced rosters, and removes stopped nodes from the feed."""
+    """Follows the announced rosters, and removes stopped nodes from the feed.
+
+    Attributes:
+        has_gap: Set when `poll_rosters` is due, because an event is missing.
+    """
 
     def __init__(
-        self, store: Store, view: PresenceView, publisher: RosterPublisher, timeout_seconds: float
+        self,
+        store: Store,
+        events: EventBus,
+        view: PresenceView,
+        publisher: RosterPublisher,
+        timeout_seconds: float,
     ) -> None:
         self._store = store
         self.view = view
@@ -54,12 +71,18 @@ class PresenceFeed:
         self._peers: dict[str, _Peer] = {}
         self._feed_version = 0
         self._confirmed_at = -math.inf
-        self._shared_read = CoalescedCall(self._read_changes)
+        self._shared_read = CoalescedCall(self._read_with_events_deferred)
         self._accepting_since = self._last_arrival_at = math.inf
         self._max_seller_count = -1
+        self._events = events
+        self._deferred_changes: list[RosterChange] | None = None
+        self._is_in_use = False
+        self.has_gap = asyncio.Event()
+        events.subscribe_to_topic(FEED_NAME, self._handle_event)
 
     async def catch_up(self) -> None:
         """Apply what a majority of the store had `MAX_LAG_SECONDS` ago. It needs no primary."""
+        self._is_in_use = True
         if time.monotonic() - self._confirmed_at >= MAX_LAG_SECONDS:
             await self._shared_read()
 
@@ -75,17 +98,56 @@ class PresenceFeed:
 
     async def monitor_peers(self) -> None:
         """Act on the peers' heartbeats. Call it every `HEARTBEAT_INTERVAL_SECONDS`."""
-        await self.catch_up()
+        if self._is_in_use or not self.view.is_initialized:
+            self._is_in_use = False
+            await self.poll_rosters()  # Requests then need not wait in `catch_up`.
         stopped_ids = await self._liveness.find_stopped_peers()
         self._update_liveness()
         if not self.view.is_initialized:
             self.view.is_initialized = self._has_initialized_peer() or self._have_arrivals_ended()
         for process_id in stopped_ids[:1]:  # Its other watchers may remove the rest meanwhile.
             await self._store.set_feed_entry(FEED_NAME, process_id, None)
+            self._events.publish_event(FEED_NAME)
 
     async def close(self) -> None:
         """Cancel the pending reads."""
         await self._shared_read.close()
+
+    def _handle_event(self, payload: bytes) -> None:
+        if not payload:
+            self.has_gap.set()
+        elif self._deferred_changes is not None:
+            self._deferred_changes.append(decode_record(payload, RosterChange))
+        else:
+            self._apply_event(decode_record(payload, RosterChange))
+
+    def _apply_event(self, change: RosterChange) -> None:
+        peer = self._peers.get(change.process_id)
+        if peer and peer.applied_number == peer.roster.number == change.previous_number:
+            numbers = peer.roster.change_numbers
+            for seller_id, presence in change.sellers.items():
+                if presence is None:
+                    numbers.pop(seller_id, None)
+                else:
+                    numbers[seller_id] = presence.change_number
+            peer.roster = replace(
+                peer.roster, number=change.number, announcements=change.announcements
+            )
+            peer.applied_number = change.number
+            self._apply_changes(change.process_id, change.sellers)
+        elif change.process_id != self._publisher.process_id and (
+            peer is None or peer.applied_number < change.number
+        ):
+            self.has_gap.set()
+
+    async def _read_with_events_deferred(self) -> None:
+        self._deferred_changes = []
+        try:
+            await self._read_changes()
+        finally:
+            changes, self._deferred_changes = self._deferred_changes, None
+            for change in changes:
+                self._apply_event(change)
 
     async def _read_changes(self) -> None:
         started_at = time.monotonic()

@@ -1,4 +1,4 @@
-"""Requests from one exchange node to the node that holds a seller's connection.
+"""Requests from one exchange node to the node that holds a seller's connection or profile.
 
 They travel in the frames of `protocol.seller_channel`, over the gateway port, and are accepted only
 from a client certificate with the role `exchange`.
@@ -44,7 +44,22 @@ class AuditVerdict(Message, frozen=True):
     outcome: AuditOutcome
 
 
-_DECODER = msgspec.msgpack.Decoder(AnyMessage | RelayedRequest | AuditRequest | AuditVerdict)
+class CacheRequest(Message, frozen=True):
+    """Ask for recomputable content, as the code `cache_version` builds it. Reply: `CacheReply`."""
+
+    cache_version: str
+    query: bytes
+
+
+class CacheReply(Message, frozen=True):
+    """`content` is None if the node cannot provide it."""
+
+    content: bytes | None
+
+
+_DECODER = msgspec.msgpack.Decoder(
+    AnyMessage | RelayedRequest | AuditRequest | AuditVerdict | CacheRequest | CacheReply
+)
 
 
 def decode_relay_message(body: bytes | msgspec.Raw) -> Message:

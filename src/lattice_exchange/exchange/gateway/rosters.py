@@ -1,7 +1,7 @@
 """How a node stores its connections for the others.
 
 It writes its roster and a seller's `Presence` when they change, and then announces the roster's
-number in a feed.
+number in a feed. It also pushes the change as an event, which spares the others those reads.
 """
 
 import math
@@ -19,6 +19,7 @@ from lattice_exchange.exchange.gateway.liveness import (
 from lattice_exchange.exchange.gateway.outages import OutageTracker
 from lattice_exchange.exchange.gateway.presence import Announcements, Presence, PresenceView
 from lattice_exchange.store.base import Put, Store
+from lattice_exchange.store.events import EventBus
 
 FEED_NAME = "rosters"
 ROSTER_PREFIX = "presence/roster/"
@@ -44,6 +45,21 @@ class Roster(msgspec.Struct, frozen=True):
     published_at: float = 0.0
 
 
+class RosterChange(msgspec.Struct, frozen=True):
+    """The event that turns a process's roster `previous_number` into the roster `number`.
+
+    Attributes:
+        sellers: The changed connections. None is one that has closed.
+    """
+
+    process_id: str
+    previous_number: int
+    number: int
+    sellers: dict[str, Presence | None]
+    announcements: Announcements
+    format_version: int = 1
+
+
 class RosterPublisher:
     """Writes the local part of `view`, and this node's heartbeat.
 
@@ -52,8 +68,11 @@ class RosterPublisher:
             that are still failing over from the previous run.
     """
 
-    def __init__(self, store: Store, view: PresenceView, outages: OutageTracker) -> None:
+    def __init__(
+        self, store: Store, events: EventBus, view: PresenceView, outages: OutageTracker
+    ) -> None:
         self._store = store
+        self._events = events
         self._view = view
         self.outages = outages
         self.process_id = f"{view.node_id}/{secrets.token_hex(4)}"
@@ -112,6 +131,9 @@ class RosterPublisher:
         self._is_announced = False
         await self._write_with_heartbeat(number, puts)
         await self._store.set_feed_entry(FEED_NAME, self.process_id, number)
+        sellers = self._changes | {presence.seller_id: presence for presence in changed}
+        change = RosterChange(self.process_id, self._roster.number, number, sellers, announcements)
+        self._events.publish_event(FEED_NAME, msgspec.msgpack.encode(change))
         self._roster, self._changes, self._is_announced = roster, {}, True
 
     async def _write_with_heartbeat(self, number: int, puts: list[Put]) -> None:

@@ -1,11 +1,13 @@
 """Reaches any seller: directly, or through the node that holds its connection."""
 
 import asyncio
+from contextlib import suppress
 
 import structlog
-from websockets.asyncio.client import connect
+from websockets.asyncio.client import ClientConnection, connect
 from websockets.exceptions import WebSocketException
 
+from lattice_exchange.exchange.background import run_in_background
 from lattice_exchange.exchange.gateway.presence import Presence, PresenceView
 from lattice_exchange.exchange.gateway.relay_messages import (
     RelayedRequest,
@@ -20,7 +22,7 @@ from lattice_exchange.exchange.gateway.session import (
 from lattice_exchange.exchange.gateway.store_relay import StoreChannel
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.protocol.message_types import Message
-from lattice_exchange.protocol.seller_channel import Channel, ReplyT
+from lattice_exchange.protocol.seller_channel import Channel, FrameKind, ReplyT
 from lattice_exchange.protocol.seller_handshake import build_handshake_headers
 from lattice_exchange.protocol.seller_messages import MAX_FRAME_BYTES
 from lattice_exchange.protocol.tls import TlsFiles, create_client_context
@@ -29,6 +31,30 @@ from lattice_exchange.store.base import Store
 _PEER_TIMEOUT_SECONDS = 3.0
 
 _logger = structlog.get_logger()
+
+
+class _PeerChannel(Channel):
+    """Sends pings only while it is in use, so that idle pairs of nodes cost nothing."""
+
+    def __init__(self, connection: ClientConnection) -> None:
+        super().__init__(connection, decode=decode_relay_message)
+        self._connection = connection
+        self._is_in_use = asyncio.Event()
+
+    async def send_frame(self, kind: FrameKind, request_id: int, message: Message) -> None:
+        self._is_in_use.set()
+        await super().send_frame(kind, request_id, message)
+
+    async def monitor_peer(self) -> None:
+        """Abort the connection when a ping is not answered within `_PEER_TIMEOUT_SECONDS`."""
+        with suppress(TimeoutError):
+            while await self._is_in_use.wait():
+                if not self._replies:
+                    self._is_in_use.clear()
+                async with asyncio.timeout(_PEER_TIMEOUT_SECONDS):
+                    await (await self._connection.ping())
+                await asyncio.sleep(_PEER_TIMEOUT_SECONDS)
+        self._connection.transport.abort()
 
 
 class SellerRouter:
@@ -77,7 +103,7 @@ class SellerRouter:
             latest = self.find_remote_presence(remote.seller_id)
             return latest is not None and latest.node_id == remote.node_id
 
-        channel = await self._find_peer_channel(remote.gateway_url) or StoreChannel(
+        channel = await self.find_peer_channel(remote.gateway_url) or StoreChannel(
             self._store, self._presence, remote.node_id, is_current
         )
         return await send_request(channel, request, reply_type, timeout_seconds)
@@ -86,7 +112,7 @@ class SellerRouter:
         """Close the connections to other nodes."""
         await self._peer_tasks.close()
 
-    async def _find_peer_channel(self, url: str) -> Channel | None:
+    async def find_peer_channel(self, url: str) -> Channel | None:
         """Return the connection to `url`. After a failure, dial again without waiting for it."""
         if (pending := self._peer_channels.get(url)) is None:
             pending = self._peer_channels[url] = asyncio.get_running_loop().create_future()
@@ -103,14 +129,14 @@ class SellerRouter:
                 compression=None,
                 max_size=MAX_FRAME_BYTES,
                 open_timeout=_PEER_TIMEOUT_SECONDS,
-                ping_interval=_PEER_TIMEOUT_SECONDS,
-                ping_timeout=_PEER_TIMEOUT_SECONDS,
+                ping_interval=None,
                 close_timeout=0.5,
             ) as connection:
-                channel = Channel(connection, decode=decode_relay_message)
+                channel = _PeerChannel(connection)
                 pending.set_result(channel)
                 self._unreachable_urls.discard(url)
-                await channel.serve_requests(_refuse_request, log_handler_error)
+                async with run_in_background(channel.monitor_peer()):
+                    await channel.serve_requests(_refuse_request, log_handler_error)
         except (OSError, WebSocketException) as error:
             _logger.info("peer_unreachable", url=url, error=repr(error))
         finally:

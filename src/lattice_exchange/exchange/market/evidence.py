@@ -29,7 +29,7 @@ from lattice_exchange.valuation.pilots.coordinator import PilotResult
 
 PilotKind = Literal["solo", "joint", "outcome", "training_job"]
 
-_LOG_PREFIX = "evidence/log/"
+LOG_PREFIX = "evidence/log/"
 _MAX_RECORD_ENTRY_COUNT = 256
 _BACKOFF_SECONDS = (0.02, 1.0)
 
@@ -98,17 +98,19 @@ class EvidenceStore:
 
     Attributes:
         version: The number of log records read. It rises whenever any result changes.
+        piloted_segment_ids: The first segment of each usable solo pilot, in the order of the log.
     """
 
     def __init__(self, store: Store) -> None:
         self._store = store
         self.version = 0
+        self.piloted_segment_ids: list[str] = []
         self._commitments: dict[str, CommitmentEntry] = {}
         self._pilots: dict[str, PilotEntry] = {}
         # By kind and first segment ID: (pilot ID, table ID).
         self._table_pilots: defaultdict[tuple[str, str], list[tuple[str, str]]] = defaultdict(list)
         self._training_jobs: list[PilotEntry] = []
-        self._log = LogFollower(store, _LOG_PREFIX, self._index_records)
+        self._log = LogFollower(store, LOG_PREFIX, self._index_records)
         self._appends: Batcher[_Entry, None] = Batcher(
             self._append_record, max_batch_size=_MAX_RECORD_ENTRY_COUNT
         )
@@ -308,12 +310,14 @@ class EvidenceStore:
         for table_id in entry.commitment_ids:
             first_segment_id = self.get_segment_ids(table_id)[0]
             self._table_pilots[entry.kind, first_segment_id].append((entry.pilot_id, table_id))
+            if entry.kind == "solo":
+                self.piloted_segment_ids.append(first_segment_id)
         if entry.kind == "training_job":
             self._training_jobs.append(entry)
 
 
 def _build_log_key(number: int) -> str:
-    return f"{_LOG_PREFIX}{number:012d}"
+    return f"{LOG_PREFIX}{number:012d}"
 
 
 def _build_blob_key(*parts: str) -> str:

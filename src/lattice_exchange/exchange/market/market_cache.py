@@ -41,7 +41,7 @@ class _PriorSample(msgspec.Struct, frozen=True):
 
 
 class MarketCache:
-    """Rebuilds only the profiles whose commitment, pilots or prior changed.
+    """Loads only the profiles whose segments, pilots or prior changed. A reissue changes no file.
 
     Attributes:
         snapshot: The latest version, or None until the first `refresh_snapshot` has finished.
@@ -67,7 +67,10 @@ class MarketCache:
         self._context_file: CacheFile | None = None
         self._context_lock = asyncio.Lock()
         self._prior: Prior | None = None
+        self._is_prior_final = False
         self._profiles: dict[str, CachedProfile] = {}
+        self._listings: Mapping[str, Listing] = {}
+        self._piloted_segment_count = 0
         self._source_versions: tuple[int, int] | None = None
         self._retry_at = math.inf
         self._shared_rebuild = CoalescedCall(self._rebuild_snapshot)
@@ -89,17 +92,17 @@ class MarketCache:
 
     def is_up_to_date(self, listing: Listing) -> bool:
         """Return whether the snapshot has all known evidence about the commitment of `listing`."""
-        profile = self.snapshot.profiles.get(listing.seller_id) if self.snapshot else None
+        profile = self.snapshot.find_profile(listing) if self.snapshot else None
         pilot_ids = self._evidence.get_solo_pilot_ids(listing.commitment_id)
-        return profile is not None and profile.inputs[:2] == (listing.commitment_id, pilot_ids)
+        return profile is not None and profile.inputs.solo_pilot_ids == pilot_ids
 
     async def get_purchase_snapshot(self, commitment_ids: Mapping[str, str]) -> MarketSnapshot:
         """Return a market with the given commitments by seller ID, even if they are not listed."""
         snapshot = await self.refresh_snapshot()
         profiles = dict(snapshot.profiles)
         for seller_id, commitment_id in commitment_ids.items():
-            cached = profiles.get(seller_id)
-            if cached is None or cached.inputs.commitment_id != commitment_id:
+            cached = snapshot.listings.get(seller_id)
+            if cached is None or cached.commitment_id != commitment_id:
                 listing = await self._ledger.get_listing(seller_id)
                 if listing is None:
                     raise LatticeError(ErrorCode.UNKNOWN_SELLER, f"{seller_id=} was never listed")
@@ -107,9 +110,17 @@ class MarketCache:
                 profiles[seller_id] = await self._profile_cache.load_profile(
                     purchased, snapshot.prior, is_urgent=False
                 )
-        if profiles == snapshot.profiles:
-            return snapshot
         return await self._builder.build_snapshot(snapshot, snapshot.prior, profiles)
+
+    async def answer_peer_query(self, query: bytes) -> bytes | None:
+        """Return the profile that another node asks for, or None."""
+        prior = self._prior
+        return None if prior is None else await self._profile_cache.answer_query(query, prior)
+
+    async def close(self) -> None:
+        """Cancel the running builds."""
+        await self._shared_rebuild.close()
+        await self._profile_cache.close()
 
     async def _rebuild_snapshot(self) -> MarketSnapshot:
         catalogue = await self._ledger.get_catalogue()
@@ -117,16 +128,20 @@ class MarketCache:
         is_outdated = versions != self._source_versions or self._retry_at <= time.monotonic()
         if self.snapshot is None or is_outdated:
             prior = await self._update_prior(catalogue)
-            await self._update_profiles(catalogue, prior)
-            self.snapshot = await self._builder.build_snapshot(
+            await self._update_profiles(catalogue.listings, prior)
+            snapshot = await self._builder.build_snapshot(
                 self.snapshot, prior, dict(self._profiles)
             )
+            self.snapshot = snapshot.replace_listings(catalogue.listings)
             self._source_versions = versions
             self._retry_at = min((p.retry_at for p in self._profiles.values()), default=math.inf)
-            self._profile_cache.delete_unclaimed_files()
+            self._profile_cache.delete_unused_files()
+            self._profile_cache.peers.announce_cache()
         return self.snapshot
 
     async def _update_prior(self, catalogue: Catalogue) -> Prior:
+        if self._prior is not None and self._is_prior_final:
+            return self._prior
         commitment_ids = (await self._select_prior_sample(catalogue)).commitment_ids
         sample_id = hashlib.sha256(repr(commitment_ids).encode()).hexdigest()
         if self._prior is None or self._prior.sample_id != sample_id:
@@ -135,9 +150,10 @@ class MarketCache:
             prior = Prior(sample_id, context_file, self._directory.allocate_file("prior"))
             await self._workers.run_job(market_jobs.write_prior, context_file, sketches, prior.file)
             self._prior = prior
+            self._is_prior_final = _PRIOR_REFIT_GROWTH * len(sketches) >= _MAX_PRIOR_SAMPLE_SIZE
         return self._prior
 
-    async def _update_profiles(self, catalogue: Catalogue, prior: Prior) -> None:
+    async def _update_profiles(self, listings: Mapping[str, Listing], prior: Prior) -> None:
         """Keep each profile as it is built, so that a store outage loses no finished work."""
 
         async def update_profile(listing: Listing, is_urgent: bool) -> None:
@@ -147,21 +163,30 @@ class MarketCache:
             if profile.file:
                 profile.file.set_retained(True)
 
-        for seller_id in self._profiles.keys() - catalogue.listings.keys():
+        for seller_id in self._profiles.keys() - listings.keys():
             self._remove_profile(seller_id)
-        now = time.monotonic()
-        outdated = [
-            listing
-            for seller_id, listing in catalogue.listings.items()
-            if (cached := self._profiles.get(seller_id)) is None
-            or cached.inputs != self._profile_cache.get_inputs(listing, prior)
-            or cached.retry_at <= now
-        ]
+        piloted_ids = self._evidence.piloted_segment_ids[self._piloted_segment_count :]
+        outdated = self._list_outdated(listings, prior, set(piloted_ids))
         is_urgent = len(outdated) <= MAX_URGENT_CHANGE_COUNT
         updates = [update_profile(listing, is_urgent) for listing in outdated]
         for outcome in await asyncio.gather(*updates, return_exceptions=True):
             if outcome is not None:
                 raise outcome
+        self._listings = listings
+        self._piloted_segment_count += len(piloted_ids)
+
+    def _list_outdated(
+        self, listings: Mapping[str, Listing], prior: Prior, piloted_ids: set[str]
+    ) -> list[Listing]:
+        now, get_segment_ids = time.monotonic(), self._evidence.get_segment_ids
+        return [
+            listing
+            for seller_id, listing in listings.items()
+            if self._listings.get(seller_id) is not listing
+            or (cached := self._profiles[seller_id]).retry_at <= now
+            or cached.inputs.prior_sample_id != prior.sample_id
+            or (piloted_ids and not piloted_ids.isdisjoint(get_segment_ids(listing.commitment_id)))
+        ]
 
     def _remove_profile(self, seller_id: str) -> None:
         if (profile := self._profiles.pop(seller_id, None)) and profile.file:

@@ -14,7 +14,6 @@ from lattice_exchange.exchange.workers.cache_files import (
     load_object,
     save_object,
 )
-from lattice_exchange.ledger.types import Listing
 from lattice_exchange.protocol.api import Dataset
 from lattice_exchange.valuation.market.market import CopyPairs, summarize_market, update_copy_pairs
 from lattice_exchange.valuation.market.prior import fit_market_prior
@@ -50,19 +49,24 @@ def find_copies(context_file: FilePath, sketches: Sequence[Sketch]) -> list[int]
 def write_profile(
     context_file: FilePath,
     prior_file: FilePath,
-    listing: Listing,
+    seller_id: str,
+    content_id: str,
+    listing_sequence: int,
     sketch: ListingSketch,
     solo_pilots: Sequence[PilotResult],
     output_file: FilePath,
 ) -> tuple[int, ...]:
-    """Build one seller's profile from its stored evidence, and return its class indices."""
+    """Build one seller's profile from its stored evidence, and return its class indices.
+
+    Its `commitment_id` is `content_id`, so that the file outlives a reissue.
+    """
     context = load_shared_object(context_file)
     profile = build_seller_profile(
         context,
         load_shared_object(prior_file),
-        seller_id=listing.seller_id,
-        commitment_id=listing.commitment_id,
-        listing_sequence=listing.first_listing_sequence,
+        seller_id=seller_id,
+        commitment_id=content_id,
+        listing_sequence=listing_sequence,
         sketch=build_released_sketch(sketch, context.class_count),
         pilots=solo_pilots,
     )

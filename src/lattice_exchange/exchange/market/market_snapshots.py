@@ -3,7 +3,7 @@
 import asyncio
 import os
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 
 from lattice_exchange.exchange.market import market_jobs
 from lattice_exchange.exchange.market.mapped_market import MarketPaths
@@ -11,6 +11,7 @@ from lattice_exchange.exchange.market.profile_cache import CachedProfile, Prior
 from lattice_exchange.exchange.market.worker_state import MarketFiles
 from lattice_exchange.exchange.workers.cache_files import CacheDirectory, CacheFile
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
+from lattice_exchange.ledger.types import Listing
 from lattice_exchange.valuation.market.market import CopyPairs
 from lattice_exchange.valuation.market.profile_blocks import BLOCK_SIZE, split_into_blocks
 
@@ -30,6 +31,7 @@ class MarketSnapshot:
 
     Attributes:
         version: Exceeds that of the previous snapshot if any of `profiles` has changed.
+        listings: The listing that each of `profiles` is the evidence of.
     """
 
     version: int
@@ -38,6 +40,17 @@ class MarketSnapshot:
     prior: Prior
     blocks: Sequence[_CachedBlock]
     copy_pairs: CopyPairs
+    listings: Mapping[str, Listing] = field(default_factory=dict)
+
+    def replace_listings(self, listings: Mapping[str, Listing]) -> "MarketSnapshot":
+        """Return the next version, with the same files."""
+        return replace(self, version=self.version + 1, listings=listings)
+
+    def find_profile(self, listing: Listing) -> CachedProfile | None:
+        """Return the profile of the commitment of `listing`, or None if it has another one."""
+        cached = self.listings.get(listing.seller_id)
+        is_same = cached is not None and cached.commitment_id == listing.commitment_id
+        return self.profiles[listing.seller_id] if is_same else None
 
 
 @dataclass(frozen=True)
@@ -55,7 +68,10 @@ class SnapshotBuilder:
     ) -> MarketSnapshot:
         """Return the snapshot of `profiles`. `previous` saves work and does not affect results."""
         old_profiles = previous.profiles if previous else {}
-        changed_ids = {seller_id for seller_id, _ in profiles.items() ^ old_profiles.items()}
+        changed_ids = {key for key, item in profiles.items() if old_profiles.get(key) is not item}
+        changed_ids |= old_profiles.keys() - profiles.keys()
+        if previous and not changed_ids and previous.prior == prior:
+            return previous
         files = {seller_id: item.file for seller_id, item in profiles.items() if item.file}
         is_urgent = len(changed_ids) <= MAX_URGENT_CHANGE_COUNT
         run_job = self.workers.run_urgent if is_urgent else self.workers.run_job
@@ -82,15 +98,13 @@ class SnapshotBuilder:
             market_file,
         )
         market_files = MarketFiles(prior.context_file, market_file)
-        version = previous.version + bool(changed_ids) if previous else 0
+        version = previous.version + 1 if previous else 0
         return MarketSnapshot(version, market_files, profiles, prior, blocks, copy_pairs)
 
     def _plan_blocks(
         self, blocks: Sequence[_CachedBlock], files: Mapping[str, CacheFile], changed_ids: set[str]
     ) -> tuple[Sequence[_CachedBlock], Sequence[_CachedBlock]]:
         """Keep the full blocks without a changed seller, and put the other sellers in new ones."""
-        if not changed_ids:
-            return blocks, []
         kept_blocks = [
             block
             for block in blocks

@@ -1,16 +1,25 @@
-"""Each seller's profile as a file, which is built once and reused after a restart."""
+"""Each seller's profile as a file, named by a hash of the evidence that determines it.
+
+A node takes the file from its previous run or from the peer that owns the seller. It builds the
+file only if it is that owner, or if neither has an intact copy.
+"""
 
 import asyncio
 import hashlib
 import math
 import time
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
+from weakref import WeakValueDictionary
 
+import msgspec
 import structlog
+from cachetools import TTLCache
 
 from lattice_exchange.exchange.errors import WorkerCrashError
+from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.market import market_jobs
 from lattice_exchange.exchange.market.evidence import EvidenceStore
 from lattice_exchange.exchange.workers.cache_files import CacheFile, PersistentCacheDirectory
@@ -19,8 +28,24 @@ from lattice_exchange.ledger.types import Listing
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 _CRASH_RETRY_DELAY_SECONDS = 60.0
+_MAX_CONCURRENT_COPY_COUNT = 32
+# A quote may be waiting for an urgent profile.
+_URGENT_FETCH_TIMEOUT_SECONDS = 1.0
+_FETCH_TIMEOUT_SECONDS = 10.0
+# How long a profile that was built for a peer is kept for the others, and for this node's snapshot.
+_SHARING_SECONDS = 30.0
 
 _logger = structlog.get_logger()
+
+
+class Peers(Protocol):
+    """The other nodes' caches."""
+
+    def announce_cache(self) -> None: ...
+
+    async def fetch_content(
+        self, key: str, query: bytes, timeout_seconds: float
+    ) -> bytes | None: ...
 
 
 class Prior(NamedTuple):
@@ -32,12 +57,25 @@ class Prior(NamedTuple):
 
 
 class ProfileInputs(NamedTuple):
-    """Everything that determines a seller's profile."""
+    """Everything that determines a seller's profile.
 
-    commitment_id: str
+    Attributes:
+        content_id: A hash of the segment versions that a commitment lists. A reissue keeps it.
+    """
+
+    seller_id: str
+    content_id: str
     solo_pilot_ids: tuple[str, ...]
     listing_sequence: int
     prior_sample_id: str
+
+
+class _ProfileQuery(NamedTuple):
+    """`commitment_id` is any commitment with the `content_id` of `inputs`."""
+
+    inputs: ProfileInputs
+    commitment_id: str
+    is_urgent: bool
 
 
 @dataclass(frozen=True, eq=False)
@@ -56,57 +94,112 @@ class CachedProfile:
 
 
 class ProfileCache:
-    """Builds profiles from stored evidence, a few for each worker at a time."""
+    """Loads profiles for this node's snapshots, and serves them to its `peers`."""
 
-    def __init__(self, evidence: EvidenceStore, workers: WorkerPool, directory: Path) -> None:
+    def __init__(
+        self, evidence: EvidenceStore, workers: WorkerPool, peers: Peers, directory: Path
+    ) -> None:
         self._evidence = evidence
         self._workers = workers
+        self.peers = peers
         self._directory = PersistentCacheDirectory(directory)
         self._build_slots = asyncio.Semaphore(2 * workers.worker_count)
-
-    def get_inputs(self, listing: Listing, prior: Prior) -> ProfileInputs:
-        """Return the inputs that a profile of `listing` would have now."""
-        pilot_ids = self._evidence.get_solo_pilot_ids(listing.commitment_id)
-        return ProfileInputs(
-            listing.commitment_id, pilot_ids, listing.first_listing_sequence, prior.sample_id
-        )
+        self._copy_slots = asyncio.Semaphore(_MAX_CONCURRENT_COPY_COUNT)
+        self._builds: KeyedTasks[CachedProfile] = KeyedTasks("profile build")
+        self._loaded: WeakValueDictionary[ProfileInputs, CachedProfile] = WeakValueDictionary()
+        self._shared: TTLCache[ProfileInputs, CachedProfile] = TTLCache(math.inf, _SHARING_SECONDS)
 
     async def load_profile(
         self, listing: Listing, prior: Prior, *, is_urgent: bool
     ) -> CachedProfile:
-        """Return the profile that an earlier run of this node left, or else build it."""
-        async with self._build_slots:
-            inputs = self.get_inputs(listing, prior)
-            key = hashlib.sha256(repr((listing.seller_id, inputs)).encode()).hexdigest()[:32]
-            if file := self._directory.claim_file(key):
-                class_indices = await self._workers.run_job(market_jobs.verify_profile, file)
-                if class_indices is not None:
-                    return CachedProfile(inputs, file, class_indices)
-            return await self._build_profile(
-                listing, prior, inputs, self._directory.allocate_file(key), is_urgent
-            )
+        """Return the profile of `listing`. It is the same object while its inputs are the same."""
+        commitment = await self._evidence.get_commitment(listing.commitment_id)
+        inputs = ProfileInputs(
+            listing.seller_id,
+            _hash_value(msgspec.structs.replace(commitment, commitment_id="")),
+            self._evidence.get_solo_pilot_ids(listing.commitment_id),
+            listing.first_listing_sequence,
+            prior.sample_id,
+        )
+        query = _ProfileQuery(inputs, listing.commitment_id, is_urgent)
+        return (
+            self._find_loaded(inputs)
+            or await self._find_copy(query)
+            or await self._build_once(query, prior)
+        )
 
-    def delete_unclaimed_files(self) -> None:
-        """Delete the profiles of earlier runs that `load_profile` has not asked for."""
+    async def answer_query(self, encoded_query: bytes, prior: Prior) -> bytes | None:
+        """Return the file that a peer's `load_profile` asks for, or None if this node cannot."""
+        query = msgspec.msgpack.decode(encoded_query, type=_ProfileQuery)
+        if query.inputs.prior_sample_id != prior.sample_id:
+            return None
+        profile = self._shared[query.inputs] = await self._build_once(query, prior)
+        if profile.file is not None:
+            with suppress(OSError):
+                return await asyncio.to_thread(Path(profile.file).read_bytes)
+        return None
+
+    def delete_unused_files(self) -> None:
+        """Delete the files of earlier runs, and those built for peers, that no snapshot uses."""
         self._directory.delete_unclaimed_files()
+        self._shared.expire()
 
-    async def _build_profile(
-        self,
-        listing: Listing,
-        prior: Prior,
-        inputs: ProfileInputs,
-        file: CacheFile,
-        is_urgent: bool,
-    ) -> CachedProfile:
-        sketch = await self._evidence.get_sketch(listing.commitment_id)
+    async def close(self) -> None:
+        """Cancel the running builds."""
+        await self._builds.close()
+
+    def _find_loaded(self, inputs: ProfileInputs) -> CachedProfile | None:
+        profile = self._loaded.get(inputs)
+        return profile if profile and time.monotonic() < profile.retry_at else None
+
+    async def _find_copy(self, query: _ProfileQuery) -> CachedProfile | None:
+        name = _hash_value(query.inputs)
+        async with self._copy_slots:
+            file = self._directory.claim_file(name)
+            if file and (profile := await self._verify_copy(query, file)):
+                return profile
+            content = await self.peers.fetch_content(
+                query.inputs.seller_id,
+                msgspec.msgpack.encode(query),
+                _URGENT_FETCH_TIMEOUT_SECONDS if query.is_urgent else _FETCH_TIMEOUT_SECONDS,
+            )
+            if content is None:
+                return None
+            file = self._directory.allocate_file(name)
+            await asyncio.to_thread(Path(file).write_bytes, content)
+            return await self._verify_copy(query, file)
+
+    async def _verify_copy(self, query: _ProfileQuery, file: CacheFile) -> CachedProfile | None:
+        run_job = self._workers.run_urgent if query.is_urgent else self._workers.run_job
+        if (class_indices := await run_job(market_jobs.verify_profile, file)) is None:
+            return None
+        profile = self._loaded[query.inputs] = CachedProfile(query.inputs, file, class_indices)
+        return profile
+
+    async def _build_once(self, query: _ProfileQuery, prior: Prior) -> CachedProfile:
+        async def build_in_slot() -> CachedProfile:
+            async with self._build_slots:
+                profile = self._loaded[query.inputs] = await self._build_profile(query, prior)
+            return profile
+
+        return self._find_loaded(query.inputs) or await asyncio.shield(
+            self._builds.start_task(query.inputs, build_in_slot)
+        )
+
+    async def _build_profile(self, query: _ProfileQuery, prior: Prior) -> CachedProfile:
+        inputs = query.inputs
+        sketch = await self._evidence.get_sketch(query.commitment_id)
         pilots = await self._evidence.get_pilot_results(inputs.solo_pilot_ids)
-        run_job = self._workers.run_urgent if is_urgent else self._workers.run_job
+        file = self._directory.allocate_file(_hash_value(inputs))
+        run_job = self._workers.run_urgent if query.is_urgent else self._workers.run_job
         try:
             class_indices = await run_job(
                 market_jobs.write_profile,
                 prior.context_file,
                 prior.file,
-                listing,
+                inputs.seller_id,
+                inputs.content_id,
+                inputs.listing_sequence,
                 sketch,
                 pilots,
                 file,
@@ -116,7 +209,11 @@ class ProfileCache:
             if error.code is ErrorCode.UNAVAILABLE and not has_crashed:
                 raise
             # One seller's evidence must not block the market's other quotes.
-            _logger.error("profile_failed", seller_id=listing.seller_id, error=str(error))
+            _logger.error("profile_failed", seller_id=inputs.seller_id, error=str(error))
             retry_delay_seconds = _CRASH_RETRY_DELAY_SECONDS if has_crashed else math.inf
             return CachedProfile(inputs, None, (), time.monotonic() + retry_delay_seconds)
         return CachedProfile(inputs, file, class_indices)
+
+
+def _hash_value(value: object) -> str:
+    return hashlib.sha256(msgspec.msgpack.encode(value)).hexdigest()[:32]

@@ -14,7 +14,7 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.base import Store
 from lattice_exchange.store.blobs import get_blob, put_blob
 
-_SCHEMA_KEY = "schema/current"
+SCHEMA_KEY = "schema/current"
 _POLL_INTERVAL_SECONDS = 0.25
 
 
@@ -35,7 +35,7 @@ class SchemaRegistry:
     async def find_schema(self) -> Schema | None:
         """Return the schema, or None if the operator has not published one."""
         if self._schema is None:
-            self._schema = await self._store.get_object(_SCHEMA_KEY, Schema) or self._schema
+            self._schema = await self._store.get_object(SCHEMA_KEY, Schema) or self._schema
         return self._schema
 
     async def require_schema(self) -> Schema:
@@ -56,7 +56,7 @@ class SchemaRegistry:
         if await self.find_schema() is None:
             reference = msgspec.msgpack.encode(request.reference)
             await put_blob(self._store, _build_reference_key(schema), reference)
-            await self._store.put_if_absent(_SCHEMA_KEY, msgspec.msgpack.encode(schema))
+            await self._store.put_if_absent(SCHEMA_KEY, msgspec.msgpack.encode(schema))
         published = await self.require_schema()
         # Release 0.1.0 fitted the same schema without column scales.
         if published not in (schema, msgspec.structs.replace(schema, column_scale_bytes=b"")):

@@ -8,7 +8,8 @@ copy is current, which is how a revocation takes effect at once on every node.
 import hmac
 import secrets
 import time
-from collections.abc import Callable
+from collections import Counter
+from collections.abc import Callable, Sequence
 
 import msgspec
 from msgspec.structs import replace
@@ -35,7 +36,7 @@ OPERATOR_IDENTITY = Identity(role="operator", party_id="operator")
 
 JOIN_TOKEN_LIFETIME_SECONDS = 7 * 86_400
 
-_LOG_PREFIX = "directory/log/"
+LOG_PREFIX = "directory/log/"
 _HISTORY_PREFIX = "directory/action/"
 _REVOKED_KEY_HASH = "revoked"  # It is the hash of no key.
 
@@ -54,6 +55,7 @@ class _PartyRecord(msgspec.Struct, frozen=True):
         join_token_expires_at: The Unix time from which the token is refused, even for its own key.
         seller_key_hash: The only key that may connect as this seller. None, after a first
             admission, also allows a certificate that the operator has issued without a token.
+        store_name: A buyer's entry in `buyer_stores`, which never changes. None is the main store.
     """
 
     party: Party
@@ -62,6 +64,7 @@ class _PartyRecord(msgspec.Struct, frozen=True):
     join_token_expires_at: float | None = None
     is_join_token_redeemed: bool = False
     seller_key_hash: str | None = None
+    store_name: str | None = None
 
 
 class _LogEntry(msgspec.Struct, frozen=True):
@@ -87,13 +90,17 @@ class Directory:
         version: The number of log entries applied.
     """
 
-    def __init__(self, store: Store, operator_key_hash: str) -> None:
+    def __init__(
+        self, store: Store, operator_key_hash: str, store_names: Sequence[str] = ()
+    ) -> None:
+        """New buyers are spread over `store_names`."""
+        self._store_names = store_names
         self._store = store
         self._operator_key_hash = operator_key_hash
         self._records: dict[str, _PartyRecord] = {}
         self._party_ids_by_key_hash: dict[str, str] = {}
         self._change_versions: dict[str | None, int] = {}  # By party ID; None for the settings.
-        self._log = LogFollower(store, _LOG_PREFIX, self._apply_entries)
+        self._log = LogFollower(store, LOG_PREFIX, self._apply_entries)
         self._batcher = Batcher(self._append_batch, max_batch_size=256)
         self.version = 0
         self.settings = MarketSettings()
@@ -129,6 +136,11 @@ class Directory:
         """Return `_PartyRecord.seller_key_hash`."""
         record = self._records.get(seller_id)
         return None if record is None else record.seller_key_hash
+
+    def get_store_name(self, party_id: str) -> str | None:
+        """Return `_PartyRecord.store_name`."""
+        record = self._records.get(party_id)
+        return None if record is None else record.store_name
 
     def find_key_owner(self, api_key: str) -> Party | None:
         """Return the party of `api_key`. Only `authenticate_key` may grant access."""
@@ -175,6 +187,7 @@ class Directory:
                 join_token_hash=join_token and hash_secret(join_token),
                 join_token_expires_at=expires_at,
                 seller_key_hash=_REVOKED_KEY_HASH if is_key_revoked else key_hash,
+                store_name=self._choose_store_name(party),
             )
             return _LogEntry(_build_action("admit_party", party.party_id, role=party.role), record)
 
@@ -311,6 +324,13 @@ class Directory:
         await self.refresh_state()
         return revision is not None
 
+    def _choose_store_name(self, party: Party) -> str | None:
+        """Give a new buyer the store with the fewest buyers."""
+        if party.role != "buyer" or party.party_id in self._records or not self._store_names:
+            return self.get_store_name(party.party_id)
+        buyer_counts = Counter(record.store_name for record in self._records.values())
+        return min(self._store_names, key=buyer_counts.__getitem__)
+
     def _affects_key(self, entry: _LogEntry, key_hash: str) -> bool:
         """Return False only for a change to a buyer that neither has nor gets `key_hash`."""
         return (
@@ -349,4 +369,4 @@ def _build_history_put(action: OperatorAction) -> Put:
 
 
 def _build_log_key(number: int) -> str:
-    return f"{_LOG_PREFIX}{number:012d}"
+    return f"{LOG_PREFIX}{number:012d}"

@@ -8,6 +8,8 @@ from collections import Counter
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from lattice_exchange.exchange.background import Clock
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.metrics import NodeMetrics
@@ -19,7 +21,6 @@ from lattice_exchange.exchange.tasks.task_service import CachedTask, TaskService
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.protocol.api_quotes import (
     MAX_MIX_SIZE,
-    OmittedSeller,
     Quote,
     QuoteLine,
     QuoteRequest,
@@ -86,7 +87,7 @@ class QuoteService:
                 self._get_tariff(),
                 validation_row_count=cached.task.validation_row_count,
             )
-        quote = self._build_quote(cached.task, request, valuation, selection.omitted, purchases)
+        quote = self._build_quote(cached.task, request, valuation, selection, purchases)
         signed = self.signer.sign_document(quote)
         with self.metrics.time_quote_stage("storage"):
             await self.quote_store.save_quote(quote, signed)
@@ -104,7 +105,7 @@ class QuoteService:
         sellers = [
             RankedSeller(
                 seller_id=seller_id,
-                commitment_id=selection.snapshot.profiles[seller_id].inputs.commitment_id,
+                commitment_id=selection.get_commitment_id(seller_id),
                 distance=distance,
                 predicted_gain=result.predicted_gain,
                 gain_interval=result.gain_interval,
@@ -162,10 +163,10 @@ class QuoteService:
         task: Task,
         request: QuoteRequest,
         valuation: Valuation,
-        unavailable: list[OmittedSeller],
+        selection: SellerSelection,
         purchases: tuple[EarlierPurchase, ...],
     ) -> Quote:
-        issued_at = self.clock()
+        issued_at, unavailable = self.clock(), selection.omitted
         expires_at = issued_at + self.directory.settings.quote_lifetime_seconds
         class_names = task.get_label_names(self.schemas.get_schema().class_names)
         quote_id = generate_quote_id(issued_at)
@@ -187,7 +188,12 @@ class QuoteService:
             surrogate_gain=valuation.surrogate_gain,
             reference_gain=valuation.reference_gain,
             price_cents=valuation.price_cents,
-            lines=[QuoteLine(**vars(line)) for line in valuation.lines],
+            lines=[
+                replace(
+                    QuoteLine(**vars(x)), commitment_id=selection.get_commitment_id(x.seller_id)
+                )
+                for x in valuation.lines
+            ],
             omitted=[*unavailable[:named_count], *valuation.omitted],
             pilot_ids=list(valuation.pilot_ids),
             class_gains={class_names[key]: gain for key, gain in valuation.class_gains.items()},
@@ -205,7 +211,10 @@ class QuoteService:
             omitted_counts={**Counter(x.reason for x in unavailable), **valuation.omitted_counts},
             lineage_id=quote_id if request.ignore_purchases else task.get_lineage_id(),
             known_payment_ids=[purchase.payment_id for purchase in purchases],
-            purchased_sellers=list(valuation.purchased_sellers),
+            purchased_sellers=[
+                replace(x, commitment_id=selection.get_commitment_id(x.seller_id))
+                for x in valuation.purchased_sellers
+            ],
         )
 
 

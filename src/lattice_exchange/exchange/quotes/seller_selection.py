@@ -28,6 +28,10 @@ class SellerSelection:
     available_ids: tuple[str, ...]
     omitted: list[OmittedSeller]
 
+    def get_commitment_id(self, seller_id: str) -> str:
+        """Return the commitment that a valuation of `seller_id` on `snapshot` applies to."""
+        return self.snapshot.listings[seller_id].commitment_id
+
     def build_refusal(self) -> LatticeError:
         """Return the `seller_unavailable` error that names the omitted sellers."""
         reported = self.omitted[:_MAX_REPORTED_SELLER_COUNT]
@@ -113,8 +117,8 @@ class SellerSelector:
             listing.seller_id, listing.commitment_id, buyer_id
         ):
             return reason
-        profile = snapshot.profiles.get(listing.seller_id) if snapshot else None
-        if profile is None or profile.inputs.commitment_id != listing.commitment_id:
+        profile = snapshot.find_profile(listing) if snapshot else None
+        if profile is None:
             return _EVIDENCE_PENDING
         return None if profile.file else "evidence_invalid"
 

@@ -2,6 +2,7 @@
 
 import hashlib
 import time
+from collections.abc import Callable
 
 import msgspec
 from msgspec.structs import replace
@@ -16,7 +17,7 @@ from lattice_exchange.store.base import Fence, Put, Store
 from lattice_exchange.store.leases import LeaseManager
 
 _JOB_PREFIX = "valuation/job/"
-_PENDING_PREFIX = "valuation/pending/"
+PENDING_PREFIX = "valuation/pending/"
 _RETENTION_SECONDS = 86_400.0
 _TRANSIENT_CODES = (ErrorCode.UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN, ErrorCode.RATE_LIMITED)
 
@@ -46,7 +47,7 @@ class ValuationJobService:
             record = _JobRecord(buyer_id, request, ValuationJob(job_id, "pending", time.time()))
             puts = [
                 Put(_JOB_PREFIX + name, msgspec.msgpack.encode(record)),
-                Put(_PENDING_PREFIX + name, b""),
+                Put(PENDING_PREFIX + name, b""),
             ]
             if await self._store.write_documents(
                 puts, expected_revisions={_JOB_PREFIX + name: None}
@@ -66,10 +67,13 @@ class ValuationJobService:
             raise LatticeError(ErrorCode.NOT_FOUND, f"buyer {buyer_id} has no job {job_id!r}")
         return record.job
 
-    async def resume_jobs(self) -> None:
-        """Try to take over every unfinished job. Call it periodically on every node."""
-        async for document in self._store.iterate_documents(_PENDING_PREFIX, allow_stale=True):
-            self._start_job(document.key.removeprefix(_PENDING_PREFIX))
+    async def resume_jobs(self, is_assigned: Callable[[str], bool]) -> bool:
+        """Try to take over this node's share of the unfinished jobs. Return whether any exist."""
+        documents = self._store.iterate_documents(PENDING_PREFIX, allow_stale=True)
+        names = [document.key.removeprefix(PENDING_PREFIX) async for document in documents]
+        for name in filter(is_assigned, names):
+            self._start_job(name)
+        return bool(names)
 
     async def close(self) -> None:
         """Cancel the running jobs and release their leases."""
@@ -83,7 +87,7 @@ class ValuationJobService:
             validate_quote_request(request.quote)
         await self._quotes.tasks.get_task(buyer_id, valuation.task_id)
         max_count = self._quotes.directory.get_quota(buyer_id).pending_valuation_count
-        pending = await self._store.scan_documents(f"{_PENDING_PREFIX}{buyer_id}/", limit=max_count)
+        pending = await self._store.scan_documents(f"{PENDING_PREFIX}{buyer_id}/", limit=max_count)
         if len(pending) >= max_count:
             message = f"buyer {buyer_id} has reached pending_valuation_count={max_count}"
             raise RateLimitError(message, retry_after_seconds=1)
@@ -95,7 +99,7 @@ class ValuationJobService:
                 return
             finished = msgspec.msgpack.encode(replace(record, job=await self._run_job(record)))
             put = Put(_JOB_PREFIX + name, finished, time.time() + _RETENTION_SECONDS)
-            await self._store.write_documents([put], [_PENDING_PREFIX + name], fence=fence)
+            await self._store.write_documents([put], [PENDING_PREFIX + name], fence=fence)
 
         self._running_jobs.start_task(
             name, self._leases.run_exclusively, f"valuation/{name}", finish_job

@@ -8,7 +8,7 @@ the speed of all nodes, whichever of them die.
 import asyncio
 import time
 from collections import Counter
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
 
@@ -59,6 +59,7 @@ class DeliveryService:
     runner: PilotRunner
     jobs: TrainingJobService
     builder: ModelBuilder
+    is_assigned: Callable[[str], bool]
     clock: Clock = time.time
 
     def __post_init__(self) -> None:
@@ -101,8 +102,11 @@ class DeliveryService:
         if payment.payment_id not in self._job_queue:
             self._build_queue.add_payments([payment])
 
-    async def sweep_deliveries(self) -> None:
-        """Queue the stalled deliveries. Call it every `SWEEP_INTERVAL_SECONDS` on every node."""
+    async def sweep_deliveries(self) -> bool:
+        """Queue this node's share of the stalled deliveries, and return whether any is unfinished.
+
+        While one is, call it every `SWEEP_INTERVAL_SECONDS` on every node.
+        """
         undelivered = await self.ledger.list_undelivered_payments()
         self._undelivered_counts = Counter(payment.buyer_id for payment in undelivered)
         undelivered_ids = {payment.payment_id for payment in undelivered}
@@ -110,7 +114,12 @@ class DeliveryService:
             queue.remove_payments(self._undelivered_ids - undelivered_ids)
         self._undelivered_ids = undelivered_ids
         stalled = self._stall_detector.find_stalled(undelivered)
-        self._build_queue.add_payments(x for x in stalled if x.payment_id not in self._job_queue)
+        self._build_queue.add_payments(
+            x
+            for x in stalled
+            if x.payment_id not in self._job_queue and self.is_assigned(x.payment_id)
+        )
+        return bool(undelivered)
 
     async def close(self) -> None:
         """Stop delivering, which another node resumes."""

@@ -10,7 +10,7 @@ from cachetools import LRUCache
 
 from lattice_exchange.exchange.market.market_cache import MarketCache
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
-from lattice_exchange.exchange.tasks.prepared_tasks import PreparedTaskStore
+from lattice_exchange.exchange.tasks.network_store import NetworkStore
 from lattice_exchange.exchange.tasks.task_jobs import TaskUpload, fit_model, write_task
 from lattice_exchange.exchange.workers.cache_files import CacheDirectory, CacheFile
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
@@ -22,13 +22,13 @@ _MAX_LOCAL_FILE_COUNT = 256
 
 @dataclass
 class TaskPreparer:
-    """Shares trained networks through the store, and keeps its own for when that has no copy."""
+    """Keeps recent trained networks, and shares new ones through the store."""
 
     schemas: SchemaRegistry
     market_cache: MarketCache
     workers: WorkerPool
     cache_directory: CacheDirectory
-    published_files: PreparedTaskStore
+    published_files: NetworkStore
 
     def __post_init__(self) -> None:
         self._networks_files: LRUCache[str, CacheFile] = LRUCache(_MAX_LOCAL_FILE_COUNT)
@@ -45,7 +45,7 @@ class TaskPreparer:
         schema = self.schemas.get_schema()
         upload = TaskUpload(request_file, context_file, schema.input_width, schema.class_names)
         key = await asyncio.to_thread(_derive_training_key, buyer_id, request)
-        if trained_file := await self._find_networks(key):
+        if trained_file := await self._find_networks(buyer_id, key):
             trained_files = [trained_file]
         else:
             fits = list_task_fits(request.model, schema.input_width)
@@ -64,13 +64,15 @@ class TaskPreparer:
         )
         if has_new_networks:
             self._networks_files[key] = networks_file
-            await self.published_files.publish_file(key, networks_file)
+            await self.published_files.publish_file(buyer_id, key, networks_file)
         return task_file, group_names
 
-    async def _find_networks(self, key: str) -> CacheFile | None:
-        file = self.cache_directory.allocate_file("networks")
-        is_published = await self.published_files.fetch_file(key, file)
-        return file if is_published else self._networks_files.get(key)
+    async def _find_networks(self, buyer_id: str, key: str) -> CacheFile | None:
+        if key not in self._networks_files:
+            file = self.cache_directory.allocate_file("networks")
+            if await self.published_files.fetch_file(buyer_id, key, file):
+                self._networks_files[key] = file
+        return self._networks_files.get(key)
 
     async def _run_fit(self, buyer_id: str, upload: TaskUpload, fit: TaskFit) -> CacheFile:
         file = self.cache_directory.allocate_file("networks")

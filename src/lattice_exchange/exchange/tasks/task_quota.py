@@ -10,10 +10,10 @@ import time
 import msgspec
 
 from lattice_exchange.exchange.errors import RateLimitError
+from lattice_exchange.exchange.parties.buyer_stores import StoreLookup
 from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.ledger.reader import LedgerReader
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.store.base import Store
 
 FREE_DAY_COUNT = 3
 """The free allowance, as a multiple of the buyer's `tasks_per_day`."""
@@ -36,22 +36,23 @@ class TaskQuota:
     Both methods raise `rate_limited` at the daily limit, and `limit_exceeded` at the total limit.
     """
 
-    def __init__(self, store: Store, directory: Directory, ledger: LedgerReader) -> None:
-        self._store = store
+    def __init__(self, get_store: StoreLookup, directory: Directory, ledger: LedgerReader) -> None:
+        self._get_store = get_store
         self._directory = directory
         self._ledger = ledger
 
     async def check_quota(self, buyer_id: str, task_id: str) -> None:
         """Refuse the task before any work is spent on it. This charges nothing."""
-        usage = await self._store.get_object(_build_key(buyer_id), _QuotaUsage)
+        store = await self._get_store(buyer_id)
+        usage = await store.get_object(_build_key(buyer_id), _QuotaUsage)
         self._add_task(buyer_id, task_id, usage, await self._compute_total_limit(buyer_id, usage))
 
     async def charge_quota(self, buyer_id: str, task_id: str) -> None:
         """Count the task, once for each `task_id`."""
-        key = _build_key(buyer_id)
-        usage = await self._store.get_object(key, _QuotaUsage)
+        store, key = await self._get_store(buyer_id), _build_key(buyer_id)
+        usage = await store.get_object(key, _QuotaUsage)
         total_limit = await self._compute_total_limit(buyer_id, usage)
-        await self._store.update_object(
+        await store.update_object(
             key, _QuotaUsage, lambda usage: self._add_task(buyer_id, task_id, usage, total_limit)
         )
 

@@ -2,17 +2,19 @@
 
 import asyncio
 import time
-from collections import OrderedDict
 from dataclasses import dataclass
+
+from cachetools import LRUCache
 
 from lattice_exchange.datasets.label_groups import resolve_label_groups
 from lattice_exchange.exchange.config import ExchangeConfig
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.market.market_cache import MarketCache
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
+from lattice_exchange.exchange.parties.buyer_stores import StoreLookup
 from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.exchange.tasks.lineage import derive_lineage_id
-from lattice_exchange.exchange.tasks.prepared_tasks import PreparedTaskStore
+from lattice_exchange.exchange.tasks.network_store import NetworkStore
 from lattice_exchange.exchange.tasks.task_jobs import decode_task_request
 from lattice_exchange.exchange.tasks.task_preparation import TaskPreparer
 from lattice_exchange.exchange.tasks.task_quota import TaskQuota
@@ -33,7 +35,6 @@ from lattice_exchange.protocol.api_quotes import (
     encode_task_request,
 )
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError, prefix_errors
-from lattice_exchange.store.base import Store
 
 _MAX_CACHED_TASK_COUNT = 4_096
 
@@ -52,25 +53,24 @@ class TaskService:
     def __init__(
         self,
         config: ExchangeConfig,
-        store: Store,
+        get_store: StoreLookup,
+        ledger: LedgerReader,
         directory: Directory,
         schemas: SchemaRegistry,
         market_cache: MarketCache,
         workers: WorkerPool,
         cache_directory: CacheDirectory,
-        prepared_tasks: PreparedTaskStore,
+        network_store: NetworkStore,
     ) -> None:
         self._lifetime_seconds = config.task_lifetime_seconds
-        self._task_store = TaskStore(store, config.market.hold_seconds)
-        self._quota = TaskQuota(store, directory, LedgerReader(store))
+        self._task_store = TaskStore(get_store, config.market.hold_seconds)
+        self._quota = TaskQuota(get_store, directory, ledger)
         self._directory = directory
         self._schemas = schemas
         self._preparer = TaskPreparer(
-            schemas, market_cache, workers, cache_directory, prepared_tasks
+            schemas, market_cache, workers, cache_directory, network_store
         )
-        self._cache_directory = cache_directory
-        self._prepared_tasks = prepared_tasks
-        self._cached_tasks: OrderedDict[str, CachedTask] = OrderedDict()
+        self._cached_tasks: LRUCache[str, CachedTask] = LRUCache(_MAX_CACHED_TASK_COUNT)
         self._preparations: KeyedTasks[CachedTask] = KeyedTasks("prepare_task")
         self._creations: KeyedTasks[Task] = KeyedTasks("create_task")
 
@@ -147,10 +147,7 @@ class TaskService:
             positive_label=None if request.positive_label is None else str(request.positive_label),
             specificity=request.specificity,
         )
-        task, _ = await asyncio.gather(
-            self._task_store.save_task(task, encoded_request),
-            self._prepared_tasks.publish_file(build_task_key(buyer_id, task_id), file),
-        )
+        task = await self._task_store.save_task(task, encoded_request)
         return self._cache_task(CachedTask(task, file)).task
 
     async def _resolve_label_groups(self, request: TaskRequest) -> dict[str, list[str]] | None:
@@ -184,20 +181,13 @@ class TaskService:
     async def _restore_task(self, buyer_id: str, task_id: str) -> CachedTask:
         task = await self.get_task(buyer_id, task_id)
         await self._schemas.require_schema()
-        key, file = build_task_key(buyer_id, task_id), self._cache_directory.allocate_file("task")
-        if not await self._prepared_tasks.fetch_file(key, file):
-            encoded_request = await self._task_store.get_request(task)
-            request = decode_task_request(encoded_request)
-            file, _ = await self._preparer.prepare_task(buyer_id, request, encoded_request)
-            await self._prepared_tasks.publish_file(key, file)
+        encoded_request = await self._task_store.get_request(task)
+        request = decode_task_request(encoded_request)
+        file, _ = await self._preparer.prepare_task(buyer_id, request, encoded_request)
         return self._cache_task(CachedTask(task, file))
 
     def _cache_task(self, cached: CachedTask) -> CachedTask:
-        key = build_task_key(cached.task.buyer_id, cached.task.task_id)
-        self._cached_tasks[key] = cached
-        self._cached_tasks.move_to_end(key)
-        if len(self._cached_tasks) > _MAX_CACHED_TASK_COUNT:
-            self._cached_tasks.popitem(last=False)
+        self._cached_tasks[build_task_key(cached.task.buyer_id, cached.task.task_id)] = cached
         return cached
 
     def _check_validation_size(self, row_count: int) -> None:

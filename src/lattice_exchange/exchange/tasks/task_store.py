@@ -8,12 +8,13 @@ import msgspec
 
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.paging import scan_page
+from lattice_exchange.exchange.parties.buyer_stores import StoreLookup
 from lattice_exchange.exchange.tasks.lineage import derive_lineage_id
 from lattice_exchange.protocol.api import Page
 from lattice_exchange.protocol.api_quotes import Task, TaskRequest
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.formats import decode_record
-from lattice_exchange.store.base import Put, Store
+from lattice_exchange.store.base import Put
 from lattice_exchange.store.blobs import get_blob, put_blob
 
 
@@ -24,18 +25,19 @@ class TaskStore:
     as long as a hold lets every held payment retain its task.
     """
 
-    def __init__(self, store: Store, purge_delay_seconds: float) -> None:
-        self._store = store
+    def __init__(self, get_store: StoreLookup, purge_delay_seconds: float) -> None:
+        self._get_store = get_store
         self._purge_delay_seconds = purge_delay_seconds
         self._request_reads: KeyedTasks[bytes | None] = KeyedTasks("task request read")
 
     async def find_task(self, buyer_id: str, task_id: str) -> Task | None:
         """Return the task, which may have expired, or None. Its `lineage_id` is always set."""
-        task = await self._store.get_object(build_task_key(buyer_id, task_id), Task)
+        store = await self._get_store(buyer_id)
+        task = await store.get_object(build_task_key(buyer_id, task_id), Task)
         if task is None or task.lineage_id is not None:
             return task
         # Release 0.1.0 stored no lineage.
-        if (encoded_request := await get_blob(self._store, _build_request_key(task))) is None:
+        if (encoded_request := await get_blob(store, _build_request_key(task))) is None:
             return None
         request = decode_record(encoded_request, TaskRequest)
         lineage_id = await asyncio.to_thread(derive_lineage_id, request, task.label_groups)
@@ -49,31 +51,31 @@ class TaskStore:
 
     async def list_tasks(self, buyer_id: str, cursor: str | None, limit: int) -> Page[Task]:
         """Return a page of the buyer's tasks, newest first."""
-        return await scan_page(self._store, _build_history_prefix(buyer_id), Task, cursor, limit)
+        store = await self._get_store(buyer_id)
+        return await scan_page(store, _build_history_prefix(buyer_id), Task, cursor, limit)
 
     async def get_request(self, task: Task) -> bytes:
         """Return the encoded `TaskRequest` of `task`, or raise `not_found` if it was purged."""
         # The request is large and immutable, so concurrent callers share one read of any replica.
-        key = _build_request_key(task)
-        read = self._request_reads.start_task(
-            key, partial(get_blob, allow_stale=True), self._store, key
-        )
+        store, key = await self._get_store(task.buyer_id), _build_request_key(task)
+        read = self._request_reads.start_task(key, partial(get_blob, allow_stale=True), store, key)
         if (encoded_request := await asyncio.shield(read)) is None:
             raise build_not_found_error(task.buyer_id, task.task_id)
         return encoded_request
 
     async def save_task(self, task: Task, encoded_request: bytes) -> Task:
         """Store `task` if it is new, is retained, or replaces an expired one. Return the winner."""
+        store = await self._get_store(task.buyer_id)
         purge_at = task.expires_at and task.expires_at + self._purge_delay_seconds
-        await put_blob(self._store, _build_request_key(task), encoded_request, expires_at=purge_at)
+        await put_blob(store, _build_request_key(task), encoded_request, expires_at=purge_at)
         key = build_task_key(task.buyer_id, task.task_id)
         value, history_key = msgspec.msgpack.encode(task), _build_history_key(task)
         while True:
-            document = await self._store.get_document(key)
+            document = await store.get_document(key)
             stored = None if document is None else document.decode(Task)
             if stored and (stored.expires_at is None or (purge_at and not is_expired(stored))):
                 return stored
-            if await self._store.write_documents(
+            if await store.write_documents(
                 [Put(key, value, purge_at), Put(history_key, value, purge_at)],
                 list({_build_history_key(stored or task)} - {history_key}),
                 expected_revisions={key: None if document is None else document.revision},

@@ -1,6 +1,6 @@
-"""Prepared tasks shared through the store, so that one node trains a task's baseline for all.
+"""A task's trained networks, shared through the store so that one node trains them for all.
 
-This is a cache: on any miss the node prepares the task itself. A cache file contains a pickle, so a
+This is a cache: on any miss the node trains them itself. A cache file contains a pickle, so a
 node accepts one only with the exchange's signature and from the same code.
 """
 
@@ -12,16 +12,17 @@ from pathlib import Path
 
 import msgspec
 
+from lattice_exchange.exchange.parties.buyer_stores import StoreLookup
 from lattice_exchange.exchange.workers.cache_files import CacheFile, compute_code_fingerprint
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.signatures import DocumentSigner, SignedDocument, verify_document
-from lattice_exchange.store.base import MAX_VALUE_BYTES, Store, StoreError
+from lattice_exchange.store.base import MAX_VALUE_BYTES, StoreError
 
 _MAX_RETENTION_SECONDS = 86_400.0
 _MAX_CONTENT_BYTES = MAX_VALUE_BYTES - 4_096
 
 
-class _PreparedTaskDigest(msgspec.Struct, frozen=True):
+class _FileDigest(msgspec.Struct, frozen=True):
     key: str
     sha256: str
 
@@ -32,39 +33,43 @@ class _Entry(msgspec.Struct, frozen=True):
     format_version: int = 1
 
 
-class PreparedTaskStore:
-    """Copies the cache files of prepared tasks and of trained networks to and from the store."""
+class NetworkStore:
+    """Copies the cache files of trained networks to and from the store."""
 
-    def __init__(self, store: Store, signer: DocumentSigner, task_lifetime_seconds: float) -> None:
+    def __init__(
+        self, get_store: StoreLookup, signer: DocumentSigner, task_lifetime_seconds: float
+    ) -> None:
         self._retention_seconds = min(task_lifetime_seconds, _MAX_RETENTION_SECONDS)
-        self._store = store
+        self._get_store = get_store
         self._signer = signer
         self._prefix = f"prepared/{compute_code_fingerprint()}/"
 
-    async def publish_file(self, task_key: str, file: CacheFile) -> None:
+    async def publish_file(self, buyer_id: str, key: str, file: CacheFile) -> None:
         """Offer `file` to the other nodes, unless it is too large or the store is unavailable."""
         content = await asyncio.to_thread(Path(file).read_bytes)
         if len(content) > _MAX_CONTENT_BYTES:
             return
-        digest = self._build_digest(task_key, content)
+        digest = self._build_digest(key, content)
         entry = _Entry(self._signer.sign_document(digest), content)
         with suppress(StoreError):
             expires_at = time.time() + self._retention_seconds
-            await self._store.put_object(digest.key, entry, expires_at=expires_at)
+            store = await self._get_store(buyer_id)
+            await store.put_object(digest.key, entry, expires_at=expires_at)
 
-    async def fetch_file(self, task_key: str, file: CacheFile) -> bool:
+    async def fetch_file(self, buyer_id: str, key: str, file: CacheFile) -> bool:
         """Write the published content to `file`. Return False if there is none that verifies."""
         try:
-            entry = await self._store.get_object(self._prefix + task_key, _Entry, allow_stale=True)
+            store = await self._get_store(buyer_id)
+            entry = await store.get_object(self._prefix + key, _Entry, allow_stale=True)
             if entry is None:
                 return False
-            digest = verify_document(entry.digest, _PreparedTaskDigest, self._signer.public_key)
+            digest = verify_document(entry.digest, _FileDigest, self._signer.public_key)
         except LatticeError:
             return False
-        if digest != self._build_digest(task_key, entry.content):
+        if digest != self._build_digest(key, entry.content):
             return False
         await asyncio.to_thread(Path(file).write_bytes, entry.content)
         return True
 
-    def _build_digest(self, task_key: str, content: bytes) -> _PreparedTaskDigest:
-        return _PreparedTaskDigest(self._prefix + task_key, hashlib.sha256(content).hexdigest())
+    def _build_digest(self, key: str, content: bytes) -> _FileDigest:
+        return _FileDigest(self._prefix + key, hashlib.sha256(content).hexdigest())

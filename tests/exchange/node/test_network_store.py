@@ -1,12 +1,13 @@
-"""A node loads another node's prepared task only if the exchange signed it for that task."""
+"""A node loads another node's networks only if the exchange signed them for that key."""
 
 import asyncio
 from pathlib import Path
+from unittest.mock import AsyncMock
 
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from lattice_exchange.exchange.tasks.prepared_tasks import PreparedTaskStore
+from lattice_exchange.exchange.tasks.network_store import NetworkStore
 from lattice_exchange.exchange.workers.cache_files import CacheDirectory
 from lattice_exchange.protocol.signatures import DocumentSigner
 from lattice_exchange.store.config import SqliteConfig, open_store
@@ -21,13 +22,16 @@ def test_only_an_unaltered_file_is_fetched(tmp_path, change):
 
     async def publish_and_fetch():
         store = await open_store(SqliteConfig(str(tmp_path / "store.db")))
-        publisher = PreparedTaskStore(store, other_signer if change == "signer" else signer, 60)
-        await publisher.publish_file("second" if change == "task" else "first", source)
+        get_store = AsyncMock(return_value=store)
+        publisher = NetworkStore(get_store, other_signer if change == "signer" else signer, 60)
+        await publisher.publish_file("buyer", "second" if change == "task" else "first", source)
         (document,) = await store.scan_documents("")
         content = b"modified" if change == "content" else b"original"
         key = document.key.replace("second", "first")
         await store.put_document(key, document.value.replace(b"original", content))
-        is_fetched = await PreparedTaskStore(store, signer, 60).fetch_file("first", destination)
+        is_fetched = await NetworkStore(get_store, signer, 60).fetch_file(
+            "buyer", "first", destination
+        )
         await store.close()
         return is_fetched
 

@@ -1,0 +1,62 @@
+"""Tasks and quotes stay in the store that a buyer was assigned to at its admission."""
+
+import asyncio
+import sqlite3
+from contextlib import closing
+
+import pytest
+
+from lattice_exchange.exchange.parties.buyer_stores import BuyerStores
+from lattice_exchange.exchange.parties.directory import Directory
+from lattice_exchange.protocol.api_operator import AdmissionRequest
+from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.store.sqlite import SqliteStore
+from testing.clusters import create_buyer_task, create_test_cluster, reissue_commitment
+from testing.waiting import wait_until
+
+BUYER_PREFIXES = ("quote/", "task", "blob/task/", "prepared/")
+
+
+def list_buyer_keys(path):
+    with closing(sqlite3.connect(path)) as connection:
+        rows = connection.execute("SELECT key FROM documents").fetchall()
+    return [key for (key,) in rows if key.startswith(BUYER_PREFIXES)]
+
+
+def test_purchase_writes_no_task_or_quote_to_the_ledgers_store(tmp_path):
+    stores = {name: {"kind": "sqlite", "path": str(tmp_path / name)} for name in ("one", "two")}
+    options = {"seller_count": 2, "node_count": 2, "exchange_settings": {"buyer_stores": stores}}
+    with create_test_cluster(tmp_path, **options) as cluster:
+        first_url, second_url = cluster.state.api_urls
+        with cluster.create_client("b0000", api_urls=[first_url]) as client:
+            task = create_buyer_task(cluster, client)
+            (line,) = client.request_quote(task, max_seller_count=1).lines
+            commitment_id = reissue_commitment(cluster, line.seller_id)
+        with cluster.create_client("b0000", api_urls=[second_url]) as client:
+            wait_until(
+                lambda: not any(x.unavailable_reason for x in client.list_sellers()), "offer"
+            )
+            quote = client.request_quote(task, [line.seller_id])
+
+            assert quote.lines[0].commitment_id == commitment_id
+            assert client.settle_quote(quote).status == "settled"
+            assert client.get_quote(quote.quote_id).price_cents == quote.price_cents
+
+    assert list_buyer_keys(cluster.state_directory / "store" / "lattice.sqlite3") == []
+    assert sorted(bool(list_buyer_keys(tmp_path / name)) for name in stores) == [False, True]
+
+
+def test_added_store_gets_only_new_buyers_and_a_node_without_it_refuses_them(tmp_path):
+    async def admit_buyers():
+        store = await SqliteStore.open(tmp_path / "store")
+        for names in ([], ["one"], ["one", "two"]):
+            directory = Directory(store, "", names)
+            for index in range(len(names) + 1):
+                await directory.admit_party(AdmissionRequest(f"b{index}", "buyer"))
+
+        assert [directory.get_store_name(f"b{index}") for index in range(3)] == [None, "one", "two"]
+        with pytest.raises(LatticeError, match="buyer_stores lacks 'two'"):
+            await BuyerStores(store, {"one": store}, Directory(store, "")).get_store("b2")
+        await store.close()
+
+    asyncio.run(admit_buyers())
