@@ -42,15 +42,17 @@ class AnswerChecker:
         for line in quote.lines:
             self._record_request((line.seller_id, line.commitment_id), requested_at)
 
-    def check_ranking(self, task_id: str, ranking: Ranking) -> None:
-        """Check a ranking of all listed sellers."""
+    def check_ranking(
+        self, task_id: str, ranking: Ranking, seller_ids: Iterable[str] | None = None
+    ) -> None:
+        """Check a ranking of `seller_ids`, or of all listed sellers."""
         sellers = ranking.sellers
         gains = [seller.predicted_gain for seller in sellers]
         reported_ids = [seller.seller_id for seller in (*sellers, *ranking.omitted)]
         conditions = {
             "wrong_owner": ranking.task_id == task_id,
             "wrong_order": gains == sorted(gains, reverse=True),
-            "wrong_sellers": sorted(reported_ids) == sorted(self._current_ids),
+            "wrong_sellers": sorted(reported_ids) == sorted(seller_ids or self._current_ids),
             "wrong_interval": all(
                 x.gain_interval[0] <= x.predicted_gain <= x.gain_interval[1] for x in sellers
             ),

@@ -41,6 +41,7 @@ class Rates:
 
     Attributes:
         quotes_per_task: The served quotes after which a task is replaced; 0 for never.
+        ranking_size: The random sellers that a ranking names; 0 for the whole market.
     """
 
     quotes: float
@@ -48,6 +49,7 @@ class Rates:
     reissues: float = 0.0
     purchases: float = 0.0
     flood: float = 0.0
+    ranking_size: int = 0
 
 
 @dataclass
@@ -127,6 +129,7 @@ class LoadDriver:
         asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_MAX_THREAD_COUNT))
         self._clients = clients
         self._faults = faults
+        self._seller_ids = seller_ids
         self._name = ""
         self._random = np.random.default_rng(seed)
         self._generator = workload.RequestGenerator(seller_ids, self._random)
@@ -176,7 +179,7 @@ class LoadDriver:
             slot = self._slots[index]
             labels = await self._send_quote(slot)
             if slot.count_quote(rates.quotes_per_task):
-                period.start_operation("new_task", partial(self._replace_task, slot, period))
+                period.start_operation("new_task", partial(self._replace_task, slot, period, rates))
             return labels
 
         async def send_flood_quote() -> list[str]:
@@ -211,11 +214,11 @@ class LoadDriver:
         if task.weighting == "pooled":
             self._sampled_task_ids.add(slot.task_id)
 
-    async def _replace_task(self, slot: TaskSlot, period: _Period) -> list[str]:
+    async def _replace_task(self, slot: TaskSlot, period: _Period, rates: Rates) -> list[str]:
         task = slot.draw_task()
         await self._create_task(slot, task)
         if task.is_ranked:
-            period.start_operation("ranking", partial(self._rank_sellers, slot))
+            period.start_operation("ranking", partial(self._rank_sellers, slot, rates.ranking_size))
         return ["new_task", *(["new_training_rows"] if task.has_new_training_rows else [])]
 
     async def _create_task(self, slot: TaskSlot, task: workload.TaskVersion) -> None:
@@ -247,9 +250,11 @@ class LoadDriver:
             labels.append("healthy_mix")
         return labels
 
-    async def _rank_sellers(self, slot: TaskSlot) -> list[str]:
+    async def _rank_sellers(self, slot: TaskSlot, size: int) -> list[str]:
         client, task_id = self._clients.buyers[slot.buyer_id], slot.task_id
-        self.checker.check_ranking(task_id, await asyncio.to_thread(client.rank_sellers, task_id))
+        seller_ids = self._random.permutation(self._seller_ids)[:size].tolist() if size else None
+        ranking = await asyncio.to_thread(client.rank_sellers, task_id, seller_ids)
+        self.checker.check_ranking(task_id, ranking, seller_ids)
         return ["ranking"]
 
     async def _reissue_commitment(self) -> list[str]:

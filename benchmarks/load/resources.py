@@ -44,14 +44,14 @@ def measure_resources(state: ClusterState, state_directory: Path) -> ResourceUsa
     # With several hosts, each driver measures only its own.
     if len(state.list_processes("exchange")) == len(state.api_urls):
         for api_url in state.api_urls:
-            for family in text_string_to_metric_families(_fetch_metrics(state, api_url)):
+            for family in text_string_to_metric_families(fetch_metrics(state, api_url)):
                 for sample in family.samples:
                     if kind := NODE_METRICS.get(sample.name):
                         usage.node_seconds[api_url, kind, *sample.labels.values()] = sample.value
     return usage
 
 
-def _fetch_metrics(state: ClusterState, api_url: str) -> str:
+def fetch_metrics(state: ClusterState, api_url: str) -> str:
     """Return one node's Prometheus metrics, or an empty string if it is down."""
     try:
         response = httpx.get(

@@ -98,6 +98,7 @@ class HostDrivers:
                     quotes=period.quotes_per_hour * sum(part.values()) / 3_600,
                     quotes_per_task=QUOTES_PER_TASK,
                     purchases=purchase_rate * len(part),
+                    ranking_size=period.ranking_size,
                 ),
                 period.duration_seconds,
                 period.drain_seconds,

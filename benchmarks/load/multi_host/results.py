@@ -16,7 +16,7 @@ from benchmarks.load.driver import Observations
 from benchmarks.load.multi_host.deployment import open_main_store
 from benchmarks.load.multi_host.layout import Host, NodeAddress
 from benchmarks.load.report import summarize_latencies
-from benchmarks.load.resources import _fetch_metrics
+from benchmarks.load.resources import fetch_metrics
 from lattice_exchange.simulation.cluster import ClusterState, processes
 
 
@@ -54,7 +54,7 @@ class HostResult(msgspec.Struct):
 
 def read_metrics(state: ClusterState, node: NodeAddress, name: str) -> dict[str, float]:
     """Return the samples of one metric by their labels. A node that is down has none."""
-    text = _fetch_metrics(state, f"https://{node.host}:{node.api_port}")
+    text = fetch_metrics(state, f"https://{node.host}:{node.api_port}")
     samples = (x for family in text_string_to_metric_families(text) for x in family.samples)
     return {" ".join(x.labels.values()): x.value for x in samples if x.name == name}
 
