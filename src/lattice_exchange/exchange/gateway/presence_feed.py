@@ -124,17 +124,17 @@ class PresenceFeed:
     def _apply_event(self, change: RosterChange) -> None:
         peer = self._peers.get(change.process_id)
         if peer and peer.applied_number == peer.roster.number == change.previous_number:
-            numbers = peer.roster.change_numbers
-            for seller_id, presence in change.sellers.items():
-                if presence is None:
-                    numbers.pop(seller_id, None)
-                else:
-                    numbers[seller_id] = presence.change_number
+            changes: dict[str, Presence | None] = dict.fromkeys(change.closed_ids)
+            for seller_id in change.closed_ids:
+                peer.roster.change_numbers.pop(seller_id, None)
+            for presence in change.changed:
+                peer.roster.change_numbers[presence.seller_id] = presence.change_number
+                changes[presence.seller_id] = presence
             peer.roster = replace(
                 peer.roster, number=change.number, announcements=change.announcements
             )
             peer.applied_number = change.number
-            self._apply_changes(change.process_id, change.sellers)
+            self._apply_changes(change.process_id, changes)
         elif change.process_id != self._publisher.process_id and (
             peer is None or peer.applied_number < change.number
         ):

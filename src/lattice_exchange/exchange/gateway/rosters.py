@@ -46,16 +46,13 @@ class Roster(msgspec.Struct, frozen=True):
 
 
 class RosterChange(msgspec.Struct, frozen=True):
-    """The event that turns a process's roster `previous_number` into the roster `number`.
-
-    Attributes:
-        sellers: The changed connections. None is one that has closed.
-    """
+    """The event that turns a process's roster `previous_number` into the roster `number`."""
 
     process_id: str
     previous_number: int
     number: int
-    sellers: dict[str, Presence | None]
+    changed: list[Presence]
+    closed_ids: list[str]
     announcements: Announcements
     format_version: int = 1
 
@@ -131,8 +128,10 @@ class RosterPublisher:
         self._is_announced = False
         await self._write_with_heartbeat(number, puts)
         await self._store.set_feed_entry(FEED_NAME, self.process_id, number)
-        sellers = self._changes | {presence.seller_id: presence for presence in changed}
-        change = RosterChange(self.process_id, self._roster.number, number, sellers, announcements)
+        closed_ids = [seller_id for seller_id in self._changes if seller_id not in numbers]
+        change = RosterChange(
+            self.process_id, self._roster.number, number, changed, closed_ids, announcements
+        )
         self._events.publish_event(FEED_NAME, msgspec.msgpack.encode(change))
         self._roster, self._changes, self._is_announced = roster, {}, True
 
