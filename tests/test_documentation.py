@@ -6,7 +6,8 @@ import pytest
 
 from testing.guides import REPOSITORY_DIRECTORY
 
-PAGES = sorted([*REPOSITORY_DIRECTORY.glob("*.md"), *REPOSITORY_DIRECTORY.glob("docs/*.md")])
+PAGE_PATTERNS = ("*.md", "docs/*.md", "testing/*/*.md")
+PAGES = sorted(page for pattern in PAGE_PATTERNS for page in REPOSITORY_DIRECTORY.glob(pattern))
 parametrize_by_page = pytest.mark.parametrize("page", PAGES, ids=lambda page: page.name)
 
 

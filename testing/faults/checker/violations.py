@@ -24,6 +24,7 @@ Promise = Literal[
     "refusal",
     "recovery",
     "seller",
+    "table",
 ]
 
 
