@@ -57,6 +57,9 @@ def _build_header_type(info: inspect.Type) -> Any:
     if isinstance(info, inspect.CollectionType):
         item_type = _build_header_type(info.item_type)
         return item_type and list[item_type]  # type: ignore[valid-type]
+    if isinstance(info, inspect.DictType):
+        value_type = _build_header_type(info.value_type)
+        return value_type and dict[Any, value_type]  # type: ignore[valid-type]
     if isinstance(info, inspect.UnionType):
         member_types = [item for item in map(_build_header_type, info.types) if item]
         return functools.reduce(operator.or_, member_types, None)
