@@ -74,7 +74,11 @@ def main() -> None:
     for width in arguments.widths:
         FAMILIES["wide"] = partial(WideFamily, width=width)
         spec = MarketSpec(
-            "wide", arguments.seed, 1, seller_row_counts=(arguments.row_count,), buyer_count=12
+            family="wide",
+            seed=arguments.seed,
+            seller_count=1,
+            seller_row_counts=(arguments.row_count,),
+            buyer_count=12,
         )
         with tempfile.TemporaryDirectory() as name:
             buyer_ids = iter(generate_market(Path(name, "market"), spec, worker_count=1).buyer_ids)
