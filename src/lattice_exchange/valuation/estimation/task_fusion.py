@@ -9,6 +9,8 @@ from typing import Self
 import numpy as np
 
 from lattice_exchange.models.full_width import FullWidthModel, linearize_model, merge_model_classes
+from lattice_exchange.models.kernels import apply_linear_model
+from lattice_exchange.models.network import InputRows
 from lattice_exchange.models.stacking import Stack, compute_expected_gain
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.specs import ModelSpec
@@ -24,6 +26,7 @@ from lattice_exchange.valuation.tasks.task import PreparedTask
 
 # The MLP pilots of further sellers are linearized, which bounds the cost of a distillation.
 _MAX_MLP_SOURCE_COUNT = 8
+_LINEARIZATION_ROW_COUNT = 128
 # A fit's score on its own rows exceeds that on new rows by this many deviations of one row's score,
 # times its effective parameters for each row (journal/fusion.md).
 _OPTIMISM_FACTOR = 0.6
@@ -50,7 +53,9 @@ class ModelSource:
     def from_profile(cls, profile: SellerProfile) -> Self:
         """Take the model of a seller's sketch, and the pilots that it has."""
         models = (profile.sketch_model, profile.pilots.linear, profile.pilots.mlp)
-        return cls(profile.evidence_id, profile.moments.counts, tuple(filter(None, models)))
+        # Only `row_count` is discounted for declared duplicates.
+        class_counts = profile.row_count * profile.moments.shares
+        return cls(profile.evidence_id, class_counts, tuple(filter(None, models)))
 
 
 @dataclass(frozen=True)
@@ -153,12 +158,18 @@ class TaskFusion:
         models = [merge_model_classes(x, self.task.class_groups, rows) for x in source.models]
         if self.task.model.kind == "mlp" and not source.is_linearized:
             return models
-        return [linearize_model(model, rows) for model in models]
+        return [linearize_model(model, self._sample_rows) for model in models]
+
+    @cached_property
+    def _sample_rows(self) -> InputRows:
+        rows = self.task.validation_rows.projected
+        sample = np.ascontiguousarray(rows[:: -(-len(rows) // _LINEARIZATION_ROW_COUNT)])
+        return InputRows(sample, sample[:, :0])
 
     def _get_source_terms(self, source: ModelSource) -> tuple[fusion.SellerFit, FloatArray]:
         def fit_source() -> tuple[fusion.SellerFit, FloatArray]:
             task, free = self.task, (self.ensemble.fit, self.ensemble.logits)
-            logits = [x.compute_logits(task.validation_rows) for x in self.adapt_models(source)]
+            logits = _evaluate_models(task, self.adapt_models(source))
             class_counts = task.merge_classes(source.class_counts)
             return fusion.fit_seller_models(*free, logits, class_counts, task.scorer.labels)
 
@@ -193,3 +204,14 @@ class TaskFusion:
     def _get_or_compute(self, key: CacheKey, compute: Callable[[], ValueT]) -> ValueT:
         """An MLP task shares its cache with `_linear_fusion`, so each key has the model's kind."""
         return self._cache.get_or_compute((self.task.model.kind, *key), compute)
+
+
+def _evaluate_models(task: PreparedTask, models: Sequence[FullWidthModel]) -> list[FloatArray]:
+    """Return each model's logits on the validation rows, from one pass over their residuals."""
+    logits = [task.validation_blocks.compute_logits(x.parameters, x.architecture) for x in models]
+    if indices := [index for index, model in enumerate(models) if len(model.residual_weights)]:
+        weights = np.hstack([models[index].residual_weights for index in indices])
+        residual_logits = apply_linear_model(weights, task.validation_residuals)
+        for index, part in zip(indices, np.split(residual_logits, len(indices)), strict=True):
+            logits[index] += part
+    return logits
