@@ -69,29 +69,14 @@ def fit_stack(offsets: FloatArray, sources: Sources, labels: IntArray) -> Stack:
     stacked = pack_floats(np.asarray(sources)[:, :, rows])
     source_count, class_count, row_count = stacked.shape
     penalties = np.repeat([_WEIGHT_PENALTY, _INTERCEPT_PENALTY], [source_count, class_count])
-    point = step = np.zeros(len(penalties))
-    losses: list[float] = []
-    for _ in range(_MAX_EVALUATION_COUNT):
-        trial = point - step
-        loss, gradient, hessian = _differentiate_loss(pack_floats(trial), offsets, stacked, labels)
-        loss += penalties @ trial**2 / 2
-        if losses and not loss < losses[-1]:
-            step = step / 2
-            continue
-        point, losses = trial, [*losses, float(loss)]
-        gradient += penalties * point
-        # The relative term exceeds float32's rounding, which could make the matrix indefinite.
-        inverse = np.linalg.inv(hessian + np.diag(penalties + 1e-5 * hessian.diagonal()))
-        step = inverse @ gradient
-        decrement = float(gradient @ step)
-        if decrement < _MAX_UNCHECKED_DECREMENT and abs(step).max() < _MAX_UNCHECKED_STEP:
-            point, losses = point - step, [*losses, losses[-1] - decrement / 2]
-            break
-    freedoms = (1 - penalties * inverse.diagonal()) / row_count
+    point, loss_reduction, variances = _minimize_loss(
+        offsets, stacked, labels, pack_floats(penalties)
+    )
+    freedoms = (1 - penalties * variances) / row_count
     return Stack(
         weights=point[:source_count].astype(np.float32),
         intercepts=point[source_count:].astype(np.float32),
-        loss_reduction=losses[0] - losses[-1],
+        loss_reduction=loss_reduction,
         weight_freedom=float(freedoms[:source_count].sum()),
         intercept_freedom=float(freedoms[source_count:].sum()),
     )
@@ -170,3 +155,39 @@ def _differentiate_loss(
             hessian[source, index] = hessian[index, source] = covariance
         add_inner_products(weighted, centered, hessian)
     return loss, gradient, hessian
+
+
+@compile_kernel
+def _minimize_loss(
+    offsets: Matrix, sources: Matrices, labels: Indices, penalties: Vector
+) -> tuple[FloatArray, float, FloatArray]:
+    """Return the optimum, its loss reduction and its variances, or NaN if an input is not finite."""
+    point, step, variances = (
+        np.zeros(len(penalties)),
+        np.zeros(len(penalties)),
+        np.zeros(len(penalties)),
+    )
+    initial_loss = best_loss = np.inf
+    for evaluation_index in range(_MAX_EVALUATION_COUNT):
+        trial = point - step
+        loss, gradient, hessian = _differentiate_loss(
+            trial.astype(np.float32), offsets, sources, labels
+        )
+        matrix = hessian.astype(np.float64)
+        for index, penalty in enumerate(penalties):
+            loss += penalty * trial[index] ** 2 / 2
+            gradient[index] += penalty * trial[index]
+            # The relative term exceeds float32's rounding, which could make the matrix indefinite.
+            matrix[index, index] += penalty + 1e-5 * matrix[index, index]
+        if not (loss < best_loss and np.isfinite(matrix.sum())):
+            if evaluation_index == 0:
+                return point + np.nan, np.nan, variances
+            step = step / 2
+            continue
+        initial_loss = loss if evaluation_index == 0 else initial_loss
+        inverse = np.linalg.inv(matrix)
+        point, best_loss, step, variances = trial, loss, inverse @ gradient, np.diag(inverse)
+        decrement = float(gradient @ step)
+        if decrement < _MAX_UNCHECKED_DECREMENT and np.abs(step).max() < _MAX_UNCHECKED_STEP:
+            return point - step, initial_loss - loss + decrement / 2, variances
+    return point, initial_loss - best_loss, variances
