@@ -14,7 +14,7 @@ from lattice_exchange.valuation.estimation.session import TaskSession
 from lattice_exchange.valuation.market.market import Market
 from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.pricing.delivered_interval import predict_delivered_interval
-from lattice_exchange.valuation.pricing.offers import Offer, OfferBuilder, remove_pilots
+from lattice_exchange.valuation.pricing.offers import Offer, OfferBuilder
 from lattice_exchange.valuation.pricing.prices import round_figure
 from lattice_exchange.valuation.pricing.reserve import find_validation_defect, get_repeated_rows
 from lattice_exchange.valuation.pricing.search import NEAREST_COUNT, search_mixes
@@ -69,7 +69,8 @@ class Valuator:
         """Predict the gain of all named sellers, and sell those that add gain."""
         profiles = _get_profiles(builder.market, request.seller_ids)
         reasons = _find_ineligible_sellers(builder, request.seller_ids)
-        shares = builder.compute_shares([p for p in profiles if p.seller_id not in reasons])
+        eligible = [profile for profile in profiles if profile.seller_id not in reasons]
+        shares = builder.compute_shares(eligible, is_final=is_final)
         valuation = self._describe_offer(builder, builder.build_offer(shares, is_final=is_final))
         valuation = self._add_prediction(valuation, profiles, is_final=is_final)
         return _add_omissions(valuation, builder, request, reasons, default_reason="no_gain")
@@ -104,8 +105,7 @@ class Valuator:
         )
         if offer is None:
             return valuation
-        estimate, fusion = offer.entry.estimate, self.session.fusion
-        sketch_terms = (fusion.get_terms(remove_pilots(x)) for x in offer.entry.mix.profiles)
+        estimate = offer.entry.estimate
         return replace(
             valuation,
             offered_gain=round_figure(estimate.predicted_gain),
@@ -115,7 +115,7 @@ class Valuator:
                 *predict_delivered_interval(self.session, offer.deliverable, selection_bias)
             ),
             priced_gain=offer.priced_gain,
-            surrogate_gain=round_figure(fusion.score_terms(sum(sketch_terms, fusion.free_terms))),
+            surrogate_gain=round_figure(self.session.fusion.measure_sketch_gain(offer.deliverable)),
             price_cents=offer.price_cents,
             lines=offer.lines,
             purchased_sellers=tuple(

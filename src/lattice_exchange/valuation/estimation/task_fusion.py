@@ -27,6 +27,8 @@ from lattice_exchange.valuation.tasks.task import PreparedTask
 # The MLP pilots of further sellers are linearized, which bounds the cost of a distillation.
 _MAX_MLP_SOURCE_COUNT = 8
 _LINEARIZATION_ROW_COUNT = 128
+# The best sellers of a mix stand for all of them in its linear gain and its sketches' gain.
+_LEADER_COUNT = 3
 # A fit's score on its own rows exceeds that on new rows by this many deviations of one row's score,
 # times its effective parameters for each row (journal/fusion.md).
 _OPTIMISM_FACTOR = 0.6
@@ -135,6 +137,15 @@ class TaskFusion:
         loss = self._estimate_distillation_loss(selected, gain) if is_distilled else 0.0
         return Fusion(logits, gain - loss, loss, optimism, tuple(selected), stack)
 
+    def measure_sketch_gain(self, fused: Fusion) -> float:
+        """Return the gain without any pilot, given a result of `fuse_sellers`."""
+        sketches = (
+            ModelSource(f"{x.key}-sketch", x.class_counts, x.models[:1])
+            for x in self._rank_sources(fused.sources)[:_LEADER_COUNT]
+        )
+        terms = (self._get_source_terms(sketch)[1] for sketch in sketches)
+        return self.score_terms(sum(terms, self.free_terms))
+
     def compute_expected_margin(self, fused: Fusion, other: Fusion) -> float:
         """Return the gain over `other` that the probabilities of `fused` imply.
 
@@ -175,13 +186,15 @@ class TaskFusion:
 
         return self._get_or_compute(("terms", source.key, source.is_linearized), fit_source)
 
+    def _rank_sources(self, sources: Iterable[ModelSource]) -> list[ModelSource]:
+        return sorted(sources, key=lambda x: -self.get_source_fit(x).stack.loss_reduction)
+
     def _limit_hidden_units(self, sources: Sequence[ModelSource]) -> Sequence[ModelSource]:
         if self.task.model.kind != "mlp" or len(sources) <= _MAX_MLP_SOURCE_COUNT:
             return sources
-        ranked = sorted(sources, key=lambda x: -self.get_source_fit(x).stack.loss_reduction)
         return [
             replace(source, is_linearized=rank >= _MAX_MLP_SOURCE_COUNT)
-            for rank, source in enumerate(ranked)
+            for rank, source in enumerate(self._rank_sources(sources))
         ]
 
     @cached_property
@@ -191,8 +204,8 @@ class TaskFusion:
         return TaskFusion(task, self._cache)
 
     def _estimate_distillation_loss(self, sources: Sequence[ModelSource], gain: float) -> float:
-        linear = self._linear_fusion
-        terms = (linear._get_source_terms(replace(x, is_linearized=False))[1] for x in sources)
+        linear, leaders = self._linear_fusion, self._rank_sources(sources)[:_LEADER_COUNT]
+        terms = (linear._get_source_terms(replace(x, is_linearized=False))[1] for x in leaders)
         non_linear_gain = max(gain - linear.score_terms(sum(terms, linear.free_terms)), 0)
         ratio = len(self.task.scorer.class_slices) / self.task.model.hidden_units
         return (

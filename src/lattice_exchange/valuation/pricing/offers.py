@@ -98,15 +98,21 @@ class OfferBuilder:
             self._fusions[key] = self.session.fusion.fuse_sellers(sellers)
         return self._fusions[key]
 
-    def compute_shares(self, profiles: Sequence[SellerProfile]) -> dict[str, float]:
-        """Return the positive Shapley values of those `profiles` that are worth selling, by ID."""
+    def compute_shares(
+        self, profiles: Sequence[SellerProfile], *, is_final: bool = False
+    ) -> dict[str, float]:
+        """Return the positive Shapley values of those `profiles` that are worth selling, by ID.
+
+        Args:
+            is_final: The stage at which the caller estimates `profiles` anyway.
+        """
         named = sorted(profiles, key=lambda profile: profile.seller_id)
         if len(named) == 1 and not self._has_margin(named):
             return {}  # This saves the estimate, which costs more.
         if len(named) == 1 and not self.entitlement.profiles:
             return {named[0].seller_id: 1.0}  # `build_offer` requires a gain from it.
         eligible = list(filter(self._passes_solo_test, named))
-        players = named if self._are_complementary(named, eligible) else eligible
+        players = named if self._are_complementary(named, eligible, is_final=is_final) else eligible
         if len(players) < 2:
             return {profile.seller_id: 1.0 for profile in players}
         values = self._get_shapley_values([*map(_get_priced_profile, players)])
@@ -201,8 +207,10 @@ class OfferBuilder:
         min_gain = 0.0 if is_pooled else -_MAX_REPAIRABLE_LOSS
         return self.session.screen_seller(profile).predicted_gain > min_gain
 
-    def _are_complementary(self, named: list[SellerProfile], eligible: list[SellerProfile]) -> bool:
-        """Return whether all of `named` clearly beat `eligible`, by the proxy and by estimate."""
+    def _are_complementary(
+        self, named: list[SellerProfile], eligible: list[SellerProfile], *, is_final: bool
+    ) -> bool:
+        """Return whether all of `named` beat each one alone, and clearly beat `eligible`."""
 
         def compute_proxy_gain(profiles: list[SellerProfile]) -> float:
             fusion = self.session.fusion
@@ -215,6 +223,8 @@ class OfferBuilder:
         return (
             len(named) > len(eligible)
             and len(self._add_purchased(named)) > 1
+            and self.estimate_mix(named, is_final=is_final).estimate.predicted_gain
+            > max(self.session.screen_seller(profile).predicted_gain for profile in named)
             and all(
                 get_gain(named) > get_gain(eligible) + _MIN_COMPLEMENT_GAIN
                 for get_gain in (compute_proxy_gain, predict_gain)
@@ -239,9 +249,4 @@ def _get_priced_profile(profile: SellerProfile) -> SellerProfile:
     """Return `profile`, without its pilots if they do not fit its audited sketch."""
     if max(profile.pilot_share_errors.values(), default=0.0) <= _MAX_SHARE_ERROR:
         return profile
-    return remove_pilots(profile)
-
-
-def remove_pilots(profile: SellerProfile) -> SellerProfile:
-    """Return `profile` as a fusion that may use only its audited sketch sees it."""
     return replace(profile, evidence_id=f"{profile.evidence_id}-sketch", pilots=SellerPilots())
