@@ -161,7 +161,7 @@ def _differentiate_loss(
 def _minimize_loss(
     offsets: Matrix, sources: Matrices, labels: Indices, penalties: Vector
 ) -> tuple[FloatArray, float, FloatArray]:
-    """Return the optimum, its loss reduction and its variances, or NaN if an input is not finite."""
+    """Return the optimum, its loss reduction and its variances, or NaN for non-finite inputs."""
     point, step, variances = (
         np.zeros(len(penalties)),
         np.zeros(len(penalties)),

@@ -118,7 +118,10 @@ class OfferBuilder:
         values = self._get_shapley_values([*map(_get_priced_profile, players)])
         rounded = {p.seller_id: round(float(v), 2) for p, v in zip(players, values, strict=True)}
         positive = {seller_id: value for seller_id, value in rounded.items() if value > 0}
-        return positive or {players[int(values.argmax())].seller_id: 1.0}
+        # Each seller adds fitted weights, whose optimism can exceed a small margin.
+        if positive and self._has_margin([x for x in players if x.seller_id in positive]):
+            return positive
+        return {players[int(values.argmax())].seller_id: 1.0}
 
     def build_offer(self, shares: Mapping[str, float], *, is_final: bool = False) -> Offer | None:
         """Price the sellers in `shares`, or return None if they add nothing to the entitlement.
