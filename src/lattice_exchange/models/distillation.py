@@ -18,7 +18,6 @@ from lattice_exchange.protocol.arrays import FloatArray
 
 _STEP_COUNT = 3_000
 _LEARNING_RATE_AT_UNIT_WIDTH = 0.16
-_WEIGHT_DECAY = 1e-5
 _MAX_REAL_ROW_COUNT = 16_384
 _BLOCK_ROW_COUNT, _MAX_BLOCK_COUNT = 4_096, 24
 _MAX_SYNTHETIC_VALUE_COUNT = 2**26
@@ -70,7 +69,7 @@ def distill_network(
         targets,
         batches=batches,
         learning_rate=_LEARNING_RATE_AT_UNIT_WIDTH / math.sqrt(len(center)),
-        weight_decay=_WEIGHT_DECAY,
+        weight_decay=0.0,  # Decay would align the student's units with the teacher's.
     )
     (weights, biases), output_layer = split_layers(parameters, architecture)
     weights = weights * scales[:, None]
