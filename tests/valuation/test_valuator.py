@@ -384,6 +384,7 @@ def test_a_pilot_from_a_table_with_other_class_shares_is_not_priced(market):
     assert good.pilot_share_errors["mlp"] < 0.05 < 0.4 < error
     assert discounted.predicted_gain == honest.predicted_gain
     assert discounted.priced_gain < honest.priced_gain - 1
+    assert discounted.lines[0].reserve_cents < honest.lines[0].reserve_cents
 
 
 def test_a_subgroup_of_copies_is_withheld_even_with_one_distant_row(market):

@@ -70,7 +70,7 @@ class Valuator:
         profiles = _get_profiles(builder.market, request.seller_ids)
         reasons = _find_ineligible_sellers(builder, request.seller_ids)
         eligible = [profile for profile in profiles if profile.seller_id not in reasons]
-        shares = builder.compute_shares(eligible, is_final=is_final)
+        shares = builder.compute_shares(eligible)
         valuation = self._describe_offer(builder, builder.build_offer(shares, is_final=is_final))
         valuation = self._add_prediction(valuation, profiles, is_final=is_final)
         return _add_omissions(valuation, builder, request, reasons, default_reason="no_gain")

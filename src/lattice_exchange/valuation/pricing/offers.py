@@ -98,28 +98,20 @@ class OfferBuilder:
             self._fusions[key] = self.session.fusion.fuse_sellers(sellers)
         return self._fusions[key]
 
-    def compute_shares(
-        self, profiles: Sequence[SellerProfile], *, is_final: bool = False
-    ) -> dict[str, float]:
-        """Return the positive Shapley values of those `profiles` that are worth selling, by ID.
-
-        Args:
-            is_final: The stage at which the caller estimates `profiles` anyway.
-        """
+    def compute_shares(self, profiles: Sequence[SellerProfile]) -> dict[str, float]:
+        """Return the positive Shapley values of those `profiles` that are worth selling, by ID."""
         named = sorted(profiles, key=lambda profile: profile.seller_id)
-        if len(named) == 1 and not self._has_margin(named):
-            return {}  # This saves the estimate, which costs more.
         if len(named) == 1 and not self.entitlement.profiles:
-            return {named[0].seller_id: 1.0}  # `build_offer` requires a gain from it.
+            return {named[0].seller_id: 1.0} if self._is_worth_selling(named) else {}
         eligible = list(filter(self._passes_solo_test, named))
-        players = named if self._are_complementary(named, eligible, is_final=is_final) else eligible
+        players = named if self._are_complementary(named, eligible) else eligible
         if len(players) < 2:
             return {profile.seller_id: 1.0 for profile in players}
         values = self._get_shapley_values([*map(_get_priced_profile, players)])
         rounded = {p.seller_id: round(float(v), 2) for p, v in zip(players, values, strict=True)}
         positive = {seller_id: value for seller_id, value in rounded.items() if value > 0}
         # Each seller adds fitted weights, whose optimism can exceed a small margin.
-        if positive and self._has_margin([x for x in players if x.seller_id in positive]):
+        if self._is_worth_selling([x for x in players if x.seller_id in positive]):
             return positive
         return {players[int(values.argmax())].seller_id: 1.0}
 
@@ -130,19 +122,22 @@ class OfferBuilder:
         The final estimate may read a seller's unproven label counts, so it affects no price.
         """
         profiles = [self.market.profiles[seller_id] for seller_id in sorted(shares)]
-        if not (profiles and self._has_margin(profiles)):
+        if not self._is_worth_selling(profiles):
             return None
+        # A fusion ignores a seller that harms pooled training, so naming one cannot lower the cap.
+        estimates = [
+            self.estimate_mix(profiles).estimate,
+            *map(self.session.screen_seller, profiles),
+        ]
         margin = self._measure_margin(profiles)
-        if (priced_gain := self._apply_cap(margin, profiles)) is None:
-            return None
-        entry = self.estimate_mix(profiles, is_final=is_final)
-        if not (
-            _predicts_gain(entry.estimate) or _predicts_gain(self.estimate_mix(profiles).estimate)
-        ):
-            return None
-        deliverable = self.fuse_sellers(profiles)
+        priced_gain = max(compute_priced_gain(margin, estimate) for estimate in estimates)
+        priced = list(map(_get_priced_profile, profiles))
         reserve_gain = compute_reserve_gain(
-            self.session, profiles, deliverable, self.entitlement, self.tariff.reserve_share
+            self.session,
+            priced,
+            self.fuse_sellers(priced),
+            self.entitlement,
+            self.tariff.reserve_share,
         )
         amounts = compute_line_amounts(
             priced_gain,
@@ -150,6 +145,7 @@ class OfferBuilder:
             [shares[profile.seller_id] for profile in profiles],
             self.tariff,
         )
+        entry = self.estimate_mix(profiles, is_final=is_final)
         seller_ids = (profile.seller_id for profile in entry.mix.profiles)
         weights = dict(zip(seller_ids, entry.mix.loss_shares.tolist(), strict=True))
         lines = tuple(
@@ -162,22 +158,7 @@ class OfferBuilder:
             )
             for profile, amount in zip(profiles, amounts, strict=True)
         )
-        return Offer(lines, entry, deliverable, margin, priced_gain)
-
-    def _apply_cap(self, margin: float, profiles: Sequence[SellerProfile]) -> float | None:
-        """Return the priced gain under the highest cap of the mix and its sellers, if any gains.
-
-        A fusion ignores a seller that harms pooled training, so naming one cannot lower the cap.
-        """
-
-        def get_highest_gain(estimates: Iterable[Estimate]) -> float | None:
-            gains = (compute_priced_gain(margin, x) for x in estimates if _predicts_gain(x))
-            return max(gains, default=None)
-
-        estimates = list(map(self.session.screen_seller, profiles))
-        if get_highest_gain(estimates) != round_figure(margin):
-            estimates.append(self.estimate_mix(profiles).estimate)
-        return get_highest_gain(estimates)
+        return Offer(lines, entry, self.fuse_sellers(profiles), margin, priced_gain)
 
     def _get_shapley_values(self, players: Sequence[SellerProfile]) -> FloatArray:
         fusion = self.session.fusion
@@ -191,8 +172,13 @@ class OfferBuilder:
     def _add_purchased(self, profiles: Iterable[SellerProfile]) -> list[SellerProfile]:
         return [*self.entitlement.profiles.values(), *profiles]
 
-    def _has_margin(self, profiles: Sequence[SellerProfile]) -> bool:
-        return round_figure(self._measure_margin(profiles)) >= _MIN_PRICED_GAIN
+    def _is_worth_selling(self, profiles: Sequence[SellerProfile]) -> bool:
+        return (
+            bool(profiles)
+            and round_figure(self._measure_margin(profiles)) >= _MIN_PRICED_GAIN
+            and round_figure(self.estimate_mix(profiles).estimate.predicted_gain)
+            >= _MIN_PRICED_GAIN
+        )
 
     def _measure_margin(self, profiles: Sequence[SellerProfile]) -> float:
         """Return the gain beyond the entitlement that new rows will show, from priced evidence."""
@@ -210,9 +196,7 @@ class OfferBuilder:
         min_gain = 0.0 if is_pooled else -_MAX_REPAIRABLE_LOSS
         return self.session.screen_seller(profile).predicted_gain > min_gain
 
-    def _are_complementary(
-        self, named: list[SellerProfile], eligible: list[SellerProfile], *, is_final: bool
-    ) -> bool:
+    def _are_complementary(self, named: list[SellerProfile], eligible: list[SellerProfile]) -> bool:
         """Return whether all of `named` beat each one alone, and clearly beat `eligible`."""
 
         def compute_proxy_gain(profiles: list[SellerProfile]) -> float:
@@ -226,7 +210,7 @@ class OfferBuilder:
         return (
             len(named) > len(eligible)
             and len(self._add_purchased(named)) > 1
-            and self.estimate_mix(named, is_final=is_final).estimate.predicted_gain
+            and predict_gain(named)
             > max(self.session.screen_seller(profile).predicted_gain for profile in named)
             and all(
                 get_gain(named) > get_gain(eligible) + _MIN_COMPLEMENT_GAIN
@@ -244,12 +228,13 @@ def compute_priced_gain(margin: float, estimate: Estimate, cap_share: float = CA
     return max(round_figure(min(margin, cap)), _MIN_PRICED_GAIN)
 
 
-def _predicts_gain(estimate: Estimate) -> bool:
-    return round_figure(estimate.predicted_gain) >= _MIN_PRICED_GAIN
-
-
 def _get_priced_profile(profile: SellerProfile) -> SellerProfile:
     """Return `profile`, without its pilots if they do not fit its audited sketch."""
     if max(profile.pilot_share_errors.values(), default=0.0) <= _MAX_SHARE_ERROR:
         return profile
-    return replace(profile, evidence_id=f"{profile.evidence_id}-sketch", pilots=SellerPilots())
+    return replace(
+        profile,
+        evidence_id=f"{profile.evidence_id}-sketch",
+        pilots=SellerPilots(),
+        operator_gain=0.0,
+    )
