@@ -1,12 +1,13 @@
 """Replays the workload's numerical work in one process, to time a change by itself.
 
-Run it with `OPENBLAS_NUM_THREADS=1`. The sellers' evidence and the buyers' networks are computed
-once, and kept in the market directory. Equal arguments give equal requests, so `--compare` shows
-how the answers changed.
+The sellers' evidence and the buyers' networks are computed once, and kept in the market directory.
+Equal arguments give equal requests, so `--compare` shows how the answers changed.
 """
 
 import argparse
 import json
+import os
+import sys
 import time
 import zlib
 from collections import Counter
@@ -21,6 +22,7 @@ import numpy as np
 
 from benchmarks.load import workload
 from lattice_exchange.datasets.transform import fit_transform
+from lattice_exchange.exchange.workers.fork_server import build_worker_environment
 from lattice_exchange.exchange.workers.shared_cache import (
     LOCAL_CACHE_BYTES,
     SharedCache,
@@ -174,4 +176,6 @@ def _convert_rows(rows: workload.Rows) -> workload.Rows:
 
 
 if __name__ == "__main__":
+    if (environment := build_worker_environment()) != os.environ:
+        os.execve(sys.executable, sys.orig_argv, environment)
     main()

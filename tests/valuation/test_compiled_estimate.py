@@ -11,6 +11,7 @@ from lattice_exchange.valuation.estimation import row_model
 from lattice_exchange.valuation.estimation.classifiers import VOTER_NAMES, Classifiers
 from lattice_exchange.valuation.estimation.covariates import ClassCovariates, MixDescription
 from lattice_exchange.valuation.estimation.row_statistics import measure_rows
+from lattice_exchange.valuation.estimation.scores import score_classifiers
 from lattice_exchange.valuation.estimation.votes import COMPETITOR_COUNT, Votes
 
 ROW_COUNT, TRUE_TEMPERATURE = 3_001, 1.5
@@ -74,3 +75,18 @@ def test_the_fit_and_the_exchange_compute_the_same_row_model(labelled_classifier
     expected = row_model.predict_row_accuracies(terms, settings)
     np.testing.assert_allclose(accuracies, expected, atol=1e-5)
     np.testing.assert_allclose(means, row_model.average_rows(terms, expected), atol=1e-5)
+
+
+@pytest.mark.parametrize("scale", [0, 1e-3, 1, 4])
+def test_auroc_from_histograms_is_within_a_hundredth_of_a_point(labelled_classifiers, scale):
+    classifiers, labels = labelled_classifiers
+    models, scorer = classifiers.log_probabilities, Scorer.from_sorted_labels(labels, "auroc")
+    models.update({name: log_softmax(scale * values, axis=0) for name, values in models.items()})
+    matrix = np.zeros((len(ClassCovariates._fields), labels[-1] + 1), np.float32)
+    rows = measure_rows(classifiers, labels)
+    description = MixDescription(None, ClassCovariates(*matrix), matrix, 1 + matrix[0], rows)
+
+    scores = score_classifiers(scorer, classifiers, description)[0].scores
+
+    expected = {name: scorer.compute_score(np.exp(x)) / 100 for name, x in models.items()}
+    assert scores == pytest.approx(expected, abs=1e-4)

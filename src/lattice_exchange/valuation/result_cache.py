@@ -1,9 +1,11 @@
 """Memoization of the intermediate results that one task's valuations share."""
 
 import pickle
-from collections import OrderedDict
 from collections.abc import Callable
+from contextlib import suppress
 from typing import Protocol, TypeVar, cast
+
+from cachetools import LRUCache
 
 ValueT = TypeVar("ValueT")
 CacheKey = tuple[object, ...]
@@ -27,18 +29,17 @@ class LocalResultCache:
     """A least-recently-used `ResultCache` in the memory of this process."""
 
     def __init__(self, capacity_bytes: int = _DEFAULT_CAPACITY_BYTES) -> None:
-        self._free_bytes = capacity_bytes
-        self._entries: OrderedDict[CacheKey, tuple[object, int]] = OrderedDict()
+        self._entries: LRUCache[CacheKey, object] = LRUCache(capacity_bytes, _measure_pickle_bytes)
 
     def get_or_compute(self, key: CacheKey, compute: Callable[[], ValueT]) -> ValueT:
         """Implement `ResultCache`. An entry's size is that of its pickle."""
         if key in self._entries:
-            self._entries.move_to_end(key)
-            return cast(ValueT, self._entries[key][0])
+            return cast(ValueT, self._entries[key])
         value = compute()
-        size_bytes = len(pickle.dumps(value, protocol=pickle.HIGHEST_PROTOCOL))
-        self._entries[key] = value, size_bytes
-        self._free_bytes -= size_bytes
-        while self._free_bytes < 0:
-            self._free_bytes += self._entries.popitem(last=False)[1][1]
+        with suppress(ValueError):  # It exceeds the capacity.
+            self._entries[key] = value
         return value
+
+
+def _measure_pickle_bytes(value: object) -> int:
+    return len(pickle.dumps(value, protocol=pickle.HIGHEST_PROTOCOL))

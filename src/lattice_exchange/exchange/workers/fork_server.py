@@ -38,6 +38,11 @@ _SERVER_PROGRAM = f"import sys, {__name__} as server; server.serve_forks(sys.arg
 _received_descriptors: list[int] = []
 
 
+def build_worker_environment() -> dict[str, str]:
+    """Return this process's environment, with the allocator and BLAS settings of a worker."""
+    return _ALLOCATOR_ENVIRONMENT | os.environ | _SINGLE_THREAD_ENVIRONMENT
+
+
 class ForkServer:
     """The node's handle to the server, which it starts on first use and after an exit."""
 
@@ -82,7 +87,7 @@ class ForkServer:
             process = await asyncio.create_subprocess_exec(
                 *(sys.executable, "-P", "-c", _SERVER_PROGRAM, self._setup_function.__module__),
                 stdin=server_socket.fileno(),
-                env=_ALLOCATOR_ENVIRONMENT | os.environ | _SINGLE_THREAD_ENVIRONMENT,
+                env=build_worker_environment(),
             )
             return process, node_socket.dup()
 

@@ -5,12 +5,13 @@ import hashlib
 import math
 from collections.abc import Iterable, Mapping
 from importlib import resources
-from typing import NamedTuple, get_args
+from typing import Annotated, NamedTuple, TypeAlias, get_args
 
 import msgspec
 import numpy as np
 from scipy.special import expit
 
+from lattice_exchange.models.compilation import Doubles, build_array_type, compile_kernel
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.specs import Metric
 from lattice_exchange.valuation.estimation.classifiers import Stage
@@ -28,6 +29,8 @@ _MAX_STANDARD_SCORE = 3.0
 
 INTERCEPT, NOVELTY = "intercept", "novelty"
 Coefficients = dict[str, float]
+_SCORE_NAMES = (*Covariates._fields, INTERCEPT, NOVELTY)
+_Ranges: TypeAlias = Annotated[FloatArray, build_array_type(np.float64, 2)]
 
 
 class CovariateRange(NamedTuple):
@@ -82,7 +85,7 @@ class IntervalConstants(msgspec.Struct, frozen=True, forbid_unknown_fields=True)
     between_sources: float
 
 
-class StageConstants(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class StageConstants(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
     """The constants of one stage.
 
     Attributes:
@@ -99,21 +102,36 @@ class StageConstants(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
         `INTERCEPT` is 1, and `NOVELTY` is the scores' root mean square, minus 1.
         """
-        scores = {}
-        for name, value in covariates._asdict().items():
-            lower, mean, upper, deviation = self.covariates[name]
-            score = (min(max(value, lower), upper) - mean) / deviation
-            scores[name] = _MAX_STANDARD_SCORE * math.tanh(score / _MAX_STANDARD_SCORE)
-        novelty = math.hypot(*scores.values()) / math.sqrt(len(scores)) - 1
-        return scores | {INTERCEPT: 1.0, NOVELTY: novelty}
+        scores = _standardize_values(np.array(covariates), self._ranges).tolist()
+        novelty = math.hypot(*scores) / math.sqrt(len(scores)) - 1
+        return dict(zip(_SCORE_NAMES, (*scores, 1.0, novelty), strict=True))
 
     def measure_extrapolation(self, covariates: Covariates) -> float:
         """Return the distance of `covariates` from their ranges, in units of each range."""
-        distances = []
-        for name, value in covariates._asdict().items():
-            lower, _, upper, _ = self.covariates[name]
-            distances.append(max(lower - value, value - upper, 0) / max(upper - lower, 0.1))
-        return math.hypot(*distances)
+        return _measure_distance(np.array(covariates), self._ranges)
+
+    @functools.cached_property
+    def _ranges(self) -> FloatArray:
+        return np.array([self.covariates[name] for name in Covariates._fields], float)
+
+
+@compile_kernel
+def _standardize_values(values: Doubles, ranges: _Ranges) -> FloatArray:
+    scores = np.empty(len(values))
+    for index, value in enumerate(values):
+        lower, mean, upper, deviation = ranges[index]
+        score = (min(max(value, lower), upper) - mean) / deviation
+        scores[index] = _MAX_STANDARD_SCORE * math.tanh(score / _MAX_STANDARD_SCORE)
+    return scores
+
+
+@compile_kernel
+def _measure_distance(values: Doubles, ranges: _Ranges) -> float:
+    total = 0.0
+    for index, value in enumerate(values):
+        lower, _, upper, _ = ranges[index]
+        total += (max(lower - value, value - upper, 0.0) / max(upper - lower, 0.1)) ** 2
+    return math.sqrt(total)
 
 
 class Manifest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

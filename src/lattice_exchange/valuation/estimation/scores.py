@@ -7,6 +7,7 @@ import numpy as np
 from lattice_exchange.models.compilation import (
     Doubles,
     Indices,
+    Matrix,
     MutableMatrix,
     Scalar,
     Vector,
@@ -29,6 +30,9 @@ RANKING_METRICS: tuple[Metric, ...] = ("auroc", "sensitivity")
 # The value of a row whose class gets the probability 0 everywhere.
 ABSENT_CLASS_VALUES: dict[Metric, float] = {"auroc": 0.5, "sensitivity": 0.0}
 _TRUE_SEED_COUNT = 3
+_BIN_COUNT = 2_048
+# Below the smallest loss of a float32 probability that is not 1.
+_MIN_LOSS = np.float32(3e-8)
 
 
 @dataclass(frozen=True)
@@ -72,7 +76,39 @@ def score_classifiers(
 
 
 def _score_ranking(scorer: Scorer, log_probabilities: FloatArray) -> FloatArray:
+    if scorer.metric == "auroc":
+        return _rank_in_histograms(log_probabilities, scorer.labels)
     return scorer.score_rows(np.exp(log_probabilities))
+
+
+@compile_kernel
+def _rank_in_histograms(log_probabilities: Matrix, labels: Indices) -> FloatArray:
+    """Approximate each row's value of AUROC without sorting: rows in one bin count as tied."""
+    class_count, row_count = log_probabilities.shape
+    values, losses = np.empty(row_count, np.float32), np.empty(row_count, np.float32)
+    bins, counts = np.empty(row_count, np.uint32), np.empty(_BIN_COUNT + 2, np.int32)
+    for label in range(class_count):
+        start, stop = np.searchsorted(labels, label), np.searchsorted(labels, label + 1)
+        for row in range(row_count):
+            losses[row] = max(-log_probabilities[label, row], _MIN_LOSS)
+        # The bits of a positive float are nearly linear in its logarithm.
+        bits = losses.view(np.int32)
+        lowest = highest = bits[0]
+        for row in range(row_count):
+            lowest, highest = min(lowest, bits[row]), max(highest, bits[row])
+        scale = np.float32(_BIN_COUNT / (highest - lowest + 1))
+        for row in range(row_count):
+            bins[row] = 1 + np.int32(scale * np.float32(np.uint32(highest - bits[row])))
+        counts.fill(0)
+        for negatives in (bins[:start], bins[stop:]):
+            for index in negatives:
+                counts[index] += 1
+        total = 0
+        for index in range(len(counts)):
+            counts[index] = total = total + counts[index]
+        for row in range(start, stop):
+            values[row] = (counts[bins[row] - 1] + counts[bins[row]]) / (2 * total)
+    return values
 
 
 @compile_kernel

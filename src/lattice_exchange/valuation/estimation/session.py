@@ -79,7 +79,7 @@ class TaskSession:
 
     def screen_seller(self, profile: SellerProfile) -> Estimate:
         """Return the screening estimate of `profile` alone, under pooled weighting."""
-        mix = Mix.from_profiles([profile], len(self.task.train.labels))
+        mix = Mix((profile,), (1.0,), len(self.task.train.labels))
         return self._get_estimate(mix, SCREENING_STAGES[self.task.model.kind])
 
     def _get_screening_gain(self, mix: Mix) -> float:
