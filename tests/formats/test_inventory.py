@@ -63,7 +63,7 @@ RAW_DECODER_COUNTS = {
     # Messages between supervisors: `tests/store/test_rejoin.py`.
     "store.replication.transport": 2,
     # No version: a pipe to a child process, a cache keyed by code or version, or package data.
-    "exchange.market.profile_cache": 1,
+    "exchange.market.profile_cache": 2,
     "exchange.workers.cache_files": 2,
     "exchange.workers.shared_cache": 1,
     "exchange.workers.worker_process": 2,

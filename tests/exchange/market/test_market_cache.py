@@ -191,7 +191,9 @@ async def test_a_node_builds_a_profile_that_its_owner_does_not_provide(market, f
     elif fault == "silent":
         owner.gateway.answer_cache_query = lambda _: asyncio.Event().wait()
     elif fault == "damaged":
-        owner.gateway.answer_cache_query = AsyncMock(return_value=b"truncated")
+        owner.gateway.answer_cache_query = AsyncMock(
+            return_value=msgspec.msgpack.encode([[0], b"truncated"])
+        )
     else:
         owner.presence.cache_version = "other code"
 

@@ -71,6 +71,7 @@ def test_random_changes_give_the_summary_and_nearest_sellers_of_a_full_build(cac
         nearest_ids = select_nearest_ids(task, results, market, seller_ids, len(originals) - 1)
         assert nearest_ids == [profile.seller_id for profile in originals[:-1]]
         copy_counts.append(len(market.summary.original_ids))
+    assert cache.build_snapshot(None, cached).copy_pairs == snapshot.copy_pairs != frozenset()
     assert max(copy_counts) > 2
     assert min(np.diff(copy_counts)) < 0
 

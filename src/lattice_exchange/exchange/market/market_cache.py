@@ -19,7 +19,12 @@ from lattice_exchange.exchange.market.market_snapshots import (
     MarketSnapshot,
     SnapshotBuilder,
 )
-from lattice_exchange.exchange.market.profile_cache import CachedProfile, Prior, ProfileCache
+from lattice_exchange.exchange.market.profile_cache import (
+    CachedProfile,
+    LazyPrior,
+    Prior,
+    ProfileCache,
+)
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.workers.cache_files import CacheFile
 from lattice_exchange.ledger.service import Ledger
@@ -66,7 +71,7 @@ class MarketCache:
         self._profile_cache = profile_cache
         self._context_file: CacheFile | None = None
         self._context_lock = asyncio.Lock()
-        self._prior: Prior | None = None
+        self._prior: LazyPrior | None = None
         self._is_prior_final = False
         self._profiles: dict[str, CachedProfile] = {}
         self._listings: Mapping[str, Listing] = {}
@@ -100,6 +105,7 @@ class MarketCache:
         """Return a market with the given commitments by seller ID, even if they are not listed."""
         snapshot = await self.refresh_snapshot()
         profiles = dict(snapshot.profiles)
+        prior = LazyPrior(snapshot.prior.sample_id, lambda: asyncio.sleep(0, snapshot.prior))
         for seller_id, commitment_id in commitment_ids.items():
             cached = snapshot.listings.get(seller_id)
             if cached is None or cached.commitment_id != commitment_id:
@@ -108,7 +114,7 @@ class MarketCache:
                     raise LatticeError(ErrorCode.UNKNOWN_SELLER, f"{seller_id=} was never listed")
                 purchased = msgspec.structs.replace(listing, commitment_id=commitment_id)
                 profiles[seller_id] = await self._profile_cache.load_profile(
-                    purchased, snapshot.prior, is_urgent=False
+                    purchased, prior, is_urgent=False
                 )
         return await self._builder.build_snapshot(snapshot, snapshot.prior, profiles)
 
@@ -130,7 +136,7 @@ class MarketCache:
             prior = await self._update_prior(catalogue)
             await self._update_profiles(catalogue.listings, prior)
             snapshot = await self._builder.build_snapshot(
-                self.snapshot, prior, dict(self._profiles)
+                self.snapshot, await prior.get_prior(), dict(self._profiles)
             )
             self.snapshot = snapshot.replace_listings(catalogue.listings)
             self._source_versions = versions
@@ -139,21 +145,35 @@ class MarketCache:
             self._profile_cache.peers.announce_cache()
         return self.snapshot
 
-    async def _update_prior(self, catalogue: Catalogue) -> Prior:
+    async def _update_prior(self, catalogue: Catalogue) -> LazyPrior:
         if self._prior is not None and self._is_prior_final:
             return self._prior
         commitment_ids = (await self._select_prior_sample(catalogue)).commitment_ids
         sample_id = hashlib.sha256(repr(commitment_ids).encode()).hexdigest()
         if self._prior is None or self._prior.sample_id != sample_id:
-            sketches = [await self._evidence.get_sketch(item) for item in commitment_ids]
-            context_file = await self.get_context_file()
-            prior = Prior(sample_id, context_file, self._directory.allocate_file("prior"))
-            await self._workers.run_job(market_jobs.write_prior, context_file, sketches, prior.file)
-            self._prior = prior
-            self._is_prior_final = _PRIOR_REFIT_GROWTH * len(sketches) >= _MAX_PRIOR_SAMPLE_SIZE
+            self._prior = self._create_prior(sample_id, commitment_ids)
+        self._is_prior_final = _PRIOR_REFIT_GROWTH * len(commitment_ids) >= _MAX_PRIOR_SAMPLE_SIZE
         return self._prior
 
-    async def _update_profiles(self, listings: Mapping[str, Listing], prior: Prior) -> None:
+    def _create_prior(self, sample_id: str, commitment_ids: tuple[str, ...]) -> LazyPrior:
+        lock, prior = asyncio.Lock(), None
+
+        async def get_prior() -> Prior:
+            nonlocal prior
+            async with lock:
+                if prior is None:
+                    sketches = await asyncio.gather(*map(self._evidence.get_sketch, commitment_ids))
+                    context, file = (
+                        await self.get_context_file(),
+                        self._directory.allocate_file("prior"),
+                    )
+                    await self._workers.run_job(market_jobs.write_prior, context, sketches, file)
+                    prior = Prior(sample_id, context, file)
+                return prior
+
+        return LazyPrior(sample_id, get_prior)
+
+    async def _update_profiles(self, listings: Mapping[str, Listing], prior: LazyPrior) -> None:
         """Keep each profile as it is built, so that a store outage loses no finished work."""
 
         async def update_profile(listing: Listing, is_urgent: bool) -> None:
@@ -176,7 +196,7 @@ class MarketCache:
         self._piloted_segment_count += len(piloted_ids)
 
     def _list_outdated(
-        self, listings: Mapping[str, Listing], prior: Prior, piloted_ids: set[str]
+        self, listings: Mapping[str, Listing], prior: LazyPrior, piloted_ids: set[str]
     ) -> list[Listing]:
         now, get_segment_ids = time.monotonic(), self._evidence.get_segment_ids
         return [

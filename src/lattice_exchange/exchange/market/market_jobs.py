@@ -84,6 +84,11 @@ def write_block(profile_files: Sequence[FilePath], output_file: FilePath) -> Non
     save_object(ProfileBlock.from_profiles(list(map(load_object, profile_files))), output_file)
 
 
+def find_market_copies(paths: MarketPaths, changed_ids: Set[str]) -> CopyPairs:
+    """Return the pairs of copies in the blocks of `paths` that include one of `changed_ids`."""
+    return update_copy_pairs(frozenset(), changed_ids, *map_market_files(paths))
+
+
 def write_market(
     paths: MarketPaths,
     previous_pairs: CopyPairs,

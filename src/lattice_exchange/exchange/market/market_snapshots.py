@@ -18,6 +18,8 @@ from lattice_exchange.valuation.market.profile_blocks import BLOCK_SIZE, split_i
 # A change of so few profiles takes tens of milliseconds, and a quote may be waiting for it.
 MAX_URGENT_CHANGE_COUNT = 4
 
+_BLOCKS_PER_COPY_TEST = 2
+
 
 @dataclass(frozen=True)
 class _CachedBlock:
@@ -87,19 +89,36 @@ class SnapshotBuilder:
         )
         blocks = [*kept_blocks, *new_blocks]
         market_file = self.directory.allocate_file("market")
+        paths = MarketPaths(
+            {seller_id: os.fspath(file) for seller_id, file in files.items()},
+            tuple(os.fspath(block.file) for block in blocks),
+        )
+        if previous is None:
+            known_pairs, changed_ids = await self._find_all_copies(paths, blocks), set()
+        else:
+            known_pairs = previous.copy_pairs
         copy_pairs = await run_job(
-            market_jobs.write_market,
-            MarketPaths(
-                {seller_id: os.fspath(file) for seller_id, file in files.items()},
-                tuple(os.fspath(block.file) for block in blocks),
-            ),
-            previous.copy_pairs if previous else frozenset(),
-            changed_ids,
-            market_file,
+            market_jobs.write_market, paths, known_pairs, changed_ids, market_file
         )
         market_files = MarketFiles(prior.context_file, market_file)
         version = previous.version + 1 if previous else 0
         return MarketSnapshot(version, market_files, profiles, prior, blocks, copy_pairs)
+
+    async def _find_all_copies(
+        self, paths: MarketPaths, blocks: Sequence[_CachedBlock]
+    ) -> CopyPairs:
+        """Test groups of blocks in parallel, each against itself and the blocks before it."""
+
+        async def test_group(start: int) -> CopyPairs:
+            end = start + _BLOCKS_PER_COPY_TEST
+            return await self.workers.run_job(
+                market_jobs.find_market_copies,
+                replace(paths, blocks=paths.blocks[:end]),
+                {seller_id for block in blocks[start:end] for seller_id in block.seller_ids},
+            )
+
+        starts = range(0, len(blocks), _BLOCKS_PER_COPY_TEST)
+        return frozenset().union(*await asyncio.gather(*map(test_group, starts)))
 
     def _plan_blocks(
         self, blocks: Sequence[_CachedBlock], files: Mapping[str, CacheFile], changed_ids: set[str]

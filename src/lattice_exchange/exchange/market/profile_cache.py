@@ -8,6 +8,7 @@ import asyncio
 import hashlib
 import math
 import time
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -22,7 +23,11 @@ from lattice_exchange.exchange.errors import WorkerCrashError
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.market import market_jobs
 from lattice_exchange.exchange.market.evidence import EvidenceStore
-from lattice_exchange.exchange.workers.cache_files import CacheFile, PersistentCacheDirectory
+from lattice_exchange.exchange.workers.cache_files import (
+    CacheFile,
+    PersistentCacheDirectory,
+    is_content_intact,
+)
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.ledger.types import Listing
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
@@ -56,6 +61,13 @@ class Prior(NamedTuple):
     file: CacheFile
 
 
+class LazyPrior(NamedTuple):
+    """A prior that is fitted only if a profile has to be built."""
+
+    sample_id: str
+    get_prior: Callable[[], Awaitable[Prior]]
+
+
 class ProfileInputs(NamedTuple):
     """Everything that determines a seller's profile.
 
@@ -76,6 +88,11 @@ class _ProfileQuery(NamedTuple):
     inputs: ProfileInputs
     commitment_id: str
     is_urgent: bool
+
+
+class _ProfileCopy(NamedTuple):
+    class_indices: tuple[int, ...]
+    content: memoryview
 
 
 @dataclass(frozen=True, eq=False)
@@ -110,7 +127,7 @@ class ProfileCache:
         self._shared: TTLCache[ProfileInputs, CachedProfile] = TTLCache(math.inf, _SHARING_SECONDS)
 
     async def load_profile(
-        self, listing: Listing, prior: Prior, *, is_urgent: bool
+        self, listing: Listing, prior: LazyPrior, *, is_urgent: bool
     ) -> CachedProfile:
         """Return the profile of `listing`. It is the same object while its inputs are the same."""
         commitment = await self._evidence.get_commitment(listing.commitment_id)
@@ -128,7 +145,7 @@ class ProfileCache:
             or await self._build_once(query, prior)
         )
 
-    async def answer_query(self, encoded_query: bytes, prior: Prior) -> bytes | None:
+    async def answer_query(self, encoded_query: bytes, prior: LazyPrior) -> bytes | None:
         """Return the file that a peer's `load_profile` asks for, or None if this node cannot."""
         query = msgspec.msgpack.decode(encoded_query, type=_ProfileQuery)
         if query.inputs.prior_sample_id != prior.sample_id:
@@ -136,7 +153,10 @@ class ProfileCache:
         profile = self._shared[query.inputs] = await self._build_once(query, prior)
         if profile.file is not None:
             with suppress(OSError):
-                return await asyncio.to_thread(Path(profile.file).read_bytes)
+                content = await asyncio.to_thread(Path(profile.file).read_bytes)
+                return msgspec.msgpack.encode(
+                    _ProfileCopy(profile.class_indices, memoryview(content))
+                )
         return None
 
     def delete_unused_files(self) -> None:
@@ -158,25 +178,31 @@ class ProfileCache:
             file = self._directory.claim_file(name)
             if file and (profile := await self._verify_copy(query, file)):
                 return profile
-            content = await self.peers.fetch_content(
+            reply = await self.peers.fetch_content(
                 query.inputs.seller_id,
                 msgspec.msgpack.encode(query),
                 _URGENT_FETCH_TIMEOUT_SECONDS if query.is_urgent else _FETCH_TIMEOUT_SECONDS,
             )
-            if content is None:
+            if reply is None:
                 return None
+            copy = msgspec.msgpack.decode(reply, type=_ProfileCopy)
             file = self._directory.allocate_file(name)
-            await asyncio.to_thread(Path(file).write_bytes, content)
-            return await self._verify_copy(query, file)
+            is_intact = await asyncio.to_thread(_write_if_intact, copy.content, file)
+            return self._add_profile(query, file, copy.class_indices) if is_intact else None
 
     async def _verify_copy(self, query: _ProfileQuery, file: CacheFile) -> CachedProfile | None:
         run_job = self._workers.run_urgent if query.is_urgent else self._workers.run_job
         if (class_indices := await run_job(market_jobs.verify_profile, file)) is None:
             return None
+        return self._add_profile(query, file, class_indices)
+
+    def _add_profile(
+        self, query: _ProfileQuery, file: CacheFile, class_indices: tuple[int, ...]
+    ) -> CachedProfile:
         profile = self._loaded[query.inputs] = CachedProfile(query.inputs, file, class_indices)
         return profile
 
-    async def _build_once(self, query: _ProfileQuery, prior: Prior) -> CachedProfile:
+    async def _build_once(self, query: _ProfileQuery, prior: LazyPrior) -> CachedProfile:
         async def build_in_slot() -> CachedProfile:
             async with self._build_slots:
                 profile = self._loaded[query.inputs] = await self._build_profile(query, prior)
@@ -186,8 +212,8 @@ class ProfileCache:
             self._builds.start_task(query.inputs, build_in_slot)
         )
 
-    async def _build_profile(self, query: _ProfileQuery, prior: Prior) -> CachedProfile:
-        inputs = query.inputs
+    async def _build_profile(self, query: _ProfileQuery, lazy_prior: LazyPrior) -> CachedProfile:
+        inputs, prior = query.inputs, await lazy_prior.get_prior()
         sketch = await self._evidence.get_sketch(query.commitment_id)
         pilots = await self._evidence.get_pilot_results(inputs.solo_pilot_ids)
         file = self._directory.allocate_file(_hash_value(inputs))
@@ -213,6 +239,10 @@ class ProfileCache:
             retry_delay_seconds = _CRASH_RETRY_DELAY_SECONDS if has_crashed else math.inf
             return CachedProfile(inputs, None, (), time.monotonic() + retry_delay_seconds)
         return CachedProfile(inputs, file, class_indices)
+
+
+def _write_if_intact(content: memoryview, file: CacheFile) -> bool:
+    return is_content_intact(content) and Path(file).write_bytes(content) > 0
 
 
 def _hash_value(value: object) -> str:

@@ -123,9 +123,13 @@ def save_object(value: object, path: FilePath) -> None:
 def is_file_intact(path: FilePath) -> bool:
     """Return whether `path` is as `save_object` wrote it. A power loss can truncate a file."""
     try:
-        content = Path(path).read_bytes()
+        return is_content_intact(Path(path).read_bytes())
     except OSError:
         return False
+
+
+def is_content_intact(content: bytes | memoryview) -> bool:
+    """Return whether `content` is that of a file from `save_object`."""
     body, trailer = content[: -_CHECKSUM.size], content[-_CHECKSUM.size :]
     return bool(body) and trailer == _CHECKSUM.pack(zlib.crc32(body))
 
