@@ -26,19 +26,21 @@ _PILOT_WIDTH = 128
 _PRUNING_STRIDE = 5
 _BATCH_SIZE = 64
 # These are for the pilots' width. A narrower network takes more steps, each of them cheaper.
-_STEP_COUNT, _STEP_WIDTH_EXPONENT = 240, 0.35
-_SELLER_ROW_COUNT, _MIN_ROWS_PER_CLASS = 3_072, 64
-_LEARNING_RATE, _MOMENT_DECAYS = 0.008, (0.8, 0.97)
+_STEP_COUNT, _STEP_WIDTH_EXPONENT = 320, 0.35
+_SELLER_ROW_COUNT, _MIN_ROWS_PER_CLASS = 4_096, 64
+_LEARNING_RATE, _MOMENT_DECAYS = 0.008, (0.7, 0.97)
 # Full training learns more from a larger mix, so the rows and the steps grow with its size.
-# A buyer's row counts several times, because the initial network has seen none of them.
+# A buyer's row counts several times in that size.
 _UNIT_ROW_COUNT, _BUYER_ROW_FACTOR, _SIZE_RANGE = 60_000, 5, (0.5, 16)
-_ROW_SIZE_EXPONENT, _STEP_SIZE_EXPONENT = 0.5, 0.3
+_ROW_SIZE_EXPONENT, _STEP_SIZE_EXPONENT = 0.3, 0.15
 # Clipping makes a pilot's logits about this much too large.
 _PILOT_OVERCONFIDENCE = 1.7
 # Full training takes more steps on a larger mix, in which the buyer's rows move the network
 # further than their share of a fixed number of steps would.
 _NEUTRAL_ROW_COUNT = 30_000
 _BUYER_MASS_EXPONENT = 0.3
+# The initial network has seen none of the buyer's rows, and brief training would underfit them.
+_BUYER_MASS_FACTOR = 1.3
 # Every batch holds this many rows of each side, weighted to its share of the loss, so that a few
 # hundred steps see a small buyer as precisely as full training does.
 _MIN_BATCH_ROW_COUNT = 12
@@ -56,7 +58,6 @@ def predict_with_mlp_surrogate(
         task, mix, max(drawn_count, _MIN_ROWS_PER_CLASS * len(task.class_groups))
     )
     architecture, parameters = _initialize_network(task, mix, inputs, rng)
-    # Training runs in the buyer's standardized coordinates, where the penalty is isotropic.
     center, (matrix, inverse) = _compute_center(mix), task.standardization
     (weights, biases), (_, output_biases) = split_layers(parameters, architecture)
     biases += center @ weights
@@ -100,7 +101,7 @@ def _plan_batches(
     """Sample the sellers' rows, which have `masses`, and the buyer's, by their mass."""
     rng, labels = np.random.default_rng(0), task.train.labels
     seller_masses, buyer_masses = masses.sum(axis=0), class_weights.take(labels)
-    buyer_weight = mix.buyer_row_weight * _compute_buyer_factor(mix)
+    buyer_weight = _BUYER_MASS_FACTOR * mix.buyer_row_weight * _compute_buyer_factor(mix)
     totals = np.array([seller_masses.sum(), buyer_masses.sum() * buyer_weight])
     size = int(_BATCH_SIZE * totals[0] / totals.sum())
     size = min(max(size, _MIN_BATCH_ROW_COUNT), _BATCH_SIZE - _MIN_BATCH_ROW_COUNT)

@@ -45,6 +45,9 @@ from lattice_exchange.valuation.tasks.validation_checks import compare_with_trai
 from lattice_exchange.valuation.types import TaskData
 
 _MAX_SPECTRUM_ROW_COUNT = 1_000
+# At 0.5 the surrogate's inputs are the buyer's standardized features, where the penalty is
+# isotropic. Slightly whiter inputs let it reach the weak directions that full training reaches.
+_STANDARDIZATION_EXPONENT = 0.375
 
 
 @dataclass(frozen=True)
@@ -57,8 +60,7 @@ class PreparedTask:
     Attributes:
         class_groups: The task's class for each of the schema's.
         train: The buyer's rows, and the task's L2 penalty as a quadratic form in those units.
-        standardization: The map from model inputs to coordinates in which that penalty is
-            isotropic, and its inverse.
+        standardization: The map from model inputs to the MLP surrogate's, and its inverse.
         validation_inputs: Shape (row_count, dimension + 1), with a bias column.
         validation_blocks: Those rows without the bias column, for evaluating models.
         validation_residuals: What the projection drops of those rows.
@@ -220,6 +222,6 @@ def _build_penalty(context: MarketContext, deviations: FloatArray, l2_penalty: f
 def _build_standardization(penalty: FloatArray) -> FloatArray:
     """Return a symmetric map that keeps the mean variance of isotropic inputs, and its inverse."""
     eigenvalues, eigenvectors = np.linalg.eigh(penalty[:-1, :-1].astype(np.float64))
-    scales = np.maximum(eigenvalues, 1e-6 * eigenvalues[-1]) ** -0.5
+    scales = np.maximum(eigenvalues, 1e-6 * eigenvalues[-1]) ** -_STANDARDIZATION_EXPONENT
     scales /= np.sqrt(np.mean(scales**2))
     return rebuild_matrices(np.array([scales, 1 / scales]), eigenvectors).astype(np.float32)
