@@ -1,12 +1,18 @@
 """Excess valuations are refused before the application, and so the store, sees them."""
 
 import asyncio
+from contextlib import ExitStack
 from types import SimpleNamespace
 
 import httpx
 import pytest
 
-from lattice_exchange.exchange.http.load_shedding import shed_excess_valuations
+from lattice_exchange.exchange.errors import RateLimitError
+from lattice_exchange.exchange.http.load_shedding import MAX_PENDING_COUNT as MAX_NODE_PENDING_COUNT
+from lattice_exchange.exchange.http.load_shedding import (
+    ValuationAdmission,
+    shed_excess_valuations,
+)
 from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.protocol.api_operator import Party, Quota
@@ -28,7 +34,9 @@ class BlockedNode:
             get_quota=lambda _: Quota(pending_valuation_count=MAX_PENDING_COUNT),
         )
         workers = WorkerPool(worker_count=1, max_queue_seconds=5.0, metrics=NodeMetrics())
-        transport = httpx.ASGITransport(shed_excess_valuations(self.run_app, directory, workers))
+        transport = httpx.ASGITransport(
+            shed_excess_valuations(self.run_app, ValuationAdmission(directory, workers))
+        )
         self._client = httpx.AsyncClient(transport=transport, base_url="https://node")
         self.is_released = asyncio.Event()
 
@@ -56,3 +64,16 @@ async def test_only_the_excess_of_an_active_buyer_is_refused_while_the_store_is_
     assert refusal.headers["retry-after"] == "1"
     assert {response.status_code for response in await asyncio.gather(*pending)} == {200}
     assert (await node.start_request("flood")).status_code == 200
+
+
+def test_full_node_admits_only_the_buyers_below_an_equal_share():
+    workers = WorkerPool(worker_count=1, max_queue_seconds=5.0, metrics=NodeMetrics())
+    admission = ValuationAdmission(SimpleNamespace(get_quota=lambda _: Quota()), workers)
+    with ExitStack() as stack:
+        for index in range(MAX_NODE_PENDING_COUNT):
+            stack.enter_context(admission.admit_valuation(f"busy-{index % 16}"))
+
+        for _ in range(10):
+            stack.enter_context(admission.admit_valuation("light"))
+        with pytest.raises(RateLimitError):
+            stack.enter_context(admission.admit_valuation("busy-0"))

@@ -2,23 +2,28 @@
 
 import asyncio
 import io
+import math
 import socket
 import ssl
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Coroutine, Sequence
 from contextlib import asynccontextmanager, nullcontext, suppress
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import aiohttp
 from yarl import URL
 
 from lattice_exchange.client.errors import InputError, classify_errors
+from lattice_exchange.client.event_loop import get_loop_time
 from lattice_exchange.client.messages import Failure, Request, Response, decode_failure
+from lattice_exchange.client.quote_stream import QuoteStream, WebSocket
 from lattice_exchange.protocol.api import MESSAGEPACK_MEDIA_TYPE, QUEUE_DELAY_HEADER, TIMEOUT_HEADER
-from lattice_exchange.protocol.api_routes import GET_READINESS
+from lattice_exchange.protocol.api_routes import CREATE_QUOTE, GET_READINESS
 from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.protocol.proxies import find_proxy_url
+from lattice_exchange.protocol.quote_stream import MAX_STREAMED_BODY_BYTES, QUOTE_STREAM_PATH
 
 CONNECT_TIMEOUT_SECONDS = 5.0
 # Below the idle timeouts of the exchange and of common NAT gateways.
@@ -27,6 +32,9 @@ IDLE_TIMEOUT_SECONDS = 25.0
 MAX_HANDSHAKE_COUNT = 8
 # Twice a buyer's default quota of pending requests at one node. Further calls wait in the client.
 MAX_REQUESTS_PER_NODE = 128
+# After a node or a proxy has refused a quote stream, quotes use HTTP for this long.
+_STREAM_RETRY_SECONDS = 30.0
+_STREAM_CLOSE_TIMEOUT = aiohttp.ClientWSTimeout(ws_close=0.1)
 # The kernel ends a connection whose peer has vanished. macOS names the first option TCP_KEEPALIVE.
 _KEEPALIVE_OPTIONS = {"TCP_KEEPIDLE": 5, "TCP_KEEPALIVE": 5, "TCP_KEEPINTVL": 2, "TCP_KEEPCNT": 5}
 _UNSENT_ERRORS = (
@@ -84,6 +92,8 @@ class ConnectionPool:
             self._proxy_urls = {api_url: find_proxy_url(api_url) for api_url in api_urls}
         # Probes have their own session. Behind a backlog, they would wait for a new connection.
         self._reusable_sessions: dict[_SessionKey, _NodeSession] = {}
+        self._streams: dict[str, QuoteStream] = {}
+        self._stream_retry_times = dict.fromkeys(api_urls, -math.inf)
         self._closing_tasks: set[asyncio.Task[None]] = set()
 
     async def send_request(
@@ -92,12 +102,16 @@ class ConnectionPool:
         """Return the successful response, or else the failure."""
         key = _SessionKey(api_url, is_probe=request.route is GET_READINESS)
         try:
-            async with (
-                self._use_session(key, reuse_connection) as session,
-                asyncio.timeout(timeout_seconds),
-                nullcontext() if key.is_probe else session.request_slots,
-            ):
-                return await self._fetch_response(session.http, api_url, request, timeout_seconds)
+            async with asyncio.timeout(timeout_seconds):
+                if result := await self._send_on_stream(api_url, request):
+                    return result
+                async with (
+                    self._use_session(key, reuse_connection) as session,
+                    nullcontext() if key.is_probe else session.request_slots,
+                ):
+                    return await self._fetch_response(
+                        session.http, api_url, request, timeout_seconds
+                    )
         except aiohttp.ClientConnectorCertificateError as error:
             message = (
                 f"cannot verify {api_url}; ca_file must be the market's root certificate: "
@@ -111,14 +125,16 @@ class ConnectionPool:
 
     def discard_connections(self, api_url: str) -> None:
         """Reuse none of the present connections to `api_url`. Their requests continue."""
+        if stream := self._streams.pop(api_url, None):
+            self._start_closing(stream.close())
         for is_probe in (False, True):
             if session := self._reusable_sessions.pop(_SessionKey(api_url, is_probe), None):
                 self._close_unused_session(session)
 
     async def close(self) -> None:
         """Close the idle connections now, and the others when their requests end."""
-        for key in list(self._reusable_sessions):
-            self.discard_connections(key.api_url)
+        for api_url in self._proxy_urls:
+            self.discard_connections(api_url)
         await asyncio.gather(*self._closing_tasks)
 
     @asynccontextmanager
@@ -137,9 +153,48 @@ class ConnectionPool:
 
     def _close_unused_session(self, session: _NodeSession) -> None:
         if not session.request_count:
-            task = asyncio.create_task(session.http.close())
-            self._closing_tasks.add(task)
-            task.add_done_callback(self._closing_tasks.discard)
+            self._start_closing(session.http.close())
+
+    def _start_closing(self, closing: Coroutine[Any, Any, None]) -> None:
+        task = asyncio.create_task(closing)
+        self._closing_tasks.add(task)
+        task.add_done_callback(self._closing_tasks.discard)
+
+    async def _send_on_stream(self, api_url: str, request: Request) -> Response | Failure | None:
+        """Return None if `request` must use HTTP."""
+        if request.route is not CREATE_QUOTE or get_loop_time() < self._stream_retry_times[api_url]:
+            return None
+        if not request.content or len(request.content) > MAX_STREAMED_BODY_BYTES:
+            return None
+        if api_url not in self._streams:
+            connect = partial(self._open_websocket, api_url)
+            self._streams[api_url] = QuoteStream(connect, IDLE_TIMEOUT_SECONDS)
+        try:
+            response = await self._streams[api_url].request_quote(request.content)
+        except aiohttp.WSServerHandshakeError:
+            self._stream_retry_times[api_url] = get_loop_time() + _STREAM_RETRY_SECONDS
+            return None
+        return _build_result(
+            api_url,
+            response.status,
+            bytes(response.body),
+            response.retry_after,
+            response.queue_seconds,
+        )
+
+    @asynccontextmanager
+    async def _open_websocket(self, api_url: str) -> AsyncIterator[WebSocket]:
+        async with _NodeSession(self._tls_context).http as http:
+            async with asyncio.timeout(2 * CONNECT_TIMEOUT_SECONDS):
+                websocket = await http.ws_connect(
+                    api_url + QUOTE_STREAM_PATH,
+                    headers={"Authorization": self._authorization},
+                    proxy=self._proxy_urls[api_url],
+                    timeout=_STREAM_CLOSE_TIMEOUT,
+                    autoping=False,
+                )
+            async with websocket:
+                yield websocket
 
     async def _fetch_response(
         self, http: aiohttp.ClientSession, api_url: str, request: Request, timeout_seconds: float
@@ -161,11 +216,17 @@ class ConnectionPool:
         ) as response:
             content = await response.read()
         queue_seconds = _parse_seconds(response.headers.get(QUEUE_DELAY_HEADER, ""))
-        if response.status // 100 == 2:
-            return Response(content, queue_seconds)
         retry_after = response.headers.get("Retry-After", "")
-        failure = decode_failure(api_url, response.status, content, retry_after)
-        return replace(failure, queue_seconds=queue_seconds)
+        return _build_result(api_url, response.status, content, retry_after, queue_seconds)
+
+
+def _build_result(
+    api_url: str, status: int, content: bytes, retry_after: str, queue_seconds: float | None
+) -> Response | Failure:
+    if status // 100 == 2:
+        return Response(content, queue_seconds)
+    failure = decode_failure(api_url, status, content, retry_after)
+    return replace(failure, queue_seconds=queue_seconds)
 
 
 def _parse_seconds(text: str) -> float | None:

@@ -24,18 +24,21 @@ from lattice_exchange.exchange.http import (
 )
 from lattice_exchange.exchange.http.deadlines import cancel_abandoned_valuations
 from lattice_exchange.exchange.http.endpoints import ApiCall, Endpoint
-from lattice_exchange.exchange.http.load_shedding import shed_excess_valuations
+from lattice_exchange.exchange.http.load_shedding import ValuationAdmission, shed_excess_valuations
 from lattice_exchange.exchange.http.middleware import (
     UploadBudget,
     record_latency,
     refuse_stalled_bodies,
 )
-from lattice_exchange.exchange.http.requests import TypedRequest, authorize_request
+from lattice_exchange.exchange.http.quote_stream import serve_quote_streams
+from lattice_exchange.exchange.http.requests import (
+    MAX_JSON_BODY_BYTES,
+    TypedRequest,
+    authorize_request,
+)
 from lattice_exchange.exchange.http.responses import build_error_response
 from lattice_exchange.exchange.http.services import ApiServices
 from lattice_exchange.protocol.api import ErrorResponse, Identity
-
-MAX_JSON_BODY_BYTES = 2**20
 
 ENDPOINTS: list[Endpoint] = [
     *common_routes.ENDPOINTS,
@@ -85,12 +88,11 @@ def create_app(
             ),
         ),
     )
+    admission = ValuationAdmission(services.directory, services.workers)
     guarded_app = shed_excess_valuations(
-        cancel_abandoned_valuations(refuse_stalled_bodies(app)),
-        services.directory,
-        services.workers,
+        cancel_abandoned_valuations(refuse_stalled_bodies(app)), admission
     )
-    return record_latency(guarded_app, services.metrics)
+    return serve_quote_streams(record_latency(guarded_app, services.metrics), services, admission)
 
 
 def _build_handler(

@@ -29,7 +29,7 @@ from lattice_exchange.protocol.signatures import SignedDocument
 @implement_route(api_routes.CREATE_TASK)
 async def create_task(call: ApiCall, data: Upload[TaskRequest]) -> Task:
     """Store a task and train its baseline. The same request returns the same task."""
-    async with admit_buyer_request(call) as buyer_id:
+    async with admit_buyer_request(call, is_upload=True) as buyer_id:
         return await call.services.tasks.create_task(buyer_id, data)
 
 
@@ -86,13 +86,13 @@ async def get_valuation(call: ApiCall, job_id: str) -> ValuationJob:
 
 
 @asynccontextmanager
-async def admit_buyer_request(call: ApiCall) -> AsyncIterator[str]:
+async def admit_buyer_request(call: ApiCall, *, is_upload: bool = False) -> AsyncIterator[str]:
     """Yield the buyer's ID, after admission control and under the request timeout."""
     services, buyer_id = call.services, call.identity.party_id
     max_pending_count = services.directory.get_quota(buyer_id).pending_valuation_count
     timeout_seconds = services.config.request_timeout_seconds
     try:
-        with services.workers.admit_request(buyer_id, max_pending_count):
+        with services.workers.admit_request(buyer_id, max_pending_count, is_upload=is_upload):
             async with asyncio.timeout(timeout_seconds):
                 yield buyer_id
     except TimeoutError:

@@ -1,35 +1,49 @@
 """One HTTP connection, with limits on the time and the size of a request's headers."""
 
 import asyncio
-from functools import cached_property
 
+from uvicorn.config import Config
 from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol
+from uvicorn.protocols.websockets.websockets_sansio_impl import WebSocketsSansIOProtocol
+from uvicorn.server import ServerState
 
 HEADER_TIMEOUT_SECONDS = 10.0
 MAX_HEADER_BYTES = 64 * 2**10
+# In a scope's state, the tasks of the requests that the connection's WebSocket is serving.
+STREAM_REQUESTS_KEY = "stream_requests"
+_CLOSED_EVENT_KEY = "connection_closed"
 
 
 class HttpConnection(HttpToolsProtocol):
-    """Uvicorn times a connection out only between a response and the next byte that arrives."""
+    """Uvicorn times a connection out only between a response and the next byte that arrives.
 
-    _header_timer: asyncio.TimerHandle | None = None
-    _header_byte_count = 0
-    _was_authenticated = False
+    Attributes:
+        closed: Set once the connection has ended, also after an upgrade to a WebSocket.
+    """
 
-    @cached_property
-    def closed(self) -> asyncio.Event:
-        """Set once the connection has ended."""
-        return asyncio.Event()
+    def __init__(self, config: Config, server_state: ServerState) -> None:
+        self.closed = asyncio.Event()
+        self._stream_requests: dict[int, asyncio.Task[None]] = {}
+        state = {STREAM_REQUESTS_KEY: self._stream_requests, _CLOSED_EVENT_KEY: self.closed}
+        super().__init__(config, server_state, state)
+        self._header_timer: asyncio.TimerHandle | None = None
+        self._header_byte_count = 0
+        self._was_authenticated = False
 
     @property
     def is_serving(self) -> bool:
-        """Whether a request's headers have arrived, and its response is not complete."""
-        return self.cycle is not None and not self.cycle.response_complete
+        """Whether a request has begun to arrive, and its response is not complete."""
+        has_http_request = self.cycle is not None and not self.cycle.response_complete
+        return has_http_request or bool(self._stream_requests)
 
     @property
     def is_authenticated(self) -> bool:
         """Whether any request on this connection had a valid API key."""
         return self._was_authenticated or (self.cycle is not None and "user" in self.cycle.scope)
+
+    def handle_websocket_upgrade(self) -> None:
+        self._was_authenticated = True  # The application closes a WebSocket without a valid key.
+        super().handle_websocket_upgrade()
 
     def connection_made(self, transport: asyncio.Transport) -> None:  # type: ignore[override]
         super().connection_made(transport)
@@ -63,3 +77,11 @@ class HttpConnection(HttpToolsProtocol):
         if self._header_timer is not None:
             self._header_timer.cancel()
             self._header_timer = None
+
+
+class StreamConnection(WebSocketsSansIOProtocol):
+    """An `HttpConnection` after its upgrade to a WebSocket."""
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.app_state[_CLOSED_EVENT_KEY].set()
+        super().connection_lost(exc)

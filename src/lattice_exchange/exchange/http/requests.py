@@ -1,7 +1,7 @@
 """Authentication and decoding. A request is authenticated before its body is read."""
 
 from collections.abc import Callable, Collection
-from typing import Any
+from typing import Any, TypeVar
 
 import msgspec
 from litestar import Request
@@ -9,11 +9,14 @@ from litestar.connection import ASGIConnection
 from litestar.types import Scope
 
 from lattice_exchange.exchange.parties.directory import Directory
-from lattice_exchange.protocol.api import Role
+from lattice_exchange.protocol.api import Identity, Role
 from lattice_exchange.protocol.api_routes import CREATE_QUOTE, RANK_SELLERS
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.validation_errors import convert_validation_error
 
+BodyT = TypeVar("BodyT")
+
+MAX_JSON_BODY_BYTES = 2**20
 _VALUATION_ROUTES = {(route.method, route.path) for route in (CREATE_QUOTE, RANK_SELLERS)}
 
 
@@ -26,20 +29,29 @@ class TypedRequest(Request[Any, Any, Any]):
 
     async def json(self) -> Any:
         """Decode a JSON body."""
-        return await self._decode_body(msgspec.json.decode, "JSON")
+        return decode_json_body(await self.body(), self.route_handler.opt["route"].request_type)
 
     async def msgpack(self) -> Any:
         """Decode a MessagePack body."""
-        return await self._decode_body(msgspec.msgpack.decode, "MessagePack")
+        body_type = self.route_handler.opt["route"].request_type
+        return _decode_body(await self.body(), body_type, msgspec.msgpack.decode, "MessagePack")
 
-    async def _decode_body(self, decode: Callable[..., Any], format_name: str) -> Any:
-        try:
-            return decode(await self.body(), type=self.route_handler.opt["route"].request_type)
-        except msgspec.ValidationError as error:
-            raise convert_validation_error(error) from None
-        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-            message = f"invalid {format_name} body: {error}"
-            raise LatticeError(ErrorCode.INVALID_REQUEST, message) from None
+
+def decode_json_body(content: bytes, body_type: type[BodyT]) -> BodyT:
+    """Decode untrusted JSON, or raise a `LatticeError` that names the invalid field."""
+    return _decode_body(content, body_type, msgspec.json.decode, "JSON")
+
+
+def _decode_body(
+    content: bytes, body_type: type[BodyT], decode: Callable[..., BodyT], format_name: str
+) -> BodyT:
+    try:
+        return decode(content, type=body_type)
+    except msgspec.ValidationError as error:
+        raise convert_validation_error(error) from None
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        message = f"invalid {format_name} body: {error}"
+        raise LatticeError(ErrorCode.INVALID_REQUEST, message) from None
 
 
 def is_valuation_request(scope: Scope) -> bool:
@@ -67,10 +79,15 @@ async def authorize_request(
         raise LatticeError(
             ErrorCode.UNAUTHENTICATED, "expected the header 'Authorization: Bearer <api_key>'"
         )
+    connection.scope["user"] = await authorize_key(api_key, directory, roles)
+
+
+async def authorize_key(api_key: str, directory: Directory, roles: Collection[Role]) -> Identity:
+    """Return the owner of `api_key`, or raise unless it has one of `roles`."""
     identity = await directory.authenticate_key(api_key)
     if identity.role not in roles:
         raise LatticeError(
             ErrorCode.FORBIDDEN,
             f"this route requires the role {' or '.join(roles)}, got {identity.role}",
         )
-    connection.scope["user"] = identity
+    return identity

@@ -86,6 +86,16 @@ def build_error_headers(error: LatticeError) -> dict[str, str]:
     return headers
 
 
+def convert_handler_error(exception: Exception, path: str) -> LatticeError:
+    """Return what the client may see of `exception`, and log it if that is not all."""
+    if isinstance(exception, LatticeError):
+        return exception
+    _logger.error("request_failed", path=path, exc_info=exception)
+    if isinstance(exception, OSError):  # Such as a full disk. Another node can serve the request.
+        return LatticeError(ErrorCode.UNAVAILABLE, "this node has an I/O error; see its log")
+    return LatticeError(ErrorCode.INTERNAL_ERROR, "see the log of the exchange node")
+
+
 def _may_have_written(request: Request[Any, Any, Any]) -> bool:
     """Return whether a payment or operator action reached its handler, which may fail midway."""
     if "user" not in request.scope or request.method == "GET":
@@ -95,16 +105,10 @@ def _may_have_written(request: Request[Any, Any, Any]) -> bool:
 
 
 def _convert_exception(request: Request[Any, Any, Any], exception: Exception) -> LatticeError:
-    if isinstance(exception, LatticeError):
-        return exception
-    if isinstance(exception, OSError):  # Such as a full disk. Another node can serve the request.
-        _logger.error("request_failed", path=request.scope["path"], exc_info=exception)
-        return LatticeError(ErrorCode.UNAVAILABLE, "this node has an I/O error; see its log")
     if isinstance(exception, HTTPException) and exception.detail == _DISCONNECTED_DETAIL:
         return LatticeError(ErrorCode.INVALID_REQUEST, exception.detail)
     if not isinstance(exception, HTTPException) or exception.status_code >= 500:
-        _logger.error("request_failed", path=request.scope["path"], exc_info=exception)
-        return LatticeError(ErrorCode.INTERNAL_ERROR, "see the log of the exchange node")
+        return convert_handler_error(exception, request.scope["path"])
     if exception.status_code == HTTPStatus.REQUEST_ENTITY_TOO_LARGE:
         max_bytes = request.route_handler.resolve_request_max_body_size()
         return LatticeError(ErrorCode.BODY_TOO_LARGE, f"the body exceeds {max_bytes} bytes")

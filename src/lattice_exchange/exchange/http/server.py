@@ -7,8 +7,9 @@ import ssl
 import uvicorn
 from litestar.types import ASGIApp
 
-from lattice_exchange.exchange.http.connection import HttpConnection
+from lattice_exchange.exchange.http.connection import HttpConnection, StreamConnection
 from lattice_exchange.exchange.http.listener import LimitedListener
+from lattice_exchange.exchange.http.requests import MAX_JSON_BODY_BYTES
 from lattice_exchange.protocol.tls import TlsFiles, create_server_context
 
 # Longer than the idle timeout of common clients, so that the client closes a connection first.
@@ -28,7 +29,9 @@ class ApiServer(uvicorn.Server):
                 app,
                 interface="asgi3",
                 lifespan="off",
-                ws="none",
+                ws=StreamConnection,
+                ws_max_size=MAX_JSON_BODY_BYTES,
+                ws_per_message_deflate=False,
                 log_level="warning",
                 access_log=False,
                 server_header=False,
@@ -40,7 +43,7 @@ class ApiServer(uvicorn.Server):
         self._address = address
         self._listener = LimitedListener(
             create_server_context(tls, ssl.CERT_NONE),
-            lambda: HttpConnection(self.config, self.server_state, {}),
+            lambda: HttpConnection(self.config, self.server_state),
             max_connection_count,
         )
 

@@ -67,7 +67,7 @@ class WorkerPool:
         self._metrics = metrics
         self._scheduler: Scheduler[_Call] = Scheduler(worker_count)
         self._idle_workers: dict[int, asyncio.Future[Job[_Call]]] = {}
-        self._pending_request_counts: Counter[str] = Counter()
+        self._pending_request_counts: Counter[tuple[str, bool]] = Counter()
         self._low_priority_workers: LowPriorityWorkers | None = None
         metrics.queued_jobs.set_function(self.count_queued_jobs)
 
@@ -116,14 +116,22 @@ class WorkerPool:
             )
 
     @contextmanager
-    def admit_request(self, buyer_id: str, max_pending_count: int) -> Iterator[None]:
-        """Call `check_admission`, and count the request as pending while the context is open."""
-        self.check_admission(buyer_id, self._pending_request_counts[buyer_id], max_pending_count)
-        self._pending_request_counts[buyer_id] += 1
+    def admit_request(
+        self, buyer_id: str, max_pending_count: int, *, is_upload: bool = False
+    ) -> Iterator[None]:
+        """Count a pending request while the context is open, or raise `RateLimitError`.
+
+        Uploads have their own count, so that a buyer's quotes cannot keep its new task out.
+        """
+        counts, key = self._pending_request_counts, (buyer_id, is_upload)
+        if counts[key] >= max(1, max_pending_count):
+            message = f"buyer {buyer_id} has reached pending_valuation_count={max_pending_count}"
+            raise RateLimitError(message, _RETRY_AFTER_SECONDS)
+        counts[key] += 1
         try:
             yield
         finally:
-            self._pending_request_counts[buyer_id] -= 1
+            counts[key] -= 1
 
     async def run_job(
         self, function: Callable[[*ArgumentsT], ResultT], *arguments: *ArgumentsT
