@@ -53,6 +53,8 @@ RAW_DECODER_COUNTS = {
     "models.export": 1,
     # The HTTP API: this file.
     "client.messages": 1,
+    "client.quote_stream": 1,
+    "exchange.http.quote_stream": 1,
     "exchange.http.requests": 2,
     # The gateway's frames: `tests/protocol/test_seller_channel.py`.
     "exchange.gateway.relay_messages": 1,
