@@ -25,7 +25,7 @@ OLD_PROCESSOR = {"OPENBLAS_CORETYPE": "Nehalem", "NUMBA_CPU_NAME": "generic"}
 
 
 def draw_stored_data():
-    """Return what nodes share through the store: the schema, the evidence and prepared tasks."""
+    """Return what nodes share through the store: the schema, the evidence, tasks and networks."""
     rng = np.random.default_rng(0)
     family = DermatologyFamily(rng)
     reference = sites.draw_reference_site(family, rng).sample_rows(2_000, rng)
@@ -37,19 +37,22 @@ def draw_stored_data():
     buyer = sites.draw_buyer_site(family, rng)
     rows = (*buyer.sample_rows(500, rng), *buyer.sample_rows(3_000, rng))
     tasks = [
-        prepare_task(context, TaskData(*rows, ModelSpec(kind, 64, 5.0), "accuracy", weighting))
+        (TaskData(*rows, ModelSpec(kind, 64, 5.0), "accuracy", weighting), {})
         for kind in ("logistic_regression", "mlp")
         for weighting in ("pooled", "optimized")
     ]
+    for data, networks in tasks:
+        prepare_task(context, data, networks=networks)
     return context, evidence, tasks
 
 
 def value_all_mixes(context, evidence, tasks):
     market = build_simulated_market(context, evidence)
     mixes = [mix for size in (1, 2, 3) for mix in itertools.combinations(evidence, size)]
+    valuators = [Valuator(prepare_task(context, data, networks=x)) for data, x in tasks]
     return [
         valuator.value_request(market, ValuationRequest(mix), Tariff())
-        for valuator in map(Valuator, tasks)
+        for valuator in valuators
         for mix in mixes
     ]
 

@@ -33,7 +33,7 @@ from lattice_exchange.models.panels import (
     add_panel_inner_products,
     add_panel_product,
 )
-from lattice_exchange.models.tiles import TILE_SIZE
+from lattice_exchange.models.tiles import TILE_SIZE, load_tile
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 
 # A unit that only pads a group is never active, so it gets no gradient.
@@ -264,11 +264,12 @@ def _propagate_backward(parameters: FloatArray, chunk: _Chunk, gradient: FloatAr
         add_panel_product(errors, PANEL_WIDTH, 1, hidden, output_sums)
         deltas.fill(0)
         add_panel_product(errors, 1, PANEL_WIDTH, _split_group(parameters, group, chunk)[2], deltas)
-        for row in range(PANEL_WIDTH):
-            for unit in range(len(bias_sums)):
-                offset = uint64(row * PANEL_WIDTH + unit)
-                deltas[offset] = delta = deltas[offset] * float32(hidden[offset] > float32(0))
-                bias_sums[unit] += delta
+        for offset in range(len(deltas)):
+            deltas[offset] = deltas[offset] if hidden[offset] > float32(0) else float32(0)
+        for row in range(0, PANEL_WIDTH, TILE_SIZE):
+            for unit in range(PANEL_WIDTH):
+                a, b, c, d = load_tile(deltas, row * PANEL_WIDTH + unit, PANEL_WIDTH)
+                bias_sums[unit] += a + b + c + d
         for panel in range(len(chunk.inputs)):
             panel_sums = weight_sums[panel * PANEL_SIZE : (panel + 1) * PANEL_SIZE]
             add_panel_product(chunk.inputs[panel], 1, PANEL_WIDTH, deltas, panel_sums)

@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from lattice_exchange.models.mlp import BATCH_SIZE, train_on_batches
+from lattice_exchange.models.mlp import train_on_batches
 from lattice_exchange.models.network import Architecture, initialize_parameters
 from lattice_exchange.protocol.api_quotes import FreeModelSpec
 from lattice_exchange.protocol.arrays import FloatArray
@@ -36,11 +36,11 @@ _MAX_RESEEDED_WIDTH = 1_024
 _L2_PENALTIES = (0.01, 0.1, 0.3, 1.0, 3.0, 10.0, 30.0, 100.0, 300.0, 1e3, 3e3, 1e4, 3e4, 1e5)
 _INITIAL_PENALTIES: dict[ModelKind, float] = {"logistic_regression": 100.0, "mlp": 30.0}
 _CLASS_WEIGHT_EXPONENTS = (0.0, 0.5, 1.0)
-# This schedule ends within about 0.3 points of the full one, at a quarter of its cost.
-_MLP_STEP_COUNT = 400
+# This schedule ends within about 0.3 points of the full one, at an eighth of its cost.
+_MLP_STEP_COUNT, _MLP_BATCH_SIZE, _MLP_MOMENT_DECAYS = 400, 128, (0.8, 0.97)
 _MLP_EPOCH_COUNT = 4
-_MAX_MLP_LEARNING_RATE = 0.01
-_MLP_LEARNING_RATE_AT_UNIT_WIDTH = 0.09
+_MAX_MLP_LEARNING_RATE = 0.008
+_MLP_LEARNING_RATE_AT_UNIT_WIDTH = 0.072
 
 
 class TaskFit(NamedTuple):
@@ -140,8 +140,8 @@ def _train_mlp_briefly(rows: FreeRows, model: ModelSpec, row_weights: FloatArray
     """Apply `row_weights` by sampling, so that a rare class does not make the gradient noisy."""
     (row_count, width), rng = rows.features.shape, np.random.default_rng(0)
     architecture = Architecture(width, model.hidden_units, int(rows.targets.max()) + 1)
-    step_count = max(_MLP_STEP_COUNT, _MLP_EPOCH_COUNT * row_count // BATCH_SIZE)
-    indices = sample_systematically(row_weights, step_count * BATCH_SIZE)
+    step_count = max(_MLP_STEP_COUNT, _MLP_EPOCH_COUNT * row_count // _MLP_BATCH_SIZE)
+    indices = sample_systematically(row_weights, step_count * _MLP_BATCH_SIZE)
     learning_rate = min(_MAX_MLP_LEARNING_RATE, _MLP_LEARNING_RATE_AT_UNIT_WIDTH / math.sqrt(width))
     return architecture, train_on_batches(
         initialize_parameters(architecture, rng),
@@ -151,4 +151,5 @@ def _train_mlp_briefly(rows: FreeRows, model: ModelSpec, row_weights: FloatArray
         batches=rng.permutation(indices).reshape(step_count, -1),
         learning_rate=learning_rate,
         weight_decay=model.l2_penalty / row_count,
+        moment_decays=_MLP_MOMENT_DECAYS,
     )
