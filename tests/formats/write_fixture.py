@@ -83,7 +83,7 @@ def save_stores(cluster: LocalCluster, paths: FixturePaths) -> str:
         cluster.stop_process(process_id)
     with paths.connect_to_replicas() as client:
         # Only the same code reads a prepared task, so it is no stored format.
-        client[DATABASE_NAME].documents.delete_many({"_id": re.compile("^prepared/")})
+        client[DATABASE_NAME].documents.delete_many({"_id": re.compile("^blob/prepared/")})
     paths.dump_database(DATABASE_NAME)
     run_lattice("ledger", "backup", "--config", node.config_file, "--output", paths.backup)
     with tempfile.NamedTemporaryFile(suffix=".toml") as config_file:

@@ -14,7 +14,7 @@ from lattice_exchange.store.sqlite import SqliteStore
 from testing.clusters import create_buyer_task, create_test_cluster, reissue_commitment
 from testing.waiting import wait_until
 
-BUYER_PREFIXES = ("quote/", "task", "blob/task/", "prepared/")
+BUYER_PREFIXES = ("quote/", "task", "blob/task/", "blob/prepared/")
 
 
 def list_buyer_keys(path):

@@ -10,6 +10,8 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from lattice_exchange.exchange.tasks.network_store import NetworkStore
 from lattice_exchange.exchange.workers.cache_files import CacheDirectory
 from lattice_exchange.protocol.signatures import DocumentSigner
+from lattice_exchange.store.base import MAX_VALUE_BYTES
+from lattice_exchange.store.blobs import get_blob, put_blob
 from lattice_exchange.store.config import SqliteConfig, open_store
 
 
@@ -17,7 +19,7 @@ from lattice_exchange.store.config import SqliteConfig, open_store
 def test_only_an_unaltered_file_is_fetched(tmp_path, change):
     directory = CacheDirectory(tmp_path / "cache")
     source, destination = directory.allocate_file("task"), directory.allocate_file("task")
-    Path(source).write_bytes(b"original")
+    Path(source).write_bytes(b"original" + bytes(MAX_VALUE_BYTES))
     signer, other_signer = (DocumentSigner(Ed25519PrivateKey.generate()) for _ in range(2))
 
     async def publish_and_fetch():
@@ -25,10 +27,11 @@ def test_only_an_unaltered_file_is_fetched(tmp_path, change):
         get_store = AsyncMock(return_value=store)
         publisher = NetworkStore(get_store, other_signer if change == "signer" else signer, 60)
         await publisher.publish_file("buyer", "second" if change == "task" else "first", source)
-        (document,) = await store.scan_documents("")
+        (document,) = await store.scan_documents("blob/")
         content = b"modified" if change == "content" else b"original"
-        key = document.key.replace("second", "first")
-        await store.put_document(key, document.value.replace(b"original", content))
+        key = document.key.removeprefix("blob/")
+        blob = await get_blob(store, key)
+        await put_blob(store, key.replace("second", "first"), blob.replace(b"original", content))
         is_fetched = await NetworkStore(get_store, signer, 60).fetch_file(
             "buyer", "first", destination
         )

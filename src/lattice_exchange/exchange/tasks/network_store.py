@@ -15,11 +15,13 @@ import msgspec
 from lattice_exchange.exchange.parties.buyer_stores import StoreLookup
 from lattice_exchange.exchange.workers.cache_files import CacheFile, compute_code_fingerprint
 from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.protocol.formats import decode_record
 from lattice_exchange.protocol.signatures import DocumentSigner, SignedDocument, verify_document
-from lattice_exchange.store.base import MAX_VALUE_BYTES, StoreError
+from lattice_exchange.store.base import StoreError
+from lattice_exchange.store.blobs import get_blob, put_blob
 
 _MAX_RETENTION_SECONDS = 86_400.0
-_MAX_CONTENT_BYTES = MAX_VALUE_BYTES - 4_096
+_MAX_CONTENT_BYTES = 128 * 2**20
 
 
 class _FileDigest(msgspec.Struct, frozen=True):
@@ -54,15 +56,15 @@ class NetworkStore:
         with suppress(StoreError):
             expires_at = time.time() + self._retention_seconds
             store = await self._get_store(buyer_id)
-            await store.put_object(digest.key, entry, expires_at=expires_at)
+            await put_blob(store, digest.key, msgspec.msgpack.encode(entry), expires_at=expires_at)
 
     async def fetch_file(self, buyer_id: str, key: str, file: CacheFile) -> bool:
         """Write the published content to `file`. Return False if there is none that verifies."""
         try:
             store = await self._get_store(buyer_id)
-            entry = await store.get_object(self._prefix + key, _Entry, allow_stale=True)
-            if entry is None:
+            if (blob := await get_blob(store, self._prefix + key, allow_stale=True)) is None:
                 return False
+            entry = decode_record(blob, _Entry)
             digest = verify_document(entry.digest, _FileDigest, self._signer.public_key)
         except LatticeError:
             return False

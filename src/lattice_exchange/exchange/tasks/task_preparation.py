@@ -2,14 +2,15 @@
 
 import asyncio
 import hashlib
+from collections.abc import MutableMapping
 from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
-from cachetools import LRUCache
 
 from lattice_exchange.exchange.market.market_cache import MarketCache
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
+from lattice_exchange.exchange.tasks.file_cache import create_file_cache
 from lattice_exchange.exchange.tasks.network_store import NetworkStore
 from lattice_exchange.exchange.tasks.task_jobs import TaskUpload, fit_model, write_task
 from lattice_exchange.exchange.workers.cache_files import CacheDirectory, CacheFile
@@ -17,7 +18,7 @@ from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.protocol.api_quotes import TaskRequest
 from lattice_exchange.valuation.tasks.free_alternative import TaskFit, list_task_fits
 
-_MAX_LOCAL_FILE_COUNT = 256
+_MAX_CACHED_BYTES = 2 * 2**30
 
 
 @dataclass
@@ -31,7 +32,9 @@ class TaskPreparer:
     published_files: NetworkStore
 
     def __post_init__(self) -> None:
-        self._networks_files: LRUCache[str, CacheFile] = LRUCache(_MAX_LOCAL_FILE_COUNT)
+        self._networks_files: MutableMapping[str, CacheFile] = create_file_cache(
+            _MAX_CACHED_BYTES, lambda file: file
+        )
 
     async def prepare_task(
         self, buyer_id: str, request: TaskRequest, encoded_request: bytes
@@ -64,6 +67,8 @@ class TaskPreparer:
         )
         if has_new_networks:
             self._networks_files[key] = networks_file
+        # The few candidates that a later search adds cost less to train again than to publish.
+        if has_new_networks and not trained_file:
             await self.published_files.publish_file(buyer_id, key, networks_file)
         return task_file, group_names
 

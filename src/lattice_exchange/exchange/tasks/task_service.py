@@ -2,9 +2,8 @@
 
 import asyncio
 import time
+from collections.abc import MutableMapping
 from dataclasses import dataclass
-
-from cachetools import LRUCache
 
 from lattice_exchange.datasets.label_groups import resolve_label_groups
 from lattice_exchange.exchange.config import ExchangeConfig
@@ -13,6 +12,7 @@ from lattice_exchange.exchange.market.market_cache import MarketCache
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.parties.buyer_stores import StoreLookup
 from lattice_exchange.exchange.parties.directory import Directory
+from lattice_exchange.exchange.tasks.file_cache import create_file_cache
 from lattice_exchange.exchange.tasks.lineage import derive_lineage_id
 from lattice_exchange.exchange.tasks.network_store import NetworkStore
 from lattice_exchange.exchange.tasks.task_jobs import decode_task_request
@@ -36,7 +36,7 @@ from lattice_exchange.protocol.api_quotes import (
 )
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError, prefix_errors
 
-_MAX_CACHED_TASK_COUNT = 4_096
+_MAX_CACHED_BYTES = 4 * 2**30
 
 
 @dataclass(frozen=True)
@@ -70,7 +70,9 @@ class TaskService:
         self._preparer = TaskPreparer(
             schemas, market_cache, workers, cache_directory, network_store
         )
-        self._cached_tasks: LRUCache[str, CachedTask] = LRUCache(_MAX_CACHED_TASK_COUNT)
+        self._cached_tasks: MutableMapping[str, CachedTask] = create_file_cache(
+            _MAX_CACHED_BYTES, lambda cached: cached.file
+        )
         self._preparations: KeyedTasks[CachedTask] = KeyedTasks("prepare_task")
         self._creations: KeyedTasks[Task] = KeyedTasks("create_task")
 
@@ -175,8 +177,8 @@ class TaskService:
         # Any node may have retained or recreated the task. A stale expiry would shorten a quote.
         lifetime_seconds = self._directory.settings.quote_lifetime_seconds
         if is_expired(cached.task, lifetime_seconds):
-            cached = CachedTask(await self.get_task(buyer_id, task_id), cached.file)
-        return self._cache_task(cached)
+            return self._cache_task(CachedTask(await self.get_task(buyer_id, task_id), cached.file))
+        return cached
 
     async def _restore_task(self, buyer_id: str, task_id: str) -> CachedTask:
         task = await self.get_task(buyer_id, task_id)
