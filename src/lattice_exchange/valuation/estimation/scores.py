@@ -77,12 +77,12 @@ def score_classifiers(
 
 def _score_ranking(scorer: Scorer, log_probabilities: FloatArray) -> FloatArray:
     if scorer.metric == "auroc":
-        return _rank_in_histograms(log_probabilities, scorer.labels)
+        return rank_in_histograms(log_probabilities, scorer.labels)
     return scorer.score_rows(np.exp(log_probabilities))
 
 
 @compile_kernel
-def _rank_in_histograms(log_probabilities: Matrix, labels: Indices) -> FloatArray:
+def rank_in_histograms(log_probabilities: Matrix, labels: Indices) -> FloatArray:
     """Approximate each row's value of AUROC without sorting: rows in one bin count as tied."""
     class_count, row_count = log_probabilities.shape
     values, losses = np.empty(row_count, np.float32), np.empty(row_count, np.float32)

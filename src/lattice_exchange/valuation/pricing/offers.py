@@ -2,13 +2,17 @@
 
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
+from functools import partial
 
+from lattice_exchange.models.kernels import normalize_logits
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.estimation.estimator import Estimate
+from lattice_exchange.valuation.estimation.scores import rank_in_histograms
 from lattice_exchange.valuation.estimation.session import EstimatedMix, TaskSession
-from lattice_exchange.valuation.estimation.task_fusion import Fusion
+from lattice_exchange.valuation.estimation.task_fusion import Fusion, TaskFusion
 from lattice_exchange.valuation.market.market import Market
 from lattice_exchange.valuation.market.profile import SellerProfile
+from lattice_exchange.valuation.pilots.fusion import combine_terms
 from lattice_exchange.valuation.pilots.models import SellerPilots
 from lattice_exchange.valuation.pricing.entitlement import assess_entitlement
 from lattice_exchange.valuation.pricing.prices import (
@@ -107,7 +111,9 @@ class OfferBuilder:
         players = named if self._are_complementary(named, eligible) else eligible
         if len(players) < 2:
             return {profile.seller_id: 1.0 for profile in players}
-        values = self._get_shapley_values([*map(_get_priced_profile, players)])
+        fusion = self.session.fusion
+        terms = [fusion.get_terms(_get_priced_profile(profile)) for profile in players]
+        values = compute_shapley_values(self.base_terms, terms, partial(_score_coalition, fusion))
         rounded = {p.seller_id: round(float(v), 2) for p, v in zip(players, values, strict=True)}
         positive = {seller_id: value for seller_id, value in rounded.items() if value > 0}
         # Each seller adds fitted weights, whose optimism can exceed a small margin.
@@ -159,15 +165,6 @@ class OfferBuilder:
             for profile, amount in zip(profiles, amounts, strict=True)
         )
         return Offer(lines, entry, self.fuse_sellers(profiles), margin, priced_gain)
-
-    def _get_shapley_values(self, players: Sequence[SellerProfile]) -> FloatArray:
-        fusion = self.session.fusion
-        return self.session.cache.get_or_compute(
-            ("shapley_values", self.build_cache_key(players)),
-            lambda: compute_shapley_values(
-                self.base_terms, [*map(fusion.get_terms, players)], fusion.score_terms
-            ),
-        )
 
     def _add_purchased(self, profiles: Iterable[SellerProfile]) -> list[SellerProfile]:
         return [*self.entitlement.profiles.values(), *profiles]
@@ -226,6 +223,17 @@ def compute_priced_gain(margin: float, estimate: Estimate, cap_share: float = CA
     """
     cap = max(estimate.predicted_gain - estimate.half_width, cap_share * estimate.predicted_gain)
     return max(round_figure(min(margin, cap)), _MIN_PRICED_GAIN)
+
+
+def _score_coalition(fusion: TaskFusion, summed_terms: FloatArray) -> float:
+    """Return `score_terms`, but approximate AUROC, whose sort would dominate a price split."""
+    scorer, ensemble = fusion.task.scorer, fusion.ensemble
+    if scorer.metric != "auroc":
+        return fusion.score_terms(summed_terms)
+    logits = combine_terms(ensemble.fit, ensemble.decisions, summed_terms)
+    normalize_logits(logits, np.empty_like(logits))
+    score = float(rank_in_histograms(logits, scorer.labels) @ scorer.row_weights)
+    return 100 * score - fusion.task.baseline_score
 
 
 def _get_priced_profile(profile: SellerProfile) -> SellerProfile:
