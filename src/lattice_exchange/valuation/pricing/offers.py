@@ -4,6 +4,8 @@ from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
 
+import numpy as np
+
 from lattice_exchange.models.kernels import normalize_logits
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.estimation.estimator import Estimate
