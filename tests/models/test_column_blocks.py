@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from lattice_exchange.models.column_blocks import BlockedRows
+from lattice_exchange.models.column_blocks import BlockedRows, FixedPointRows
 from lattice_exchange.models.network import Architecture, compute_logits, initialize_parameters
 
 
@@ -24,3 +24,16 @@ def test_a_network_of_another_dimension_is_refused():
 
     with pytest.raises(ValueError, match="shape mismatch"):
         rows.compute_logits(np.zeros(architecture.parameter_count), architecture)
+
+
+@pytest.mark.parametrize("width", [0, 7, 768])
+def test_fixed_point_rows_keep_four_digits_at_any_scale(width):
+    random = np.random.default_rng(0)
+    scales = np.append(np.geomspace(1e-6, 1e6, 299, dtype=np.float32), np.float32(0))
+    rows = scales[:, None] * random.standard_normal((300, width), np.float32)
+    weights = random.standard_normal((width, 5)) / np.sqrt(width + 1)
+
+    quantized = FixedPointRows.from_rows(rows)
+
+    assert np.all(np.abs(quantized.restore_rows() - rows) <= 1e-4 * scales[:, None])
+    assert np.all(np.abs(quantized.apply_weights(weights) - (rows @ weights).T) <= 2e-4 * scales)

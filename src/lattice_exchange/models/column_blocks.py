@@ -4,22 +4,26 @@ The inner loops run along a block's rows at a compile-time stride, in tiles of 4
 outputs. LLVM vectorizes them to near the processor's peak, without the copies that the BLAS makes.
 """
 
-from typing import Any, NamedTuple, Self
+from typing import Annotated, Any, NamedTuple, Self, TypeAlias
 
 import numpy as np
 from numpy import float32
 from numpy.typing import NDArray
 
 from lattice_exchange.models.compilation import (
+    CACHE_LINE_BYTES,
     Matrices,
     Matrix,
     MutableMatrix,
+    Vector,
     allocate_aligned,
     allocate_buffer,
+    build_array_type,
     compile_helper,
     compile_kernel,
     pack_floats,
 )
+from lattice_exchange.models.kernels import add_multiple
 from lattice_exchange.models.network import Architecture
 from lattice_exchange.models.tiles import (
     TILE_SIZE,
@@ -31,6 +35,8 @@ from lattice_exchange.models.tiles import (
 from lattice_exchange.protocol.arrays import FloatArray
 
 BLOCK_ROW_COUNT = 256
+_MIN_ROW_RANGE = 1e-20
+_FixedPointBlocks: TypeAlias = Annotated[NDArray[np.int16], build_array_type(np.int16, 3)]
 
 
 class BlockedRows(NamedTuple):
@@ -58,8 +64,42 @@ class BlockedRows(NamedTuple):
         if architecture.hidden_units:
             _evaluate_mlp(self.blocks, layers[0], layers[1], logits)
         else:
-            evaluate_linear_model(self.blocks, layers[0], logits)
+            _evaluate_linear_model(self.blocks, layers[0], logits)
         return logits
+
+
+class FixedPointRows(NamedTuple):
+    """Wide rows in 16 bits, because memory bandwidth limits a linear model on them.
+
+    Attributes:
+        steps: For each row, the value of one unit of `blocks`.
+    """
+
+    blocks: NDArray[np.int16]
+    steps: FloatArray
+    width: int
+
+    @classmethod
+    def from_rows(cls, rows: FloatArray) -> Self:
+        """Quantize finite float32 `rows` of shape (row_count, width)."""
+        starts, limit = range(0, len(rows), BLOCK_ROW_COUNT), np.iinfo(np.int16).max
+        codes, steps = np.empty(rows.shape, np.int16), np.empty(len(rows), float32)
+        for part in (slice(start, start + BLOCK_ROW_COUNT) for start in starts):
+            steps[part] = np.abs(rows[part]).max(axis=1, initial=_MIN_ROW_RANGE) / limit
+            codes[part] = np.rint(rows[part] / steps[part, None])
+        return cls(pack_blocks(codes), steps, rows.shape[1])
+
+    def restore_rows(self) -> FloatArray:
+        """Return the float32 rows."""
+        shape = len(self.blocks) * BLOCK_ROW_COUNT, self.blocks.shape[1]
+        codes = self.blocks.transpose(0, 2, 1).reshape(shape)[: len(self.steps), : self.width]
+        return np.asarray(codes * self.steps[:, None])
+
+    def apply_weights(self, weights: FloatArray) -> FloatArray:
+        """Return `(rows @ weights).T`."""
+        if len(weights) != self.width:
+            raise ValueError(f"shape mismatch: {weights.shape=}, {self.width=}")
+        return _apply_to_fixed_point(pack_floats(weights), self.blocks, self.steps)
 
 
 def pack_blocks(rows: NDArray[Any]) -> NDArray[Any]:
@@ -144,14 +184,49 @@ def _store_block(outputs: FloatArray, block_index: int, matrix: FloatArray) -> N
             target[row] = outputs[index, row]
 
 
-@compile_kernel
-def evaluate_linear_model(blocks: Matrices, layer: Matrix, logits: MutableMatrix) -> None:
-    """Write the `logits` of a `layer` whose last row has the biases."""
+@compile_helper
+def _prefetch_block(block: NDArray[Any]) -> Any:
+    """Read each cache line in order. A tile's interleaved reads get half of the bandwidth."""
+    values, maximum = block.reshape(-1), float32(0)
+    for index in range(0, len(values), CACHE_LINE_BYTES // values.itemsize):
+        maximum = max(maximum, float32(values[index]))
+    return maximum
+
+
+@compile_helper
+def _apply_to_blocks(blocks: NDArray[Any], layer: FloatArray, logits: FloatArray) -> None:
     padded = pad_layer(layer, 1.0)
     outputs = allocate_buffer(padded.shape[1], BLOCK_ROW_COUNT)
     for index in range(len(blocks)):
+        # The store only keeps the compiler from removing the reads.
+        logits[0, index * BLOCK_ROW_COUNT] = _prefetch_block(blocks[index])
         apply_layer(padded, blocks[index], outputs)
         _store_block(outputs, index, logits)
+
+
+@compile_helper
+def apply_to_scaled_rows(
+    weights: FloatArray, blocks: NDArray[Any], scales: FloatArray
+) -> FloatArray:
+    """Return `(rows @ weights).T * scales`, for the rows in `blocks`."""
+    layer = np.zeros((len(weights) + 1, weights.shape[1]), float32)
+    add_multiple(1, weights.ravel(), layer[:-1].ravel())
+    logits = np.empty((weights.shape[1], len(scales)), float32)
+    _apply_to_blocks(blocks, layer, logits)
+    for label in range(len(logits)):
+        for row in range(len(scales)):
+            logits[label, row] *= scales[row]
+    return logits
+
+
+@compile_kernel
+def _apply_to_fixed_point(weights: Matrix, blocks: _FixedPointBlocks, steps: Vector) -> FloatArray:
+    return apply_to_scaled_rows(weights, blocks, steps)
+
+
+@compile_kernel
+def _evaluate_linear_model(blocks: Matrices, layer: Matrix, logits: MutableMatrix) -> None:
+    _apply_to_blocks(blocks, layer, logits)
 
 
 @compile_kernel

@@ -44,7 +44,7 @@ MutableVector: TypeAlias = Annotated[FloatArray, build_array_type(np.float32, 1,
 MutableMatrix: TypeAlias = Annotated[FloatArray, build_array_type(np.float32, 2, is_mutable=True)]
 VectorPair: TypeAlias = Annotated[tuple[FloatArray, FloatArray], build_tuple_type(Vector, 2)]
 
-_CACHE_LINE_BYTES = 64
+CACHE_LINE_BYTES = 64
 # Sums may be reordered, which vectorizes them. NaN and infinity keep their meaning.
 _FAST_MATH_FLAGS = {"arcp", "contract", "nsz", "reassoc"}
 
@@ -84,14 +84,14 @@ def pack_floats(values: NDArray[Any]) -> FloatArray:
 def allocate_aligned(*shape: int) -> FloatArray:
     """Return an uninitialized float32 array in which no vector load straddles a cache line."""
     size = math.prod(shape)
-    memory = np.empty(size + _CACHE_LINE_BYTES, np.float32)
-    start = -memory.ctypes.data % _CACHE_LINE_BYTES // memory.itemsize
+    memory = np.empty(size + CACHE_LINE_BYTES, np.float32)
+    start = -memory.ctypes.data % CACHE_LINE_BYTES // memory.itemsize
     return memory[start : start + size].reshape(shape)
 
 
 @compile_helper
 def allocate_buffer(row_count: int, column_count: int) -> FloatArray:
     """Like `allocate_aligned`, for a matrix of zeros inside a kernel."""
-    memory = np.zeros(row_count * column_count + _CACHE_LINE_BYTES, np.float32)
-    start = -np.int64(memory.ctypes.data) % _CACHE_LINE_BYTES // memory.itemsize
+    memory = np.zeros(row_count * column_count + CACHE_LINE_BYTES, np.float32)
+    start = -np.int64(memory.ctypes.data) % CACHE_LINE_BYTES // memory.itemsize
     return memory[start : start + row_count * column_count].reshape(row_count, column_count)

@@ -71,7 +71,10 @@ class Valuator:
         reasons = _find_ineligible_sellers(builder, request.seller_ids)
         eligible = [profile for profile in profiles if profile.seller_id not in reasons]
         shares = builder.compute_shares(eligible)
-        valuation = self._describe_offer(builder, builder.build_offer(shares, is_final=is_final))
+        offer = builder.build_offer(shares, is_final=is_final)
+        valuation = self._describe_offer(builder, offer)
+        if offer and is_final:
+            valuation = self._add_delivery(valuation, offer)
         valuation = self._add_prediction(valuation, profiles, is_final=is_final)
         return _add_omissions(valuation, builder, request, reasons, default_reason="no_gain")
 
@@ -86,6 +89,8 @@ class Valuator:
         bias = result.selection_bias
         offer = builder.build_offer(result.shares, is_final=True)
         valuation = self._describe_offer(builder, offer, bias)
+        if offer:
+            valuation = self._add_delivery(valuation, offer, bias)
         if profiles := _get_profiles(market, result.shares):
             valuation = self._add_prediction(valuation, profiles, bias, is_final=True)
         valuation = replace(valuation, cheapest_price_cents=result.cheapest_price_cents)
@@ -111,17 +116,24 @@ class Valuator:
             offered_gain=round_figure(estimate.predicted_gain),
             offered_interval=self._compute_interval(estimate, selection_bias),
             deliverable_gain=round_figure(offer.deliverable.gain),
-            deliverable_interval=self._round_interval(
-                *predict_delivered_interval(self.session, offer.deliverable, selection_bias)
-            ),
             priced_gain=offer.priced_gain,
-            surrogate_gain=round_figure(self.session.fusion.measure_sketch_gain(offer.deliverable)),
             price_cents=offer.price_cents,
             lines=offer.lines,
             purchased_sellers=tuple(
                 PurchasedSeller(key, profile.commitment_id, entitlement.payment_ids[key])
                 for key, profile in entitlement.profiles.items()
             ),
+        )
+
+    def _add_delivery(
+        self, valuation: Valuation, offer: Offer, selection_bias: float = 0.0
+    ) -> Valuation:
+        """Add the fields of a quote that a ranking does not have."""
+        interval = predict_delivered_interval(self.session, offer.deliverable, selection_bias)
+        return replace(
+            valuation,
+            deliverable_interval=self._round_interval(*interval),
+            surrogate_gain=round_figure(self.session.fusion.measure_sketch_gain(offer.deliverable)),
         )
 
     def _add_prediction(

@@ -186,7 +186,8 @@ def _compare_pilots(
     context_file: FilePath, task_file: FilePath, audit: PilotResult, solo: PilotResult
 ) -> _Verdict:
     task = worker_state.load_task(task_file)
-    if not has_shortfall(task.scorer, task.validation_rows, audit, solo, task.merge_classes):
+    rows = task.restore_validation_rows()
+    if not has_shortfall(task.scorer, rows, audit, solo, task.merge_classes):
         return _Verdict.PASSED
     context = worker_state.load_shared_object(context_file)
     is_confirmed = has_operator_shortfall(context, audit, solo)

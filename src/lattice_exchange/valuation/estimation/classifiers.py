@@ -187,7 +187,7 @@ class ClassifierBuilder:
         ratios = np.exp((_DENSITY_EXPONENT * log_ratios).clip(-limit, limit))
         logits = teacher.compute_projected_logits(rows)
         projected = task.merge_classes(compute_probabilities(logits)[0])
-        if (residual_logits := teacher.compute_residual_logits(task.validation_rows)) is None:
+        if (residual_logits := teacher.compute_residual_logits(task.validation_residuals)) is None:
             return _SellerPredictions(ratios * projected, None)
         probabilities = task.merge_classes(compute_probabilities(logits + residual_logits)[0])
         effects = np.log(probabilities / projected)

@@ -22,9 +22,10 @@ class DroppedColumns(NamedTuple):
 
 def measure_dropped_columns(task: PreparedTask, logits: FloatArray) -> DroppedColumns:
     """Regress the validation `logits` and labels on the projected columns, and test the rest."""
-    residuals, inputs = task.validation_residuals, task.validation_inputs.astype(np.float64)
-    if not residuals.size:
+    if not task.validation_residuals.width:
         return DroppedColumns(0.0, 0.0)
+    residuals = task.validation_residuals.restore_rows()
+    inputs = task.validation_inputs.astype(np.float64)
     targets = np.vstack([logits, np.eye(task.class_count)[:, task.scorer.labels]])
     gram = inputs.T @ inputs
     gram += (1e-2 + 1e-9 * gram.max()) * np.eye(len(gram))

@@ -7,7 +7,7 @@ import numpy as np
 from scipy.linalg import eigh
 from scipy.linalg.lapack import spotrf, strtri
 
-from lattice_exchange.models.column_blocks import evaluate_linear_model
+from lattice_exchange.models.column_blocks import apply_to_scaled_rows
 from lattice_exchange.models.compilation import (
     Doubles,
     Indices,
@@ -116,7 +116,7 @@ def _build_buyer_terms(task: PreparedTask, free_logits: FloatArray) -> _BuyerTer
         QuantizedTable.from_rows(clip_inputs(inputs), labels, masses),
         pack_floats(np.bincount(task.train.labels, minlength=task.class_count)),
         pack_floats(np.linalg.solve(gram, design.T @ free_logits[:, ::stride].T).T),
-        compute_clipping_scales(task.validation_rows.projected),
+        compute_clipping_scales(task.validation_inputs[:, :-1]),
     )
 
 
@@ -205,11 +205,9 @@ def _minimize_loss(
 
 @compile_kernel
 def _compute_clipped_logits(weights: Matrix, blocks: Matrices, scales: Vector) -> FloatArray:
-    layer, logits = weights.T.copy(), np.empty((len(weights), len(scales)), np.float32)
-    layer[-1].fill(0)
-    evaluate_linear_model(blocks, layer, logits)
+    logits = apply_to_scaled_rows(weights[:, :-1].T.copy(), blocks, scales)
     for label in range(len(weights)):
         bias = weights[label, -1]
         for row in range(len(scales)):
-            logits[label, row] = scales[row] * logits[label, row] + bias
+            logits[label, row] += bias
     return logits

@@ -9,7 +9,6 @@ from typing import Self
 import numpy as np
 
 from lattice_exchange.models.full_width import FullWidthModel, linearize_model, merge_model_classes
-from lattice_exchange.models.kernels import apply_linear_model
 from lattice_exchange.models.network import InputRows
 from lattice_exchange.models.stacking import Stack, compute_expected_gain
 from lattice_exchange.protocol.arrays import FloatArray
@@ -165,15 +164,20 @@ class TaskFusion:
 
     def adapt_models(self, source: ModelSource) -> list[FullWidthModel]:
         """Return the models of `source` with the task's classes, and of a kind that it accepts."""
-        rows = self.task.validation_rows
-        models = [merge_model_classes(x, self.task.class_groups, rows) for x in source.models]
+        models = list(source.models)
+        if not self.task.has_schema_classes:
+            models = [merge_model_classes(x, self.task.class_groups, self._rows) for x in models]
         if self.task.model.kind == "mlp" and not source.is_linearized:
             return models
         return [linearize_model(model, self._sample_rows) for model in models]
 
     @cached_property
+    def _rows(self) -> InputRows:
+        return self.task.restore_validation_rows()
+
+    @cached_property
     def _sample_rows(self) -> InputRows:
-        rows = self.task.validation_rows.projected
+        rows = self.task.validation_inputs[:, :-1]
         sample = np.ascontiguousarray(rows[:: -(-len(rows) // _LINEARIZATION_ROW_COUNT)])
         return InputRows(sample, sample[:, :0])
 
@@ -224,7 +228,7 @@ def _evaluate_models(task: PreparedTask, models: Sequence[FullWidthModel]) -> li
     logits = [task.validation_blocks.compute_logits(x.parameters, x.architecture) for x in models]
     if indices := [index for index, model in enumerate(models) if len(model.residual_weights)]:
         weights = np.hstack([models[index].residual_weights for index in indices])
-        residual_logits = apply_linear_model(weights, task.validation_residuals)
+        residual_logits = task.validation_residuals.apply_weights(weights)
         for index, part in zip(indices, np.split(residual_logits, len(indices)), strict=True):
             logits[index] += part
     return logits

@@ -9,12 +9,10 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from lattice_exchange.models.column_blocks import BlockedRows
+from lattice_exchange.models.column_blocks import BlockedRows, FixedPointRows
 from lattice_exchange.models.full_width import FullWidthModel
-from lattice_exchange.models.kernels import apply_linear_model
 from lattice_exchange.models.network import (
     Architecture,
-    InputRows,
     compute_softmax,
     split_layers,
 )
@@ -57,10 +55,10 @@ class Teacher:
         """Return the linear model's parameters, with shape (dimension + 1, class_count)."""
         return self.models[0].parameters.reshape(-1, len(self.class_offsets))
 
-    def compute_residual_logits(self, rows: InputRows) -> FloatArray | None:
+    def compute_residual_logits(self, residuals: FixedPointRows) -> FloatArray | None:
         """Return what the dropped columns add to those logits, or None if no model reads them."""
         weights = [model.residual_weights for model in self.models if len(model.residual_weights)]
-        return apply_linear_model(np.sum(weights, axis=0), rows.residual) if weights else None
+        return residuals.apply_weights(sum(weights[1:], weights[0])) if weights else None
 
     def predict(self, inputs: FloatArray) -> FloatArray:
         """Return the probabilities of `compute_projected_logits`."""

@@ -6,7 +6,7 @@ from functools import cached_property
 
 import numpy as np
 
-from lattice_exchange.models.column_blocks import BlockedRows
+from lattice_exchange.models.column_blocks import BlockedRows, FixedPointRows
 from lattice_exchange.models.input_map import get_input_scale
 from lattice_exchange.models.logistic import append_bias_column, get_effective_penalty
 from lattice_exchange.models.metrics import Scorer
@@ -81,7 +81,7 @@ class PreparedTask:
     standardization: FloatArray
     validation_inputs: FloatArray
     validation_blocks: BlockedRows
-    validation_residuals: FloatArray
+    validation_residuals: FixedPointRows
     validation_classes: IntArray
     validation_groups: IntArray | None
     validation_moments: ClassMoments
@@ -106,22 +106,22 @@ class PreparedTask:
         return np.bincount(self.train.labels, minlength=self.class_count).astype(float)
 
     @cached_property
-    def _has_schema_classes(self) -> bool:
+    def has_schema_classes(self) -> bool:
+        """Whether the task groups no classes."""
         return np.array_equal(self.class_groups, np.arange(self.class_count))
 
     @cached_property
     def feature_count(self) -> int:
         """The width of the original features."""
-        return max(len(part.T) for part in self.validation_rows)
+        return max(self.validation_blocks.dimension, self.validation_residuals.width)
 
     def merge_classes(self, values: FloatArray) -> FloatArray:
         """Sum the leading axis of `values` to the task's classes. The result may be `values`."""
-        return values if self._has_schema_classes else merge_classes(self.class_groups, values)
+        return values if self.has_schema_classes else merge_classes(self.class_groups, values)
 
-    @property
-    def validation_rows(self) -> InputRows:
-        """The validation rows as a full-width model reads them."""
-        return InputRows(self.validation_inputs[:, :-1], self.validation_residuals)
+    def restore_validation_rows(self) -> InputRows:
+        """Return a copy of the validation rows as a full-width model reads them."""
+        return InputRows(self.validation_inputs[:, :-1], self.validation_residuals.restore_rows())
 
     @property
     def free_model(self) -> FreeModel:
@@ -177,7 +177,9 @@ def prepare_task(
         standardization=_build_standardization(penalty),
         validation_inputs=append_bias_column(validation_inputs),
         validation_blocks=BlockedRows.from_rows(validation_inputs),
-        validation_residuals=context.transform.compute_residuals(task.validation_features),
+        validation_residuals=FixedPointRows.from_rows(
+            context.transform.compute_residuals(task.validation_features)
+        ),
         validation_classes=classes,
         validation_groups=task.validation_groups,
         validation_moments=validation_moments,
