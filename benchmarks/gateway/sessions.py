@@ -23,6 +23,8 @@ _BUDGET = Budget(4, 0.25, 0.75, 0.2, 0.75, 0.2, 3.5, 10.0, 1e-6)
 # The timing of `seller/{node,outbox,keepalive}.py`. The delay is that after several failures.
 _TIMEOUTS = {"open_timeout": 5, "ping_interval": 2, "ping_timeout": 6, "close_timeout": 1}
 _RECONNECT_SECONDS = 3.0
+# With more handshakes at once, one process would itself make them time out.
+_dial_slots = asyncio.Semaphore(64)
 
 
 class ScriptedSession:
@@ -38,7 +40,8 @@ class ScriptedSession:
         """Run one session after another, until cancelled."""
         for url in itertools.cycle(self._urls):
             await asyncio.sleep(random.uniform(0.5, 1) * _RECONNECT_SECONDS / len(self._urls))
-            with suppress(OSError, WebSocketException, RefusedError):
+            # uvloop raises RuntimeError for a write to a closed transport.
+            with suppress(OSError, RuntimeError, WebSocketException, RefusedError):
                 await self._run_session(url)
 
     async def report_commitment(self, commitment_id: str | None) -> None:
@@ -47,14 +50,16 @@ class ScriptedSession:
         await self._channel.send_notification(messages.Heartbeat(commitment_id, _POLICY, _BUDGET))
 
     async def _run_session(self, url: str) -> None:
-        async with connect(
-            url,
-            ssl=self._context,
-            proxy=None,
-            compression=None,
-            additional_headers=build_handshake_headers("benchmark"),
-            **_TIMEOUTS,
-        ) as connection:
+        async with _dial_slots:
+            connection = await connect(
+                url,
+                ssl=self._context,
+                proxy=None,
+                compression=None,
+                additional_headers=build_handshake_headers("benchmark"),
+                **_TIMEOUTS,
+            )
+        async with connection:
             self._channel = Channel(connection)
             async with run_in_background(self._channel.serve_requests(_ignore_request, print)):
                 welcome = await self._channel.send_request(
