@@ -1,6 +1,7 @@
 """Concurrency primitives for the event loop of an exchange node."""
 
 import asyncio
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
 from contextlib import asynccontextmanager, suppress
 from functools import wraps
@@ -19,9 +20,13 @@ _logger = structlog.get_logger()
 
 
 async def run_periodically(
-    function: Callable[[], Awaitable[object]], interval_seconds: float
+    function: Callable[[], Awaitable[object]], interval_seconds: float, *, is_aligned: bool = False
 ) -> None:
-    """Call `function` until cancelled, pausing `interval_seconds` and logging any error."""
+    """Call `function` until cancelled, pausing `interval_seconds` and logging any error.
+
+    With `is_aligned`, a pause ends at the wall clock's next multiple of `interval_seconds`. The
+    replicas then commit the periodic writes of all nodes together.
+    """
     while True:
         try:
             await function()
@@ -32,7 +37,9 @@ async def run_periodically(
         # An exception in a `finally` block replaces a cancellation, and so does `asyncio.wait_for`.
         if (task := asyncio.current_task()) is not None and task.cancelling():
             raise asyncio.CancelledError
-        await asyncio.sleep(interval_seconds)
+        await asyncio.sleep(
+            interval_seconds - (time.time() % interval_seconds if is_aligned else 0)
+        )
 
 
 async def run_on_change(

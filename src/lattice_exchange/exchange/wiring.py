@@ -26,7 +26,7 @@ from lattice_exchange.exchange.gateway.outages import OutageTracker
 from lattice_exchange.exchange.gateway.peer_cache import PeerCache
 from lattice_exchange.exchange.gateway.presence import PresenceView
 from lattice_exchange.exchange.gateway.presence_feed import PresenceFeed
-from lattice_exchange.exchange.gateway.router import SellerRouter
+from lattice_exchange.exchange.gateway.router import DIAL_INTERVAL_SECONDS, SellerRouter
 from lattice_exchange.exchange.http.services import ApiServices
 from lattice_exchange.exchange.market import evidence
 from lattice_exchange.exchange.market.evidence import EvidenceStore
@@ -427,7 +427,9 @@ async def open_node(config: ExchangeConfig) -> AsyncIterator[ExchangeNode]:
                 _REFRESH_DELAY_SECONDS,
             ),
             run_periodically(
-                node.nodes.publish_heartbeat, node_registry.HEARTBEAT_INTERVAL_SECONDS
+                node.nodes.publish_heartbeat,
+                node_registry.HEARTBEAT_INTERVAL_SECONDS,
+                is_aligned=True,
             ),
             run_periodically(
                 node.nodes.log_certificate_warning, node_registry.CERTIFICATE_CHECK_INTERVAL_SECONDS
@@ -460,7 +462,9 @@ async def run_market_services(node: ExchangeNode) -> AsyncIterator[None]:
             stack.push_async_callback(close)
         loops = run_in_background(
             run_periodically(
-                node.roster_publisher.publish_roster, rosters.PUBLICATION_INTERVAL_SECONDS
+                node.roster_publisher.publish_roster,
+                rosters.PUBLICATION_INTERVAL_SECONDS,
+                is_aligned=True,
             ),
             run_on_change(
                 node.presence_feed.poll_rosters, node.presence_feed.has_gap, _REFRESH_DELAY_SECONDS
@@ -468,6 +472,7 @@ async def run_market_services(node: ExchangeNode) -> AsyncIterator[None]:
             run_periodically(node.events.send_events, events.SEND_INTERVAL_SECONDS),
             run_periodically(node.events.receive_events, events.RECONNECT_INTERVAL_SECONDS),
             run_periodically(node.presence_feed.monitor_peers, liveness.HEARTBEAT_INTERVAL_SECONDS),
+            run_periodically(router.connect_to_next_peer, DIAL_INTERVAL_SECONDS),
             run_periodically(auditor.schedule_audits, possession.SCHEDULE_INTERVAL_SECONDS),
             run_periodically(solo.schedule_pilots, solo_pilots.SCHEDULE_INTERVAL_SECONDS),
             _run_on_one_node(node, "payments", node.run_payment_sweeps),

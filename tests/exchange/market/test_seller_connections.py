@@ -287,6 +287,7 @@ async def test_nodes_that_cannot_reach_each_other_relay_through_the_store(market
         raise TimeoutError
 
     monkeypatch.setattr(router, "connect", refuse_connection)
+    await market.nodes[0].router.close()
     seller = await market.add_listed_seller(node_index=1)
 
     payment = await market.pay_quote([seller], node_index=0)

@@ -76,7 +76,7 @@ class RosterPublisher:
         self._roster = Roster(view.node_id, {})
         self._changes: dict[str, Presence | None] = {}
         self._write_number = 0
-        self._roster_written_at = -math.inf
+        self._roster_written_at = self._heartbeat_tick = -math.inf
         self._is_announced = False
 
     def count_sellers(self) -> int:
@@ -102,7 +102,7 @@ class RosterPublisher:
         ):
             await self._write_roster(number, announcements)
             self._roster_written_at = now
-        elif now - self.outages.written_at >= HEARTBEAT_INTERVAL_SECONDS:
+        elif time.time() // HEARTBEAT_INTERVAL_SECONDS != self._heartbeat_tick:
             await self._write_with_heartbeat(number, [])
 
     async def _write_roster(self, number: int, announcements: Announcements) -> None:
@@ -136,6 +136,7 @@ class RosterPublisher:
         self._roster, self._changes, self._is_announced = roster, {}, True
 
     async def _write_with_heartbeat(self, number: int, puts: list[Put]) -> None:
+        self._heartbeat_tick = time.time() // HEARTBEAT_INTERVAL_SECONDS
         await self._store.put_many([build_heartbeat(self.process_id, number), *puts])
         self.outages.record_write()
 

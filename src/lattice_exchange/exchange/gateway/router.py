@@ -1,6 +1,7 @@
 """Reaches any seller: directly, or through the node that holds its connection."""
 
 import asyncio
+import random
 from contextlib import suppress
 
 import structlog
@@ -27,6 +28,8 @@ from lattice_exchange.protocol.seller_handshake import build_handshake_headers
 from lattice_exchange.protocol.seller_messages import MAX_FRAME_BYTES
 from lattice_exchange.protocol.tls import TlsFiles, create_client_context
 from lattice_exchange.store.base import Store
+
+DIAL_INTERVAL_SECONDS = 0.5
 
 _PEER_TIMEOUT_SECONDS = 3.0
 
@@ -58,7 +61,7 @@ class _PeerChannel(Channel):
 
 
 class SellerRouter:
-    """Holds this node's seller sessions, and connections to other nodes, opened on demand."""
+    """Holds this node's seller sessions, and its connections to other nodes."""
 
     def __init__(self, store: Store, presence: PresenceView, tls_files: TlsFiles) -> None:
         self._store = store
@@ -108,6 +111,15 @@ class SellerRouter:
         )
         return await send_request(channel, request, reply_type, timeout_seconds)
 
+    async def connect_to_next_peer(self) -> None:
+        """Dial one peer that has no connection. Call it every `DIAL_INTERVAL_SECONDS`.
+
+        Otherwise all nodes would dial the owner of a new profile at once.
+        """
+        urls = {item.gateway_url for item in self._presence.peer_announcements.values()}
+        if missing_urls := list(urls - {"", self._presence.gateway_url, *self._peer_channels}):
+            await self.find_peer_channel(random.choice(missing_urls))
+
     async def close(self) -> None:
         """Close the connections to other nodes."""
         await self._peer_tasks.close()
@@ -138,7 +150,8 @@ class SellerRouter:
                 async with run_in_background(channel.monitor_peer()):
                     await channel.serve_requests(_refuse_request, log_handler_error)
         except (OSError, WebSocketException) as error:
-            _logger.info("peer_unreachable", url=url, error=repr(error))
+            if url not in self._unreachable_urls:
+                _logger.info("peer_unreachable", url=url, error=repr(error))
         finally:
             del self._peer_channels[url]
             if not pending.done():
