@@ -122,9 +122,11 @@ def compare_distances(truth: TruthCache, context: MarketContext, market: Market)
     ]
     alternatives = {
         "pot_bures": [
-            measure_call(compute_bures_distance, profile.moments, buyer)
+            measure_call(
+                compute_bures_distance, measure_moments(*table, context.class_count), buyer
+            )
             for buyer in moments
-            for profile in profiles
+            for table in tables
         ],
         "pot_exact": [
             measure_call(compute_exact_distance, table, buyer)

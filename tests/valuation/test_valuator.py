@@ -23,6 +23,7 @@ from lattice_exchange.valuation.pricing import offers
 from lattice_exchange.valuation.pricing.entitlement import assess_entitlement
 from lattice_exchange.valuation.pricing.reserve import compute_reserve_gain
 from lattice_exchange.valuation.statistics.context import build_context
+from lattice_exchange.valuation.statistics.moments import ClassMoments
 from lattice_exchange.valuation.tasks.task import prepare_task
 from lattice_exchange.valuation.types import EarlierPurchase, Tariff, TaskData, ValuationRequest
 from lattice_exchange.valuation.valuator import Valuator
@@ -375,7 +376,10 @@ def test_many_rows_of_each_patient_widen_the_interval_on_new_rows(market):
 def test_a_pilot_from_a_table_with_other_class_shares_is_not_priced(market):
     good, task = market.profiles["good"], prepare_task(CONTEXT, TaskData(*TRAIN, *VALIDATION, MLP))
     pilot = market.profiles["low_classes"].pilots.mlp
-    error = compute_share_error(good.moments, pilot.architecture, pilot.parameters)
+    moments = ClassMoments(
+        good.moments.counts, good.moments.means, CONTEXT.reference_moments.covariances
+    )
+    error = compute_share_error(moments, pilot.architecture, pilot.parameters)
     flagged = dataclasses.replace(good, pilot_share_errors={"mlp": error})
     flagged_market = dataclasses.replace(market, profiles={**market.profiles, "good": flagged})
 

@@ -27,7 +27,7 @@ from lattice_exchange.valuation.statistics.context import MarketContext
 from lattice_exchange.valuation.statistics.density import SiteDensity
 from lattice_exchange.valuation.statistics.distance import Embedding, embed_moments
 from lattice_exchange.valuation.statistics.fingerprints import Fingerprint, build_fingerprint
-from lattice_exchange.valuation.statistics.moments import ClassMoments
+from lattice_exchange.valuation.statistics.moments import ClassMeans, ClassMoments
 from lattice_exchange.valuation.statistics.sketch import decode_sketch, denoise_moments
 from lattice_exchange.valuation.statistics.surrogate import train_surrogate
 from lattice_exchange.valuation.types import ReleasedSketch
@@ -62,7 +62,7 @@ class SellerProfile:
     listing_sequence: int
     evidence_id: str
     row_count: int
-    moments: ClassMoments
+    moments: ClassMeans
     fingerprint: Fingerprint
     is_reference_copy: bool
     class_row_counts: FloatArray
@@ -111,7 +111,7 @@ def build_seller_profile(
         listing_sequence=listing_sequence,
         evidence_id=f"{commitment_id}-{_hash_evidence(moments, seller_pilots)}",
         row_count=sketch.credited_row_count,
-        moments=moments,
+        moments=ClassMeans(moments.counts, moments.means),
         fingerprint=fingerprint,
         is_reference_copy=is_reference_copy(fingerprint, context.reference_table_moments),
         class_row_counts=class_row_counts,

@@ -51,10 +51,6 @@ class Teacher:
         """Return logits of shape (class_count, row_count) for rows whose residual is zero."""
         return sum((_compute_logits(model, rows) for model in self.models), self.class_offsets)
 
-    def get_layer(self) -> FloatArray:
-        """Return the linear model's parameters, with shape (dimension + 1, class_count)."""
-        return self.models[0].parameters.reshape(-1, len(self.class_offsets))
-
     def compute_residual_logits(self, residuals: FixedPointRows) -> FloatArray | None:
         """Return what the dropped columns add to those logits, or None if no model reads them."""
         weights = [model.residual_weights for model in self.models if len(model.residual_weights)]

@@ -9,18 +9,16 @@ from lattice_exchange.protocol.arrays import FloatArray, IntArray
 
 
 @dataclass(frozen=True)
-class ClassMoments:
-    """One Gaussian per class.
+class ClassMeans:
+    """The size and the mean of each class.
 
     Attributes:
         counts: Shape (class_count,). Zero for an absent class, whose moments are placeholders.
         means: Shape (class_count, dimension), float32.
-        covariances: Shape (class_count, dimension, dimension), float32, positive semidefinite.
     """
 
     counts: FloatArray
     means: FloatArray
-    covariances: FloatArray
 
     @cached_property
     def row_count(self) -> float:
@@ -31,6 +29,17 @@ class ClassMoments:
     def shares(self) -> FloatArray:
         """Each class's share of the rows, as float32."""
         return np.asarray(self.counts / self.row_count, dtype=np.float32)
+
+
+@dataclass(frozen=True)
+class ClassMoments(ClassMeans):
+    """One Gaussian per class.
+
+    Attributes:
+        covariances: Shape (class_count, dimension, dimension), float32, positive semidefinite.
+    """
+
+    covariances: FloatArray
 
     def compute_cholesky_factors(self) -> FloatArray:
         """The covariances' lower triangular factors."""
