@@ -23,6 +23,8 @@ are those of the code at that time; `docs/` has the current ones.
 - [Intervals that hold](intervals.md)
 - [Inputs that broke similar software](known-failures.md)
 - [How the ledger commits](ledger-commit.md)
+- [The MLP surrogate](mlp-surrogate.md)
+- [Compiled MLP training, and the cost of a new task](mlp-training.md)
 - [MongoDB 7.0 or 8.0](mongodb-version.md)
 - [Floods, bursts and overload](overload.md)
 - [Continuing a pilot after each append](pilot-continuation.md)
