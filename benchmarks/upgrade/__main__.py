@@ -53,6 +53,7 @@ def upgrade_cluster(cluster: LocalCluster) -> None:
         cluster.stop_process(replica.id)
         cluster.start_process(replica.id)
         asyncio.run(readiness.wait_for_replicas(replicas))
+    run_command(sys.executable, "exchange", "compile")
     restart_role(cluster, "exchange")
     restart_role(cluster, "seller")
     readiness.wait_for_nodes(cluster.state)

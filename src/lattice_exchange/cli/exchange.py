@@ -1,5 +1,6 @@
 """`lattice exchange`: configure and run an exchange node."""
 
+from importlib import import_module
 from pathlib import Path
 from typing import Annotated
 
@@ -72,6 +73,12 @@ def initialize_node(
 def run_exchange(config_file: Annotated[Path, typer.Option("--config")]) -> None:
     """Run a node until SIGTERM or SIGINT."""
     run_node(load_config(config_file))
+
+
+@app.command("compile")
+def compile_kernels() -> None:
+    """Compile the numerical code now, which otherwise delays a version's first start."""
+    import_module("lattice_exchange.exchange.worker_setup")
 
 
 def _require_same_store(nodes_directory: Path, store: StoreConfig) -> None:
