@@ -67,8 +67,6 @@ class TaskPreparer:
         )
         if has_new_networks:
             self._networks_files[key] = networks_file
-        # The few candidates that a later search adds cost less to train again than to publish.
-        if has_new_networks and not trained_file:
             await self.published_files.publish_file(buyer_id, key, networks_file)
         return task_file, group_names
 
