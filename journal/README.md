@@ -30,16 +30,19 @@ are those of the code at that time; `docs/` has the current ones.
 - [Continuing a pilot after each append](pilot-continuation.md)
 - [When pilots run, and who pays](pilot-schedule.md)
 - [Solo pilots, once a commitment](pilots.md)
+- [Placement by task or by seller](placement.md)
 - [Pricing and search](pricing.md)
-- [The reserve](reserve.md)
 - [Privacy accounting and noise](privacy-accounting.md)
 - [Review of the proofs and of everything that a seller releases](privacy-review.md)
+- [One build of each profile](profile-sharing.md)
 - [Serving quotes from any node](quote-serving.md)
+- [Keeping quotes and tasks away from the ledger](quote-traffic.md)
 - [Quotes that wait for no election](quotes-without-primary.md)
 - [Recognizing records and patients across exports](record-identity.md)
 - [Repeated and later purchases](repeat-purchases.md)
 - [Resuming within 5 s of losing the primary](replica-failover.md)
 - [Safe rejoin, and recovery with two replicas](replica-rejoin.md)
+- [The reserve](reserve.md)
 - [Scaling out to 4,000 sellers](scale-out.md)
 - [Listings as lists of segments](segments.md)
 - [The seller gateway, presence and pilots across nodes](seller-gateway.md)

@@ -39,7 +39,7 @@ polls when idle, and become the better choice once quotes have a replica set of 
 
 ## Result
 
-`python -m benchmarks.ledger.propagation --nodes 25 100`: simulated nodes with 200 scripted sellers each
+A benchmark since replaced ran simulated nodes with 200 scripted sellers each
 and one change a second, on an idle 32-core AMD EPYC. Three alternating runs; one result at 25 nodes was not
 recorded. "Before" already has the last item above. The other changes were not timed separately.
 
@@ -58,3 +58,32 @@ primary. While payments flow, every node still scans the backlog's index on the 
 A seller failed over from a dead node and then disconnected. The dead node's report of it, with an older
 policy and budget, became current again until that node timed out. A closed connection now discards older
 reports that differ from it, and a node that really holds such a connection publishes it again.
+
+## From polls to events
+
+Each node still made about 20 reads a second while idle, and every node polled every stalled delivery, which
+grows with nodes times payments.
+
+| Option | Outcome |
+| --- | --- |
+| Change streams | Rejected above. Even without quotes, each stream would scan every node's heartbeats |
+| Nodes send events to each other | Rejected on paper: a partition between nodes would need the store as a second path |
+| **A capped collection and tailable cursors** | Chosen. The server wakes a cursor only for this collection, and secondaries serve it |
+
+An event is written after its change has committed, and may be lost. So nothing depends on it: a quote still confirms
+the logs on a majority, each follower polls every 5 s, and a broken stream makes all followers poll. A roster's event
+carries the change itself and the previous roster's number, so a gap is detected and read from the feed. Only the first
+three nodes in a payment's or job's rendezvous order watch it. One leased node purges.
+
+100 real exchange processes on ten 8-core machines held 20,000 scripted sessions; the replicas had 6 cores each. Single
+runs of 30 s. The polling design was not run on these machines, whose cores are about half as fast as those above.
+
+| | Primary's cores: idle; with changes | Both secondaries | New table quotable: p50; longest |
+| --- | --- | --- | --- |
+| Events | 1.12; 1.19 | 1.8; 2.7 | 0.67; 1.1 s |
+| And heartbeats aligned on the wall clock, just after a restart | 0.74; 0.84 | 1.8; 2.8 | 1.1; 3.1 s |
+
+We had expected the reads to matter. But 0.45 of the primary's 1.12 cores replicated and journaled 150 heartbeats a second
+in almost as many batches. Written at the same instant, they share a few. The 3.1 s had another cause: after the restart
+no two nodes were connected, so a profile's owner got 99 handshakes at once. Nodes now dial two peers a second in advance,
+and ping a connection only while it is in use.

@@ -139,3 +139,57 @@ run each; the figure is the number connected after 90 s.
 
 Three quarters of the node's time went to TLS handshakes. [seller-gateway.md](seller-gateway.md#mass-reconnection)
 has the cause and the fix.
+
+## Release 0.1.0, on its lighter workload
+
+| Market | Speed | First period: p50, p99 | Served an hour, saturated | Cores of the nodes' machines | Busy cores elsewhere |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| 4,000 sellers, 16 nodes | 3,651 | 0.27, 2.0 s | 2,433,000 | 128 | 5.0 |
+| 8 nodes | 3,390 | 0.34, 2.2 s | 1,190,000 | 64 | 15.3 |
+| 4 nodes | 3,344 | 0.63, 2.0 s | 540,000 | 32 | 13.5 |
+| **Reference:** 400 sellers, 60 buyers, everything on one machine | 3,010 | 0.21, 1.2 s | 173,000 | 8 | |
+| **Reference:** the same on four machines | 3,436 | 0.28, 1.5 s | 850,000 | 32 | |
+
+No check failed. The 16-node and one-machine rows are the better of two runs, and the others are single
+runs; all are [above](#the-cluster-runs). No machine with more than 8
+cores was available. The 32-core reference is the stricter one, since 8 cores spread the replicas and idle
+sellers over fewer quotes. Figures in brackets allow for processor speed.
+
+| Nodes | Cores counted | Quotes an hour a core | Against one machine | Against 32 cores |
+| ---: | --- | ---: | ---: | ---: |
+| 16 | **All 140** | 17,400 | 80% (66%) | **65% (62%)** |
+| 16 | The nodes' machines | 19,000 | 88% (72%) | 72% (67%) |
+| 8 | The nodes' machines | 18,600 | 86% (76%) | 70% (71%) |
+| 8 | Those, and the busy cores elsewhere | 15,000 | 69% (61%) | 56% (57%) |
+| 4 | The nodes' machines | 16,900 | 78% (70%) | 64% (65%) |
+| 4 | Those, and the busy cores elsewhere | 11,900 | 55% (49%) | 45% (46%) |
+
+## Distant sellers
+
+24 sellers of 20,000 rows on one machine, two exchange nodes with 4 workers each, and the buyers beside
+the nodes. The network delays and drops packets between the sellers and everything else, with an MTU of
+1,500 and BBR congestion control. Commit `edf9372`, one run each of 60 s, at 25,000 quotes and 1,800
+purchases an hour.
+
+| Link | Start-up, enrollment and all 48 pilots | 428 quotes: p50, p99 | Payments with audits: p50, p99 |
+| --- | ---: | ---: | ---: |
+| 2 ms | 34 s | 0.14, 0.40 s | 0.89, 1.2 s (23, all settled) |
+| 80 ms, 1% loss each way | 49 s | 0.14, 0.34 s | 1.0, 1.6 s (24, all settled) |
+
+The sellers' sockets reported a 95 ms round trip and 1.0% of bytes retransmitted. No quote was missed.
+
+## Clone detection
+
+Two tables are copies if their class means agree better than independent samples would, up to a shift
+and a scale. Where the means have too few entries to be significant, the covariances decide.
+`python -m benchmarks.cheating.clones` copies 20 tables of 20,000 rows in each family. Jitter is in
+within-class deviations. The honest pairs include second samples of the same site.
+
+| Family | Exact | Jitter 0.5 | The same, shifted | Jitter 1.0, shifted | False among 87,990 honest pairs |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| `dermatology` | 20 | 20 | 20 | 20 | 0 |
+| `histogram` | 20 | 20 | 20 | 20 | 0 |
+| `spherical` | 20 | 20 | 20 | 18 | 0 |
+| `teacher` (2 classes, 32 features) | 20 | 20 | 19 | 0 | 0 |
+
+Privacy noise hides most jittered copies of 3,000 rows.

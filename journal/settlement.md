@@ -140,7 +140,7 @@ includes waits after `rate_limited`. CPU time covers every process, delivery inc
 
 `python -m benchmarks.settlement --seller-count 4 --client-counts 1`, without and with
 `--round-trip-ms 80 --loss-rate 0.01`. A proxy emulates the link: its delay, TCP's throughput at that
-loss (about 220 KB/s) and retransmission stalls. [scaling.md](../docs/scaling.md#distant-sellers) has the
+loss (about 220 KB/s) and retransmission stalls. [scaling.md](scale-out.md#distant-sellers) has the
 same conditions between separate machines.
 
 | Link | Start-up, enrollment and all 8 solo pilots | Quote: p50, p99 | Payment: p50, p99 |

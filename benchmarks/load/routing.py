@@ -73,6 +73,9 @@ SCENARIOS = {
     "pause": Scenario(pause_seconds=2.5),
     "long_pause": Scenario(pause_seconds=25.0),
     "skewed": _SKEWED,
+    "many_nodes": replace(
+        _SKEWED, rate=1_972.0, node_count=34, worker_count=7, buyer_count=600, retry_seconds=30.0
+    ),
     "saturated": replace(_SKEWED, rate=500.0),
     "overload": replace(_SKEWED, rate=3_500.0),
 }

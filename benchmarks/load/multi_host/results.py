@@ -66,12 +66,13 @@ async def measure_usage(host: Host, state: ClusterState, seconds: float) -> dict
     await asyncio.sleep(end_time - time.monotonic())
     after = await asyncio.to_thread(_read_counters, host, state)
     usage = {name: total / seconds for name, total in (after - before).items()}
-    if "store_hosts" in usage:
+    if host.name in host.layout.replica_hosts:
         async with open_main_store(host) as store:
             replicas = (await store.get_status()).replicas
         if any(x.role == "primary" and x.address.startswith(f"{host.name}:") for x in replicas):
-            usage["primary"] = usage["replicas_on_store_hosts"]
-            usage["primary_sent_mb"] = usage["store_hosts_sent_mb"]
+            role = _get_role(host)
+            usage["primary"] = usage[f"replicas_on_{role}_hosts"]
+            usage["primary_host_sent_mb"] = usage[f"{role}_hosts_sent_mb"]
     return usage
 
 
@@ -84,22 +85,25 @@ def summarize_results(files: Iterable[Path]) -> list[dict]:
     return [_summarize_period(periods[index]) for index in sorted(periods)]
 
 
-def _read_counters(host: Host, state: ClusterState) -> Counter[str]:
-    layout, times = host.layout, psutil.cpu_times()
+def _get_role(host: Host) -> str:
+    layout = host.layout
     roles = {
         "node": layout.node_hosts,
         "store": layout.replica_hosts,
         "seller": layout.seller_hosts,
         "driver": layout.driver_hosts,
     }
-    role = next((role for role, hosts in roles.items() if host.name in hosts), "buyer_store")
-    counters = Counter()
+    return next((role for role, hosts in roles.items() if host.name in hosts), "buyer_store")
+
+
+def _read_counters(host: Host, state: ClusterState) -> Counter[str]:
+    role, times, counters = _get_role(host), psutil.cpu_times(), Counter()
     counters[f"{role}_hosts"] = times.user + times.nice + times.system + times.softirq
     interfaces = psutil.net_io_counters(pernic=True).values()
     counters[f"{role}_hosts_sent_mb"] = max(item.bytes_sent for item in interfaces) / 1e6
     for process in processes.list_live_processes(state.list_processes("replica")):
         counters[f"replicas_on_{role}_hosts"] += sum(process.cpu_times()[:2])
-    for node in layout.list_nodes():
+    for node in host.layout.list_nodes():
         if node.host == host.name:
             with suppress(psutil.Error):
                 process = psutil.Process(state.get_process(node.node_id).pid)

@@ -15,6 +15,7 @@ Clock = Callable[[], float]  # Returns Unix time in seconds.
 
 # The longest delay that a lost event causes.
 _FALLBACK_INTERVAL_SECONDS = 5.0
+_MAX_RETRY_DELAY_SECONDS = 2.0
 
 _logger = structlog.get_logger()
 
@@ -24,12 +25,16 @@ async def run_periodically(
 ) -> None:
     """Call `function` until cancelled, pausing `interval_seconds` and logging any error.
 
+    A failed call is repeated within `_MAX_RETRY_DELAY_SECONDS`.
+
     With `is_aligned`, a pause ends at the wall clock's next multiple of `interval_seconds`. The
     replicas then commit the periodic writes of all nodes together.
     """
     while True:
+        pause_seconds = min(interval_seconds, _MAX_RETRY_DELAY_SECONDS)
         try:
             await function()
+            pause_seconds = interval_seconds - (time.time() % interval_seconds if is_aligned else 0)
         except LatticeError as error:
             _logger.warning("periodic_call_refused", call=function.__qualname__, error=str(error))
         except Exception:
@@ -37,9 +42,7 @@ async def run_periodically(
         # An exception in a `finally` block replaces a cancellation, and so does `asyncio.wait_for`.
         if (task := asyncio.current_task()) is not None and task.cancelling():
             raise asyncio.CancelledError
-        await asyncio.sleep(
-            interval_seconds - (time.time() % interval_seconds if is_aligned else 0)
-        )
+        await asyncio.sleep(pause_seconds)
 
 
 async def run_on_change(
