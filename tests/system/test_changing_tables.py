@@ -8,13 +8,14 @@ from testing.changing_tables.timeline import ClinicSpec
 CLINIC = ClinicSpec(
     "clinic", 20_000, week_count=6, weekly_row_count=5_000, erasure_count=3, correction_count=1
 )
-# Privacy noise is not seeded. Each margin is over three standard deviations of its comparison.
-ERROR_MARGIN = 0.5
-PRICE_MARGIN_CENTS = 2_000
+MAX_ERROR_RATIO = 1.5
+MIN_PRICE_RATIO = 0.8
+# Privacy noise is not seeded, and moves the error of one enrollment by about 10%.
+FRESH_ENROLLMENT_COUNT = 3
 
 
 def test_changed_listing_is_quoted_like_a_fresh_enrollment(tmp_path):
-    scenario = Scenario(tmp_path, MarketSpec(seed=901, buyer_count=3), [CLINIC], purchase_count=2)
+    scenario = Scenario(tmp_path, MarketSpec(seed=901, buyer_count=8), [CLINIC], purchase_count=2)
 
     runs, failure_count = comparison.replay_clinics(scenario, tmp_path / "cluster", print)
 
@@ -24,11 +25,14 @@ def test_changed_listing_is_quoted_like_a_fresh_enrollment(tmp_path):
     assert run.spent_epsilon <= run.ceiling_epsilon
     assert last.credited_row_count > 0.75 * run.record_count
     assert last.pilot_count == first.pilot_count * last.segment_count > first.pilot_count
-    fresh_estimates = comparison.quote_fresh_enrollments(
-        scenario, tmp_path, {"clinic": CLINIC.week_count}
-    )
-    true_gains = scenario.measure_true_gains("clinic", CLINIC.week_count, process_count=1)
+    weeks = {"clinic": CLINIC.week_count}
+    fresh_estimates = [
+        estimate
+        for _ in range(FRESH_ENROLLMENT_COUNT)
+        for estimate in comparison.quote_fresh_enrollments(scenario, tmp_path, weeks)["clinic"]
+    ]
+    true_gains = scenario.measure_true_gains("clinic", CLINIC.week_count, process_count=2)
     changed = comparison.summarize_estimates(last.estimates, true_gains)
-    fresh = comparison.summarize_estimates(fresh_estimates["clinic"], true_gains)
-    assert changed.absolute_error <= 1.5 * fresh.absolute_error + ERROR_MARGIN
-    assert changed.price_cents >= 0.8 * fresh.price_cents - PRICE_MARGIN_CENTS > 0
+    fresh = comparison.summarize_estimates(fresh_estimates, true_gains * FRESH_ENROLLMENT_COUNT)
+    assert changed.absolute_error <= MAX_ERROR_RATIO * fresh.absolute_error
+    assert changed.price_cents >= MIN_PRICE_RATIO * fresh.price_cents > 0
