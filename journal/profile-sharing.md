@@ -29,3 +29,15 @@ tests the table for copies: 120 ms a change at 20,000 small sellers.
 One run with 1,000 profiles of 830 KB, on 8 cores: 7.5 s until the workers ran, 4.9 s of fetching, 1.2 s for the blocks
 and the test for copies. That test is quadratic, so 4,000 sellers would have taken over 35 s. Fetching now overlaps the
 workers' start and needs no worker job, and the test runs on all workers. These were not timed separately.
+
+## Mapped profiles
+
+A worker kept 512 profiles mapped, which covers 400 sellers but not 4,000. It now keeps 4,096, or half of its descriptor
+limit. CPU milliseconds a quote for eight logistic tasks, alternately with the same requests, on a busy machine:
+
+| 400 sellers | 4,000; 512 mapped | 4,000; all mapped |
+| --- | --- | --- |
+| 22.8; 27.2 | 35.4; 30.9; 31.5; 34.4 | 33.8; 33.6; 28.1; 23.2 |
+
+The gain is within the noise until most profiles are mapped. The rest of the difference is the fit for each new pair of
+task and seller; work on the list of all sellers takes about 1 ms.

@@ -5,6 +5,7 @@ from dataclasses import replace
 import numpy as np
 import psutil
 import pytest
+from cachetools import LRUCache
 
 from benchmarks.load.market_size import SyntheticCache
 from lattice_exchange.exchange.market import mapped_market
@@ -92,7 +93,7 @@ def test_one_change_rebuilds_its_own_block_and_the_partial_one(cache):
 
 
 def test_a_worker_holds_a_bounded_number_of_descriptors(cache, monkeypatch):
-    monkeypatch.setattr(mapped_market, "MAX_MAPPED_PROFILE_COUNT", 16)
+    monkeypatch.setattr(mapped_market, "_mapped_profiles", LRUCache(16))
     snapshot = cache.build_snapshot(None, save_profiles(cache, draw_profiles(cache)))
     market = load_market(snapshot.files)
     descriptor_count = psutil.Process().num_fds()

@@ -1,17 +1,27 @@
 """A worker's view of the market's cache files. A profile is mapped when it is first used."""
 
-from collections import OrderedDict
+import resource
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
+
+from cachetools import LRUCache
 
 from lattice_exchange.exchange.workers.cache_files import load_object
 from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.market.profile_blocks import ProfileBlock
 
-# Each mapping holds a file descriptor. Mapping a profile again takes about 0.1 ms.
-MAX_MAPPED_PROFILE_COUNT = 512
+_MAX_MAPPED_PROFILE_COUNT = 4_096
 
-_mapped_profiles: OrderedDict[str, SellerProfile] = OrderedDict()
+
+def _compute_mapping_limit() -> int:
+    """Each mapping holds a file descriptor, and they may take half of all."""
+    descriptor_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+    if descriptor_limit == resource.RLIM_INFINITY:
+        return _MAX_MAPPED_PROFILE_COUNT
+    return min(_MAX_MAPPED_PROFILE_COUNT, descriptor_limit // 2)
+
+
+_mapped_profiles: LRUCache[str, SellerProfile] = LRUCache(_compute_mapping_limit())
 _mapped_blocks: dict[str, ProfileBlock] = {}
 
 
@@ -29,12 +39,8 @@ class _LazyProfiles(Mapping[str, SellerProfile]):
 
     def __getitem__(self, seller_id: str) -> SellerProfile:
         path = self._paths[seller_id]
-        if path not in _mapped_profiles:
-            _mapped_profiles[path] = load_object(path)
-        _mapped_profiles.move_to_end(path)
-        profile = _mapped_profiles[path]
-        if len(_mapped_profiles) > MAX_MAPPED_PROFILE_COUNT:
-            _mapped_profiles.popitem(last=False)
+        if (profile := _mapped_profiles.get(path)) is None:
+            profile = _mapped_profiles[path] = load_object(path)
         return profile
 
     def __contains__(self, seller_id: object) -> bool:
@@ -49,9 +55,8 @@ class _LazyProfiles(Mapping[str, SellerProfile]):
 
 def map_market_files(paths: MarketPaths) -> tuple[Mapping[str, SellerProfile], list[ProfileBlock]]:
     """Return the profiles and blocks at `paths`, and release the mappings of all others."""
-    for path, profile in list(_mapped_profiles.items()):
-        if paths.profiles.get(profile.seller_id) != path:
-            del _mapped_profiles[path]
+    for path in set(_mapped_profiles).difference(paths.profiles.values()):
+        del _mapped_profiles[path]
     blocks = {path: _mapped_blocks.get(path) or load_object(path) for path in paths.blocks}
     _mapped_blocks.clear()
     _mapped_blocks.update(blocks)
