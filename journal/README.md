@@ -32,6 +32,8 @@ are those of the code at that time; `docs/` has the current ones.
 - [Solo pilots, once a commitment](pilots.md)
 - [Placement by task or by seller](placement.md)
 - [Pricing and search](pricing.md)
+- [The cost of fusion, search and prices](pricing-cost.md)
+- [The reserve](reserve.md)
 - [Privacy accounting and noise](privacy-accounting.md)
 - [Review of the proofs and of everything that a seller releases](privacy-review.md)
 - [One build of each profile](profile-sharing.md)
