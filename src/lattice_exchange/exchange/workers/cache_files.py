@@ -7,7 +7,6 @@ this exchange wrote, with the same code, is unpickled.
 
 import hashlib
 import mmap
-import pickle
 import shutil
 import struct
 import uuid
@@ -20,9 +19,8 @@ from typing import Any
 import numpy as np
 
 import lattice_exchange
+from lattice_exchange.exchange.workers.aligned_pickles import decode_content, encode_chunks
 
-_ALIGNMENT_BYTES = 64
-_INDEX_OFFSET = struct.Struct("<Q")
 _CHECKSUM = struct.Struct("<I")
 
 
@@ -102,21 +100,12 @@ def compute_code_fingerprint() -> str:
 
 
 def save_object(value: object, path: FilePath) -> None:
-    """Write `value` to `path`: the aligned buffers, the index, its offset, and a CRC of all."""
-    buffers: list[pickle.PickleBuffer] = []
-    pickled = pickle.dumps(value, protocol=5, buffer_callback=buffers.append)
-    extents, checksum = [], 0
+    """Write `value` to `path`, followed by a CRC."""
+    checksum = 0
     with open(path, "wb") as file:
-
-        def write_bytes(data: bytes | memoryview) -> int:
-            nonlocal checksum
-            checksum = zlib.crc32(data, checksum)
-            return file.write(data)
-
-        for buffer in buffers:
-            write_bytes(bytes(-file.tell() % _ALIGNMENT_BYTES))
-            extents.append((file.tell(), write_bytes(buffer.raw())))
-        write_bytes(pickle.dumps((pickled, extents)) + _INDEX_OFFSET.pack(file.tell()))
+        for chunk in encode_chunks(value):
+            checksum = zlib.crc32(chunk, checksum)
+            file.write(chunk)
         file.write(_CHECKSUM.pack(checksum))
 
 
@@ -138,6 +127,4 @@ def load_object(path: FilePath) -> Any:
     """Load the value in `path`. Its contiguous arrays are read-only views of the mapped file."""
     with open(path, "rb") as file:
         view = memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))[: -_CHECKSUM.size]
-    (index_offset,) = _INDEX_OFFSET.unpack(view[-_INDEX_OFFSET.size :])
-    pickled, extents = pickle.loads(view[index_offset:])
-    return pickle.loads(pickled, buffers=[view[start : start + size] for start, size in extents])
+    return decode_content(view)

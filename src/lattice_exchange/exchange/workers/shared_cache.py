@@ -8,29 +8,34 @@ verifies a checksum on its own copy, and any damage is a cache miss.
 import hashlib
 import mmap
 import os
-import pickle
 import struct
 import tempfile
-import zlib
 from collections.abc import Callable
 from dataclasses import dataclass
 from operator import itemgetter
 from typing import BinaryIO, cast
 
+import numpy as np
 from cachetools import LRUCache
+from xxhash import xxh3_64_intdigest
 
+from lattice_exchange.exchange.workers.aligned_pickles import (
+    ALIGNMENT_BYTES,
+    decode_content,
+    encode_chunks,
+)
 from lattice_exchange.valuation.result_cache import CacheKey, ValueT
 
 # Arrays over the validation rows are large and cheap to recompute. They have their own ring buffer,
 # so that they do not evict the small and expensive estimates.
 MAX_SMALL_ENTRY_BYTES = 64 << 10
-_SMALL_ENTRY_CAPACITY_DIVISOR = 4
+_SMALL_ENTRY_CAPACITY_DIVISOR = 8
 # Holds the arrays of a typical request, which reads each of them several times.
 LOCAL_CACHE_BYTES = 12 << 20
 _OBJECT_OVERHEAD_BYTES = 1_024
 
 _DIGEST_BYTES = 16
-_HEADER = struct.Struct(f"<{_DIGEST_BYTES}sII")
+_HEADER = struct.Struct(f"<{_DIGEST_BYTES}sIQ")
 _SLOT_BYTES = 8
 _SLOTS_PER_BUCKET = 8
 _CAPACITY_BYTES_PER_BUCKET = 4_096
@@ -44,7 +49,7 @@ class RingBuffer:
     """A hash table of byte strings that overwrites its oldest entries.
 
     The memory holds the write position, buckets of entry positions, and the entries. Positions only
-    grow, and are reduced modulo the capacity. An entry is its key's digest, size, CRC and payload.
+    grow, and are reduced modulo the capacity. An entry is its key's digest, size, hash and payload.
     """
 
     def __init__(self, memory: memoryview) -> None:
@@ -54,7 +59,7 @@ class RingBuffer:
         self._entries = memory[index_bytes:]
         self._capacity_bytes = len(self._entries)
 
-    def read_entry(self, digest: bytes) -> bytes | None:
+    def read_entry(self, digest: bytes) -> memoryview | None:
         """Return the payload of `digest` or None. An entry close to eviction is written again."""
         for slot in self._get_bucket_slots(digest):
             position = self._slots[slot]
@@ -64,7 +69,7 @@ class RingBuffer:
             stored_digest, size, checksum = _HEADER.unpack_from(self._entries, offset)
             if stored_digest != digest:
                 continue
-            payload = bytes(self._entries[offset + _HEADER.size :][:size])
+            payload = _copy_aligned(self._entries[offset + _HEADER.size :][:size])
             if _compute_checksum(digest, payload) == checksum:
                 if self._slots[0] - position > self._capacity_bytes * 2 // 3:
                     self._append_entry(slot, digest, payload)
@@ -81,7 +86,7 @@ class RingBuffer:
         first_slot = 1 + int.from_bytes(digest[:8]) % self._bucket_count * _SLOTS_PER_BUCKET
         return range(first_slot, first_slot + _SLOTS_PER_BUCKET)
 
-    def _append_entry(self, slot: int, digest: bytes, payload: bytes) -> None:
+    def _append_entry(self, slot: int, digest: bytes, payload: bytes | memoryview) -> None:
         size, position = _HEADER.size + len(payload), self._slots[0]
         if position % self._capacity_bytes + size > self._capacity_bytes:
             position += -position % self._capacity_bytes
@@ -113,14 +118,15 @@ class SharedCache:
         if (entry := self._local_entries.get(key)) is not None:
             return cast(ValueT, entry[0])
         digest = hashlib.blake2b(repr(key).encode(), digest_size=_DIGEST_BYTES).digest()
+        payload: bytes | memoryview | None
         payload = self._small_entries.read_entry(digest) or self._large_entries.read_entry(digest)
         if payload is None:
             value = compute()
-            payload = pickle.dumps(value, protocol=pickle.HIGHEST_PROTOCOL)
+            payload = b"".join(encode_chunks(value))
             is_small = len(payload) <= MAX_SMALL_ENTRY_BYTES
             (self._small_entries if is_small else self._large_entries).write_entry(digest, payload)
         else:
-            value = pickle.loads(payload)
+            value = decode_content(memoryview(payload))
         if (size_bytes := len(payload) + _OBJECT_OVERHEAD_BYTES) <= self._local_entries.maxsize:
             self._local_entries[key] = value, size_bytes
         return value
@@ -148,5 +154,13 @@ def create_cache_memory(size_bytes: int) -> BinaryIO:
     return file
 
 
-def _compute_checksum(digest: bytes, payload: bytes) -> int:
-    return zlib.crc32(payload, zlib.crc32(digest))
+def _copy_aligned(source: memoryview) -> memoryview:
+    memory = np.empty(len(source) + ALIGNMENT_BYTES, np.uint8)
+    copy = memory.data[-memory.ctypes.data % ALIGNMENT_BYTES :][: len(source)]
+    copy[:] = source
+    return copy
+
+
+def _compute_checksum(digest: bytes, payload: bytes | memoryview) -> int:
+    """CRC-32 takes 20 times as long as XXH3."""
+    return xxh3_64_intdigest(payload, seed=int.from_bytes(digest[8:]))
