@@ -23,6 +23,7 @@ from lattice_exchange.client.dispatcher import Dispatcher
 from lattice_exchange.client.event_loop import get_loop_time
 from lattice_exchange.client.messages import Failure, Request, Response
 from lattice_exchange.exchange.errors import RateLimitError
+from lattice_exchange.exchange.http.load_shedding import ValuationAdmission
 from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.exchange.workers import worker_pool
 from lattice_exchange.protocol.api_operator import Quota
@@ -35,6 +36,7 @@ WARM_UP_SECONDS = 20.0
 MEASURED_SECONDS = 40.0
 MAX_QUEUE_SECONDS = 2.5
 STORE_SECONDS = 0.02
+PREPARATION_SECONDS = 0.3
 JOB_TIME_SIGMA = 0.6
 
 
@@ -88,6 +90,10 @@ class SimulatedNode:
         self._scenario, self._random = scenario, generator
         self.pool = worker_pool.WorkerPool(scenario.worker_count, MAX_QUEUE_SECONDS, NodeMetrics())
         self.cache: LRUCache[tuple[str, int], bool] = LRUCache(scenario.cached_pair_count)
+        self.prepared_task_ids: set[str] = set()
+        self._admission = ValuationAdmission(
+            SimpleNamespace(get_quota=lambda _: Quota()), self.pool
+        )
         self.is_down = False
         self.busy_seconds = 0.0
 
@@ -98,7 +104,7 @@ class SimulatedNode:
     async def value_request(self, buyer_id: str, request: Request) -> Response | Failure:
         """Admit and run the valuation of the sellers in `request.content`."""
         try:
-            with self.pool.admit_request(buyer_id, Quota().pending_valuation_count):
+            with self._admission.admit_valuation(buyer_id):
                 await self.pool.run_for_buyer(buyer_id, request.task_id, id, request)
             return Response(b"", self.pool.estimate_queue_seconds(buyer_id))
         except RateLimitError as error:
@@ -110,6 +116,8 @@ class SimulatedNode:
         keys = {(request.task_id, seller) for seller in json.loads(request.content)}
         missing_keys = [key for key in sorted(keys) if not self.cache.get(key)]
         seconds = self._scenario.job_seconds + self._scenario.pair_seconds * len(missing_keys)
+        seconds += PREPARATION_SECONDS * (request.task_id not in self.prepared_task_ids)
+        self.prepared_task_ids.add(request.task_id)
         seconds *= self._random.lognormvariate(-(JOB_TIME_SIGMA**2) / 2, JOB_TIME_SIGMA)
         self.busy_seconds += seconds * (get_loop_time() > WARM_UP_SECONDS)
         await asyncio.sleep(seconds)
@@ -185,6 +193,7 @@ class Simulation:
             for node in list(self._nodes.values())[:node_count]:
                 node.is_down = is_down
                 node.cache.clear()
+                node.prepared_task_ids.clear()
 
     def _draw_indices(self, population_size: int, count: int) -> list[int]:
         weights = self._cumulative_weights[:population_size]

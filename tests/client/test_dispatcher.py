@@ -223,6 +223,17 @@ def test_longer_queue_sheds_the_same_tasks_and_then_more():
     assert moved_tasks[2] == {task for task, index in enumerate(idle_indices) if index == 0}
 
 
+def test_task_stays_at_the_node_that_prepared_it_until_the_queue_there_is_long():
+    nodes = [Node(str(index)) for index in range(3)]
+
+    def select_nodes(queue_seconds):
+        nodes[0].record_queue_delay(queue_seconds, now=0.0)
+        return {select_node(nodes, f"task-{x}", 0.0, {nodes[0]}) for x in range(100)}
+
+    assert select_nodes(0.4) == {nodes[0]}
+    assert select_nodes(1.5) == set(nodes[1:])
+
+
 def test_only_a_busy_client_takes_a_task_beyond_its_second_node():
     queue_seconds = [6.0] * 5 + [0.0]
 

@@ -66,8 +66,7 @@ RAW_DECODER_COUNTS = {
     "store.replication.transport": 2,
     # No version: a pipe to a child process, a cache keyed by code or version, or package data.
     "exchange.market.profile_cache": 2,
-    "exchange.workers.cache_files": 2,
-    "exchange.workers.shared_cache": 1,
+    "exchange.workers.aligned_pickles": 2,
     "exchange.workers.worker_process": 2,
     "seller.node.worker": 1,
     "seller.worker_main": 1,

@@ -11,8 +11,9 @@ retry budget, and after HTTP 429 a call moves only to a node with a much shorter
 import asyncio
 import math
 import uuid
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from functools import lru_cache
 
 from lattice_exchange.client.connections import ConnectionPool
 from lattice_exchange.client.event_loop import get_loop_time
@@ -55,6 +56,7 @@ _LOCAL_REFUSAL = Failure(
     ErrorCode.RATE_LIMITED,
     "the exchange is overloaded, and retry_seconds is too short for the wait",
 )
+_MAX_REMEMBERED_TASK_COUNT = 1_024
 _PROBE_REQUEST = Request(GET_READINESS, GET_READINESS.path)
 
 
@@ -75,6 +77,10 @@ class Dispatcher:
         self.monitor = HealthMonitor(self.nodes, self._probe_node, connections.discard_connections)
         self.budget = RetryBudget()
         self.quote_limiter = QuoteLimiter()
+        # By affinity key, the mutable set of the nodes that have completed one of its calls.
+        self.get_warm_nodes: Callable[[str], set[Node]] = lru_cache(_MAX_REMEMBERED_TASK_COUNT)(
+            lambda _affinity_key: set()
+        )
         self._latencies: dict[tuple[str, str], LatencyEstimator] = {}
         self._default_affinity_key = uuid.uuid4().hex
 
@@ -139,6 +145,7 @@ class _Call:
         self._dispatcher = dispatcher
         self._request = request
         self._affinity_key = affinity_key
+        self._warm_nodes = dispatcher.get_warm_nodes(affinity_key)
         self._latency = latency
         self._called_at = get_loop_time()
         self._deadline = self._retry_deadline = self._called_at + max_seconds
@@ -256,7 +263,7 @@ class _Call:
     def _select_unused_node(self) -> Node | None:
         used_nodes = {*self._round_failures, *(x.node for x in self._attempts.values())}
         unused_nodes = (node for node in self._dispatcher.nodes if node not in used_nodes)
-        return select_node(unused_nodes, self._affinity_key, get_loop_time())
+        return select_node(unused_nodes, self._affinity_key, get_loop_time(), self._warm_nodes)
 
     def _start_attempt(self, node: Node, *, reuse_connection: bool = True) -> None:
         def release_node(_finished_task: object) -> None:
@@ -280,6 +287,9 @@ class _Call:
     def _record_success(self, attempt: _Attempt) -> None:
         monitor, elapsed_seconds = self._dispatcher.monitor, get_loop_time() - attempt.started_at
         monitor.record_success(attempt.node, elapsed_seconds)
+        # A task that has only avoided a fault returns to its node afterwards.
+        if all(node.health is NodeHealth.HEALTHY for node in self._dispatcher.nodes):
+            self._warm_nodes.add(attempt.node)
         latency_seconds = max(0, elapsed_seconds - self._request.wait_seconds)
         self._latency.record_latency(latency_seconds)
         if self._request.route is CREATE_QUOTE:

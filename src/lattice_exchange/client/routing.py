@@ -9,7 +9,7 @@ those are cached twice.
 import enum
 import hashlib
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Set
 from dataclasses import dataclass
 from functools import lru_cache
 
@@ -23,6 +23,8 @@ DELAY_MEMORY_SECONDS = 4.0
 SECONDS_PER_UNREPORTED_REQUEST = 0.005
 # A task uses its first two nodes, and one more for this many outstanding requests of the client.
 REQUESTS_PER_FURTHER_NODE = 32
+# Below that number, too few requests would repay the preparation of a task on another node.
+COLD_COST_FACTOR, COLD_DELAY_SECONDS = 1.5, 0.3
 
 
 class NodeHealth(enum.IntEnum):
@@ -73,19 +75,30 @@ class Node:
         return max(seconds, self.retry_after_seconds) if now < self.rate_limited_until else seconds
 
 
-def select_node(nodes: Iterable[Node], affinity_key: str, now: float) -> Node | None:
-    """Return the cheapest of the healthiest `nodes` for `affinity_key`, or None without nodes."""
-    ranked = sorted(nodes, key=lambda x: (x.health, _hash_to_fraction(x.api_url, affinity_key)))
+def select_node(
+    nodes: Iterable[Node], affinity_key: str, now: float, warm_nodes: Set[Node] = frozenset()
+) -> Node | None:
+    """Return the cheapest of the healthiest `nodes` for `affinity_key`, or None without nodes.
+
+    `warm_nodes` have served the task before, so they need not prepare it.
+    """
+    ranked = sorted(
+        nodes,
+        key=lambda x: (x.health, x not in warm_nodes, _hash_to_fraction(x.api_url, affinity_key)),
+    )
     if not ranked:
         return None
-    candidate_count = 2 + sum(node.request_count for node in ranked) // REQUESTS_PER_FURTHER_NODE
+    further_count = sum(node.request_count for node in ranked) // REQUESTS_PER_FURTHER_NODE
     exponent_range = MAX_RANK_EXPONENT - MIN_RANK_EXPONENT
     exponent = MIN_RANK_EXPONENT + exponent_range * _hash_to_fraction("exponent", affinity_key)
     costs = {
         node: (BASE_DELAY_SECONDS + node.estimate_delay_seconds(now)) * rank**exponent
-        for rank, node in enumerate(ranked[:candidate_count], start=1)
+        for rank, node in enumerate(ranked[: 2 + further_count], start=1)
         if node.health is ranked[0].health
     }
+    if warm_nodes and not further_count:
+        for node in costs.keys() - warm_nodes:
+            costs[node] = COLD_COST_FACTOR * costs[node] + COLD_DELAY_SECONDS
     return min(costs, key=costs.__getitem__)
 
 

@@ -14,7 +14,7 @@ Port = Annotated[int, msgspec.Meta(ge=1, le=65_535)]
 PositiveInt = Annotated[int, msgspec.Meta(ge=1)]
 PositiveFloat = Annotated[float, msgspec.Meta(gt=0)]
 
-DEFAULT_CACHE_BYTES = 96 * 2**20
+DEFAULT_CACHE_BYTES = 128 * 2**20
 
 
 class ExchangeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -118,7 +118,7 @@ class OutcomeAuditor:
         if result is not None:
             context_file = await self.market_cache.get_context_file()
             task_file = await self.tasks.get_task_file(quote.buyer_id, quote.task_id)
-            verdict = await self.workers.run_job(
+            verdict = await self.workers.run_urgent(
                 _compare_pilots, context_file, task_file, result, solo
             )
         await self._record_verdict(payment, line, verdict)

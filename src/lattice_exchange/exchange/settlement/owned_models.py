@@ -92,7 +92,7 @@ class OwnedModels:
             self.tasks.get_task_file(task.buyer_id, task.task_id),
             self.tasks.get_request(task),
         )
-        return await self.workers.run_job(
+        return await self.workers.run_urgent(
             measure_model_gain, model_file, task_file, encoded_request, schema
         )
 

@@ -1,7 +1,7 @@
 """Fair queueing: decides which job an idle worker runs next.
 
 A flow is a buyer's valuations, bulk valuations or uploads, or one function of the node's own work.
-Urgent flows go first. Buyers' valuations within their burst allowance follow in order of arrival,
+Urgent flows go first. Flows within their burst allowance follow in order of arrival,
 which spreads the delay of a burst evenly, and then the flow that has had the least worker time.
 Equal shares would still let one buyer's flood keep every worker busy, which slows all jobs. So a
 buyer that asks for more than all workers is throttled: it has no allowance, and leaves workers idle
@@ -38,9 +38,9 @@ BURST_ALLOWANCE_SECONDS = 2.0
 SLOW_VALUATION_SECONDS = 4.0
 _MAX_COST_KEY_COUNT = 16_384
 _LONG_JOB_KINDS: tuple[JobKind, ...] = ("upload", "background")
-# These jobs are ordered as if they had arrived this much later, so that a burst overtakes them.
-_DEFERRED_JOB_KINDS: tuple[JobKind, ...] = ("bulk", "background")
-DEFERRAL_SECONDS = 2.0
+# Jobs are ordered as if they had arrived this much later. Quotes wait for the uploads of their
+# tasks, and a burst of quotes may overtake the less urgent work.
+ARRIVAL_OFFSET_SECONDS: dict[JobKind, float] = {"upload": -2.0, "bulk": 2.0, "background": 2.0}
 _SMOOTHING_FACTOR = 0.02
 _FLOW_SMOOTHING_FACTOR = 0.1
 
@@ -220,9 +220,9 @@ class Scheduler(Generic[PayloadT]):
 
     def _compute_rank(self, flow: _Flow[PayloadT], now: float) -> tuple[bool, float, float]:
         lead_seconds = flow.service_seconds - self._virtual_seconds
-        if flow.kind == "valuation" and not self._is_throttled(flow, now):
+        if not self._is_throttled(flow, now):
             lead_seconds -= BURST_ALLOWANCE_SECONDS * self._worker_count
-        due_at = flow.jobs[0].queued_at + (flow.kind in _DEFERRED_JOB_KINDS) * DEFERRAL_SECONDS
+        due_at = flow.jobs[0].queued_at + ARRIVAL_OFFSET_SECONDS.get(flow.kind, 0.0)
         return flow.kind != "urgent", max(lead_seconds, 0.0), due_at
 
     def _is_throttled(self, flow: _Flow[PayloadT], now: float) -> bool:
