@@ -1,5 +1,7 @@
 """A short run of `benchmarks.changing_tables`: a clinic appends, erases and corrects."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 from lattice_exchange.simulation.generation import MarketSpec
 from testing.changing_tables import comparison
 from testing.changing_tables.scenario import Scenario
@@ -17,7 +19,13 @@ FRESH_ENROLLMENT_COUNT = 3
 def test_changed_listing_is_quoted_like_a_fresh_enrollment(tmp_path):
     scenario = Scenario(tmp_path, MarketSpec(seed=901, buyer_count=8), [CLINIC], purchase_count=2)
 
-    runs, failure_count = comparison.replay_clinics(scenario, tmp_path / "cluster", print)
+    with ThreadPoolExecutor(1) as executor:
+        weeks = {"clinic": CLINIC.week_count}
+        enrollments = [
+            executor.submit(comparison.quote_fresh_enrollments, scenario, tmp_path, weeks)
+            for _ in range(FRESH_ENROLLMENT_COUNT)
+        ]
+        runs, failure_count = comparison.replay_clinics(scenario, tmp_path / "cluster", print)
 
     run = runs["clinic"]
     first, last = run.snapshots[0], run.snapshots[-1]
@@ -25,12 +33,7 @@ def test_changed_listing_is_quoted_like_a_fresh_enrollment(tmp_path):
     assert run.spent_epsilon <= run.ceiling_epsilon
     assert last.credited_row_count > 0.75 * run.record_count
     assert last.pilot_count == first.pilot_count * last.segment_count > first.pilot_count
-    weeks = {"clinic": CLINIC.week_count}
-    fresh_estimates = [
-        estimate
-        for _ in range(FRESH_ENROLLMENT_COUNT)
-        for estimate in comparison.quote_fresh_enrollments(scenario, tmp_path, weeks)["clinic"]
-    ]
+    fresh_estimates = [item for future in enrollments for item in future.result()["clinic"]]
     true_gains = scenario.measure_true_gains("clinic", CLINIC.week_count, process_count=2)
     changed = comparison.summarize_estimates(last.estimates, true_gains)
     fresh = comparison.summarize_estimates(fresh_estimates, true_gains * FRESH_ENROLLMENT_COUNT)
