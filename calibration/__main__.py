@@ -32,7 +32,8 @@ from lattice_exchange.valuation.estimation.constants import (
 # Lean markets of every source, without those of many classes or of 2,048 features.
 _QUICK_MARKETS = re.compile(r"\w+-((resnet18|dinov2)-lean[0-2]|lean[0-3])")
 _QUICK_FOLD_COUNT = 6
-_SLOW_MARKETS = re.compile(r"native|-\w+-lean3|classes60|crowded")
+_VARIED_MARKETS = re.compile(r"\w+-((resnet18|dinov2)-lean[0-2]|lean([0-9]|1[01]))")
+_SLOW_MARKETS = re.compile(r"native|resnet50-tail|-\w+-lean3|classes60|crowded")
 
 app = typer.Typer(help=__doc__, add_completion=False, pretty_exceptions_enable=False)
 
@@ -49,17 +50,16 @@ def fit_constants(
     """
     market_names, true_scores = list_market_names(), TrueScores()
 
-    def get_samples(name: str) -> list[Sample]:
-        simulation = MarketSimulation(corpus_directory, cache_directory / "evidence", name)
-        path = cache_directory / "samples" / f"{name}.pickle"
+    def get_samples(key: tuple[str, bool]) -> list[Sample]:
+        simulation = MarketSimulation(corpus_directory, cache_directory / "evidence", *key)
+        path = cache_directory / "samples" / f"{simulation.name}{simulation.suffix}.pickle"
         return get_or_compute(path, lambda: SampleBuilder(simulation, true_scores).build_samples())
 
     folds = [(), *zip(sorted(set(map(get_source, market_names))))]
     # The markets of most classes or sellers take longest, so they start first.
-    ordered_names = sorted(market_names, key=lambda name: not _SLOW_MARKETS.search(name))
-    constants, table = _fit_stages(
-        map_in_parallel(get_samples, ordered_names), get_args(Stage), folds
-    )
+    keys = [(x, False) for x in sorted(market_names, key=lambda x: not _SLOW_MARKETS.search(x))]
+    keys += [(name, True) for name in market_names if _VARIED_MARKETS.fullmatch(name)]
+    constants, table = _fit_stages(map_in_parallel(get_samples, keys), get_args(Stage), folds)
     for fold in folds:
         sources = [name for name in map(get_source, market_names) if name not in fold]
         stages = {name: by_fold[fold] for name, by_fold in constants.items()}

@@ -31,11 +31,9 @@ Fold = tuple[str, ...]
 # A validated range excludes this share of the samples at each end.
 _RANGE_TAIL = 0.003
 _MIN_DEVIATION = 0.01
-_REAL_WEIGHT, _NON_STANDARD_WEIGHT = 1.3, 0.5
+_REAL_WEIGHT, _NON_STANDARD_WEIGHT, _VARIED_WEIGHT = 1.3, 0.5, 0.4
 # Mixes of dozens of sellers are costly to train, so the corpus has few.
 _DOZENS_WEIGHT = 3.0
-# The MLP's errors differ more between sources, so its network overfits them sooner.
-_LOGISTIC_WEIGHT_DECAY, _MLP_WEIGHT_DECAY = 0.015, 0.05
 
 
 @dataclass(frozen=True)
@@ -83,7 +81,10 @@ class _StageFitter:
         self._source_indices = indices
         # A source's samples are correlated, so their weight grows more slowly than their count.
         self._weights = counts[indices] ** -0.5 * [
-            _REAL_WEIGHT ** is_real(x.market_name) * _DOZENS_WEIGHT**x.has_dozens for x in samples
+            _REAL_WEIGHT ** is_real(x.market_name)
+            * _DOZENS_WEIGHT**x.has_dozens
+            * _VARIED_WEIGHT**x.is_varied
+            for x in samples
         ]
 
     def fit_row_model(self, fold: Fold) -> StageConstants:
@@ -98,9 +99,7 @@ class _StageFitter:
         true_scores = np.float32(
             [[x.true_scores[key][0] for key in metrics] for x in self._samples]
         )
-        is_mlp, inputs = self._samples[0].stage.startswith("mlp"), self._build_inputs(constants)
-        decay = _MLP_WEIGHT_DECAY if is_mlp else _LOGISTIC_WEIGHT_DECAY
-        network = fit_settings(self._rows, true_scores, inputs, weights, decay)
+        network = fit_settings(self._rows, true_scores, self._build_inputs(constants), weights)
         return replace(constants, settings=network)
 
     def add_shifts(

@@ -14,9 +14,11 @@ from lattice_exchange.valuation.estimation.error_sources import ErrorSources
 COVERAGE = 0.9
 INTERVAL_COVARIATES = (*Covariates._fields, NOVELTY)
 # A new source needs its own scale. The intervals allow for this many deviations of that scale.
-_SOURCE_DEVIATION_COUNT = 1.0
+_SOURCE_DEVIATION_COUNT = 0.75
 _MIN_VARIANCE = 1e-7
-_SLOPE_PENALTY, _NOVELTY_PENALTY = 0.7, 0.02
+_SLOPE_PENALTY = 0.4
+# These cannot identify a source, so their slopes need little shrinkage.
+_WEAK_PENALTIES = {NOVELTY: 0.02, "table_narrowing": 0.02}
 # Keeps a source of error that few samples have from being fitted to zero, or to them alone.
 _LOG_FACTOR_PENALTY = 1e-4
 
@@ -42,8 +44,13 @@ def fit_interval(data: IntervalData) -> IntervalConstants:
     """Fit the proportions by a Laplace likelihood, and then scale them to `COVERAGE`."""
     factors, slopes = _fit_laplace_scale(data)
     scales = np.sqrt(data.variances @ factors + _MIN_VARIANCE) * np.exp(data.covariates @ slopes)
-    ratios, indices = data.errors / scales, data.source_indices
-    log_scales = np.log([np.quantile(ratios[indices == x], COVERAGE) for x in np.unique(indices)])
+    ratios = data.errors / scales
+    log_scales = np.log(
+        [
+            np.quantile(ratios[mask], COVERAGE, weights=data.weights[mask], method="inverted_cdf")
+            for mask in np.equal.outer(np.unique(data.source_indices), data.source_indices)
+        ]
+    )
     coefficients = np.r_[log_scales.mean(), slopes].round(4)
     return IntervalConstants(
         name_coefficients(ErrorSources._fields, factors),
@@ -57,10 +64,8 @@ def _fit_laplace_scale(data: IntervalData) -> tuple[FloatArray, FloatArray]:
     variances, covariates, errors = data.variances, data.covariates, data.errors
     weights, factor_count = data.weights / data.weights.sum(), variances.shape[1]
     units = np.minimum((weights @ errors) ** 2 / (weights @ variances + 1e-12) / factor_count, 1)
-    penalties = np.repeat(
-        [_LOG_FACTOR_PENALTY, _SLOPE_PENALTY, _NOVELTY_PENALTY],
-        [factor_count, covariates.shape[1] - 1, 1],
-    )
+    slope_penalties = [_WEAK_PENALTIES.get(name, _SLOPE_PENALTY) for name in INTERVAL_COVARIATES]
+    penalties = np.array([_LOG_FACTOR_PENALTY] * factor_count + slope_penalties)
 
     def split_parameters(parameters: FloatArray) -> tuple[FloatArray, FloatArray]:
         return units * np.exp(parameters[:factor_count]), parameters[factor_count:]

@@ -16,11 +16,6 @@ def compute_absolute_loss(errors: FloatArray) -> tuple[FloatArray, FloatArray]:
     return losses, 100**2 * errors / losses
 
 
-def round_coefficients(values: Iterable[float]) -> list[float]:
-    """Round `values` to four significant digits."""
-    return [float(f"{value:.4g}") for value in values]
-
-
 def name_coefficients(names: Iterable[str], values: Iterable[float]) -> dict[str, float]:
-    """Pair `names` with the rounded `values`."""
-    return dict(zip(names, round_coefficients(values), strict=True))
+    """Pair `names` with `values`, rounded to four significant digits."""
+    return {name: float(f"{value:.4g}") for name, value in zip(names, values, strict=True)}

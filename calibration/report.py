@@ -30,7 +30,7 @@ _CONDITIONS = {
 }
 _SAMPLE_FIELDS = (
     *("market_name", "task_index", "seller_ids", "stage", "split", "level"),
-    *("is_large", "is_standard", "has_dozens"),
+    *("is_large", "is_standard", "is_varied", "has_dozens"),
 )
 
 
@@ -73,7 +73,7 @@ def format_summary(table: pd.DataFrame) -> str:
     parts = {
         "Large sellers, real": average_sources(standard[standard.is_real], columns),
         "Large sellers, synthetic": average_sources(standard[~standard.is_real], columns),
-        "All": average_sources(table, ["mae", "coverage"]),
+        "All": average_sources(table[~table.is_varied], ["mae", "coverage"]),
     }
     return pd.concat(parts, axis=1).round(2).to_string()
 
@@ -81,8 +81,9 @@ def format_summary(table: pd.DataFrame) -> str:
 def format_report(table: pd.DataFrame) -> str:
     """Return `format_summary`, and the final estimates' errors by source and by condition."""
     final = table[~table.stage.str.endswith("screening")]
-    groups = dict(iter(final.groupby("source")))
-    groups |= {name: final.query(condition) for name, condition in _CONDITIONS.items()}
+    usual = final[~final.is_varied]
+    groups = dict(iter(usual.groupby("source"))) | {"Varied evidence": final[final.is_varied]}
+    groups |= {name: usual.query(condition) for name, condition in _CONDITIONS.items()}
     means = pd.concat(
         {
             name: rows.groupby(["stage", "metric"])[["coverage", "mae", "bias"]].mean()

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 import numpy as np
 from scipy.special import expit
 
-from calibration.regression import compute_absolute_loss, round_coefficients
+from calibration.regression import compute_absolute_loss
 from calibration.row_sample import RowSample, get_typical_settings
 from lattice_exchange.models.adam import Adam
 from lattice_exchange.protocol.arrays import FloatArray
@@ -31,10 +31,11 @@ INPUT_NAMES = (INTERCEPT, *(name for name in Covariates._fields if name != "drop
 # Balanced accuracy has twice the error target.
 _METRIC_WEIGHTS = np.float32([1.0, 0.5])
 # The weight of the rows' mean log loss, in points. It identifies settings that scores alone do not.
-_ROW_LOSS_WEIGHT, _MIN_ROW_PROBABILITY = 30.0, 0.01
-_HIDDEN_UNIT_COUNT, _MIN_UNIT_NORM = 20, 0.01
+_ROW_LOSS_WEIGHT, _MIN_ROW_PROBABILITY = 15.0, 0.01
+# The network is the mean of several, whose errors on a new source are partly independent.
+_MEMBER_COUNT, _HIDDEN_UNIT_COUNT = 3, 12
 _STEP_COUNT, _BATCH_SIZE, _LEARNING_RATE = 1_600, 48, 0.012
-_INPUT_NOISE = 0.1
+_WEIGHT_DECAY = 0.015
 _DIFFERENCE_STEP = 0.02
 # How far each setting is expected to vary between mixes. The weight decay is in these units.
 _SETTING_SCALES = {
@@ -92,11 +93,7 @@ def compute_row_loss(
 
 
 def fit_settings(
-    samples: RowSample,
-    true_scores: FloatArray,
-    inputs: FloatArray,
-    weights: FloatArray,
-    weight_decay: float,
+    samples: RowSample, true_scores: FloatArray, inputs: FloatArray, weights: FloatArray
 ) -> SettingsNetwork:
     """Fit the network on the stacked `samples`, each drawn in proportion to its weight.
 
@@ -104,7 +101,23 @@ def fit_settings(
         true_scores: See `compute_row_loss`.
         inputs: Each sample's standard scores, in the order of `INPUT_NAMES`.
     """
-    random, unit_count = np.random.default_rng(0), _HIDDEN_UNIT_COUNT
+    members = [
+        _fit_member(samples, true_scores, inputs, weights, seed) for seed in range(_MEMBER_COUNT)
+    ]
+    first_layers, second_layers = zip(*members, strict=True)
+    outputs = np.array(second_layers) / _MEMBER_COUNT
+    outputs = np.vstack([outputs[:, 0].sum(axis=0), *outputs[:, 1:]])
+    return SettingsNetwork(
+        dict(zip(INPUT_NAMES, np.hstack(first_layers, dtype=float).round(4).tolist(), strict=True)),
+        dict(zip(SETTING_NAMES, outputs.T.astype(float).round(5).tolist(), strict=True)),
+    )
+
+
+def _fit_member(
+    samples: RowSample, true_scores: FloatArray, inputs: FloatArray, weights: FloatArray, seed: int
+) -> tuple[FloatArray, FloatArray]:
+    """Return the matrices of `evaluate_network`."""
+    random, unit_count = np.random.default_rng(seed), _HIDDEN_UNIT_COUNT
     scales = np.float32([_SETTING_SCALES[name] for name in SETTING_NAMES])
     output_scales = np.vstack([np.minimum(3 * scales, 1), np.tile(scales, (unit_count, 1))])
 
@@ -113,7 +126,7 @@ def fit_settings(
         return first.reshape(-1, unit_count), second.reshape(output_scales.shape)
 
     parameters = np.zeros(len(INPUT_NAMES) * unit_count + output_scales.size, np.float32)
-    penalties = np.full_like(parameters, weight_decay)
+    penalties = np.full_like(parameters, _WEIGHT_DECAY)
     for layer in split_layers(penalties):
         layer[0] = 0
     first, second = split_layers(parameters)
@@ -125,7 +138,6 @@ def fit_settings(
         terms = RowTerms(*(array[indices] for array in samples.terms))
         batch = RowSample(terms, samples.true_accuracies[indices], samples.offsets[indices])
         values = inputs[indices].astype(np.float32)
-        values[:, 1:] += random.normal(0, _INPUT_NOISE, values[:, 1:].shape)
         outputs = second * output_scales
         settings = evaluate_network(values, first, outputs)
         slopes = compute_row_loss(batch, true_scores[indices], settings)[1] / _BATCH_SIZE
@@ -137,18 +149,4 @@ def fit_settings(
             np.concatenate([first_gradient, second_gradient], axis=None),
             _LEARNING_RATE * min(1, 1.5 * (1 - step / _STEP_COUNT)),
         )
-    return _build_network(first, second * output_scales)
-
-
-def _build_network(inputs: FloatArray, outputs: FloatArray) -> SettingsNetwork:
-    """Name the weights, and fold the hidden units that the decay made constant into intercepts."""
-    is_constant = np.linalg.norm(inputs[1:], axis=0) < _MIN_UNIT_NORM
-    intercepts = evaluate_network(
-        np.ones(1), inputs[:1, is_constant], outputs[np.r_[True, is_constant]]
-    )
-    outputs = np.vstack([intercepts, outputs[1:][~is_constant]]).round(5)
-    inputs = inputs[:, ~is_constant].round(4)
-    return SettingsNetwork(
-        dict(zip(INPUT_NAMES, map(round_coefficients, inputs), strict=True)),
-        dict(zip(SETTING_NAMES, map(round_coefficients, outputs.T), strict=True)),
-    )
+    return first, second * output_scales

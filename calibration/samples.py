@@ -48,6 +48,7 @@ class Sample:
 
     Attributes:
         is_large: Whether every seller has at least `LARGE_SELLER_ROW_COUNT` rows.
+        is_varied: See `MarketSimulation`.
         true_scores: With and without the sellers.
     """
 
@@ -57,6 +58,7 @@ class Sample:
     split: Split
     level: EvidenceLevel
     is_large: bool
+    is_varied: bool
     stage: Stage
     covariates: Covariates
     rows: RowSample
@@ -67,7 +69,8 @@ class Sample:
     @property
     def is_standard(self) -> bool:
         """Whether the targets for the error apply, besides that for the coverage."""
-        return self.is_large and self.split == "validation" and self.level == "full"
+        has_usual_evidence = self.level == "full" and not self.is_varied
+        return self.is_large and self.split == "validation" and has_usual_evidence
 
     @property
     def has_dozens(self) -> bool:
@@ -126,7 +129,7 @@ class SampleBuilder:
         simulation, market, baseline = self._simulation, self._market, corpus_task.baseline
         kind, point = baseline.model.kind, baseline.operating_point
         stages = [x for x in (SCREENING_STAGES[kind], FINAL_STAGES[kind]) if x in self._stages]
-        if not stages:
+        if not (stages and requests):
             return
         try:
             task = simulation.prepare_task(baseline, split)
@@ -169,6 +172,7 @@ class SampleBuilder:
                     split=split,
                     level=level,
                     is_large=min_row_count >= LARGE_SELLER_ROW_COUNT,
+                    is_varied=simulation.is_varied,
                     stage=stage,
                     covariates=description.covariates,
                     rows=RowSample.from_rows(terms, labels, true_accuracies),

@@ -46,15 +46,22 @@ EvidenceLevel = Literal["full", "projected", "sketch"]
 _Value = TypeVar("_Value")
 _SEGMENT_COUNT = 3
 _SEGMENTED_SELLER_SHARE = 0.2
+_VARIED_DIMENSIONS, _MAX_RHO_FACTOR = (24, 32, 48, 64), 4
 
 
 @dataclass(frozen=True)
 class MarketSimulation:
-    """The corpus market `name`. Results are cached under `cache_directory`."""
+    """The corpus market `name`. Results are cached under `cache_directory`.
+
+    Attributes:
+        is_varied: Whether the table's width and the pilots' budgets are drawn at random. The ground
+            truth depends on neither, so the fit can tell their effects from those of the source.
+    """
 
     corpus_directory: Path
     cache_directory: Path
     name: str
+    is_varied: bool = False
 
     @functools.cached_property
     def market(self) -> CorpusMarket:
@@ -64,16 +71,25 @@ class MarketSimulation:
     @functools.cached_property
     def context(self) -> MarketContext:
         """The public transform and reference set."""
-        reference = self.market.reference.load_rows()
+        reference, dimension = self.market.reference.load_rows(), None
+        if self.is_varied:
+            dimension = _VARIED_DIMENSIONS[zlib.crc32(self.name.encode()) % len(_VARIED_DIMENSIONS)]
         # The axes depend on the processor's rounding, and the cached evidence on the axes.
-        transform = self._get_or_compute("transform", lambda: fit_transform(*reference))
+        transform = self._get_or_compute(
+            "transform" + self.suffix, lambda: fit_transform(*reference, max_dimension=dimension)
+        )
         return build_context(transform, *reference, self.market.class_count)
+
+    @property
+    def suffix(self) -> str:
+        """Distinguishes the cache files that depend on `is_varied`."""
+        return "-varied" * self.is_varied
 
     def get_evidence(self, seller_id: str, level: EvidenceLevel = "full") -> SellerEvidence:
         """Return the sketch and pilots of `seller_id`. The sketch may list no class."""
         is_projected = level == "projected" and self.context.transform.has_dropped_columns
         sketch, pilots = self._get_or_compute(
-            f"{seller_id}-projected" if is_projected else seller_id,
+            seller_id + "-projected" * is_projected + self.suffix,
             lambda: self._simulate_seller(seller_id, is_projected=is_projected),
         )
         if level == "projected":
@@ -128,7 +144,7 @@ class MarketSimulation:
 
     def _simulate_seller(self, seller_id: str, *, is_projected: bool) -> SellerEvidence:
         """Some large sellers have several segments, and pilots on half of their rows."""
-        context, seed = self.context, zlib.crc32(f"{self.name} {seller_id}".encode())
+        context, seed = self.context, zlib.crc32(f"{self.name} {seller_id}{self.suffix}".encode())
         random = np.random.default_rng(seed)
         table = build_table(context.transform, *self.market.sellers[seller_id].load_rows())
         segments = [table]
@@ -142,7 +158,8 @@ class MarketSimulation:
         if is_projected:
             architecture = msgspec.structs.replace(architecture, residual_width=0)
         row_count = min(sketch.credited_row_count, len(table[1]))
-        candidate = PilotCandidate(seller_id, seller_id, row_count, PILOT_RHO)
+        rho = PILOT_RHO * (_MAX_RHO_FACTOR ** random.uniform(-1, 1) if self.is_varied else 1)
+        candidate = PilotCandidate(seller_id, seller_id, row_count, rho)
         return sketch, [
             simulate_pilot(initialize_plan(context, plan, sketch), {seller_id: table}, random)
             for plan in plan_solo_pilots(candidate, architecture)

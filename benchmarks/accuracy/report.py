@@ -14,7 +14,7 @@ from benchmarks.accuracy.evaluation import MAIN_CONDITION, MarketEvaluation
 from benchmarks.accuracy.projektor import FORMS
 from benchmarks.accuracy.records import TaskRecord, read_run
 from benchmarks.accuracy.runs import ResultDirectory
-from calibration.corpus.catalogue import get_source, is_real, load_market
+from calibration.corpus.catalogue import HELD_OUT_ENCODER_MARKETS, get_source, is_real, load_market
 from calibration.corpus.truth import METRICS
 
 KIND_NAMES = {"logistic_regression": "Logistic", "mlp": "MLP"}
@@ -68,6 +68,7 @@ def format_report(results: Sequence[MarketResult], *, by_market: bool) -> str:
         sections[f"By request: {metric}"] = _format_errors(
             totals, "condition", conditions, metric=metric
         )
+    sections["Coverage of all requests"] = _format_coverage(groups)
     sections["Searches and purchases"] = _format_decisions(groups)
     failures = [
         f"- {result.name}, {count} times: {text}"
@@ -101,7 +102,8 @@ def write_plot(results: Sequence[MarketResult], path: Path) -> None:
 def _group_results(results: Sequence[MarketResult], get_group: Callable[[str], str]) -> Groups:
     groups = defaultdict(list)
     for result in results:
-        groups[get_group(result.name)].append(result)
+        is_separate = result.name in HELD_OUT_ENCODER_MARKETS
+        groups[result.name if is_separate else get_group(result.name)].append(result)
     return groups
 
 
@@ -132,6 +134,16 @@ def _format_errors(groups: Groups, field: str, values: Iterable[str], **fields: 
             row.append(error or None)
         rows.append(row)
     return _format_table(["Source", field.capitalize(), *_ERROR_COLUMNS, *methods], rows)
+
+
+def _format_coverage(groups: Groups) -> str:
+    def format_cell(group: list[MarketResult], metric: str) -> str:
+        lists = [result.estimates for result in group]
+        selections = (_select_estimates(lists, {"metric": metric, "kind": x}) for x in KIND_NAMES)
+        return " / ".join(f"{summarize_errors(x).coverage:.0%}" if x else "-" for x in selections)
+
+    rows = ([name, *(format_cell(group, x) for x in METRICS)] for name, group in groups.items())
+    return _format_table(["Source", *METRICS], rows)
 
 
 def _format_decisions(groups: Groups) -> str:

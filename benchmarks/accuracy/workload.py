@@ -4,6 +4,7 @@ import msgspec
 from msgspec.structs import replace
 
 from benchmarks.accuracy.records import BenchmarkTask
+from calibration.corpus.catalogue import HELD_OUT_ENCODER_MARKETS
 from calibration.corpus.market import CorpusMarket, Split
 from calibration.corpus.tasks import SEARCH_SELLER_LIMIT, CorpusTask, list_tasks
 from calibration.corpus.truth import METRICS
@@ -16,6 +17,7 @@ MARKET_NAMES = (
     *("tiny_imagenet-dinov2-tail", "tiny_imagenet-resnet18-large", "tiny_imagenet-resnet50-binary"),
     *("mednist-resnet18-tail", "mednist-dinov2-binary", "mednist-resnet50-native"),
     *("plankton-resnet18-tail", "plankton-dinov2-native", "plankton-resnet50-tail"),
+    *HELD_OUT_ENCODER_MARKETS,
     *("dermatology-plain", "dermatology-crowded", "histogram-plain", "spherical-plain"),
     *("teacher-plain", "modes-classes60", "factors-plain", "parts-crowded", "manifolds-plain"),
     *("boundary-plain", "imaging-plain", "imaging-crowded"),

@@ -13,8 +13,9 @@ from calibration.corpus.real_markets import LAYOUTS, cut_real_market
 from calibration.corpus.synthetic_markets import FAMILY_NAMES, draw_synthetic_market
 from lattice_exchange.simulation.families import FAMILIES
 
-HELD_OUT_SOURCES = ("plankton", "imaging")
-"""The image set and the family that no design decision or constant may depend on."""
+HELD_OUT_SOURCES = ("imaging",)
+"""No design decision or constant may depend on these, or on `HELD_OUT_ENCODER_MARKETS`."""
+HELD_OUT_ENCODER_MARKETS = ("plankton-vit-tail", "plankton-vit-binary")
 
 _REAL_MARKETS = {
     "cifar10": "resnet18-tail dinov2-native resnet50-binary resnet18-native dinov2-tail",
@@ -25,7 +26,8 @@ _REAL_MARKETS = {
     "mednist": "resnet18-tail dinov2-binary resnet50-native",
     "plankton": "resnet18-tail dinov2-native resnet50-tail dinov2-binary",
 }
-_LEAN_MARKET_COUNTS = {"resnet18": 4, "dinov2": 4, "resnet50": 1}
+_LEAN_MARKET_COUNTS = {"resnet18": 4, "dinov2": 4, "resnet50": 3}
+_PLANKTON_LEAN_MARKETS = ("plankton-resnet50-lean1", "plankton-resnet50-lean2")
 
 
 def list_market_names(*, include_held_out: bool = False) -> list[str]:
@@ -43,11 +45,14 @@ def list_market_names(*, include_held_out: bool = False) -> list[str]:
     names += [
         f"{image_set}-{encoder_name}-lean{index}"
         for image_set in IMAGE_SETS
-        if image_set not in HELD_OUT_SOURCES
+        if image_set != "plankton"
         for encoder_name, count in _LEAN_MARKET_COUNTS.items()
         for index in range(count)
     ]
-    return [name for name in names if include_held_out or get_source(name) not in HELD_OUT_SOURCES]
+    names += _PLANKTON_LEAN_MARKETS
+    if include_held_out:
+        return [*names, *HELD_OUT_ENCODER_MARKETS]
+    return [name for name in names if get_source(name) not in HELD_OUT_SOURCES]
 
 
 def get_source(market_name: str) -> str:

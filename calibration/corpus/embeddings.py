@@ -20,6 +20,7 @@ ENCODERS = {
     "resnet18": EncoderSpec("timm/resnet18.a1_in1k", 96, 512),
     "dinov2": EncoderSpec("facebook/dinov2-small", 98, 384),
     "resnet50": EncoderSpec("timm/resnet50.a1_in1k", 96, 2_048),
+    "vit": EncoderSpec("google/vit-base-patch16-224", 80, 768),
 }
 
 

@@ -3,12 +3,11 @@
 from collections.abc import Callable
 
 import numpy as np
-import timm
 import torch
 import transformers
 from numpy.typing import NDArray
-from timm.data import IMAGENET_DEFAULT_MEAN, IMAGENET_DEFAULT_STD
 from torch.fx.experimental.optimization import fuse
+from transformers.utils.constants import IMAGENET_DEFAULT_MEAN, IMAGENET_DEFAULT_STD
 
 from calibration.corpus.embeddings import EncoderSpec
 
@@ -21,16 +20,22 @@ def load_encoder(spec: EncoderSpec) -> Encoder:
     torch.set_num_threads(1)
     is_convolutional = spec.model_name.startswith("timm/")
     if is_convolutional:
+        import timm  # It needs torchvision, which the other encoders do not.
+
         model = timm.create_model(f"hf_hub:{spec.model_name}", pretrained=True, num_classes=0)
         model = fuse(model.eval()).to(torch.bfloat16, memory_format=torch.channels_last)
     else:
         model = transformers.AutoModel.from_pretrained(spec.model_name).eval().to(torch.bfloat16)
     mean, deviation = torch.tensor(IMAGENET_DEFAULT_MEAN), torch.tensor(IMAGENET_DEFAULT_STD)
+    options = {}
+    if isinstance(model, transformers.ViTModel):
+        mean, deviation, options = 0.5, 0.5, {"interpolate_pos_encoding": True}
 
     @torch.inference_mode()
     def encode_images(images: NDArray[np.uint8]) -> NDArray[np.float16]:
         pixels = (torch.from_numpy(images) / 255 - mean) / deviation
-        output = model(pixels.permute(0, 3, 1, 2).to(torch.bfloat16))
-        return (output if is_convolutional else output.pooler_output).to(torch.float16).numpy()
+        output = model(pixels.permute(0, 3, 1, 2).to(torch.bfloat16), **options)
+        features = output if is_convolutional else output.last_hidden_state[:, 0]
+        return features.to(torch.float16).numpy()
 
     return encode_images

@@ -61,14 +61,14 @@ def test_the_gradient_of_the_row_loss_equals_its_finite_differences():
 
 def test_the_network_recovers_a_nonlinear_effect_despite_outliers():
     rng = np.random.default_rng(0)
-    inputs = np.zeros((240, len(INPUT_NAMES)))
+    inputs = np.zeros((500, len(INPUT_NAMES)))
     inputs[:, 0], inputs[:, 1:3] = 1, rng.normal(size=(len(inputs), 2))
     draws = [draw_rows(rng, get_typical_settings(free_weight=abs(x))) for x in inputs[:, 1]]
     _, samples, scores = zip(*draws, strict=True)
-    is_training, observed = np.arange(len(inputs)) < 200, np.array(scores)
+    is_training, observed = np.arange(len(inputs)) < 400, np.array(scores)
     observed[::25] -= 0.3
 
-    network = fit_settings(stack_samples(samples), observed, inputs, 1.0 * is_training, 0.02)
+    network = fit_settings(stack_samples(samples), observed, inputs, 1.0 * is_training)
 
     settings = [network.compute_settings(dict(zip(INPUT_NAMES, x, strict=True))) for x in inputs]
     predicted = np.array(list(map(RowSample.predict_row_means, samples, settings)))[..., 0]
@@ -111,6 +111,6 @@ def test_intervals_widen_if_the_scale_of_the_errors_differs_between_sources():
 
     is_covered = find_covered_errors(unequal, draw_interval_data(1, 0.2))
 
-    assert equal.between_sources < 1.08
-    assert unequal.between_sources == pytest.approx(np.exp(0.2), abs=0.04)
+    assert equal.between_sources < 1.06
+    assert unequal.between_sources == pytest.approx(np.exp(0.75 * 0.2), abs=0.03)
     assert np.mean(is_covered.reshape(-1, SOURCE_COUNT).mean(axis=0) >= 0.85) >= 0.8

@@ -107,7 +107,7 @@ class StageConstants(msgspec.Struct, frozen=True, forbid_unknown_fields=True, di
         return dict(zip(_SCORE_NAMES, (*scores, 1.0, novelty), strict=True))
 
     def measure_extrapolation(self, covariates: Covariates) -> float:
-        """Return the distance of `covariates` from their ranges, in units of each range."""
+        """Return the largest distance of a covariate from its range, in units of that range."""
         return _measure_distance(np.array(covariates), self._ranges)
 
     @functools.cached_property
@@ -127,11 +127,11 @@ def _standardize_values(values: Doubles, ranges: _Ranges) -> FloatArray:
 
 @compile_kernel
 def _measure_distance(values: Doubles, ranges: _Ranges) -> float:
-    total = 0.0
+    distance = 0.0
     for index, value in enumerate(values):
         lower, _, upper, _ = ranges[index]
-        total += (max(lower - value, value - upper, 0.0) / max(upper - lower, 0.1)) ** 2
-    return math.sqrt(total)
+        distance = max(distance, max(lower - value, value - upper) / max(upper - lower, 0.1))
+    return distance
 
 
 class Manifest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

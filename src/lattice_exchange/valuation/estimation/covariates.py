@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from lattice_exchange.datasets.transform import PROJECTED_DIMENSION
 from lattice_exchange.models.kernels import compute_sum
 from lattice_exchange.models.logistic import get_effective_penalty
 from lattice_exchange.protocol.arrays import FloatArray
@@ -50,10 +51,13 @@ class Covariates(NamedTuple):
     Attributes:
         log_effective_width: See `Spectrum.participation_ratio`.
         log_seller_count: The number of equal sellers that would be as concentrated.
+        buyer_row_share: Of the rows that real training is expected to have. See `UntestedRows`.
         merged_class_share: The share of the schema's classes that the task's groups remove.
         class_weighting: The root mean square of the rows' log weights.
         log_pilot_efficiency: The noise-free rows that the linear pilots are worth, for each row.
         unseen_column_share: `dropped_column_share` for the sellers without full-width pilots.
+        table_narrowing: `dropped_column_share` times the share of the default table columns that
+            the schema lacks.
         dropped_signal: The square root of `DroppedColumns.signal`.
         log_temperature: The temperature that calibrates the surrogate on the validation rows.
         class_imbalance: The divergence of the validation set's class shares from equal ones.
@@ -113,6 +117,7 @@ class Covariates(NamedTuple):
     fitted_label_errors: float
     logit_noise: float
     shrinkage: float
+    table_narrowing: float
 
 
 class ClassCovariates(NamedTuple):
@@ -181,11 +186,13 @@ def describe_mix(
     }
     comparisons = _compare_classifiers(rows)
     log_odds = comparisons["surrogate_log_odds"]
+    untested_count = sum(untested.margin_counts.tolist()) + sum(untested.unlisted_counts.tolist())
     covariates = Covariates(
         **_describe_training(task, mix, seller_shares),
         **_describe_evidence(task, mix, seller_shares),
         **_summarize_classes(classes, shares, true_counts),
         **comparisons,
+        buyer_row_share=mix.buyer_row_count / (sum(pooled_counts) + untested_count),
         log_temperature=math.log(rows.temperature),
         dropped_signal=math.sqrt(classifiers.dropped_signal),
         buyer_influence=compute_sum(classifiers.buyer_influence) / len(task.scorer.labels),
@@ -254,7 +261,6 @@ def _describe_training(task: PreparedTask, mix: Mix, shares: list[float]) -> dic
         "log_seller_count": -math.log(_sum_products(shares, shares)),
         "log_buyer_row_count": math.log(mix.buyer_row_count),
         "log_buyer_row_weight": math.log(mix.buyer_row_weight),
-        "buyer_row_share": mix.buyer_row_count / row_count,
         "log_buyer_loss_share": math.log(mix.buyer_mass / row_count),
         "merged_class_share": 1 - task.class_count / len(task.class_groups),
     }
@@ -268,12 +274,14 @@ def _describe_evidence(task: PreparedTask, mix: Mix, shares: list[float]) -> dic
         sketch_noise += share * profile.sketch_noise
         unpiloted_share += share * (task.model.kind not in profile.pilots.get_models())
         projected_share += share * (not (pilot and len(pilot.residual_weights)))
-    dropped_share = 1 - task.validation_blocks.dimension / task.feature_count
+    table_width = task.validation_blocks.dimension
+    dropped_share = 1 - table_width / task.feature_count
     return {
         "log_pilot_efficiency": -math.log(mix.seller_row_count * variance),
         "log_sketch_noise": math.log(sketch_noise + 0.01),
         "unpiloted_share": unpiloted_share,
         "dropped_column_share": dropped_share,
+        "table_narrowing": dropped_share * max(1 - table_width / PROJECTED_DIMENSION, 0),
         "unseen_column_share": dropped_share * projected_share,
     }
 

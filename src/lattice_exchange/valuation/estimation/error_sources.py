@@ -44,6 +44,7 @@ class ErrorSources(NamedTuple):
         teachers_gap: The difference between the surrogate's score and the teachers'.
         linear_gap: The same for the logistic surrogate of an MLP task.
         missed_signal: How far the free model exceeds the prediction.
+        narrow_table: Disagreements that real training resolves in the columns that a table lacks.
         new_signal: How far the prediction exceeds the free model.
         unlisted_classes: The errors in the classes that may have rows that no sketch lists.
         absent_classes: See `ClassifierScores.presence_variance`.
@@ -65,6 +66,7 @@ class ErrorSources(NamedTuple):
     teachers_gap: float
     linear_gap: float
     missed_signal: float
+    narrow_table: float
     new_signal: float
     unlisted_classes: float
     absent_classes: float
@@ -77,7 +79,8 @@ class ErrorSources(NamedTuple):
     capacity: float
     class_weighting: float
     unpiloted_share: float
-    dropped_signal: float
+    sketch_noise: float
+    seller_count: float
 
 
 def measure_error_sources(
@@ -93,6 +96,10 @@ def measure_error_sources(
     seller_share = 1 - covariates.buyer_row_share
     spread = (score * (1 - score) + _MIN_SPREAD) * math.sqrt(seller_share)
     squared_spread = spread**2
+    teachers = others["teachers"]
+    conflict = max(others["baseline"] - teachers, 0) * max(score - teachers, 0) * seller_share
+    teachers_gap = (surrogate - teachers) ** 2 * seller_share
+    missed_signal = max(others["free"] - score, 0) ** 2 * seller_share
     return ErrorSources(
         uncertain_rows=noise.design_effect * rows.variance / scores.effective_row_count,
         sampling=noise.design_effect * scores.sampling_variance,
@@ -101,12 +108,11 @@ def measure_error_sources(
         correction=(score - surrogate) ** 2 * seller_share,
         gain=(score - others["baseline"]) ** 2,
         harm=max(others["baseline"] - score, 0) ** 2,
-        conflict=max(others["baseline"] - others["teachers"], 0)
-        * max(score - others["teachers"], 0)
-        * seller_share,
-        teachers_gap=(surrogate - others["teachers"]) ** 2 * seller_share,
+        conflict=conflict,
+        teachers_gap=teachers_gap,
         linear_gap=(surrogate - others.get("linear", surrogate)) ** 2 * seller_share,
-        missed_signal=max(others["free"] - score, 0) ** 2 * seller_share,
+        missed_signal=missed_signal,
+        narrow_table=covariates.table_narrowing * (conflict + teachers_gap + missed_signal),
         new_signal=max(score - others["free"], 0) ** 2 * seller_share,
         unlisted_classes=(scores.unlisted_share * (1 - score)) ** 2,
         absent_classes=scores.presence_variance,
@@ -119,5 +125,6 @@ def measure_error_sources(
         capacity=squared_spread * covariates.capacity,
         class_weighting=squared_spread * covariates.class_weighting**2,
         unpiloted_share=squared_spread * covariates.unpiloted_share**2,
-        dropped_signal=squared_spread * covariates.dropped_signal**2,
+        sketch_noise=squared_spread * math.exp(2 * covariates.log_sketch_noise),
+        seller_count=squared_spread * covariates.log_seller_count**2,
     )
