@@ -82,6 +82,6 @@ CPU milliseconds a call, over mixes of 1 to 36 sellers, alternately on a busy ma
 | [Compiled training](mlp-training.md) | 29, 38, 30 | 44, 46, 52 |
 | That, with the new schedule on the profiles' stored rows | 18, 22, 19 | 24, 31, 27 |
 
-The goal was 10. Training is 0.9 GFLOP and 55% of a call. The teachers' labels are 7%, and nothing else exceeds 5%.
+`benchmarks.load.replay` later measured 13.6 at 64 features; the goal was 10. Training is 0.9 GFLOP and 55% of a call. The teachers' labels are 7%, and nothing else exceeds 5%.
 Storing those labels would save only the three fifths that are not validation rows. A kernel that inserts the validation rows
 was no faster than NumPy's indexing, and was removed.

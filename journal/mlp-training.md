@@ -46,8 +46,12 @@ The last change is within the noise at 768 features. The tuned MLP's search alon
 | 300 by 128 | 1.2 / 0.26 | 68.5 / 70.9 |
 | 500 by 64 | 1.1 / 0.22 | 68.0 / 71.0 |
 
+At 6,144 features, in one run, an MLP task's six jobs took 8 to 20 core-seconds each and its preparation 6.5 more. A new
+validation set then took 2.8, of which 1.3 were the spectrum. Its networks exceed one store value, so they are stored in chunks.
+
 ## What failed
 
+- Publishing only a training set's first networks: a new metric adds up to 20 candidates, which every other node would train again.
 - Whitening only 256 axes for logistic fits of 384 and 512 features took 1.3 s instead of 1.0.
 - Solving the linear pilot's start exactly, instead of by 500 steps of Adam, left its accuracy equal. It also put absent
   classes at logits of -35 to -60 instead of -3, from which a continued pilot would have to recover.

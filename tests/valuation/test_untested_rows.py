@@ -12,8 +12,8 @@ from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.simulation.evidence import build_simulated_market, simulate_evidence
 from lattice_exchange.simulation.ground_truth import measure_true_gain
 from lattice_exchange.simulation.tables import build_table
+from lattice_exchange.valuation.estimation.class_counts import count_classes
 from lattice_exchange.valuation.estimation.session import TaskSession
-from lattice_exchange.valuation.estimation.training_set import count_classes
 from lattice_exchange.valuation.estimation.untested_rows import (
     COUNT_MARGIN,
     MIN_LISTED_COUNT,

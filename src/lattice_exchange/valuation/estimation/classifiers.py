@@ -25,13 +25,13 @@ from lattice_exchange.models.kernels import (
 )
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.specs import ModelKind
+from lattice_exchange.valuation.estimation.class_counts import ClassCounts, count_classes
 from lattice_exchange.valuation.estimation.dropped_columns import (
     DroppedColumns,
     measure_dropped_columns,
 )
 from lattice_exchange.valuation.estimation.logistic_surrogate import LogisticSurrogate
 from lattice_exchange.valuation.estimation.mlp_surrogate import predict_with_mlp_surrogate
-from lattice_exchange.valuation.estimation.training_set import ClassCounts, count_classes
 from lattice_exchange.valuation.market.mix import Mix
 from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.result_cache import ResultCache

@@ -11,6 +11,7 @@ from lattice_exchange.datasets.transform import PROJECTED_DIMENSION
 from lattice_exchange.models.kernels import compute_sum
 from lattice_exchange.models.logistic import get_effective_penalty
 from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.valuation.estimation.class_counts import ClassCounts
 from lattice_exchange.valuation.estimation.classifiers import (
     BASELINE,
     FINAL_STAGES,
@@ -23,7 +24,6 @@ from lattice_exchange.valuation.estimation.classifiers import (
 )
 from lattice_exchange.valuation.estimation.row_statistics import RowStatistics, measure_rows
 from lattice_exchange.valuation.estimation.scaling_law import Overfitting, predict_overfitting
-from lattice_exchange.valuation.estimation.training_set import ClassCounts
 from lattice_exchange.valuation.estimation.untested_rows import UntestedRows
 from lattice_exchange.valuation.market.mix import Mix
 from lattice_exchange.valuation.market.profile import SellerProfile
