@@ -57,7 +57,8 @@ def assert_promises_hold(directory, steps_by_kind, *, replica_count):
         config_file = cluster.state.get_process("exchange-0").config_file
         verification = run_lattice_json("ledger", "verify", "--config", config_file)
 
-    assert check_history(history) == []
+    violations = check_history(history)
+    assert violations == [], violations
     assert verification["problems"] == []
     assert verification["payment_count"] == len(history.payments)
     assert {fault.kind for fault in history.faults} == set(kinds)
