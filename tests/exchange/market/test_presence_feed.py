@@ -143,6 +143,21 @@ async def test_older_connection_returns_only_if_its_node_runs(nodes, views, is_f
     assert {"s0" in view.sellers for view in running} == {is_first_node_running}
 
 
+async def test_new_node_ignores_a_stopped_nodes_report_that_a_closed_connection_outdated(
+    nodes, views
+):
+    running = views[1:]
+    connect_seller(views[1], "s0", connected_at=1.0, is_paused=True)
+    await nodes.run_views(running, seconds=1)
+    views[1].set_local("s0", None)
+    await nodes.run_views(running, seconds=1)
+    started = nodes.create_view(VIEW_COUNT)
+
+    await nodes.run_views([started, *running], seconds=1)
+
+    assert ALL_SELLER_IDS - started.sellers.keys() == {"s0"}
+
+
 async def test_new_node_does_not_offer_the_sellers_of_long_stopped_nodes(nodes, views):
     nodes.seconds += 10 * NODE_TIMEOUT_SECONDS
     restarted = nodes.create_view(0)

@@ -64,6 +64,8 @@ class Announcements(msgspec.Struct, frozen=True):
     Attributes:
         refusals: The `ConnectionRefusal` of each seller that the node has recently refused.
         relay_node_ids: The nodes for which it has recently stored a request.
+        outdated_reports: The seller ID and change number of other nodes' reports that predate a
+            connection which this node has recently closed. A new node has not seen that one.
     """
 
     refusals: dict[str, str] = {}
@@ -71,6 +73,7 @@ class Announcements(msgspec.Struct, frozen=True):
     is_initialized: bool = False
     gateway_url: str = ""
     cache_version: str | None = None
+    outdated_reports: frozenset[tuple[str, int]] = frozenset()
 
 
 class PresenceView:
@@ -95,6 +98,9 @@ class PresenceView:
         self._changed_ids: set[str] = set()
         self._local_changes: dict[str, Presence | None] = {}
         self._refusals: TTLCache[str, str] = TTLCache(math.inf, _ANNOUNCEMENT_SECONDS)
+        self._outdated_reports: TTLCache[tuple[str, int], None] = TTLCache(
+            math.inf, _ANNOUNCEMENT_SECONDS
+        )
         self._relay_node_ids: TTLCache[str, None] = TTLCache(math.inf, _ANNOUNCEMENT_SECONDS)
 
     def get_unavailable_reason(
@@ -149,7 +155,15 @@ class PresenceView:
             self.is_initialized,
             self.gateway_url,
             self.cache_version,
+            frozenset(self._outdated_reports),
         )
+
+    def set_announcements(self, process_id: str, announcements: Announcements) -> None:
+        """Record the current announcements of a live peer."""
+        self.peer_announcements[process_id] = announcements
+        for seller_id, _ in announcements.outdated_reports:
+            if seller_id in self._reports:
+                self._merge_reports(seller_id)
 
     def rank_nodes(self, key: str, cache_version: str | None = None) -> list[str]:
         """Return the gateway URLs of the live nodes in the rendezvous order of `key`.
@@ -195,7 +209,7 @@ class PresenceView:
         if presence is not None:
             reports[process_id] = presence
         elif (closed := reports.pop(process_id, None)) is not None:
-            self._discard_outdated_reports(closed)
+            self._discard_outdated_reports(closed, is_local=process_id == _LOCAL_PROCESS_ID)
         self._merge_reports(seller_id)
 
     def discard_report(self, process_id: str, seller_id: str) -> None:
@@ -203,7 +217,7 @@ class PresenceView:
         if self._reports.get(seller_id, {}).pop(process_id, None) is not None:
             self._merge_reports(seller_id)
 
-    def _discard_outdated_reports(self, closed: Presence) -> None:
+    def _discard_outdated_reports(self, closed: Presence, *, is_local: bool) -> None:
         """Keep a stopped node's older report of a seller from replacing that of `closed`.
 
         If the older connection is in fact open, its node publishes it again.
@@ -215,6 +229,8 @@ class PresenceView:
                     self._local_changes[closed.seller_id] = other
                 else:
                     del reports[process_id]
+                    if is_local:
+                        self._outdated_reports[closed.seller_id, other.change_number] = None
 
     def _merge_reports(self, seller_id: str) -> None:
         """Choose the newest connection, and permit only what every process of the seller does.
@@ -222,7 +238,13 @@ class PresenceView:
         After a failover, the old node briefly reports a connection of the same process too.
         """
         self._changed_ids.add(seller_id)
-        if not (reports := self._reports[seller_id]):
+        outdated = {x for peer in self.peer_announcements.values() for x in peer.outdated_reports}
+        reports = self._reports[seller_id] = {
+            process_id: report
+            for process_id, report in self._reports[seller_id].items()
+            if process_id == _LOCAL_PROCESS_ID or (seller_id, report.change_number) not in outdated
+        }
+        if not reports:
             del self._reports[seller_id]
             self.sellers.pop(seller_id, None)
             return

@@ -212,7 +212,7 @@ class PresenceFeed:
             if peer.is_live:
                 self.view.set_report(process_id, seller_id, presence)
         if peer.is_live:
-            self.view.peer_announcements[process_id] = peer.roster.announcements
+            self.view.set_announcements(process_id, peer.roster.announcements)
 
     def _update_liveness(self) -> None:
         for process_id, peer in self._peers.items():
