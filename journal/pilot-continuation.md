@@ -83,3 +83,9 @@ mean row weight: about 0.45 at steady growth, and 0.6 after a very large append.
 | Twice the linear pilot's step; and twice its clip norm | 0.04 and -0.01 points on eight synthetic markets | 0.06 and 0.11 less on the real ones |
 | A third more rho in a first pilot | 0.1 points on the real markets | It halves what is left for later generations |
 | Whitening both layers' errors before clipping, by their covariance on Gaussian rows | 0.3 points of the pilot's accuracy at 20,000 rows, and 0.7 at 65,000 | It helps fresh and changed listings alike, costs a further product a row, and was not tried on real embeddings |
+
+## The short run in the test suite
+
+Without its margin, the cluster test's error ratio was 0.94 to 1.31 in six runs, and then failed at 1.56. Pooling three
+clinics gave 1.07 to 1.52. Both errors are only about 0.5 points there, and one noise draw moves all of a clinic's quotes together. So that test
+keeps its margin on the error but not on the price, and a seeded test in one process asserts both targets.

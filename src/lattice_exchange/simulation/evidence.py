@@ -16,6 +16,7 @@ from lattice_exchange.audit.parameters import (
 )
 from lattice_exchange.models.private_training import PrivateTrainer
 from lattice_exchange.privacy.sketch_budget import get_published_rho
+from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.simulation.tables import Table, build_batch_sampler
 from lattice_exchange.valuation.market.market import Market, build_market
 from lattice_exchange.valuation.market.prior import fit_market_prior
@@ -94,11 +95,13 @@ def build_simulated_market(
     return build_market(profiles)
 
 
-def simulate_sketch(table: Table, class_count: int, rng: np.random.Generator) -> ReleasedSketch:
-    """Return the noisy moments of `table` at the published rho for its size."""
+def simulate_sketch(
+    table: Table, class_count: int, rng: np.random.Generator, rho: float | None = None
+) -> ReleasedSketch:
+    """Return the noisy moments of `table` at `rho`, or at the published one for its size."""
     rows, labels = table[:2]
     dimension = rows.shape[1]
-    rho = get_published_rho(len(rows))
+    rho = rho or get_published_rho(len(rows))
     noise = compute_noise_parameters(rho, class_count, dimension)
     margin = compute_count_margin(rho)
     counts = np.rint(rng.normal(0, np.sqrt(compute_count_variance(rho)), class_count))
@@ -155,22 +158,32 @@ def answer_round(
     request: RoundRequest,
     table: Table,
     rng: np.random.Generator,
+    row_weights: FloatArray | float = 1.0,
 ) -> bytes:
     """Run the private steps of one round on `table`."""
-    return _run_round(_build_trainer(plan, participant, table, rng), request)
+    return _run_round(_build_trainer(plan, participant, table, rng, row_weights), request)
 
 
 def _build_trainer(
-    plan: PilotPlan, participant: Participant, table: Table, rng: np.random.Generator
+    plan: PilotPlan,
+    participant: Participant,
+    table: Table,
+    rng: np.random.Generator,
+    row_weights: FloatArray | float = 1.0,
 ) -> PrivateTrainer:
     return PrivateTrainer(
         architecture=plan.architecture,
         clip_norm=plan.clip_norm,
         noise_multiplier=participant.noise_multiplier,
-        expected_batch_size=participant.sampling_rate * len(table[0]),
+        expected_batch_size=participant.sampling_rate * len(table[0]) * float(np.mean(row_weights)),
         label_step_count=plan.label_step_count,
         sample_batch=build_batch_sampler(
-            table, plan.decode_input_map(), plan.architecture, participant.sampling_rate, rng
+            table,
+            plan.decode_input_map(),
+            plan.architecture,
+            participant.sampling_rate,
+            rng,
+            row_weights,
         ),
         sample_noise=lambda count: rng.standard_normal(count, dtype=np.float32),
         multiply=np.matmul,

@@ -27,15 +27,17 @@ def build_batch_sampler(
     architecture: Architecture,
     sampling_rate: float,
     rng: np.random.Generator,
+    row_weights: FloatArray | float = 1.0,
 ) -> Callable[[], Iterator[TrainingRows]]:
     """Map the whole of `table` once, and return a `PrivateTrainer.sample_batch` on it."""
     row_count, width = len(table[0]), architecture.residual_width
     residuals = table[2][:, :width] if len(table) == 3 else np.zeros((row_count, width), np.float32)
     inputs = input_map.map_rows(table[0], residuals)
+    all_weights = np.full(row_count, row_weights, np.float32)
 
     def sample_batch() -> Iterator[TrainingRows]:
         indices = rng.choice(row_count, rng.binomial(row_count, sampling_rate), replace=False)
-        labels, weights = table[1][indices], np.ones(len(indices), np.float32)
+        labels, weights = table[1][indices], all_weights[indices]
         for chunk in list_chunks(len(indices), architecture):
             yield TrainingRows(inputs.select_rows(indices[chunk]), labels[chunk], weights[chunk])
 
