@@ -14,6 +14,7 @@ are those of the code at that time; `docs/` has the current ones.
 - [Charging the duplicate test's verdict](duplicate-verdict.md)
 - [Review of the erasure proof](erasure-review.md)
 - [The estimator](estimator.md)
+- [What limits the estimate](estimator-limits.md)
 - [Fault testing](fault-testing.md)
 - [The free alternative](free-alternative.md)
 - [Pilots at the encoder's full width](full-width-pilots.md)

@@ -43,3 +43,8 @@ Ground truth, projektor and the runs of 0.1.0 took about 105 core-hours in all.
   those quotes' error. [Intervals](intervals.md#a-baseline-that-ranked-absent-classes) has the fix.
 - `plankton` was opened once, after the constants were final. Its MLP bias of -2.0 points is
   unexplained. A design that is chosen by it needs a new held-out set.
+  The second round of design did look at it, so it joined the fit. No eighth image set was available, so
+  two `plankton` markets of a fourth encoder are held out, which is a weaker test.
+- The public transform's axes depend on the BLAS kernel. Cached sketches that were read under another
+  kernel silently mismatched them, by up to 27 points. The transform is now cached with the evidence.
+- scikit-learn stopped at its 1,000 iterations in 13 of 280 logistic trainings on 2,048 features.

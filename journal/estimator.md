@@ -1,7 +1,7 @@
 # The estimator
 
 Sections up to "Version 3" describe version 2, whose MLP surrogates were called twins.
-[Version 4](#version-4) is the current one.
+[Version 4](#version-4) set the current structure. [Version 5](estimator-limits.md) changed how its settings are fitted.
 
 ## Problem
 
@@ -221,7 +221,6 @@ point, it misses by 1.3 points for useful sellers and 2.1 for harmful ones; a lo
 ### What remains
 
 All designs ended near one error, so the evidence is the limit. A sketch does not show whether a seller has
-rows where the buyer's are, nor the rows of an unlisted class, nor repeated views of one image. Not tried:
-pseudo-sellers cut from the reference set, a tuned free MLP as a voter, and real training scaled down to
-the same rows over width. The calibration imitates patient units only by segmented sellers, and tunes
+rows where the buyer's are, nor the rows of an unlisted class, nor repeated views of one image.
+[What limits the estimate](estimator-limits.md) tests that claim. The calibration imitates patient units only by segmented sellers, and tunes
 the free model for accuracy whatever the metric.

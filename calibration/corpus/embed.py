@@ -17,6 +17,7 @@ from calibration.corpus.encoders import Encoder, load_encoder
 from calibration.corpus.image_sets import IMAGE_SETS, LabelledImage
 
 _BATCH_SIZE = 64
+_DEFAULT_ENCODERS = ("resnet18", "dinov2", "resnet50")
 
 
 @dataclass(frozen=True)
@@ -80,7 +81,7 @@ def main() -> None:
     parser.add_argument("image_set", choices=IMAGE_SETS)
     parser.add_argument("source", type=Path, help="the set's git clone or directory of IDX files")
     parser.add_argument("--corpus", type=Path, required=True, help="the corpus directory")
-    parser.add_argument("--encoders", nargs="+", choices=ENCODERS, default=list(ENCODERS))
+    parser.add_argument("--encoders", nargs="+", choices=ENCODERS, default=_DEFAULT_ENCODERS)
     parser.add_argument("--workers", type=int, default=os.cpu_count())
     arguments = parser.parse_args()
     store = EmbeddingStore(arguments.corpus, arguments.image_set)

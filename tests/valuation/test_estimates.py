@@ -141,6 +141,18 @@ def test_fewer_validation_rows_widen_the_interval(market):
     assert small.half_width > 1.5 * large.half_width
 
 
+def test_many_validation_rows_of_each_patient_widen_the_interval_but_not_the_screening_one(market):
+    views = (np.repeat(column[:200], 10, axis=0) for column in VALIDATION)
+    clustered = prepare_task(CONTEXT, TaskData(*draw_rows(2_000, 2), *views, LOGISTIC))
+    tasks = clustered, dataclasses.replace(clustered, design_effect=1.0)
+
+    final = [estimate_seller(task, market.profiles["clean"]) for task in tasks]
+    screening = [TaskSession(task).screen_seller(market.profiles["clean"]) for task in tasks]
+
+    assert final[0].half_width > 1.3 * final[1].half_width
+    assert screening[0].half_width == screening[1].half_width
+
+
 def test_label_counts_show_the_rate_of_random_label_errors(market):
     clean, noisy = (market.profiles[key].error_rates for key in ("clean", "noisy"))
 
