@@ -52,6 +52,10 @@ A multiple of h meets both limits only from 0.5 to 0.65, and would move with eve
 even a certain prediction. The kept rule has the interval's own lower end, and its share is feasible from about 0.3 to
 0.7. The excess is a percentile: 5% of the worst cheat's quotes exceed 0.5, by up to 3 points.
 
+That range is not stable. With the next estimator and distillation it was empty (0.52 and 0.79 at a share of 0.4), and
+with today's it is 0.45 to 0.5, so the share is 0.45. One group limits it from above: interpolated rows on binary
+markets with 40 training rows, which the estimator overrates. Over all its 240 tasks, no cheat's excess is above 0.
+
 On the synthetic markets of the docs the ratio was still 0.68. Most of that was not the cap, but the allowance for
 distillation ([fusion.md](fusion.md)), and a free alternative that is the best of many on the rows that score it.
 The second remains, because a priced gain never exceeds the difference that the quote shows.

@@ -29,7 +29,7 @@ from lattice_exchange.valuation.types import EarlierPurchase, Tariff, ValuationL
 # A smaller margin is within the rounding of the gains, and below the default reserve.
 _MIN_PRICED_GAIN = 0.2
 # The result of `python -m calibration.price_cap`, which must run again after the estimator's fit.
-CAP_SHARE = 0.5
+CAP_SHARE = 0.45
 # Optimized weights rarely make a seller useful that loses more points than this when pooled.
 _MAX_REPAIRABLE_LOSS = 5.0
 # Sellers that harm alone, such as those with few classes, are sold if together they add this much.
