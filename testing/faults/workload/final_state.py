@@ -8,7 +8,8 @@ from testing.faults.history import read_clock
 from testing.faults.recorder import retry_call
 from testing.faults.workload.context import TrafficContext
 
-CONCURRENT_CALL_COUNT = 32
+# Between distant sites, a write takes seconds whatever the size of its batch.
+CONCURRENT_CALL_COUNT = 128
 DOWNLOAD_INTERVAL = 10
 POLL_INTERVAL_SECONDS = 0.5
 
@@ -34,6 +35,7 @@ async def read_final_state(context: TrafficContext, transient_buyer_ids: list[st
     await poll_all(_is_job_final, {(call.party_id, call.job.job_id) for call in submissions})
     await poll_all(_does_ledger_follow_status, transient_buyer_ids)
     await asyncio.to_thread(_read_lists, context)
+    context.writer.write_state(history)
     await _call_for_each(lambda key: retry_call(recorder.get_account, key), trading_ids)
     settled = [payment for payment in history.payments if payment.status == "settled"]
     await _call_for_each(lambda item: _read_purchase(context, *item), enumerate(settled))
