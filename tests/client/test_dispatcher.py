@@ -17,6 +17,7 @@ from lattice_exchange.client.dispatcher import Dispatcher
 from lattice_exchange.client.event_loop import get_loop_time
 from lattice_exchange.client.health import CHECK_INTERVAL_SECONDS
 from lattice_exchange.client.messages import Failure, Request, Response
+from lattice_exchange.client.quote_limiter import QuoteLimiter
 from lattice_exchange.client.routing import Node, select_node
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.errors import ErrorCode
@@ -291,6 +292,35 @@ def test_quote_that_is_always_refused_ends_after_retry_seconds(runner, market):
         market.run(market.measure_call())
 
     assert runner.get_loop().time() == pytest.approx(30, abs=0.5)
+
+
+def test_outage_does_not_lower_the_estimated_throughput(runner):
+    async def decide_after_outage():
+        limiter = QuoteLimiter()
+        limiter.request_slot(0.0)
+        limiter.record_refusal(retry_after_seconds=3_600)
+        for delay_seconds in [0.02] * 50 + [25.0] + [0.02] * 50:
+            await asyncio.sleep(delay_seconds)
+            limiter.record_success()
+        for _ in range(1_000):
+            limiter.request_slot(0.0)
+        return limiter.can_start(15.0), limiter.can_start(45.0)
+
+    assert runner.run(decide_after_outage()) == (False, True)
+
+
+def test_wait_in_a_backlog_leaves_a_quote_its_retries(runner):
+    async def measure_across_faults():
+        call = asyncio.create_task(market.measure_call())
+        for failure in (RATE_LIMITED, UNAVAILABLE):
+            market.update_nodes(failure=failure)
+            await asyncio.sleep(20)
+        market.update_nodes(failure=None)
+        return await call
+
+    market = SimulatedMarket(runner)
+
+    assert market.run(measure_across_faults()) > 40
 
 
 def test_hedge_stays_at_a_node_that_serves_other_calls(market):

@@ -149,6 +149,8 @@ class _Call:
         self._latency = latency
         self._called_at = get_loop_time()
         self._deadline = self._retry_deadline = self._called_at + max_seconds
+        # Waiting in a backlog does not use up the time for retries after a failure.
+        self._backlog_deadline = math.inf
         self._quote_slot: asyncio.Future[None] | None = None
         self._attempts: dict[asyncio.Task[Response | Failure], _Attempt] = {}
         self._last_attempt_at = -math.inf
@@ -194,9 +196,10 @@ class _Call:
         if held_slot is not None:
             limiter.release_slot(held_slot)
         while not slot.done():
-            self._start_retry_period()
-            progress_deadline = limiter.succeeded_at + self._dispatcher.retry_seconds
-            deadline = min(self._deadline, max(self._retry_deadline, progress_deadline))
+            retry_seconds = self._dispatcher.retry_seconds
+            self._backlog_deadline = min(self._backlog_deadline, get_loop_time() + retry_seconds)
+            progress_deadline = limiter.succeeded_at + retry_seconds
+            deadline = min(self._deadline, max(self._backlog_deadline, progress_deadline))
             if get_loop_time() >= deadline:
                 self._last_failure = self._last_failure if held_slot else _LOCAL_REFUSAL
                 raise self._build_error()
@@ -310,11 +313,9 @@ class _Call:
         else:
             monitor = self._dispatcher.monitor
             monitor.degrade_node(node, NodeHealth.FAILED, is_silent=failure.is_silent)
-        self._start_retry_period()
-
-    def _start_retry_period(self) -> None:
-        retry_deadline = get_loop_time() + self._dispatcher.retry_seconds
-        self._retry_deadline = min(self._retry_deadline, retry_deadline)
+        if failure.code is not ErrorCode.RATE_LIMITED or self._quote_slot is None:
+            retry_deadline = get_loop_time() + self._dispatcher.retry_seconds
+            self._retry_deadline = min(self._retry_deadline, retry_deadline)
 
     def _build_error(self) -> LatticeError:
         is_ambiguous = self._is_ambiguous or bool(self._attempts)

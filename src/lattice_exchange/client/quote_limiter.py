@@ -18,6 +18,8 @@ _GROWTH_SHARE = 0.25
 _GROWTH_INTERVAL_SECONDS = 0.1
 # The range of the number of recent successes from which the throughput is estimated.
 _MIN_SAMPLE_COUNT, _MAX_SAMPLE_COUNT = 8, 128
+# A longer interval between two successes is an outage, which does not predict the throughput.
+_MAX_INTERVAL_SECONDS = 1.0
 
 
 class QuoteLimiter:
@@ -33,16 +35,16 @@ class QuoteLimiter:
         self._active_count = 0
         self._waiters: list[tuple[float, int, asyncio.Future[None]]] = []
         self._sequence_numbers = itertools.count()
-        self._success_times: deque[float] = deque(maxlen=_MAX_SAMPLE_COUNT)
+        self._success_intervals: deque[float] = deque(maxlen=_MAX_SAMPLE_COUNT)
         self._growth_timer: asyncio.TimerHandle | None = None
 
     def can_start(self, max_wait_seconds: float) -> bool:
         """Return whether a new quote is expected to get a slot within `max_wait_seconds`."""
         if self._active_count < self._limit:
             return True
-        if len(self._success_times) < _MIN_SAMPLE_COUNT:
+        if len(self._success_intervals) < _MIN_SAMPLE_COUNT:
             return max_wait_seconds > 0
-        interval_seconds = (get_loop_time() - self._success_times[0]) / len(self._success_times)
+        interval_seconds = sum(self._success_intervals) / len(self._success_intervals)
         return len(self._waiters) * interval_seconds < max_wait_seconds
 
     def request_slot(self, called_at: float) -> asyncio.Future[None]:
@@ -60,9 +62,10 @@ class QuoteLimiter:
 
     def record_success(self) -> None:
         """Record that a quote was served."""
-        self.succeeded_at = get_loop_time()
+        now = get_loop_time()
         if self._limit < math.inf:
-            self._success_times.append(self.succeeded_at)
+            self._success_intervals.append(min(now - self.succeeded_at, _MAX_INTERVAL_SECONDS))
+        self.succeeded_at = now
 
     def record_refusal(self, retry_after_seconds: float) -> None:
         """Lower the limit to the active quotes, except the refused one that still holds a slot."""
@@ -81,7 +84,7 @@ class QuoteLimiter:
             self._schedule_growth(_GROWTH_INTERVAL_SECONDS)
         else:
             self._limit = math.inf
-            self._success_times.clear()
+            self._success_intervals.clear()
 
     def _grant_slots(self) -> None:
         waiters = self._waiters
