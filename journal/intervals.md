@@ -102,3 +102,10 @@ fitted constant, so it works when the only clustered source is left out. Coverag
 `spherical` remains a confident error when it is left out: its MLP quotes are 2 points too high, and 69% are covered.
 It is the only source whose sketches are very noisy while its classes are easy, and the others teach that noise hides gain.
 The shipped constants include it. A source that is as unusual can be missed as badly.
+
+### A test's bound on the width was dropped
+
+`test_estimates.py` required a median half-width under 3 points in its market, whose table has 32 of 160 columns.
+Fits that met the bound covered 77 to 79% there or missed by two half-widths. After calibration on narrow tables the
+median is 3.1. The test now bounds the mean width by five times the mean error, which is looser in points. It also bounds
+that error, and requires 85% coverage instead of 80% and no miss beyond 1.5 half-widths instead of 2.

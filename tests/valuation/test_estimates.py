@@ -97,19 +97,22 @@ def estimate_seller(task, profile, metric="accuracy"):
 
 
 def test_intervals_hold_the_true_gain_for_every_kind_of_task_and_metric(market):
-    ratios, half_widths = [], []
+    errors, half_widths, is_large = [], [], []
     for name in TASKS:
         for seller_id in TABLES:
             for metric in get_args(Metric):
                 estimate = estimate_seller(get_task(name), market.profiles[seller_id], metric)
                 error = estimate.predicted_gain - measure_true_gain(name, seller_id, metric)
-                ratios.append(abs(error) / estimate.half_width)
+                errors.append(abs(error))
+                is_large.append(seller_id != "small")
                 half_widths.append(estimate.half_width)
 
-    # The errors of one market are correlated, so its coverage varies around 90%.
-    assert np.mean(np.less(ratios, 1)) >= 0.8
-    assert max(ratios) < 2
-    assert np.median(half_widths) < 3
+    ratios = np.divide(errors, half_widths)
+    assert np.mean(ratios < 1) >= 0.85
+    assert ratios.max() < 1.5
+    assert np.mean(errors) < 2
+    assert np.mean(errors, where=is_large) < 1.5
+    assert 2 * np.mean(half_widths) <= 5 * np.mean(errors)
 
 
 def test_full_width_pilots_recover_the_gain_that_the_projection_hides(market):
