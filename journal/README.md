@@ -58,5 +58,6 @@ are those of the code at that time; `docs/` has the current ones.
 - [Making the default market hard](synthetic-markets.md)
 - [Quote throughput](throughput.md)
 - [The cost of a valuation](valuation-cost.md)
+- [Stored synthetic rows and compiled estimates](compiled-estimates.md)
 - [Review of the valuation and the models](valuation-review.md)
 - [Features wider than the table](wide-features.md)

@@ -22,6 +22,7 @@ from lattice_exchange.valuation.pilots.operator_gain import measure_operator_gai
 from lattice_exchange.valuation.pricing import offers
 from lattice_exchange.valuation.pricing.entitlement import assess_entitlement
 from lattice_exchange.valuation.pricing.reserve import compute_reserve_gain
+from lattice_exchange.valuation.result_cache import LocalResultCache
 from lattice_exchange.valuation.statistics.context import build_context
 from lattice_exchange.valuation.statistics.moments import ClassMoments
 from lattice_exchange.valuation.tasks.task import prepare_task
@@ -221,6 +222,15 @@ def test_an_interval_holds_only_possible_scores(market, task):
 
     lower, upper = (valuation.baseline_score + gain for gain in valuation.gain_interval)
     assert -0.1 < lower < upper < 100.1
+
+
+def test_an_optimized_valuation_is_the_same_if_every_result_is_evicted(market, task):
+    task = dataclasses.replace(task, weighting="optimized")
+    request = ValuationRequest(("flipped", "good", "shifted"))
+
+    valuation = Valuator(task, LocalResultCache(0)).value_request(market, request, TARIFF)
+
+    assert valuation == value_sellers(market, task, *reversed(request.seller_ids))
 
 
 def test_a_valuation_does_not_depend_on_earlier_requests(market, task):
