@@ -58,3 +58,15 @@ together: no quote on one site failed afterwards.
 
 Dropped connections still had a p99 of 5.2, 5.3 and 8.8 s. Renewing the pool when a probe is late, refunding
 every hedge that wins, and 20 tokens instead of 10 together gave 2.6, 3.6 and 4.2 s.
+
+## Dropped connections, again
+
+Calls that started seconds after the drop still took 5 s. By reading, a probe on a dead connection marked its healthy
+node as failed for the probe's whole timeout. A late probe now races one on a new connection. If that one wins
+clearly, the client discards every pool and repeats its calls. The p99 went from 2.6, 3.6 and 4.2 s to 1.6 s in one
+run, which also had the routing by queue delay, and to 1.0, 1.1 and 1.4 s with the quote stream.
+
+`TCP_USER_TIMEOUT` was not built: only Linux has it, and it misses a request that was already acknowledged.
+
+Discarding a pool whenever a probe was late made a stall of the store worse. The client's machine had no idle time and
+7,666 sockets in `TIME-WAIT`. Probes now have their own connection, and a late one discards nothing.

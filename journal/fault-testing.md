@@ -292,3 +292,83 @@ Open:
 - **Settlement takes 7 to 13 s** if a leader dies after 45 s cut off from a follower. The cause was not isolated.
 - The first saturated period overstates the peak, because the driver's processes start it at different times, so
   it is ignored. At the end of the three single-site runs, the peak was 89 to 121% of the one at their start.
+
+## The second campaign
+
+Most of the first campaign's misses had one shape: after the loss of a node, a median of 2 to 4 s with a p99 of
+8 to 24 s. [Routing](client-routing.md), [the gateway](gateway-faults.md) and
+[failover](replica-failover.md#a-fifth-round-where-the-seconds-go) changed, and so did the cost of a quote.
+
+| Finding | How it showed | Change |
+| --- | --- | --- |
+| **A trial collapsed for three minutes** | The primary sent 67 MB a second. Each quote read its 0.9 MB task once for every earlier purchase of its lineage | Those reads are shared and go to any replica, and final purchases are cached |
+| The workload had changed unnoticed | Lineages had become tolerant of rounding, so its tasks, which differed in one value, shared one. That exposed the row above | Each task has its own row count |
+| A saturated primary was replaced as slow, four times in that trial | On separate machines, overload does not slow all replicas alike | None; the manual says so |
+| The only append came before the first fault, and no check read its result | Reading the workload | Repeated appends, and the `table` check |
+| A restarted node showed a disconnected seller as online, with less privacy spent | A `seller` violation in one of five runs on one machine. The node had read a dead node's roster | The node that closes a connection announces the reports that it outdates |
+| Quotes failed in the backlog after an outage | The outage lowered the SDK's estimated throughput, and waiting used up `retry_seconds` | Both are fixed, after the campaign, and tested only on a simulated clock |
+
+The first twelve minutes of the campaign were lost: its commit failed every AUROC quote, and the measurement of the
+peak counts only successes. The repeat on `894cdcb` therefore had a shorter schedule. Sites were lost every 52 s instead of 90, and
+outages followed each other after 22 to 80 s, so most began in the previous one's backlog. Each market ran one of the three
+faults that restart every node. Four faults were skipped, three of them soon after the bridge's dead leader restarted; the power loss destroyed the
+logs of that time. Everything from the lost sites on ran with 40 to 80 ms between the sites, at 80% of the peak on one site.
+
+Node and seller faults with one run, `pause_leader` and `leader_cannot_send` belong to the overlapping part.
+
+| Fault | Runs | Longest gap, s | p99, s | Failed quotes | Wrong omissions |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| `bridge_then_dead_leader` | 3 | 0.3 | 1.1 | 0 | 0 |
+| `clock_ahead_node` | 1 | 0.1 | 0.5 | 0 | 0 |
+| `clock_ahead_seller` | 1 | 0.3 | 1.1 | 0 | 0 |
+| `clock_behind_node` | 1 | 0.0 | 0.6 | 0 | 0 |
+| `clock_step_then_dead_nodes` | 1 | 10.5 | 46.8 | 14 | 0 |
+| `crash_after_deliver` | 1 | 0.3 | 3.8 | 0 | 0 |
+| `crash_after_hold` | 1 | 0.0 | 1.3 | 0 | 0 |
+| `crash_after_reserve` | 1 | 0.4 | 2.9 | 0 | 0 |
+| `dropped_connections` | 3 | 0.4 | 1.4 | 0 | 0 |
+| `full_disk_node` | 1 | 0.0 | 0.8 | 0 | 0 |
+| `full_disk_seller` | 1 | 0.1 | 3.4 | 0 | 0 |
+| `isolated_leader` | 3 | 0.4 | 1.0 | 0 | 0 |
+| `kill_leader` | 2 | 0.2 | 1.2 | 0 | 0 |
+| `kill_node` | 1 | 0.2 | 1.1 | 0 | 0 |
+| `large_task` | 3 | 0.2 | 1.9 | 0 | 0 |
+| `leader_alone_then_empty_disk` | 1 | 17.3 | 57.9 | 371 | 0 |
+| `leader_cannot_send` | 3 | 0.3 | 2.8 | 0 | 0 |
+| `leader_cut_from_nodes` | 2 | 0.3 | 1.0 | 0 | 0 |
+| `long_pause_leader` | 3 | 0.3 | 1.4 | 0 | 0 |
+| `lost_site_0` | 3 | 0.6 | 25.6 | 71 | 0 |
+| `lost_site_1` | 3 | 0.7 | 9.5 | 0 | 0 |
+| `lost_site_2` | 2 | 0.2 | 20.2 | 0 | 0 |
+| `no_fault` | 3 | 0.1 | 1.0 | 0 | 0 |
+| `no_majority_killed` | 3 | 13.6 | 54.1 | 1860 | 0 |
+| `no_majority_long` | 3 | 26.8 | 49.8 | 7284 | 0 |
+| `no_majority_paused` | 3 | 4.2 | 37.5 | 0 | 0 |
+| `node_cut_from_nodes` | 3 | 0.2 | 1.1 | 0 | 0 |
+| `old_disk_outvotes_leader` | 1 | 31.1 | 86.8 | 2295 | 0 |
+| `old_disk_seller` | 1 | 0.3 | 1.1 | 0 | 0 |
+| `pause_leader` | 3 | 0.3 | 1.5 | 0 | 0 |
+| `pause_node` | 3 | 0.1 | 1.1 | 0 | 0 |
+| `pause_seller` | 1 | 0.1 | 0.7 | 0 | 0 |
+| `power_loss_all_replicas` | 3 | 26.5 | 54.5 | 10715 | 0 |
+| `power_loss_node` | 3 | 0.3 | 2.8 | 0 | 0 |
+| `silent_connections` | 3 | 0.2 | 0.9 | 0 | 0 |
+| `slow_disk_leader` | 3 | 0.3 | 1.6 | 0 | 0 |
+| `slow_leader` | 2 | 0.3 | 1.1 | 0 | 0 |
+| `slow_node_400ms` | 3 | 0.2 | 1.1 | 0 | 0 |
+| `slow_node_800ms` | 3 | 0.2 | 1.3 | 0 | 0 |
+| `slow_node_and_paused_leader` | 3 | 0.3 | 1.3 | 0 | 0 |
+
+**The machines were released during the final reads.** On three sites, the check of about 1,000 short-lived buyers took longer than
+planned, and the statements come after it. What needs no statement was checked: quotes and their commitments, jobs, idempotency
+keys, minorities, isolation, refusal codes, sellers and tables, and that each of 7,913 final payments always had one
+receipt. There was no violation, and no `audit_timeout`. The histories have 96 erasures, 6 appends and 556 refused repeats.
+The times of settlement come from receipts and the statement pages that clients saw, so they are upper bounds.
+
+Open:
+
+- A lost site leaves 120% load for 15 s. Its backlog alone takes 3 s to serve, so no routing can reach a p99 of 3 s.
+- After a power loss on all replicas, service took 26 s to return. Crash recovery runs once for the inspection and again
+  for the start. More frequent checkpoints (`syncdelay`) were not tried.
+- The first campaign's other kinds were not repeated on separate machines: among them a destroyed machine, full and
+  old disks of replicas, packet loss, isolated nodes, and most crash points.

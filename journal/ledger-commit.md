@@ -99,3 +99,56 @@ inside PyMongo. We had assumed that the driver is safe to cancel.
 
 The first fixes raised the lost cancellation and patched the driver. Now no driver call is ever
 cancelled ([store-assumptions.md](store-assumptions.md)). Each bug has a regression test.
+
+## Round trips under the lock
+
+In the fault campaign a deposit took 0.3 s on one site and 2.2 to 2.8 s on three. The lock was held for six
+round trips: two reads, because a settlement's accounts depend on its payment, and one command each for
+inserts, updates and deletes. Meanwhile each waiter's `abortTransaction` waited for a majority.
+
+`python -m benchmarks.ledger.throughput --round-trip-ms 40 --nodes 6 --rate 12 --seconds 8`, in this order on each
+of three 4-core machines, which also ran the delaying proxy:
+
+| Variant | A payment's p50, s | p99, s |
+| --- | --- | --- |
+| Neither change | 5.1, 4.7, 4.0 | 8.7, 10.4, 12.6 |
+| No abort after a conflict | 4.4, 4.7, 4.2 | 9.9, 9.4, 8.7 |
+| Four round trips: keys predicted before the lock, and inserts as upserts | 3.6, 3.7, 3.2 | 7.0, 6.9, 5.8 |
+| **Both** | 2.6, 3.4, 2.9 | 7.6, 8.2, 5.5 |
+
+The price is peak throughput from one node without delays: 621, 708 and 844 payments a second became 510, 697
+and 633. The expected load is 1.4. Skipping the abort uses a private attribute of PyMongo, which a test pins.
+The same comparison on a machine with a load average of 60 to 100 was only noise.
+
+| Not built | Why |
+| --- | --- |
+| Read without the lock, and commit by compare-and-swap | A distant node's read would always be overtaken by a near one |
+| Read beside the lock's write, and validate by its counter | Saves one more round trip, but every poll would read, and the two could reach different primaries |
+| Forward commands to one committer | It would end the turns, and is the next step. Commands would need a wire format, and a lost committer a fallback |
+
+## Earlier figures
+
+These predate the change above.
+
+`python -m benchmarks.ledger.throughput --seconds 12 OPTIONS`, on 16 cores of an AMD EPYC that also
+run the three replicas with mutual TLS on one disk. Other work kept the machine at a load average of 20
+to 50. Ranges of three runs.
+
+| Options | Payments a second | p50, ms | p99, ms |
+| --- | --- | --- | --- |
+| None: one node, 256 in flight | 817 to 996 | 252 to 312 | 374 to 501 |
+| `--nodes 4` | 653 to 696 | 334 to 382 | 757 to 917 |
+| `--engine sqlite` | 1,576 to 1,835 | 138 to 151 | 208 to 223 |
+| `--rate 500` | 488 to 493 | 166 to 230 | 271 to 541 |
+| `--rate 500 --nodes 4` | 465 to 483 | 394 to 478 | 889 to 1,077 |
+| `--rate 500 --nodes 8` | 445 to 471 | 713 to 1,409 | 1,596 to 3,321 |
+
+At a high payment rate, latency grows with the number of nodes, because they take turns at the lock.
+
+`python -m benchmarks.ledger.history --payments N`, with replicas, on the same kind of machine under
+a load average of 90 to 125. Single runs.
+
+| Payments stored | Page of a statement | Page of payments | Verify | Backup | Restore to SQLite | Backup size |
+| --- | --- | --- | --- | --- | --- | --- |
+| 10,000 | 47 ms | 45 ms | 1.5 s | 1.9 s | 1.9 s | 40 MB |
+| 100,000 | 43 ms | 53 ms | 14 s | 19 s | 20 s | 390 MB |

@@ -137,17 +137,61 @@ when it was next elected. The regression test for the stalled disk now checks th
 
 ### What remains
 
-On separate machines at 80% of peak load, settlement still missed 5 s in 7 of 27 losses of the leader. Four
-took 5.7 to 6.0 s, and are not diagnosed. Three took 7.4 to 12.6 s, all after a secondary had been cut from
-the primary. Probably it must first copy all the quotes of that time. Letting it follow the other secondary
-while the primary finds it silent (`chainingAllowed`) is the next thing to try.
-
 A secondary that is choosing its source in the very second that the primary goes silent waits 30 s for
 it, and nothing commits meanwhile. We saw that only with replication paused by a fail point, and found
 no setting for it. Quotes continue.
 
 A replica that both others cannot hear for 30 s still loses its vote, and cannot then replace a second
 one that dies. Forcing its vote back would break the argument of [replica-rejoin.md](replica-rejoin.md).
+
+## A fifth round: where the seconds go
+
+At 80% of peak load, settlement resumed within 5 s in only 26 of 36 losses of the leader, with a median of 4.3 s
+and a maximum of 12.6. The histories, the servers' logs and a trace of each ledger transaction gave this for a silent
+primary on one site, in seconds after the fault:
+
+| Step | Before | After |
+| --- | --- | --- |
+| The heartbeats fail | 1.1 | Unchanged |
+| A secondary is elected | 1.7 to 1.8 | 0.25 earlier by construction; not traced |
+| The other's fetch times out, and the driver leaves the old primary: reads answer | 1.9 to 2.7 | 2.1 to 2.5 |
+| The same after a bridge partition of 45 s, from the kill | 4.7 to 6.2 | 1.2 to 1.6 |
+| A new transfer is confirmed | 2.5 to 4.2 | 2.2 to 3.6 |
+| Between the last settlement and the next, for all single faults | 1.8 to 12.6 | 1.1 to 4.6 |
+
+There is no committer's lease to wait for. The time after the first read went to turns at the lock, on a primary
+whose two cores were 80% busy before the waiting calls arrived.
+
+| Change | Its gain |
+| --- | --- |
+| A secondary may follow the other while the primary finds a voter silent. It then does not stand for election | The bridge's row |
+| [Four round trips under the lock, and no abort](ledger-commit.md#round-trips-under-the-lock) | See there |
+| Open connections to every replica, and separate ones for the lock | Not timed alone |
+| At most two batches of linearizable reads in flight for each node. Each read is a replicated no-op, and there were 200 a second | Not timed alone |
+| The election starts 0.2 s after the heartbeats fail, not 0.45. On three sites it had ended after the fetch's timeout, and commits once resumed only after 3.8 s | Not timed alone |
+| A job's reservation runs beside the audit, and the retention beside the confirmation. The result is not read again | Not timed alone |
+
+A fetch timeout of 1.5 s would gain about 0.5 s. It was not built: it would leave 0.1 to 0.3 s of margin against
+a stall of 30 s, and the driver would have to be interrupted through its private pool.
+
+Three of 25 losses still missed. One took 5.4 s with a lost site. One took 5.5 s beside a skewed clock and near an
+operator's pause of settlement. One took 8.7 s: a node crashed 3.7 s into it, probably while it held the lock,
+which the server frees after up to 4.5 s.
+
+Before this round:
+
+The ledger's pauses, on a 32-core machine at a load average of 30 to 65. Most faults also spoil one
+disk, and all 6,707 acknowledged payments survived. Worst of three, from
+`python -m benchmarks.ledger.recovery --seed 2 --nodes 5 --rate 25`:
+
+| Fault | Longest gap between payments, s | Slowest payment, s |
+| --- | --- | --- |
+| Primary killed or restarted | 0.5 | 3.0 |
+| Primary paused | 3.3 | 4.6 |
+| Secondary restarted | 0.6 | 2.1 |
+| All three restarted | 7.9 | 11.7 |
+| A second replica restarted while one is down | 7.6 | 16.1 |
+| Three more rounds of kills during a recovery | 17.3 | 19.4 |
 
 ## Not explained
 
