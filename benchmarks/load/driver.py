@@ -1,6 +1,7 @@
 """Sends requests at their scheduled times, whether or not earlier ones have been answered."""
 
 import asyncio
+import gc
 import re
 import time
 from collections import Counter, defaultdict
@@ -155,6 +156,7 @@ class LoadDriver:
                 await self._create_initial_task(slot)
 
         await asyncio.gather(*map(create_task, self._slots))
+        gc.freeze()  # A full collection would delay the requests that are due meanwhile.
 
     async def observe_catalogue(self) -> None:
         """Show the checker the current commitments."""
@@ -232,8 +234,10 @@ class LoadDriver:
             weighting=task.weighting,
             name=self._name,
         )
-        await self._request_quote(slot, workload.build_first_request(created.task_id))
-        slot.task_id, slot.used_request_keys = created.task_id, set()
+        try:
+            await self._request_quote(slot, workload.build_first_request(created.task_id))
+        finally:  # Keeping the old task after a refusal would flatter the caches under overload.
+            slot.task_id, slot.used_request_keys = created.task_id, set()
 
     async def _send_quote(self, slot: TaskSlot) -> list[str]:
         request = self._generator.draw_request(slot)
