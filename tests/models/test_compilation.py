@@ -1,30 +1,62 @@
 """When kernels are compiled."""
 
+import os
 import subprocess
 import sys
 from pathlib import Path
+
+import pytest
 
 import lattice_exchange
 
 IMPORTS = "from lattice_exchange.models.compilation import Index, compile_helper, compile_kernel\n"
 KERNEL = """
+from factors import FACTOR
 from helpers import get_offset
 @compile_kernel
 def add_offset(value: Index):
-    return value + get_offset()
+    return FACTOR * value + get_offset()
 print(add_offset(10), sum(add_offset.stats.cache_hits.values()))
 """
 
 
-def test_cached_kernel_is_recompiled_only_after_a_helper_in_another_file_changes(tmp_path):
-    (tmp_path / "kernel.py").write_text(IMPORTS + KERNEL)
+def run_kernel(directory, offset=1, factor=1):
+    """Return the kernel's result and its count of cache hits, and the process's stderr."""
+    helper = f"@compile_helper\ndef get_offset():\n    return {offset}\n"
+    (directory / "helpers.py").write_text(IMPORTS + helper)
+    (directory / "factors.py").write_text(f"FACTOR = {factor}")
+    (directory / "kernel.py").write_text(IMPORTS + KERNEL)
+    process = subprocess.run(
+        [sys.executable, "-B", directory / "kernel.py"],
+        env=os.environ | {"XDG_CACHE_HOME": str(directory / "cache"), "NUMBA_CACHE_DIR": ""},
+        capture_output=True,
+        text=True,
+    )
+    return process.stdout.strip(), process.stderr
 
-    def run_kernel(offset):
-        helper = f"@compile_helper\ndef get_offset():\n    return {offset}\n"
-        (tmp_path / "helpers.py").write_text(IMPORTS + helper)
-        return subprocess.check_output([sys.executable, "-B", tmp_path / "kernel.py"], text=True)
 
-    assert [run_kernel(offset).strip() for offset in (1, 1, 2)] == ["11 0", "11 1", "12 0"]
+def test_cached_kernel_is_recompiled_only_after_an_imported_helper_or_constant_changes(tmp_path):
+    results = [run_kernel(tmp_path, *values) for values in ((1, 1), (1, 1), (2, 1), (2, 3))]
+
+    assert results == [(output, "") for output in ("11 0", "11 1", "12 0", "32 0")]
+
+
+def test_kernel_runs_without_a_writable_cache_directory(tmp_path):
+    for name in ("__pycache__", "cache"):  # Unlike a mode, a file also blocks the root user.
+        (tmp_path / name).touch()
+
+    output, warning = run_kernel(tmp_path)
+
+    assert (output, "NUMBA_CACHE_DIR" in warning) == ("11 0", True)
+
+
+@pytest.mark.parametrize("suffix", ["nbi", "nbc"])
+def test_kernel_runs_after_a_power_loss_has_truncated_its_cache(tmp_path, suffix):
+    run_kernel(tmp_path)
+    (path,) = tmp_path.rglob(f"*.{suffix}")
+    os.truncate(path, path.stat().st_size // 2)
+
+    assert run_kernel(tmp_path)[0] == "11 0"
 
 
 def test_fork_server_loads_every_kernel_before_it_starts_a_worker():

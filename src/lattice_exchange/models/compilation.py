@@ -6,9 +6,12 @@ the SDK never import this module.
 
 import inspect
 import math
+import pickle
+import warnings
 import zlib
 from collections.abc import Callable
 from pathlib import Path
+from types import CodeType
 from typing import Annotated, Any, TypeAlias, TypeVar, cast
 
 import numba
@@ -47,6 +50,8 @@ VectorPair: TypeAlias = Annotated[tuple[FloatArray, FloatArray], build_tuple_typ
 CACHE_LINE_BYTES = 64
 # Sums may be reordered, which vectorizes them. NaN and infinity keep their meaning.
 _FAST_MATH_FLAGS = {"arcp", "contract", "nsz", "reassoc"}
+# Numba raises these without a writable directory, on a full disk, and for a truncated cache file.
+_CACHE_ERRORS = (RuntimeError, OSError, EOFError, pickle.UnpicklingError)
 
 
 def compile_kernel(function: FunctionT) -> FunctionT:
@@ -54,10 +59,18 @@ def compile_kernel(function: FunctionT) -> FunctionT:
     parameters = inspect.signature(function).parameters.values()
     signature = tuple(parameter.annotation.__metadata__[0] for parameter in parameters)
     # Numba's cache only notices changes to the kernel's own file. Its entries have this name.
-    sources = (Path(name).read_bytes() for name in sorted(_find_source_files(function)))
-    function.__qualname__ += f"_{zlib.crc32(b''.join(sources)):08x}"
-    compiler = numba.njit([signature], cache=True, fastmath=_FAST_MATH_FLAGS, error_model="numpy")
-    return cast(FunctionT, compiler(function))
+    dependencies = sorted({Path(__file__).read_bytes(), *_read_dependencies(function)})
+    function.__qualname__ += f"_{zlib.crc32(b''.join(dependencies)):08x}"
+    options = {"fastmath": _FAST_MATH_FLAGS, "error_model": "numpy"}
+    try:
+        return cast(FunctionT, numba.njit([signature], cache=True, **options)(function))
+    except _CACHE_ERRORS as error:
+        warnings.warn(
+            f"Numba's cache is unusable ({type(error).__name__}), so every start compiles; set "
+            "NUMBA_CACHE_DIR to an empty, writable directory",
+            stacklevel=1,
+        )
+    return cast(FunctionT, numba.njit([signature], **options)(function))
 
 
 def compile_helper(function: FunctionT) -> FunctionT:
@@ -70,10 +83,22 @@ def compile_inline(function: FunctionT) -> FunctionT:
     return cast(FunctionT, numba.njit(inline="always")(function))
 
 
-def _find_source_files(function: Callable[..., Any]) -> set[str]:
-    """Return the files of `function` and of the compiled functions that it calls, at any depth."""
-    callees = filter(is_jitted, map(function.__globals__.get, function.__code__.co_names))
-    return {inspect.getfile(function)}.union(*(_find_source_files(x.py_func) for x in callees))
+def _read_dependencies(function: Callable[..., Any]) -> set[bytes]:
+    """Return the source files and global constants of `function` and of its compiled callees."""
+    dependencies = {Path(inspect.getfile(function)).read_bytes()}
+    for name in _find_global_names(function.__code__) & function.__globals__.keys():
+        if is_jitted(value := function.__globals__[name]):
+            dependencies |= _read_dependencies(value.py_func)
+        elif isinstance(value, int | float | tuple | np.generic | np.ndarray):
+            dependencies.add(f"{name}={value!r}".encode())
+        elif hasattr(value, "_fields"):
+            dependencies.add(f"{name}{value._fields}".encode())
+    return dependencies
+
+
+def _find_global_names(code: CodeType) -> set[str]:
+    nested_codes = (value for value in code.co_consts if isinstance(value, CodeType))
+    return set(code.co_names).union(*map(_find_global_names, nested_codes))
 
 
 def pack_floats(values: NDArray[Any]) -> FloatArray:
