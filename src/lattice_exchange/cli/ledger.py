@@ -1,13 +1,15 @@
 """`lattice ledger`: verify, back up and restore a store."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
+from contextlib import AsyncExitStack
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
 from lattice_exchange.cli.output import JsonOption, print_result
+from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.ledger.backup import read_backup, restore_backup, write_backup
 from lattice_exchange.ledger.verification import (
     VerificationReport,
@@ -16,7 +18,13 @@ from lattice_exchange.ledger.verification import (
 )
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.base import Store
-from lattice_exchange.store.config import SqliteConfig, load_store_config, open_store
+from lattice_exchange.store.config import (
+    SqliteConfig,
+    StoreConfig,
+    load_buyer_store_configs,
+    load_store_config,
+    open_store,
+)
 
 app = typer.Typer()
 
@@ -29,7 +37,7 @@ BackupArgument = Annotated[Path, typer.Argument(exists=True, dir_okay=False)]
 @app.command("verify")
 def verify_ledger(config_file: ConfigOption, as_json: JsonOption = False) -> None:
     """Replay the journal against the balances. Exits with 1 if they disagree."""
-    _print_report(_run_on_store(config_file, verify_store), as_json)
+    _print_report(_run_on_stores(config_file, lambda store, _: verify_store(store)), as_json)
 
 
 @app.command("backup")
@@ -38,11 +46,22 @@ def back_up_store(
     output_file: Annotated[Path, typer.Option("--output", dir_okay=False)],
     as_json: JsonOption = False,
 ) -> None:
-    """Save a consistent snapshot of the store while it is in use, and verify the copy."""
+    """Save a consistent snapshot of each store while it is in use, and verify the copy."""
     if not output_file.parent.is_dir():
         raise LatticeError(ErrorCode.INVALID_FILE, f"{output_file.parent} is not a directory")
-    report = _run_on_store(config_file, lambda store: write_backup(store, output_file))
-    _print_report(report, as_json)
+
+    async def save_stores(store: Store, buyer_stores: Mapping[str, Store]) -> VerificationReport:
+        directory = Directory(store, operator_key_hash="")
+        await directory.refresh_state()
+        for party in directory.list_parties():
+            if (name := directory.get_store_name(party.party_id)) and name not in buyer_stores:
+                raise LatticeError(
+                    ErrorCode.INVALID_REQUEST,
+                    f"{config_file} lacks buyer_stores.{name}; pass a node's configuration",
+                )
+        return await write_backup(store, output_file, buyer_stores)
+
+    _print_report(_run_on_stores(config_file, save_stores), as_json)
 
 
 @app.command("verify-backup")
@@ -55,29 +74,39 @@ def verify_backup(backup_file: BackupArgument, as_json: JsonOption = False) -> N
 def restore_store(
     backup_file: BackupArgument, config_file: ConfigOption, as_json: JsonOption = False
 ) -> None:
-    """Load a backup into an empty store of either engine."""
-    report = _run_on_store(
-        config_file, lambda store: restore_backup(store, backup_file), may_create=True
+    """Load a backup into empty stores of either engine."""
+    report = _run_on_stores(
+        config_file,
+        lambda store, buyer_stores: restore_backup(store, backup_file, buyer_stores),
+        may_create=True,
     )
     _print_report(report, as_json)
 
 
-def _run_on_store(
+def _run_on_stores(
     config_file: Path,
-    operation: Callable[[Store], Awaitable[VerificationReport]],
+    operation: Callable[[Store, Mapping[str, Store]], Awaitable[VerificationReport]],
     *,
     may_create: bool = False,
 ) -> VerificationReport:
-    config = load_store_config(config_file)
-    if isinstance(config, SqliteConfig) and not may_create and not Path(config.path).exists():
-        raise LatticeError(ErrorCode.NOT_FOUND, f"the store {config.path} does not exist")
+    main_config = load_store_config(config_file)
+    buyer_configs = load_buyer_store_configs(config_file)
+    for config in (main_config, *buyer_configs.values()):
+        if isinstance(config, SqliteConfig) and not may_create and not Path(config.path).exists():
+            raise LatticeError(ErrorCode.NOT_FOUND, f"the store {config.path} does not exist")
+
+    async def enter_store(stack: AsyncExitStack, config: StoreConfig) -> Store:
+        store = await open_store(config)
+        stack.push_async_callback(store.close)
+        return store
 
     async def run_operation() -> VerificationReport:
-        store = await open_store(config)
-        try:
-            return await operation(store)
-        finally:
-            await store.close()
+        async with AsyncExitStack() as stack:
+            store = await enter_store(stack, main_config)
+            buyer_stores = {
+                name: await enter_store(stack, config) for name, config in buyer_configs.items()
+            }
+            return await operation(store, buyer_stores)
 
     return asyncio.run(run_operation())
 

@@ -1,7 +1,8 @@
 """Backup and restore of a whole store: the ledger and every other document.
 
 A backup is a header line, length-prefixed MessagePack documents in key order, a zero length, and
-the SHA-256 hash of everything before it. It does not depend on the engine.
+the SHA-256 hash of everything before it. It does not depend on the engine. The documents of each
+buyer store follow those of the ledger's store, with the store's name in their keys.
 """
 
 import hashlib
@@ -12,6 +13,7 @@ import tempfile
 from collections.abc import AsyncGenerator, Mapping
 from contextlib import aclosing
 from pathlib import Path
+from types import MappingProxyType
 
 import msgspec
 
@@ -43,10 +45,15 @@ _LENGTH = struct.Struct(">I")
 _MAX_FRAME_BYTES = 2 * MAX_VALUE_BYTES
 _BATCH_BYTES = 4 * 1024 * 1024
 _BATCH_DOCUMENT_COUNT = 1000
+# It is followed by a store's name, which has no space, a space, and the document's own key.
+_BUYER_STORE_PREFIX = "~buyer-store "
+_NO_STORES: Mapping[str, Store] = MappingProxyType({})
 
 
-async def write_backup(store: Store, path: Path) -> VerificationReport:
-    """Save one snapshot of `store`, which may be in use, and verify the saved ledger.
+async def write_backup(
+    store: Store, path: Path, buyer_stores: Mapping[str, Store] = _NO_STORES
+) -> VerificationReport:
+    """Save one snapshot of each store, which may be in use, and verify the saved ledger.
 
     The file is private to its owner, and appears only once it is complete.
 
@@ -58,7 +65,7 @@ async def write_backup(store: Store, path: Path) -> VerificationReport:
         partial_path = Path(directory) / path.name
         with os.fdopen(os.open(partial_path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
             file.write(_HEADER)
-            async for document in store.iterate_snapshot(""):
+            async for document in _iterate_snapshots(store, buyer_stores):
                 if not document.key.startswith(LEASE_PREFIXES):
                     encoded = msgspec.msgpack.encode(document)
                     frame = _LENGTH.pack(len(encoded)) + encoded
@@ -90,18 +97,25 @@ async def read_backup(path: Path) -> AsyncGenerator[Document, None]:
             raise LatticeError(ErrorCode.INVALID_FILE, f"{path} does not match its checksum")
 
 
-async def restore_backup(store: Store, path: Path) -> VerificationReport:
-    """Verify a backup and load it into an empty store, or resume its interrupted restore.
+async def restore_backup(
+    store: Store, path: Path, buyer_stores: Mapping[str, Store] = _NO_STORES
+) -> VerificationReport:
+    """Verify a backup and load it into empty stores, or resume its interrupted restore.
 
     Until the end, the head row has `is_restoring`, so the ledger refuses every call.
     """
     report = await verify_documents(read_backup(path))
     if report.problems:
         raise LatticeError(ErrorCode.INVALID_FILE, f"{path} is inconsistent: {report.problems[0]}")
+    if missing_names := await _read_store_names(path) - buyer_stores.keys():
+        raise LatticeError(
+            ErrorCode.INVALID_REQUEST,
+            f"{path} needs a configuration with buyer_stores {sorted(missing_names)}",
+        )
     placeholder = msgspec.msgpack.encode(
         LedgerHead(is_restoring=True, journal_hash=report.journal_hash)
     )
-    await _require_empty_store(store, placeholder)
+    await _require_empty_stores(store, buyer_stores, placeholder)
     await store.run_transaction(_PutRows({keys.HEAD_KEY: placeholder}))
     head = msgspec.msgpack.encode(LedgerHead())
     batch: list[Document] = []
@@ -113,11 +127,35 @@ async def restore_backup(store: Store, path: Path) -> VerificationReport:
         batch.append(document)
         batch_bytes += len(document.value)
         if batch_bytes >= _BATCH_BYTES or len(batch) >= _BATCH_DOCUMENT_COUNT:
-            await _restore_documents(store, batch)
+            await _restore_documents(store, buyer_stores, batch)
             batch, batch_bytes = [], 0
-    await _restore_documents(store, batch)
+    await _restore_documents(store, buyer_stores, batch)
     await store.run_transaction(_PutRows({keys.HEAD_KEY: head}))
     return report
+
+
+async def _iterate_snapshots(
+    store: Store, buyer_stores: Mapping[str, Store]
+) -> AsyncGenerator[Document, None]:
+    """Read the ledger first, so that the task and quote of each saved payment are saved too."""
+    async for document in store.iterate_snapshot(""):
+        yield document
+    for name in sorted(buyer_stores):
+        prefix = f"{_BUYER_STORE_PREFIX}{name} "
+        async for document in buyer_stores[name].iterate_snapshot(""):
+            yield msgspec.structs.replace(document, key=prefix + document.key)
+
+
+def _split_key(saved_key: str) -> tuple[str, str]:
+    """Return the name of the document's buyer store or an empty string, and its own key."""
+    if not saved_key.startswith(_BUYER_STORE_PREFIX):
+        return "", saved_key
+    name, _, key = saved_key.removeprefix(_BUYER_STORE_PREFIX).partition(" ")
+    return name, key
+
+
+async def _read_store_names(path: Path) -> set[str]:
+    return {_split_key(document.key)[0] async for document in read_backup(path)} - {""}
 
 
 def _has_content(path: Path) -> bool:
@@ -132,6 +170,8 @@ async def _require_successor(new_path: Path, new_report: VerificationReport, pat
         cause = f"the ledger is inconsistent ({new_report.problems[0]})"
     elif await _find_value(new_path, entry_key) != await _find_value(path, entry_key):
         cause = f"the store lacks its journal entry {head.journal_sequence}"
+    elif lost_names := await _read_store_names(path) - await _read_store_names(new_path):
+        cause = f"buyer_stores {sorted(lost_names)} are absent or empty"
     else:
         return
     raise LatticeError(
@@ -155,23 +195,34 @@ def _check_header(path: Path, header: bytes) -> None:
         raise LatticeError(ErrorCode.INVALID_FILE, f"{path} is not a backup of a store")
 
 
-async def _require_empty_store(store: Store, placeholder: bytes) -> None:
+async def _require_empty_stores(
+    store: Store, buyer_stores: Mapping[str, Store], placeholder: bytes
+) -> None:
     head = await store.get_document(keys.HEAD_KEY)
-    is_resumption = head is not None and head.value == placeholder
-    if not is_resumption and await store.scan_documents("", limit=1):
-        raise LatticeError(
-            ErrorCode.INVALID_REQUEST,
-            "the store is not empty; restore into a new one before any exchange node starts",
-        )
+    if head is not None and head.value == placeholder:
+        return
+    targets = {f"buyer_stores.{name}": target for name, target in buyer_stores.items()}
+    for name, target in {"the store": store, **targets}.items():
+        if await target.scan_documents("", limit=1):
+            raise LatticeError(
+                ErrorCode.INVALID_REQUEST,
+                f"{name} is not empty; restore into a new one before any exchange node starts",
+            )
 
 
-async def _restore_documents(store: Store, documents: list[Document]) -> None:
+async def _restore_documents(
+    store: Store, buyer_stores: Mapping[str, Store], documents: list[Document]
+) -> None:
     rows = {item.key: item.value for item in documents if item.key.startswith(TRANSACTION_PREFIX)}
     if rows:
         await store.run_transaction(_PutRows(rows))
-    await store.put_many(
-        [Put(item.key, item.value, item.expires_at) for item in documents if item.key not in rows]
-    )
+    puts_by_store: dict[str, list[Put]] = {"": []}
+    for document in documents:
+        if document.key not in rows:
+            name, key = _split_key(document.key)
+            puts_by_store.setdefault(name, []).append(Put(key, document.value, document.expires_at))
+    for name, puts in puts_by_store.items():
+        await (buyer_stores[name] if name else store).put_many(puts)
 
 
 class _PutRows(msgspec.Struct):

@@ -56,11 +56,19 @@ StoreConfig = SqliteConfig | MongoConfig
 def load_store_config(path: Path) -> StoreConfig:
     """Read a TOML file of store settings, or the `store` table of an exchange node's file."""
     table = read_config_file(path, dict[str, object])
+    return _convert_tables(path, {"store": table.get("store", table)})["store"]
+
+
+def load_buyer_store_configs(path: Path) -> dict[str, StoreConfig]:
+    """Read the `buyer_stores` of an exchange node's file. A file of store settings has none."""
+    return _convert_tables(path, read_config_file(path, dict[str, object]).get("buyer_stores", {}))
+
+
+def _convert_tables(path: Path, tables: object) -> dict[str, StoreConfig]:
     try:
-        config: StoreConfig = msgspec.convert(table.get("store", table), StoreConfig)
+        return msgspec.convert(tables, dict[str, StoreConfig])
     except msgspec.ValidationError as error:
         raise LatticeError(ErrorCode.INVALID_FILE, f"cannot read {path}: {error}") from error
-    return config
 
 
 async def open_store(config: StoreConfig) -> Store:

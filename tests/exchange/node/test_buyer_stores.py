@@ -4,13 +4,16 @@ import asyncio
 import sqlite3
 from contextlib import closing
 
+import msgspec
 import pytest
 
 from lattice_exchange.exchange.parties.buyer_stores import BuyerStores
 from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.protocol.api_operator import AdmissionRequest
 from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.store.base import Put
 from lattice_exchange.store.sqlite import SqliteStore
+from testing.cli import call_lattice
 from testing.clusters import create_buyer_task, create_test_cluster, reissue_commitment
 from testing.waiting import wait_until
 
@@ -60,3 +63,33 @@ def test_added_store_gets_only_new_buyers_and_a_node_without_it_refuses_them(tmp
         await store.close()
 
     asyncio.run(admit_buyers())
+
+
+def test_backup_and_restore_cover_every_buyer_store_or_fail(tmp_path):
+    async def fill_stores():
+        main, one, two = [await SqliteStore.open(tmp_path / x) for x in ("main", "one", "two")]
+        await Directory(main, "", ["one"]).admit_party(AdmissionRequest("b0", "buyer"))
+        await one.put_many([Put("task/b0/t", b"")])
+        await two.put_many([Put("quote/b1/q", b"")])
+        await asyncio.gather(main.close(), one.close(), two.close())
+
+    def run_command(command, main_name, **file_names):
+        stores = {
+            name: {"kind": "sqlite", "path": str(tmp_path / file_name)}
+            for name, file_name in {"main": main_name, **file_names}.items()
+        }
+        config = {"store": stores.pop("main"), "buyer_stores": stores}
+        (config_file := tmp_path / "node.toml").write_bytes(msgspec.toml.encode(config))
+        return call_lattice("ledger", *command, tmp_path / "backup", "--config", config_file)
+
+    asyncio.run(fill_stores())
+    backup, restore = ["backup", "--output"], ["restore"]
+
+    assert "lacks buyer_stores.one" in run_command(backup, "main").stderr
+    assert run_command(backup, "main", one="one", two="two").returncode == 0
+    assert "['two'] are absent or empty" in run_command(backup, "main", one="one").stderr
+    assert "buyer_stores ['two']" in run_command(restore, "new", one="new-one").stderr
+    assert "two is not empty" in run_command(restore, "new", one="new-one", two="two").stderr
+    assert run_command(restore, "new", one="new-one", two="new-two").returncode == 0
+    restored_keys = [list_buyer_keys(tmp_path / name) for name in ("new", "new-one", "new-two")]
+    assert restored_keys == [[], ["task/b0/t"], ["quote/b1/q"]]
