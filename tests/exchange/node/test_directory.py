@@ -8,7 +8,12 @@ import pytest
 
 from lattice_exchange.exchange.parties.api_keys import hash_secret
 from lattice_exchange.exchange.parties.directory import Directory, ExpiredTokenError
-from lattice_exchange.protocol.api_operator import AdmissionRequest, PartyUpdate, SettingsUpdate
+from lattice_exchange.protocol.api_operator import (
+    AdmissionRequest,
+    MarketSettings,
+    PartyUpdate,
+    SettingsUpdate,
+)
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.store.config import SqliteConfig, open_store
 
@@ -168,3 +173,18 @@ def test_store_holds_no_secret(run_scenario):
         assert admission.join_token.encode() not in stored
 
     run_scenario(admit_seller)
+
+
+def test_upgrade_keeps_the_chosen_settings_and_replaces_the_old_defaults(run_scenario):
+    async def change_settings(_, old_node, new_node):
+        old_node.settings = MarketSettings(reserve_share=0.05)
+        await old_node.update_settings(SettingsUpdate(cents_per_point=7))
+        await new_node.refresh_state()
+        assert new_node.settings == MarketSettings(cents_per_point=7)
+
+        await old_node.update_settings(SettingsUpdate(reserve_share=0.05))
+        await old_node.update_settings(SettingsUpdate(cents_per_point=8))
+        await new_node.refresh_state()
+        assert new_node.settings == MarketSettings(cents_per_point=8, reserve_share=0.05)
+
+    run_scenario(change_settings)

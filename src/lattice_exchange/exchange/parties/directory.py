@@ -342,7 +342,10 @@ class Directory:
 
     def _apply_entries(self, documents: list[Document]) -> None:
         for entry in [document.decode(_LogEntry) for document in documents]:
-            self.settings = entry.settings or self.settings
+            if entry.settings is not None:
+                # Its other fields can hold the defaults of the release that wrote it.
+                changes = {name: getattr(entry.settings, name) for name in entry.action.parameters}
+                self.settings = replace(self.settings, **changes)
             if entry.record is not None:
                 party_id = entry.record.party.party_id
                 if previous := self._records.get(party_id):
