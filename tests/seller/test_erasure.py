@@ -5,6 +5,7 @@ import os
 from contextlib import closing
 from unittest.mock import Mock
 
+import msgspec
 import numpy as np
 import psutil
 import pytest
@@ -19,6 +20,7 @@ from lattice_exchange.protocol.training_messages import TrainingUpdate
 from lattice_exchange.seller.records import recovery, segment_updates
 from lattice_exchange.seller.records.engine import Engine
 from lattice_exchange.seller.records.record_store import RecordStore
+from lattice_exchange.seller.records.trainer import Trainer
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import TrainingSession
@@ -331,6 +333,13 @@ def test_update_that_an_older_exchange_rejects_is_sent_again(node, gateway, comm
     assert gateway.audit_possession() is True
 
 
+def count_padded_rows(state, session):
+    request = msgspec.structs.replace(session.request, sampling_rate=1.0)
+    session = msgspec.structs.replace(session, request=request)
+    trainer = Trainer(session, SCHEMA, RecordStore(state, SCHEMA), os.urandom)
+    return sum(len(rows.weights) for rows in trainer.sample_batch())
+
+
 def test_erased_batch_costs_no_other_batch_its_evidence(node, gateway):
     node.start(initial_data_file=None)
     gateway.wait_for_heartbeat(lambda heartbeat: True)
@@ -354,6 +363,11 @@ def test_erased_batch_costs_no_other_batch_its_evidence(node, gateway):
         (session,) = clinic.state.get_all(TrainingSession)
         trained_labels = RecordStore(clinic.state, SCHEMA).select_labels(session.batch_ids)
         assert (trained_labels >= 0).sum() == 9_000
+
+        # A step's duration must not depend on a patient who has returned from the erased batch.
+        padded_count = count_padded_rows(clinic.state, session)
+        erase_selection(clinic.state, patient_ids=["1000"])
+        assert count_padded_rows(clinic.state, session) == padded_count
 
 
 def test_withdrawn_batch_reports_the_other_records_that_it_delists(node, gateway):

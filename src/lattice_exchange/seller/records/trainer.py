@@ -73,7 +73,7 @@ class Trainer:
         row_indices = np.flatnonzero(np.isin(self._labels, session.class_ids)).astype(np.int32)
         self._sampler = UnitSampler(row_indices, store.map_metadata())
         margin = _PADDING_DEVIATION_COUNT * math.sqrt(ROW_COUNT_VARIANCE * len(session.batch_ids))
-        padded_count = session.unit_count + math.ceil(margin)
+        padded_count = _bound_unit_count(session, store) + math.ceil(margin)
         self._padding_count = max(0, padded_count - self._sampler.unit_count)
 
     def run_round(self, request: TrainingRound) -> bytes:
@@ -117,6 +117,19 @@ class Trainer:
                 ErrorCode.INVALID_REQUEST, f"parameters must be within +-{MAX_MAGNITUDE:g}"
             )
         return parameters
+
+
+def _bound_unit_count(session: TrainingSession, store: RecordStore) -> int:
+    """Return a noisy upper bound on the session's units, from sizes that are already paid for.
+
+    A returning patient counts as a unit only in its first batch. Once that batch is erased, only
+    the later batches' record counts include the patient.
+    """
+    batches = list(map(store.state.get_batch, session.batch_ids))
+    if not any(batch.is_erased for batch in batches):
+        return session.unit_count
+    sizes = (batch.noisy_size for batch in batches if not batch.is_erased)
+    return max(session.unit_count, sum(size.record_count for size in sizes if size))
 
 
 def _build_row_weights(session: TrainingSession, store: RecordStore) -> FloatArray:
