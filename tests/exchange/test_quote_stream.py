@@ -11,8 +11,10 @@ import websockets
 
 from lattice_exchange.client.connections import ConnectionPool
 from lattice_exchange.client.messages import Request, Response
+from lattice_exchange.exchange.http.connection import MAX_FRAGMENT_COUNT
 from lattice_exchange.exchange.http.load_shedding import ValuationAdmission
 from lattice_exchange.exchange.http.quote_stream import serve_quote_streams
+from lattice_exchange.exchange.http.requests import MAX_JSON_BODY_BYTES
 from lattice_exchange.exchange.http.server import ApiServer
 from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
@@ -230,3 +232,50 @@ async def test_idle_streams_are_evicted_at_the_limit_and_a_busy_one_is_not(tmp_p
 
         assert get_task_id(await held) == "held"
         await asyncio.gather(*(stream.close() for stream in streams))
+
+
+async def test_redirect_of_the_stream_is_not_followed(tmp_path, monkeypatch):
+    paths = []
+
+    async def redirect_streams(scope, receive, send):
+        paths.append(scope["path"])
+        if scope["type"] == "http":
+            return await answer_over_http(scope, receive, send)
+        headers = [(b"location", b"/elsewhere")]
+        await send({"type": "websocket.http.response.start", "status": 307, "headers": headers})
+        return await send({"type": "websocket.http.response.body", "body": b""})
+
+    monkeypatch.setitem(globals(), "serve_quote_streams", lambda *_: redirect_streams)
+    async with run_node(tmp_path) as node:
+        assert (await node.start_quote("task")).content == b"over HTTP"
+
+    assert paths == [QUOTE_STREAM_PATH, CREATE_QUOTE.path]
+
+
+@pytest.mark.parametrize(
+    "padding", [[""] * MAX_FRAGMENT_COUNT, [" " * MAX_JSON_BODY_BYTES]], ids=["fragments", "bytes"]
+)
+async def test_message_over_a_limit_closes_the_stream(tmp_path, padding):
+    message = json.dumps({"request_id": 1, "body": {"task_id": "task"}})
+    async with run_node(tmp_path) as node, node.open_stream() as stream:
+        with suppress(websockets.ConnectionClosedError):
+            await stream.send([message, *padding])
+
+        with pytest.raises(websockets.ConnectionClosedError):
+            await stream.recv()
+
+
+async def test_no_pong_is_buffered_while_the_write_buffer_is_full(tmp_path):
+    async with run_node(tmp_path) as node, node.open_stream() as stream:
+        (connection,) = node.server.server_state.connections
+        connection.pause_writing()
+        pong = await stream.ping()
+        await stream.send(json.dumps({"request_id": 1, "body": {"task_id": "held"}}))
+        await node.events.get()
+        connection.resume_writing()
+        node.is_released.set()
+
+        await stream.recv()
+
+        assert not pong.done()
+        await (await stream.ping())

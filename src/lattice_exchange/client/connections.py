@@ -58,6 +58,7 @@ class _NodeSession:
         self._slot_count = MAX_HANDSHAKE_COUNT
         tracing = aiohttp.TraceConfig()
         tracing.on_connection_create_end.append(self._add_request_slot)
+        tracing.on_request_redirect.append(_refuse_redirect)
         self.http = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(
                 ssl=tls_context,
@@ -218,6 +219,15 @@ class ConnectionPool:
         queue_seconds = _parse_seconds(response.headers.get(QUEUE_DELAY_HEADER, ""))
         retry_after = response.headers.get("Retry-After", "")
         return _build_result(api_url, response.status, content, retry_after, queue_seconds)
+
+
+async def _refuse_redirect(
+    _session: object, _context: object, redirect: aiohttp.TraceRequestRedirectParams
+) -> None:
+    """`ws_connect` has no `allow_redirects`, and would follow one even to a plain HTTP URL."""
+    response = redirect.response
+    response.close()
+    raise aiohttp.WSServerHandshakeError(response.request_info, (), status=response.status)
 
 
 def _build_result(

@@ -6,9 +6,11 @@ from uvicorn.config import Config
 from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol
 from uvicorn.protocols.websockets.websockets_sansio_impl import WebSocketsSansIOProtocol
 from uvicorn.server import ServerState
+from websockets.frames import Frame
 
 HEADER_TIMEOUT_SECONDS = 10.0
 MAX_HEADER_BYTES = 64 * 2**10
+MAX_FRAGMENT_COUNT = 1_024
 # In a scope's state, the tasks of the requests that the connection's WebSocket is serving.
 STREAM_REQUESTS_KEY = "stream_requests"
 _CLOSED_EVENT_KEY = "connection_closed"
@@ -81,6 +83,20 @@ class HttpConnection(HttpToolsProtocol):
 
 class StreamConnection(WebSocketsSansIOProtocol):
     """An `HttpConnection` after its upgrade to a WebSocket."""
+
+    def handle_ping(self) -> None:
+        """Uvicorn would buffer any number of pongs for a client that does not read."""
+        if self.writable.is_set():
+            super().handle_ping()
+        else:
+            self.conn.data_to_send()
+
+    def handle_cont(self, event: Frame) -> None:
+        """Empty fragments use memory, but do not count towards the size limit of a message."""
+        if len(self.frames) < MAX_FRAGMENT_COUNT:
+            super().handle_cont(event)
+        else:
+            self.transport.abort()
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.app_state[_CLOSED_EVENT_KEY].set()
