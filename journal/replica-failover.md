@@ -157,7 +157,7 @@ primary on one site, in seconds after the fault:
 | The other's fetch times out, and the driver leaves the old primary: reads answer | 1.9 to 2.7 | 2.1 to 2.5 |
 | The same after a bridge partition of 45 s, from the kill | 4.7 to 6.2 | 1.2 to 1.6 |
 | A new transfer is confirmed | 2.5 to 4.2 | 2.2 to 3.6 |
-| Between the last settlement and the next, for all single faults | 1.8 to 12.6 | 1.1 to 4.6 |
+| Between the last settlement and the next, for all single faults | 1.4 to 12.6 | 1.1 to 4.6 |
 
 There is no committer's lease to wait for. The time after the first read went to turns at the lock, on a primary
 whose two cores were 80% busy before the waiting calls arrived.
