@@ -1,7 +1,7 @@
 """Choose the share of the predicted gain that can be priced however wide its interval is.
 
 A lower cap protects buyers from cheats, and underpays honest sellers. The result is the middle of
-the range that meets both limits. No test or benchmark uses these seeds or markets.
+the range that meets both limits. The tests and the reported prices use other seeds and markets.
 """
 
 import dataclasses

@@ -116,7 +116,13 @@ the margin. By itself, each change took that to:
 | No extra validation rows in a batch | 0.90 | 0.43 |
 | More rows, noise and rate together, at 2,000; 4,000 steps (from 0.90, with a fifth market) | 0.71; 0.56 | 0.46; 0.77 |
 
-The last is kept at 3,000 steps, and the allowance's factor fell from 0.8 to 0.55.
+The last is kept at 3,000 steps, and the allowance's factor fell from 0.8 to 0.55. The docs' synthetic markets prompted
+this, and one was that fifth market, so their priced over delivered gain (0.68 to 0.76) is not held out.
+
+With that schedule, a test found one student's unit at a cosine of 0.97 with a pilot's, against its limit of 0.95. I
+removed the weight decay: 0.90 and 0.89 under two BLAS settings, where decay had given 0.97 and 0.88. That is thin
+evidence, and the test's maximum over all pairs of units is noisy. The mean best cosine is 0.6, below that of a second
+pilot on the same table (0.68).
 
 A linear model needs no student, which would only converge to the same weights. It is a sum of three
 models with independent noise and unknown weights. The combination of it and the free models that is
@@ -126,5 +132,5 @@ That distance protects nothing: see [reserve.md](reserve.md).
 
 ## Cost
 
-On a loaded core with 2 to 20 classes and about 2,500 rows: 3 to 10 ms for a seller's first use on a task,
+See [pricing-cost.md](pricing-cost.md). At first, on a loaded core with 2 to 20 classes and about 2,500 rows: 3 to 10 ms for a seller's first use on a task,
 1 to 4 ms for a new mix of three, and 0.05 ms for the proxy.

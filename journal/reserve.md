@@ -2,7 +2,7 @@
 
 Earlier reserves are in [pricing.md](pricing.md). These figures are from scratch scripts on 19 corpus markets, with
 two logistic buyers each and accuracy as the metric. The checks on validation sets were off, as for a buyer that
-evades them. Three of these markets are also among the ten that the docs report.
+evades them. Two of these markets are also among the ten that the docs report.
 
 ## Problem
 
@@ -54,6 +54,8 @@ are kept. The table's operator's gain is unbounded; the product's has two bounds
 - A buyer with much data gains less than the operator's buyer. So the gain counts up to 5 points.
 
 Where the reference set is nearly separable, the operator's gain is zero, and only the implied margin remains.
+It also ignores non-linear gain, so an MLP buyer on `dermatology` still paid 10% with the free model's labels on its
+confident rows. An MLP version of the operator's task is the next thing to try.
 
 ## Not built
 
