@@ -365,6 +365,10 @@ keys, minorities, isolation, refusal codes, sellers and tables, and that each of
 receipt. There was no violation, and no `audit_timeout`. The histories have 96 erasures, 6 appends and 556 refused repeats.
 The times of settlement come from receipts and the statement pages that clients saw, so they are upper bounds.
 
+The whole checker then ran on one machine, with each role in a network namespace, three nodes, and 74 quotes a second, 30% of
+the peak. That history has 78,898 calls, 2,589 payments and 26 faults, and no violation. Its 21 losses of the leader
+interrupted settlement for 1.0 to 4.0 s, with a median of 3.1.
+
 Open:
 
 - A lost site leaves 120% load for 15 s. Its backlog alone takes 3 s to serve, so no routing can reach a p99 of 3 s.
