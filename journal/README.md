@@ -42,6 +42,7 @@ are those of the code at that time; `docs/` has the current ones.
 - [Keeping quotes and tasks away from the ledger](quote-traffic.md)
 - [Quotes that wait for no election](quotes-without-primary.md)
 - [Recognizing records and patients across exports](record-identity.md)
+- [Review of the new releases, surfaces and defaults](release-review.md)
 - [Repeated and later purchases](repeat-purchases.md)
 - [Resuming within 5 s of losing the primary](replica-failover.md)
 - [Safe rejoin, and recovery with two replicas](replica-rejoin.md)
