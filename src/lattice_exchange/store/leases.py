@@ -10,10 +10,10 @@ because the holder cannot renew during an election either.
 import asyncio
 import contextlib
 import time
-from collections import OrderedDict
 from collections.abc import Awaitable, Callable
 
 import msgspec
+from cachetools import LRUCache
 
 from lattice_exchange.store.base import Document, Fence, LeaseLostError, Put, Store, StoreError
 
@@ -38,7 +38,7 @@ class LeaseManager:
         self._store = store
         self._holder_id = holder_id
         self._clock = clock
-        self._observations: OrderedDict[str, tuple[str, float]] = OrderedDict()
+        self._observations: LRUCache[str, tuple[str, float]] = LRUCache(_MAX_OBSERVATION_COUNT)
 
     async def try_acquire(self, name: str, duration_seconds: float = 8.0) -> Fence | None:
         """Take the lease `name`, or return None while it has a holder, even in this process.
@@ -137,8 +137,6 @@ class LeaseManager:
         if revision != heartbeat_revision:
             first_seen = now
         self._observations[name] = (heartbeat_revision, first_seen)
-        if len(self._observations) > _MAX_OBSERVATION_COUNT:
-            self._observations.popitem(last=False)
         return now - first_seen
 
 

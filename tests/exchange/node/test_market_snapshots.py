@@ -7,7 +7,6 @@ import psutil
 import pytest
 from cachetools import LRUCache
 
-from benchmarks.load.market_size import SyntheticCache
 from lattice_exchange.exchange.market import mapped_market
 from lattice_exchange.exchange.market.worker_state import load_market
 from lattice_exchange.valuation.estimation.nearest import select_nearest_ids
@@ -16,6 +15,7 @@ from lattice_exchange.valuation.market.market import build_market
 from lattice_exchange.valuation.market.profile_blocks import BLOCK_SIZE
 from lattice_exchange.valuation.result_cache import LocalResultCache
 from testing.cheating.populations import Population
+from testing.synthetic_cache import SyntheticCache
 
 SELLER_COUNT = 2 * BLOCK_SIZE + 20
 
