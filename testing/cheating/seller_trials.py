@@ -35,17 +35,17 @@ def submit_true_gains(scenario: Scenario, cache_directory: Path, pool: Executor)
     }
 
 
-def run_scenario(scenario: Scenario, state_directory: Path, worker_count: int) -> MarketOutcome:
+def run_scenario(
+    scenario: Scenario, state_directory: Path, worker_count: int, **market_settings: object
+) -> MarketOutcome:
     """Start a cluster on `scenario`, collect every quote, and then pay each cheat once."""
-    # A random audit could delist a cheat before its payment's audit, which the trial measures.
-    market_settings = {"max_concurrent_pilots": worker_count, "random_audit_interval_seconds": 1e9}
     options = ClusterOptions(
         replica_count=1,
         node_count=1,
         worker_count=worker_count,
         commands=scenario.commands,
         seller_settings={"max_concurrent_enrollments": worker_count},
-        exchange_settings={"market": market_settings},
+        exchange_settings={"market": {"max_concurrent_pilots": worker_count, **market_settings}},
     )
     # Copies enroll after their original, which must stay listed.
     later_ids = scenario.identities.get(EXACT_IDENTITIES.name, [])[1:]

@@ -37,7 +37,9 @@ def scenarios(directory):
 
 @pytest.fixture(scope="module")
 def outcomes(directory, scenarios):
-    return run_scenario(scenarios[1], directory / "state", worker_count=2).by_cheat
+    # A random audit could delist a cheat before its payment's audit, which the tests assert on.
+    options = {"worker_count": 2, "random_audit_interval_seconds": 1e9}
+    return run_scenario(scenarios[1], directory / "state", **options).by_cheat
 
 
 @pytest.mark.parametrize("cheat", REJECTED_CHEATS, ids=lambda cheat: cheat.name)
