@@ -38,6 +38,12 @@ def read_evidence_budgets(cluster: LocalCluster, python: Path | str) -> dict[str
     return budgets
 
 
+def has_outcome_audit(cluster: LocalCluster, seller_id: str) -> bool:
+    """Return whether a purchase has caused an outcome audit, which spends pilot budget."""
+    with cluster.create_seller_client(seller_id) as client:
+        return any(report.kind == "outcome" for report in client.iterate_audits())
+
+
 def restart_role(cluster: LocalCluster, role: ProcessRole) -> None:
     """Stop every process of `role`, and then start them on this version."""
     records = cluster.state.list_processes(role)
@@ -103,6 +109,8 @@ def measure_upgrade(
             "errors": history.error_counts,
             "payments": count_outcomes(cluster, history),
         }
+        budgets = {k: old for k, old in budgets.items() if not has_outcome_audit(cluster, k)}
+        results["compared_budget_count"] = len(budgets)
         new_budgets = read_evidence_budgets(cluster, sys.executable)
         changes = {
             "total_cents": sum(get_balances(cluster).values()) - total_cents,
