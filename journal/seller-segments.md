@@ -71,7 +71,8 @@ delisted a clinic of 11,000, because the second segment had enrolled that batch'
 | End only the segments without another batch | Every later pilot has trained on them, and would end too |
 | **Erase the rows like any others** | Chosen. An empty segment stays listed without weight, unless it is the last. `--withdraw` has the old effect |
 
-The erased batch keeps paying for its returning patients, whose later records used to be dropped from training.
+The erased batch keeps paying for its returning patients, whose later records used to be dropped from training. They are in no
+batch's noisy unit count, so later pilots are planned for too few patients.
 
 ## Failures during an erasure
 
