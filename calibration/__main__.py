@@ -17,7 +17,7 @@ from calibration.fit import Fold, fit_stage
 from calibration.parallel import map_in_parallel
 from calibration.report import format_report, format_summary, tabulate_errors
 from calibration.samples import Sample, SampleBuilder
-from calibration.simulate import MarketSimulation, get_or_compute
+from calibration.simulate import MarketSimulation
 from lattice_exchange.valuation import estimation
 from lattice_exchange.valuation.estimation.classifiers import Stage
 from lattice_exchange.valuation.estimation.constants import (
@@ -28,6 +28,7 @@ from lattice_exchange.valuation.estimation.constants import (
     StageConstants,
     compute_digest,
 )
+from testing.caching import load_or_compute
 
 # Lean markets of every source, without those of many classes or of 2,048 features.
 _QUICK_MARKETS = re.compile(r"\w+-((resnet18|dinov2)-lean[0-2]|lean[0-3])")
@@ -53,7 +54,7 @@ def fit_constants(
     def get_samples(key: tuple[str, bool]) -> list[Sample]:
         simulation = MarketSimulation(corpus_directory, cache_directory / "evidence", *key)
         path = cache_directory / "samples" / f"{simulation.name}{simulation.suffix}.pickle"
-        return get_or_compute(path, lambda: SampleBuilder(simulation, true_scores).build_samples())
+        return load_or_compute(path, lambda: SampleBuilder(simulation, true_scores).build_samples())
 
     folds = [(), *zip(sorted(set(map(get_source, market_names))))]
     # The markets of most classes or sellers take longest, so they start first.

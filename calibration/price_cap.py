@@ -19,13 +19,14 @@ from threadpoolctl import threadpool_limits
 from calibration.corpus.catalogue import is_real
 from calibration.parallel import map_in_parallel
 from calibration.purchases import PurchaseSimulation
-from calibration.simulate import MarketSimulation, get_or_compute
+from calibration.simulate import MarketSimulation
 from lattice_exchange.simulation.generation import MarketSpec
 from lattice_exchange.valuation.estimation.estimator import Estimate
 from lattice_exchange.valuation.market.market import Market
 from lattice_exchange.valuation.pricing.offers import OfferBuilder, compute_priced_gain
 from lattice_exchange.valuation.types import Tariff
 from lattice_exchange.valuation.valuator import Valuator
+from testing.caching import load_or_compute
 from testing.cheating.catalogue import CHEATS_BY_NAME
 from testing.cheating.markets import CHEAT_MARKET
 from testing.cheating.simulated_evidence import simulate_trial_evidence
@@ -124,7 +125,7 @@ def list_honest_cases(simulation: MarketSimulation) -> list[Case]:
 def list_cheat_cases(cache_directory: Path, kind: str, family: str, seed: int) -> list[Case]:
     """Return each cheat's offer on each task of one market."""
     spec, real_row_count = _CHEAT_MARKETS[kind]
-    evidence = get_or_compute(
+    evidence = load_or_compute(
         cache_directory / "cheats" / f"{kind}-{family}-{seed}.pickle",
         lambda: simulate_trial_evidence(
             dataclasses.replace(spec, family=family, seed=seed),

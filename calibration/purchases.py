@@ -11,7 +11,7 @@ from typing import get_args
 import numpy as np
 
 from calibration.corpus.market import Buyer
-from calibration.simulate import MarketSimulation, get_or_compute
+from calibration.simulate import MarketSimulation
 from lattice_exchange.models.network import Layer, apply_layers, compute_softmax
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.specs import Metric, ModelSpec, OperatingPoint
@@ -28,6 +28,7 @@ from lattice_exchange.valuation.tasks.task import prepare_task
 from lattice_exchange.valuation.tasks.validation_checks import MIN_ROW_COUNT
 from lattice_exchange.valuation.types import TaskData
 from lattice_exchange.valuation.valuator import Valuator
+from testing.caching import load_or_compute
 
 MODELS = (ModelSpec("logistic_regression"), ModelSpec("mlp", 64, 5.0))
 SELLER_IDS = ("s0000", "s0001", "s0002", "s0003", "s0006")
@@ -73,7 +74,7 @@ class SimulatedTask:
         """
         digest = hashlib.sha256(self._fuse_sellers(seller_ids).logits.tobytes()).hexdigest()
         path = self.cache_directory / "scores" / f"{self.data.metric}-{digest[:16]}.pickle"
-        return get_or_compute(path, lambda: self.score_layers(self.deliver_model(seller_ids)))
+        return load_or_compute(path, lambda: self.score_layers(self.deliver_model(seller_ids)))
 
     def score_layers(self, layers: Sequence[Layer]) -> float:
         """Score a model on the encoder's original features."""
@@ -123,7 +124,7 @@ class PurchaseSimulation:
         )
         digest = hashlib.sha256(repr((buyer.train.fingerprint, model)).encode()).hexdigest()
         path = self._cache_directory / f"networks-{digest[:16]}.pickle"
-        networks: TrainedNetworks = get_or_compute(path, dict)
+        networks: TrainedNetworks = load_or_compute(path, dict)
         stored_count, context = len(networks), self._context
         models = run_task_fits(context, data, list_task_fits(model, features.shape[1]), networks)
         valuator = Valuator(prepare_task(context, data, models, networks))

@@ -4,8 +4,6 @@ Both are costly and independent of the estimator, so they are cached in a direct
 """
 
 import functools
-import os
-import pickle
 import zlib
 from collections.abc import Callable
 from dataclasses import dataclass, replace
@@ -39,6 +37,7 @@ from lattice_exchange.valuation.tasks.baseline import FreeModel, TrainedNetworks
 from lattice_exchange.valuation.tasks.free_alternative import TaskFit, run_task_fit
 from lattice_exchange.valuation.tasks.task import PreparedTask, prepare_task
 from lattice_exchange.valuation.types import TaskData
+from testing.caching import load_or_compute
 
 EvidenceLevel = Literal["full", "projected", "sketch"]
 """`projected` pilots are those of format 1: without the dropped columns and label counts."""
@@ -166,18 +165,7 @@ class MarketSimulation:
         ]
 
     def _get_or_compute(self, key: str, compute_value: Callable[[], _Value]) -> _Value:
-        return get_or_compute(self.cache_directory / self.name / f"{key}.pickle", compute_value)
-
-
-def get_or_compute(path: Path, compute_value: Callable[[], _Value]) -> _Value:
-    """Return the value that is pickled at `path`, after writing it if the file is absent."""
-    if not path.exists():
-        path.parent.mkdir(parents=True, exist_ok=True)
-        partial_path = path.with_suffix(f".{os.getpid()}.partial")
-        partial_path.write_bytes(pickle.dumps(compute_value()))
-        partial_path.replace(path)
-    value: _Value = pickle.loads(path.read_bytes())
-    return value
+        return load_or_compute(self.cache_directory / self.name / f"{key}.pickle", compute_value)
 
 
 def _split_table(table: Table, part_count: int) -> list[Table]:
