@@ -9,12 +9,12 @@ from typing import Annotated
 import typer
 from threadpoolctl import threadpool_limits
 
-from benchmarks.accuracy.records import read_run
 from benchmarks.accuracy.report import MarketResult, format_report, write_plot
-from benchmarks.accuracy.runs import ResultDirectory, run_cluster, run_projektor
-from benchmarks.accuracy.workload import MARKET_NAMES, build_tasks, is_supported_by_first_release
 from calibration.corpus.catalogue import HELD_OUT_SOURCES, get_source, load_market
 from calibration.corpus.tasks import list_tasks
+from testing.accuracy.records import read_run
+from testing.accuracy.runs import ResultDirectory, run_cluster, run_projektor
+from testing.accuracy.workload import MARKET_NAMES, build_tasks, is_supported_by_first_release
 
 app = typer.Typer(help=__doc__, add_completion=False, pretty_exceptions_enable=False)
 

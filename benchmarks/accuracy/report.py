@@ -9,13 +9,13 @@ from pathlib import Path
 import numpy as np
 from matplotlib.figure import Figure
 
-from benchmarks.accuracy.error_statistics import Estimate, summarize_errors
-from benchmarks.accuracy.evaluation import MAIN_CONDITION, MarketEvaluation
-from benchmarks.accuracy.projektor import FORMS
-from benchmarks.accuracy.records import TaskRecord, read_run
-from benchmarks.accuracy.runs import ResultDirectory
 from calibration.corpus.catalogue import HELD_OUT_ENCODER_MARKETS, get_source, is_real, load_market
 from calibration.corpus.truth import METRICS
+from testing.accuracy.error_statistics import Estimate, summarize_errors
+from testing.accuracy.evaluation import MAIN_CONDITION, MarketEvaluation
+from testing.accuracy.projektor import FORMS
+from testing.accuracy.records import TaskRecord, read_run
+from testing.accuracy.runs import ResultDirectory
 
 KIND_NAMES = {"logistic_regression": "Logistic", "mlp": "MLP"}
 _ERROR_COLUMNS = ("Quotes", "MAE", "Bias", "Rank", "Coverage", "Width", "Constant")

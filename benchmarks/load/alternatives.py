@@ -16,7 +16,6 @@ from pathlib import Path
 import numpy as np
 import ot
 
-from benchmarks.accuracy.projektor import predict_projektor_gains
 from benchmarks.load.workload import MODELS
 from lattice_exchange.datasets.transform import fit_transform, quantize_rows
 from lattice_exchange.protocol.specs import OperatingPoint
@@ -30,6 +29,7 @@ from lattice_exchange.valuation.statistics.moments import ClassMoments, measure_
 from lattice_exchange.valuation.tasks.task import prepare_task
 from lattice_exchange.valuation.types import Tariff, TaskData, ValuationRequest
 from lattice_exchange.valuation.valuator import Valuator
+from testing.accuracy.projektor import predict_projektor_gains
 
 SELLER_COUNT = 6
 FULL_SELLER_COUNT = 400

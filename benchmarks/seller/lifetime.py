@@ -15,17 +15,17 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from benchmarks.accuracy.collection import collect_run
-from benchmarks.accuracy.error_statistics import summarize_errors
-from benchmarks.accuracy.evaluation import MarketEvaluation
-from benchmarks.accuracy.records import BenchmarkTask, TaskRecord
-from benchmarks.accuracy.workload import build_tasks
 from calibration.corpus.catalogue import load_market
 from calibration.corpus.truth import TrueScores
 from lattice_exchange import Client, LatticeError, ModelSpec
 from lattice_exchange.seller.clinic import BatchBudget, Clinic
 from lattice_exchange.seller.config import load_config
 from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
+from testing.accuracy.collection import collect_run
+from testing.accuracy.error_statistics import summarize_errors
+from testing.accuracy.evaluation import MarketEvaluation
+from testing.accuracy.records import BenchmarkTask, TaskRecord
+from testing.accuracy.workload import build_tasks
 
 MAX_MIX_SIZE = 4
 SPLITS = ("train", "validation")

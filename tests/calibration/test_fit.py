@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from calibration.interval_fit import COVERAGE, INTERVAL_COVARIATES, IntervalData, fit_interval
 from calibration.row_fit import INPUT_NAMES, compute_row_loss, fit_settings, stack_samples
@@ -97,9 +98,10 @@ def find_covered_errors(constants, data):
 
 
 def test_fitted_intervals_cover_new_errors_whether_they_are_small_or_large():
-    data = draw_interval_data(1)
+    constants, data = fit_interval(draw_interval_data(0)), draw_interval_data(1)
 
-    is_covered = find_covered_errors(fit_interval(draw_interval_data(0)), data)
+    # `between_sources` adds coverage beyond `COVERAGE` on purpose, and has its own test.
+    is_covered = find_covered_errors(replace(constants, between_sources=1.0), data)
 
     for cause in (data.variances[:, 0], data.covariates[:, -1]):
         coverages = is_covered[np.argsort(cause)].reshape(3, -1).mean(axis=1)

@@ -9,14 +9,14 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from benchmarks.accuracy.error_statistics import summarize_errors
-from benchmarks.accuracy.evaluation import MarketEvaluation
-from benchmarks.accuracy.records import read_run
-from benchmarks.accuracy.runs import run_cluster
-from benchmarks.accuracy.workload import build_tasks, is_supported_by_first_release
 from calibration.corpus.catalogue import load_market
 from calibration.corpus.tasks import list_subsets, list_tasks
 from calibration.corpus.truth import TrueScores
+from testing.accuracy.error_statistics import summarize_errors
+from testing.accuracy.evaluation import MarketEvaluation
+from testing.accuracy.records import read_run
+from testing.accuracy.runs import run_cluster
+from testing.accuracy.workload import build_tasks, is_supported_by_first_release
 
 
 @pytest.fixture(scope="module")

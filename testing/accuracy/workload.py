@@ -3,11 +3,11 @@
 import msgspec
 from msgspec.structs import replace
 
-from benchmarks.accuracy.records import BenchmarkTask
 from calibration.corpus.catalogue import HELD_OUT_ENCODER_MARKETS
 from calibration.corpus.market import CorpusMarket, Split
 from calibration.corpus.tasks import SEARCH_SELLER_LIMIT, CorpusTask, list_tasks
 from calibration.corpus.truth import METRICS
+from testing.accuracy.records import BenchmarkTask
 
 MARKET_NAMES = (
     *("cifar10-resnet18-tail", "cifar10-dinov2-native", "cifar10-resnet50-binary"),

@@ -9,14 +9,14 @@ from pathlib import Path
 
 import msgspec
 
-from benchmarks.accuracy.evaluation import MarketEvaluation
-from benchmarks.accuracy.projektor import Form, Predictions, predict_projektor_gains
-from benchmarks.accuracy.records import BenchmarkTask, Mix, QuoteRecord, TaskRecord
 from calibration.corpus.catalogue import load_market
 from calibration.corpus.market import LARGE_SELLER_ROW_COUNT, CorpusMarket
 from calibration.corpus.tasks import list_tasks
 from calibration.corpus.truth import SCORES_PATH, TrueScores, append_scores, run_training
 from lattice_exchange.valuation.estimation.constants import CONSTANTS_FILE_NAME
+from testing.accuracy.evaluation import MarketEvaluation
+from testing.accuracy.projektor import Form, Predictions, predict_projektor_gains
+from testing.accuracy.records import BenchmarkTask, Mix, QuoteRecord, TaskRecord
 
 _REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
 # Its quadratic form has four coefficients a seller, which 66 pilots must determine.
@@ -103,7 +103,7 @@ def run_cluster(
         tasks_path = Path(directory) / "tasks.json"
         tasks_path.write_bytes(msgspec.json.encode(tasks))
         arguments = [directory, tasks_path, output_path.resolve(), str(worker_count)]
-        command = [interpreter, "-m", "benchmarks.accuracy.collection", *arguments]
+        command = [interpreter, "-m", "testing.accuracy.collection", *arguments]
         environment = dict(os.environ)
         if constants_path is not None:
             package = Path(directory) / "src" / "lattice_exchange"

@@ -1,6 +1,6 @@
 """Sends the benchmark's requests to a cluster, through the SDK only.
 
-Usage: python -m benchmarks.accuracy.collection MARKET_DIRECTORY TASKS.json OUTPUT.json WORKER_COUNT
+Usage: python -m testing.accuracy.collection MARKET_DIRECTORY TASKS.json OUTPUT.json WORKER_COUNT
 
 It imports nothing of the corpus, so that an earlier release's interpreter can run it.
 """
@@ -18,9 +18,9 @@ import msgspec
 import numpy as np
 from sklearn.metrics import recall_score
 
-from benchmarks.accuracy.records import BenchmarkTask, Mix, PurchaseRecord, QuoteRecord, TaskRecord
 from lattice_exchange import Client, LatticeError, ModelSpec
 from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
+from testing.accuracy.records import BenchmarkTask, Mix, PurchaseRecord, QuoteRecord, TaskRecord
 
 _TIMEOUT_SECONDS = 1_800
 _PILOT_POLL_SECONDS = 3

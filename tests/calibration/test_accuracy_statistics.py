@@ -5,11 +5,11 @@ from dataclasses import astuple
 import numpy as np
 import pytest
 
-from benchmarks.accuracy import projektor
-from benchmarks.accuracy.error_statistics import Estimate, summarize_errors
-from benchmarks.accuracy.evaluation import compute_regret
-from benchmarks.accuracy.records import BenchmarkTask, QuoteRecord, TaskRecord
 from calibration.corpus.tasks import list_subsets
+from testing.accuracy import projektor
+from testing.accuracy.error_statistics import Estimate, summarize_errors
+from testing.accuracy.evaluation import compute_regret
+from testing.accuracy.records import BenchmarkTask, QuoteRecord, TaskRecord
 
 SELLER_GAINS = {"best": 5.0, "large": -2.0, "near": 1.0}
 ROW_COUNTS = {"large": 900, "near": 200, "best": 100}

@@ -3,11 +3,11 @@
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
 
-from benchmarks.accuracy.error_statistics import Estimate
-from benchmarks.accuracy.records import BenchmarkTask, Mix, QuoteRecord, TaskRecord
 from calibration.corpus.market import LARGE_SELLER_ROW_COUNT, CorpusMarket
 from calibration.corpus.tasks import SEARCH_SELLER_LIMIT, CorpusTask, list_subsets, list_tasks
 from calibration.corpus.truth import TrueScores
+from testing.accuracy.error_statistics import Estimate
+from testing.accuracy.records import BenchmarkTask, Mix, QuoteRecord, TaskRecord
 
 MAIN_CONDITION = "Sellers of 20,000 rows or more"
 _MIN_DOZENS_SIZE = 12

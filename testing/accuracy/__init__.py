@@ -1,0 +1,1 @@
+"""Runs a corpus market on a cluster, and compares its quotes with the ground truth."""
