@@ -129,3 +129,31 @@ Zipf buyers, without HTTP, once for each row. Goodput was 68 to 71 jobs a second
 That did not carry over to the whole system. At 15 times capacity through the SDK, the median refusal took 17 s, with a
 send lag of 0.9 s at the p99. So requests wait before admission: in the clients' connection pools or event loops, or in the
 nodes' loops. Time the stages of one request next, with the clients on another machine.
+
+## Why a large task still slowed the others
+
+We suspected shared cores. A trace of every job showed the result cache instead. One search of 200,000 rows wrote
+575 MB into it, and ran for 20 s after its caller had left. Three nodes of two workers ran at 80% of their measured
+peak, once for each row, on a machine so busy that the peaks differed:
+
+| Large jobs run in | Quotes a second | Others' cache misses a quote: before; during and after | Worst p99 of 5 s |
+| --- | ---: | --- | ---: |
+| A low-priority worker on the shared cache | 47 | 0.4 to 1.0; 1.2 to 5.8 | 3.5 s |
+| **Temporary workers with private caches, killed when abandoned** | 34 | 0.4 to 0.9; 0.0 to 0.9 | 0.9 s |
+
+The cost is that a large task gets at most a quarter of an idle node's cores. Killing a worker is
+cheap because a fork server starts the next.
+
+## Refusing in the client
+
+After HTTP 429, a client limits its concurrent quotes to those that the nodes have accepted. The excess waits in
+the client or is refused there. Admission now allows 2.5 s, and a queued job is refused only after 10 s. In the
+simulation at 1.6 times capacity, the refusals' p99 was 10 s with limits of 5 and 10 s, 5 s with 2.5 and 5 s, and 0.04 s with
+2.5 and 10 s and the larger burst allowance. The client's limit was not timed by itself.
+
+The throttle now starts above all of a node's workers, not half: by arithmetic, the busiest regular buyer passes half in each burst.
+
+One failure: a burst allowance of 2 s for valuations alone starved uploads and the short jobs of payments. At
+saturation, a quote waited 1.2 to 2.3 s on average for its task's preparation, and new tasks had a p99 of 20 s. Now
+every flow has the allowance, uploads go ahead, and those short jobs are urgent. Together with the preference for warm
+nodes, that gave 0.08 s and 10 s, on another machine.

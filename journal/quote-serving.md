@@ -15,8 +15,8 @@ each seller and 1.5 MB for each task, and must not fetch them for each request.
 | Do nodes agree? | The list of commitments behind the prior is in the store | A prior fitted on whatever a node has seen gives a different price on each node |
 | Who runs next? | A payment's proof check, then bursts in order of arrival, then the buyer with the least worker time: see `overload.md`. A job prefers an idle worker that has its task, and never waits for one | First come, first served lets one flood delay everyone. Strict affinity caps a hot task at one core. Waiting 0.1 s for affinity was used until workers shared their results |
 | How many long jobs? | Task preparation and background work take half of the workers while quotes arrive, and otherwise all but one. One of each kind may always run | Without a limit on uploads, one buyer's wide tasks can hold every worker for a minute. A second pool costs 120 MB a process |
-| Where do intermediate results live? | Two ring buffers in memory that a node's workers share, with a CRC on each entry and no lock | A cache in each worker: see `throughput.md`. Files would put over 100 MB/s of write-back beside the store's journal. A lock blocks every worker while its holder is descheduled. In one ring, 100 to 300 KB arrays worth 2 to 5 ms would evict 13 KB estimates worth 10 to 260 ms |
-| Which node? | The client uses rendezvous hashing, and moves to the next node with six requests outstanding | Plain hashing: among 600 Zipf buyers the busiest sends 14% of the load, and one of 37 nodes can serve 2.7% |
+| Where do intermediate results live? | Two ring buffers in memory that a node's workers share, with a checksum on each entry and no lock | A cache in each worker: see `throughput.md`. Files would put over 100 MB/s of write-back beside the store's journal. A lock blocks every worker while its holder is descheduled. In one ring, 100 to 300 KB arrays worth 2 to 5 ms would evict 13 KB estimates worth 10 to 260 ms |
+| Which node? | The client uses rendezvous hashing, and moves by the nodes' reported delays: see `client-routing.md` | Plain hashing: among 600 Zipf buyers the busiest sends 14% of the load, and one of 37 nodes can serve 2.7% |
 | How long is a task kept? | 30 days, or permanently once a payment is confirmed. Each version has its own copy of the rows | Renewal on use is a store write on the quote path. With one copy, a concurrent upload could put an expiry back on a sold task |
 
 ## What failed

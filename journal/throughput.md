@@ -145,3 +145,22 @@ weighting made four for each named seller and eight for each mix, and a task was
 3. The replay is still 13 times its roofline, and its profile is flat.
 4. Numba adds 49 MiB of private memory to each worker, and the market grew from 20 to 24 GiB. Forking the workers
    from one initialized process would share most of that.
+
+## The cluster against the replay
+
+A quote took 36 to 43 ms in the replay and about 110 in a saturated cluster. We expected missing affinity between tasks and workers.
+
+| Candidate | Evidence |
+| --- | --- |
+| Affinity, task loading, page faults | On the replay's own processor, a cluster of 32 sellers took 46 ms a quote, with 30 page faults and 0.4 ms of system time. Loading tasks and markets is absent from a saturated worker's profile. Bounded-load affinity was therefore not built |
+| The processor | The replay ran on Zen 5, and the quiet machine was Zen 3, without AVX-512. There a valuation took 84 ms at a sixth of the capacity |
+| Contention | At saturation, all worker time was 112 to 117 ms a quote, of which about a tenth is tasks and rankings. Shared cores and cache misses were not separated |
+| Eviction | In a trace model, 10,000 cached pairs give 4.0 misses a quote, 16,000 give 3.5, and no limit 2.9. Evicting whole tasks gives 3.9 and 3.3, so the ring buffers stay. The cache grew from 96 to 128 MiB a worker; that was not timed alone |
+| Copies and checksums | 7% of a saturated worker remain, after the change below |
+
+Arrays are now stored out of band and verified with XXH3 instead of CRC-32. For 86 KB, alternately, a read fell from 44, 59 and
+38 µs to 23, 36 and 24, and a write from 44, 62 and 41 µs to 25, 36 and 26. **In the cluster the gain is not established.** One
+run served 360,000 an hour with the new cache and one 800,000 with the old, on a host that withheld processor time. Later
+runs with the new one served 754,000 (33 workers) and 819,000.
+
+Workers now fork from one initialized process. The market then took 18.8 to 20.9 GiB instead of 23.7 to 24.2, in separate runs.
