@@ -156,6 +156,14 @@ def test_many_validation_rows_of_each_patient_widen_the_interval_but_not_the_scr
     assert screening[0].half_width == screening[1].half_width
 
 
+def test_rounding_does_not_exclude_a_perfect_score_from_an_interval(market):
+    task = dataclasses.replace(get_task("logistic"), baseline_score=61.56, design_effect=1e6)
+
+    valuation = Valuator(task).value_request(market, ValuationRequest(("clean",)), Tariff())
+
+    assert valuation.gain_interval == (-61.6, 38.5)
+
+
 def test_label_counts_show_the_rate_of_random_label_errors(market):
     clean, noisy = (market.profiles[key].error_rates for key in ("clean", "noisy"))
 

@@ -1,5 +1,6 @@
 """From a request to a valuation: choose the mix, estimate its gain, and price it."""
 
+import math
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import replace
@@ -170,9 +171,13 @@ class Valuator:
         return self._round_interval(gain - selection_bias - half_width, gain + half_width)
 
     def _round_interval(self, *bounds: float) -> tuple[float, float]:
-        """Limit both ends to the gains that leave the score between 0 and 100."""
-        score = self.session.task.baseline_score
-        lower, upper = (round_figure(min(max(gain, -score), 100 - score)) for gain in bounds)
+        """Limit both ends to the gains that leave the score between 0 and 100.
+
+        The limits are rounded outwards, so that an interval can contain a perfect score.
+        """
+        tenths = round(10 * self.session.task.baseline_score, 3)
+        min_gain, max_gain = -math.ceil(tenths) / 10, 100 - math.floor(tenths) / 10
+        lower, upper = (round_figure(min(max(gain, min_gain), max_gain)) for gain in bounds)
         return lower, upper
 
 
