@@ -87,3 +87,6 @@ We had expected the reads to matter. But 0.45 of the primary's 1.12 cores replic
 in almost as many batches. Written at the same instant, they share a few. The 3.1 s had another cause: after the restart
 no two nodes were connected, so a profile's owner got 99 handshakes at once. Nodes now dial two peers a second in advance,
 and ping a connection only while it is in use.
+
+Two further runs of 60 s had a longest delay of 1.6 and 1.2 s. Their primary used 0.83 cores when idle, and 1.01 and 1.06 with
+changes. The second wrote the nodes' status every 5 s instead of 2, which gained nothing and was not kept.

@@ -22,3 +22,16 @@ Spreading sooner costs 6% more work and leaves the p99 to the bursts, so the def
 its tasks hash to different nodes. A single busy task spills down its own fixed order, so only those nodes warm a cache
 for it. Results are not copied between nodes. Beyond this load the large cluster degrades first: at 87% its p99 was 3.8 s,
 against 1.7 s.
+
+## By task or by seller
+
+`benchmarks.alternatives.seller_placement` sends a named mix to the node of one of its sellers; searches still go by task.
+Four 8-core machines, 400 sellers, skewed traffic at 745,000 quotes an hour for 30 s, alternately:
+
+| | Busy cores | Of which valuations | p99, s | MB/s between machines |
+| --- | --- | --- | --- | --- |
+| **By task** | 18.9; 19.2; 19.8 | 14.9; 15.0; 15.5 | 0.77; 0.56; 1.22 | 17; 17 |
+| By seller | 23.2; 23.2; 21.9 | 20.2; 20.3; 18.5 | 1.28; 1.19; 1.12 | 34; 25 |
+
+Valuations are in elapsed worker time. By seller, every node reads and prepares every task, and fits the popular sellers for it again.
+Splitting one valuation among its sellers' nodes, which would also shard the profiles, was not built.

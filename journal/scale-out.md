@@ -193,3 +193,32 @@ within-class deviations. The honest pairs include second samples of the same sit
 | `teacher` (2 classes, 32 features) | 20 | 20 | 19 | 0 | 0 |
 
 Privacy noise hides most jittered copies of 3,000 rows.
+
+## At `3545dab`: a collapse at 71%
+
+Every period of load, in order. The reference has 32 cores and 400 sellers, and the large market 320 and 4,000. "Served"
+counts only the quotes that arrived within the period, which ends with a burst.
+
+| Market | Seconds | Offered, millions an hour | Served | p99, s |
+| --- | ---: | --- | --- | --- |
+| Reference | 30 | 0.58; 0.76; 0.91; 1.41 | 0.56; 0.73; 0.87; 1.08 | 0.58; 0.84; 0.96; 17 |
+| Reference | 60 | 0.98; 1.12; 1.20; 1.10 | 0.95; 1.07; 1.15; 1.06 | 1.98; 4.5; 7.8; 3.2 |
+| Reference | 300; 60; 60 | 1.00; 1.00; 1.05 | 0.99; 0.98; 1.03 | 1.36; 1.52; 2.28 |
+| Large | 30 | 6.48; 8.01; 9.49 | 6.20; 7.47; 7.25 | 1.35; 3.0; 10.6 |
+| Large | 300 | 6.98 | **3.15** | **119** |
+
+An earlier five-minute run at that rate was aborted because its drivers started late; its logs show the same first symptoms.
+The later runs are in `docs/scaling.md`.
+
+**Short runs misled us.** From 30 s periods we chose 7.0 million as sustainable. On one node that we inspected, task preparations
+rose from 0.6 to 3 a second within 40 s, so clients were moving tasks to cold nodes. After 110 s its reads of task requests began
+to time out. Its event loop was then 94% busy and its workers 25%, while the stores were half idle. It had not recovered 20 s after a pause of 12 s.
+
+The cause was not isolated. The SDK repeats a call at another node, outside its hedge budget, when a probe is slow. That node's
+event loop must then read the task's 1 MB request, which slows its own probes. Slow probes also open new connections, from 600
+clients. With four nodes, every task is soon warm everywhere; with 37 it is not. Not tried: a limit on a node's concurrent restorations,
+a budget for these repeats, and keeping a task within its first two nodes unless they have failed.
+
+**Enrollment congested the primary.** 37 nodes with 16 pilots each saturated it. A pilot gives up its slot after 30 s whatever the
+cause, so we suspect that concurrency then grew. With `max_concurrent_pilots = 3`, about 25 pilots a second ended on 2.8 of its cores. Restarting
+all nodes for that left 0 to 250 sellers on each, because sellers stay with the first node that starts.
