@@ -97,6 +97,9 @@ Version 4's left-out figures were optimistic. Its folds were one linear step fro
 covariates were chosen on all of them. Fitted in full, in six folds, its design gives 1.37 / 1.76 on real embeddings,
 not 1.29 / 1.64. So version 5's gain is smaller against the published figures than in the table above.
 
+On clusters, the real MAE went from 1.65 / 1.97 to 1.46 / 2.01, and the synthetic one from 0.87 / 1.72 to 0.79 / 1.73, with
+cheaper surrogates. **The MLP did not improve**, and its real bias rose from +0.3 to +0.8. The file of constants grew to 13,000 numbers.
+
 ## Cost of a fit
 
 A fit reads 384 of a task's rows, sampled by importance with a control variate, and takes analytic gradients.
