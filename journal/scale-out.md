@@ -222,3 +222,14 @@ a budget for these repeats, and keeping a task within its first two nodes unless
 **Enrollment congested the primary.** 37 nodes with 16 pilots each saturated it. A pilot gives up its slot after 30 s whatever the
 cause, so we suspect that concurrency then grew. With `max_concurrent_pilots = 3`, about 25 pilots a second ended on 2.8 of its cores. Restarting
 all nodes for that left 0 to 250 sellers on each, because sellers stay with the first node that starts.
+
+**Three further misses**, each one run and not investigated:
+
+- After all sellers restarted, the event loops averaged 83% and 3,686 quotes found all of their sellers offline. With 1,000
+  sellers on four nodes, at `bab5638`, they had been quotable in 9 s.
+- Just after 21 of 37 nodes stopped, 40 quotes sold a frozen seller and 33 were wrongly complete. Probably more than four
+  neighbors on the ring had stopped, which takes a further timeout to notice.
+- In the five minutes at 5.5 million, one quote was refused with the reason `offline` although it named a seller that the
+  benchmark had not frozen, and three named only a seller that was reissuing.
+
+Rankings of all 4,000 sellers took 18 s at the median, and a quarter of the workers' time.
