@@ -114,5 +114,5 @@ that error, and requires 85% coverage instead of 80% and no miss beyond 1.5 half
 
 Clusters covered real sensitivity 80 / 84% of the time for large sellers, and the calibration 88 / 90% on the same tasks.
 Many misses were under 0.05 points: the true score was 100, and the interval's limit had been rounded below it. The limits
-now round outwards. The MLP's coverage did not rise on the market that I repeated, probably because the ground truth's baseline
+now round outwards. The MLP's coverage did not rise on the two markets that I repeated, probably because the ground truth's baseline
 has other seeds, so that its gain can exceed the exchange's limit. The large misses are on 2,048 features.
