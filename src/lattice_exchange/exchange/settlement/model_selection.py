@@ -7,6 +7,7 @@ import numpy as np
 from lattice_exchange.datasets.schema import Schema
 from lattice_exchange.exchange.market import worker_state
 from lattice_exchange.exchange.market.worker_state import MarketFiles
+from lattice_exchange.exchange.settlement.refunds import GAIN_TOLERANCE_POINTS
 from lattice_exchange.exchange.tasks.task_validation import decode_task
 from lattice_exchange.exchange.workers.cache_files import FilePath
 from lattice_exchange.models.export import Layer
@@ -61,7 +62,9 @@ def select_model(
     request = decode_record(encoded_request, TaskRequest)
     data = decode_task(request, schema.input_width, schema.class_names)[0]
     model = build_delivered_model(context, data, fusion, best)
-    if model.gain <= (ensemble := fusion.fuse_sources([])).gain:
+    ensemble = fusion.fuse_sources([])
+    # No quote sells a margin this small, and even a harmful seller can add it by chance.
+    if round(model.gain - ensemble.gain, 3) <= GAIN_TOLERANCE_POINTS:
         source, model = "free_alternative", build_delivered_model(context, data, fusion, ensemble)
     if model.gain <= task.free_gain:
         return SelectedModel("free_alternative", task.free_gain, task.free_model.layers)

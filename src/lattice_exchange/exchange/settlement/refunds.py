@@ -3,7 +3,7 @@
 from lattice_exchange.protocol.api_quotes import Quote
 
 # Quoted gains are rounded to a tenth of a point.
-_TOLERANCE_POINTS = 0.1
+GAIN_TOLERANCE_POINTS = 0.1
 
 
 def compute_refunds(quote: Quote, marginal_gain: float, prepaid_cents: int = 0) -> dict[str, int]:
@@ -18,7 +18,7 @@ def compute_refunds(quote: Quote, marginal_gain: float, prepaid_cents: int = 0) 
             account for. It counts towards the reserve.
     """
     shortfall = quote.priced_gain - marginal_gain
-    if shortfall <= _TOLERANCE_POINTS:
+    if shortfall <= GAIN_TOLERANCE_POINTS:
         return {}
     share = shortfall / max(quote.priced_gain, shortfall)
     reserve_cents = sum(line.reserve_cents for line in quote.lines)
