@@ -369,6 +369,24 @@ The whole checker then ran on one machine, with each role in a network namespace
 the peak. That history has 78,898 calls, 2,589 payments and 26 faults, and no violation. Its 21 losses of the leader
 interrupted settlement for 1.0 to 4.0 s, with a median of 3.1.
 
+One more market, of `4667cbc`, ran on separate machines at 448 quotes a second, 80% of its peak. Its history is complete: 43,806 calls,
+1,323 payments and no violation.
+
+| Fault | Longest gap, s | p99, s | Failed quotes | Without settlement, s |
+| --- | ---: | ---: | ---: | ---: |
+| `dropped_connections` | 0.4 | 1.6 | 0 | |
+| `leader_cannot_receive` | 0.2 | 0.9 | 0 | 3.0 |
+| `isolated_node` | 0.1 | 0.8 | 0 | |
+| `leader_cut_from_nodes` | 0.3 | 0.9 | 0 | 3.5 |
+| `slow_leader` | 0.2 | 0.9 | 0 | |
+| `pause_leader` | 0.2 | 1.1 | 0 | 3.4 |
+| `crash_after_confirm` | 0.1 | 1.7 | 0 | |
+| `kill_leader` | 0.3 | 0.7 | 0 | 0.6 |
+| `no_majority_long` | 25.9 | 34.0 | 863 | |
+
+So the SDK's fixes did not end the failures around an outage: 860 were `rate_limited`. **Three were `internal_error`.**
+They came from the quote load, which the checker does not read, and the nodes' logs were not kept.
+
 Open:
 
 - A lost site leaves 120% load for 15 s. Its backlog alone takes 3 s to serve, so no routing can reach a p99 of 3 s.
