@@ -384,7 +384,8 @@ One more market, of `4667cbc`, ran on separate machines at 448 quotes a second, 
 | `kill_leader` | 0.3 | 0.7 | 0 | 0.6 |
 | `no_majority_long` | 25.9 | 34.0 | 863 | |
 
-So the SDK's fixes did not end the failures around an outage: 860 were `rate_limited`. **Three were `internal_error`.**
+So the SDK's fixes did not end the failures around an outage: 860 in that minute, and 1,000 in all, were `rate_limited` within 0.5 s,
+from 2 to 45 s after the majority had returned. **Three were `internal_error`**, 2.6 s after its return.
 They came from the quote load, which the checker does not read, and the nodes' logs were not kept.
 
 Open:
