@@ -64,7 +64,7 @@ def select_model(
     model = build_delivered_model(context, data, fusion, best)
     ensemble = fusion.fuse_sources([])
     # No quote sells a margin this small, and even a harmful seller can add it by chance.
-    if round(model.gain - ensemble.gain, 3) <= GAIN_TOLERANCE_POINTS:
+    if round(model.gain - max(ensemble.gain, task.free_gain), 3) <= GAIN_TOLERANCE_POINTS:
         source, model = "free_alternative", build_delivered_model(context, data, fusion, ensemble)
     if model.gain <= task.free_gain:
         return SelectedModel("free_alternative", task.free_gain, task.free_model.layers)
