@@ -395,3 +395,10 @@ Open:
   for the start. More frequent checkpoints (`syncdelay`) were not tried.
 - The first campaign's other kinds were not repeated on separate machines: among them a destroyed machine, full and
   old disks of replicas, packet loss, isolated nodes, and most crash points.
+
+## Open: a stale budget report
+
+`test_node_and_seller_faults_break_no_promise` failed in one of four runs of the suite after `7f77440`: the
+exchange reported a seller's spent epsilon as 7.28 after it had reported 7.51. The seller's own accountant still
+had 7.51, so it regained no budget. It had failed over to another node, and was revoked five seconds later, so it
+never reported again. The probable cause is that an older report replaced the last one. It is not fixed.
