@@ -187,10 +187,10 @@ def test_lost_batch_that_returns_in_several_files_gets_no_new_budget(state, tmp_
     for seed in (1, 2, 3):
         source = SourceFile(write_records(tmp_path / "part.npz", 100, seed))
         report = ingest_file(state, source, IngestionOptions(is_never_released=seed == 3))
-        assert report.inherits_spending == (seed != 3)
+        assert (report.batch_id, report.inherits_spending) == (seed + 1, seed != 3)
 
     budget = accountant.get_budget()
-    spent_rhos = [get_rho(budget.get_spending(key, "pilot").divergences, 4) for key in (1, 2, 3)]
+    spent_rhos = [get_rho(budget.get_spending(key, "pilot").divergences, 4) for key in (2, 3, 4)]
     assert spent_rhos == [0.5, 0.5, 0.0]
 
 

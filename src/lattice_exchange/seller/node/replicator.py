@@ -31,7 +31,7 @@ class SpendingReplicator:
         async with self._lock:
             self._accountant.record_decisions()
             self._checkpoint_file.synchronize_state()
-            checkpoint = self._accountant.get_checkpoint()
+            checkpoint = self._accountant.report_checkpoint()
             if checkpoint == self._confirmed:
                 return
             try:

@@ -83,7 +83,7 @@ def erase_records(
         index = store.map_index()
         record_count = _count_records(index)
         unmatched_count = _erase_named_records(store, index, request)
-        charged_ids = Accountant(state).list_charged_batch_ids()
+        charged_ids = Accountant(state).list_released_batch_ids()
         for batch in erased_batches:
             if batch.batch_id in charged_ids:
                 index.erase_records(_select_identities(index, batch))
@@ -186,7 +186,7 @@ def _commit_erasure(
         removed_ids.append(batch.batch_id)
         index.metadata = index.metadata[: batch.start_index]
     with commit_index(store, index, is_erasure=True):
-        if forgotten_ids & Accountant(state).list_charged_batch_ids():
+        if forgotten_ids & Accountant(state).list_released_batch_ids():
             raise LatticeError(ErrorCode.UNAVAILABLE, "a `commit` ran meanwhile; retry")
         for batch in map(state.get_batch, request.batch_ids):
             batch.is_erased = True

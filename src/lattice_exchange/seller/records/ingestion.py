@@ -222,8 +222,7 @@ class _Ingestion:
             )
         if options.is_never_released and not has_lost_batches:
             raise _build_option_error("--never-released applies only after a restore lost a batch")
-        used_ids = {batch.batch_id for batch in self._batches}
-        used_ids |= self._charged_ids if options.is_never_released else set()
+        used_ids = {batch.batch_id for batch in self._batches} | self._charged_ids
         limit = options.max_records_per_patient or latest_limit or DEFAULT_MAX_RECORDS_PER_PATIENT
         self.report.privacy_unit = "patient" if has_patients else "record"
         self.report.inherits_spending = has_lost_batches and not options.is_never_released

@@ -121,7 +121,7 @@ class RecordStore:
         for name, path in self._list_index_paths(generation).items():
             path.parent.mkdir(exist_ok=True, mode=0o700)
             path.touch(mode=0o600)
-            np.save(path, getattr(index, name))
+            _write_array(path, getattr(index, name))
             sync_path(path)
         for directory in (path.parent, self.directory, self.state.directory):
             sync_path(directory)
@@ -182,3 +182,11 @@ class RecordStore:
         if row_count * width == 0:
             return np.empty((row_count, width), dtype)
         return np.asarray(np.memmap(self.directory / name, dtype, mode, shape=(row_count, width)))
+
+
+def _write_array(path: Path, array: NDArray[Any]) -> None:
+    """Write an NPY file. `np.save` reports no error if only its last, buffered write fails."""
+    array = np.ascontiguousarray(array)
+    with path.open("wb") as file:
+        np.lib.format.write_array_header_1_0(file, np.lib.format.header_data_from_array_1_0(array))
+        file.write(array.reshape(-1).view(np.uint8).data)

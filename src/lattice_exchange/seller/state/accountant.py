@@ -16,7 +16,7 @@ from lattice_exchange.privacy.cost_division import CostDivision
 from lattice_exchange.privacy.sketch_budget import ANSWER_DELTA, COUNT_DELTA
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.message_types import Purpose
-from lattice_exchange.protocol.seller_messages import Checkpoint, Spending
+from lattice_exchange.protocol.seller_messages import MAX_BATCH_COUNT, Checkpoint, Spending
 from lattice_exchange.protocol.training_messages import Budget
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import (
@@ -25,8 +25,9 @@ from lattice_exchange.seller.state.documents import (
     Batch,
     LostSpending,
     Reservation,
+    UnreportedBatches,
 )
-from lattice_exchange.seller.state.segments import abandon_enrollment
+from lattice_exchange.seller.state.segments import abandon_enrollment, cancel_commit
 from lattice_exchange.seller.state.sessions import close_sessions
 
 # Far enough below the protocol's limit that a stored checkpoint always decodes.
@@ -35,6 +36,10 @@ EMPTY_CHECKPOINT = Checkpoint(counter=0, manifest_sequence=0, spending=())
 RESTORE_PAUSE_REASON = (
     "the data directory is older than an erasure, a retirement or a change of policy; "
     "repeat those, then run `lattice seller resume`"
+)
+_CANCELLED_COMMIT_PROBLEM = (
+    "a restore has lost a batch, whose spending the new batches inherit; run `lattice seller "
+    "commit` again, or first `erase --batch` and `add --never-released`"
 )
 
 _logger = logging.getLogger(__name__)
@@ -58,6 +63,17 @@ class Accountant:
     def list_charged_batch_ids(self) -> set[int]:
         """Return the batches that have paid for anything."""
         return {entry.batch_id for entry in self.get_checkpoint().spending}
+
+    def list_released_batch_ids(self) -> set[int]:
+        """Return the batches that have paid for anything beyond what they inherited."""
+        return self.list_charged_batch_ids() - self._get_lost_spending().inheriting_ids
+
+    def report_checkpoint(self) -> Checkpoint:
+        """Return the checkpoint to send. Call this only after merging the exchange's."""
+        with self._state.open_transaction():
+            if self._get_unreported_ids():
+                self._state.put_document(UnreportedBatches())
+            return self.get_checkpoint()
 
     def get_unreserved_budget(self) -> PrivacyBudget:
         """Return the budget as it will be once every reservation has been charged."""
@@ -100,7 +116,10 @@ class Accountant:
         """
         with self._state.open_transaction():
             budget = self.get_budget().charge_batches(costs, purpose, release_count=release_count)
-            self._advance_checkpoint(spending=budget.spending)
+            self._store_spending(budget.spending)
+            if (lost := self._get_lost_spending()).inheriting_ids & costs.keys():
+                lost.inheriting_ids = lost.inheriting_ids.difference(costs)
+                self._state.put_document(lost)
 
     def record_manifest_sequence(self, sequence_number: int) -> None:
         """Mark `sequence_number` as used. Call this in the transaction that charges for it."""
@@ -134,10 +153,17 @@ class Accountant:
             raise LatticeError(
                 ErrorCode.INVALID_REQUEST, f"a checkpoint's values must be at most {max_value}"
             )
-        self.merge_checkpoint(other)
+        with self._state.open_transaction():
+            self.merge_checkpoint(other, self._get_unreported_ids())
 
-    def merge_checkpoint(self, other: Checkpoint) -> None:
-        """Adopt whatever `other` holds and this disk has lost."""
+    def merge_checkpoint(
+        self, other: Checkpoint, unreported_ids: frozenset[int] = frozenset()
+    ) -> None:
+        """Adopt whatever `other` holds and this disk has lost.
+
+        Args:
+            unreported_ids: The charged batches that this disk never showed to `other`'s holder.
+        """
         with self._state.open_transaction():
             local = self.get_checkpoint()
             merged = Checkpoint(
@@ -147,11 +173,17 @@ class Accountant:
                 answered_round_count=max(local.answered_round_count, other.answered_round_count),
                 decision_count=max(local.decision_count, other.decision_count),
             )
-            if other == local or (merged == local and other.counter < local.counter):
+            shared_ids = self.list_charged_batch_ids() - unreported_ids
+            advanced_ids = {entry.batch_id for entry in set(merged.spending) - set(local.spending)}
+            shared_ids -= advanced_ids & self._get_lost_spending().inheriting_ids
+            lost_entries = [entry for entry in other.spending if entry.batch_id not in shared_ids]
+            is_current = other == local or (merged == local and other.counter < local.counter)
+            if is_current and not lost_entries:
                 return
             _logger.warning("the disk is behind checkpoint counter=%d", other.counter)
             self._state.put_document(replace(merged, counter=max(local.counter, other.counter) + 1))
-            self._record_lost_spending(local, other)
+            if lost_entries:
+                self._record_lost_spending(lost_entries, shared_ids)
             # The lost history may have used what this disk still shows as paid for and unused.
             close_sessions(self._state)
             self._discard_enrollment(local.spending, merged.spending)
@@ -176,7 +208,9 @@ class Accountant:
             if (lost := self._state.get_document(LostSpending)) is not None:
                 inherited = _assign_batch(lost.spending, batch_id)
                 known_spending = self.get_checkpoint().spending
-                self._advance_checkpoint(spending=merge_spending(known_spending, inherited))
+                self._store_spending(merge_spending(known_spending, inherited))
+                lost.inheriting_ids |= {batch_id}
+                self._state.put_document(lost)
                 self._raise_buffered_costs(
                     [entry for entry in known_spending if entry.batch_id != batch_id]
                 )
@@ -205,18 +239,42 @@ class Accountant:
                 batch.buffered_delta += lost_count * (COUNT_DELTA + ANSWER_DELTA)
                 self._state.put_document(batch, batch.batch_id)
 
-    def _record_lost_spending(self, local: Checkpoint, other: Checkpoint) -> None:
+    def _record_lost_spending(self, lost_entries: list[Spending], shared_ids: set[int]) -> None:
         """Keep the largest spending of the lost batches, whose records may return in any batch."""
-        charged_ids = {entry.batch_id for entry in local.spending}
-        lost_entries = [entry for entry in other.spending if entry.batch_id not in charged_ids]
-        if not lost_entries:
-            return
-        earlier = self._state.get_document(LostSpending) or LostSpending(())
-        largest = merge_spending(earlier.spending, _assign_batch(lost_entries, batch_id=1))
-        self._state.put_document(LostSpending(largest))
-        for batch in self._state.get_all(Batch):
-            if batch.batch_id not in charged_ids:
-                self.inherit_lost_spending(batch.batch_id)
+        lost, batches = self._get_lost_spending(), self._state.get_all(Batch)
+        lost.spending = merge_spending(lost.spending, _assign_batch(lost_entries, batch_id=1))
+        lost_ids = {entry.batch_id for entry in lost_entries}
+        stored_ids = {batch.batch_id for batch in batches}
+        alias_id = max(stored_ids | self.list_charged_batch_ids()) + 1
+        if alias_id <= MAX_BATCH_COUNT:
+            lost.alias_ids |= dict.fromkeys(lost_ids & stored_ids, alias_id)
+        self._state.put_document(lost)
+        for batch in batches:
+            if batch.batch_id in shared_ids and batch.batch_id not in lost.inheriting_ids:
+                continue
+            if batch.is_committed:  # Its plan assumed a whole budget, and its size is unreleased.
+                cancel_commit(self._state, [batch.batch_id], _CANCELLED_COMMIT_PROBLEM)
+                with self._state.edit_settings() as settings:
+                    settings.is_enrollment_requested = False
+            self.inherit_lost_spending(batch.batch_id)
+        self._state.put_document(UnreportedBatches(self._get_unreported_ids() - lost_ids))
+
+    def _get_lost_spending(self) -> LostSpending:
+        return self._state.get_document(LostSpending) or LostSpending(())
+
+    def _get_unreported_ids(self) -> frozenset[int]:
+        return (self._state.get_document(UnreportedBatches) or UnreportedBatches()).batch_ids
+
+    def _store_spending(self, spending: tuple[Spending, ...]) -> None:
+        if new_ids := {entry.batch_id for entry in spending} - self.list_charged_batch_ids():
+            self._state.put_document(UnreportedBatches(self._get_unreported_ids() | new_ids))
+        alias_ids = self._get_lost_spending().alias_ids
+        aliased = [
+            replace(entry, batch_id=alias_ids[entry.batch_id])
+            for entry in spending
+            if entry.batch_id in alias_ids
+        ]
+        self._advance_checkpoint(spending=merge_spending(spending, aliased))
 
     def _advance_checkpoint(self, **changes: object) -> None:
         previous = self.get_checkpoint()

@@ -216,9 +216,26 @@ class Reservation(msgspec.Struct):
 
 
 class LostSpending(msgspec.Struct):
-    """For each purpose, the most that was spent on a batch that a restore has lost."""
+    """For each purpose, the most that was spent on a batch that a restore has lost.
+
+    Attributes:
+        inheriting_ids: The batches whose whole spending is inherited.
+        alias_ids: For each ID that both a stored and a lost batch had, an unused one. The
+            checkpoint repeats the spending under it, for a backup that holds the lost batch.
+    """
 
     spending: tuple[Spending, ...]
+    inheriting_ids: frozenset[int] = frozenset()
+    alias_ids: dict[int, int] = {}
+
+
+class UnreportedBatches(msgspec.Struct):
+    """The charged batches that no checkpoint has shown to the exchange.
+
+    If the exchange knows one of these IDs, a history that this disk has lost used it.
+    """
+
+    batch_ids: frozenset[int] = frozenset()
 
 
 class StoredStatement(msgspec.Struct):

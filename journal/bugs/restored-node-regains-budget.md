@@ -1,0 +1,22 @@
+# A restored node regained a privacy budget
+
+**Found by** an independent model tester of the clinic's node.
+
+**Symptom.** A clinic restored a backup on a new disk, added a file and ran `commit --no-wait` before it started the
+node. The lost batch's file then got a whole new budget: rho 1.61 in all, against a ceiling of 1.48.
+
+**Cause.** A batch counted as lost if the exchange's checkpoint had its ID and the node's did not. The offline `commit`
+charged the new batch under the lost one's ID, so the node took both for one batch.
+
+**Fix.** The node records which charged batches it has never shown to the exchange. If the exchange knows such an ID, a
+lost history used it. The node then records the lost spending, and cancels the queued `commit`, whose plan assumed a whole
+budget. New batches skip every ID in the checkpoint. A batch that already shares an ID keeps it, and the checkpoint repeats
+its spending under an unused ID, so that a backup of the other history also finds a lost batch.
+
+Two designs were rejected without being built. A random identity in each checkpoint entry would change the gateway
+protocol. Renumbering the batch would rewrite the record index, which the process that holds the connection must not read.
+
+**Tests.** `tests/seller/test_batch_identity.py`.
+
+**Cost.** One more `commit` after such a restore. A backup made between a queued `commit` and the node's next connection
+also counts as having lost that batch. Nothing was timed.

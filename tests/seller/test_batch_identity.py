@@ -1,0 +1,82 @@
+"""A batch that a restore has lost keeps its spending, whichever batch takes its ID."""
+
+import shutil
+from contextlib import closing
+
+import numpy as np
+import pytest
+
+from lattice_exchange.privacy.accounting import compute_gaussian_curve, get_rho
+from lattice_exchange.protocol.seller_messages import Checkpoint, Spending
+from lattice_exchange.seller.state.accountant import Accountant
+from lattice_exchange.seller.state.database import SellerState
+from lattice_exchange.seller.state.sketch_accountant import SketchAccountant
+from tests.seller.harness import add_new_records, add_selection, erase_selection
+
+
+def get_pilot_rho(state, batch_id):
+    return get_rho(Accountant(state).get_budget().get_spending(batch_id, "pilot").divergences, 4)
+
+
+def test_commit_before_the_first_connection_regains_no_budget(node, gateway, commitment_id):
+    node.back_up_disk()
+    with node.open_clinic() as clinic:
+        add_new_records(clinic.state, 7_000, seed=2)
+        clinic.request_commit()
+        gateway.enroll_node(2)
+        expected = clinic.list_budgets()[1]
+    node.restore_disk(keeps_checkpoint_file=False)
+    with node.open_clinic() as clinic:
+        add_new_records(clinic.state, 7_000, seed=3)
+        clinic.request_commit()
+
+    node.start()
+
+    gateway.wait_for_heartbeat(lambda heartbeat: True)
+    with node.open_clinic() as clinic:
+        assert add_new_records(clinic.state, 7_000, seed=2).inherits_spending
+        assert clinic.list_budgets()[2].sketch_rho == expected.sketch_rho
+        assert "--never-released" in clinic.wait_for_listing(300).enrollment_problem
+    assert len(set(gateway.manifests)) == 2
+
+
+def test_offline_commit_without_a_restore_inherits_nothing(node, gateway, commitment_id):
+    node.kill()
+    with node.open_clinic() as clinic:
+        add_new_records(clinic.state, 7_000, seed=2)
+        clinic.request_commit()
+
+    node.start()
+    gateway.enroll_node(2)
+    node.restart()
+
+    gateway.wait_for_heartbeat(lambda heartbeat: True)
+    with node.open_clinic() as clinic:
+        assert not add_new_records(clinic.state, 10, seed=3).inherits_spending
+
+
+def test_backup_of_the_other_history_recovers_the_spending_under_a_reused_id(state, tmp_path):
+    shutil.copytree(state.directory, tmp_path / "restored")
+    add_selection(state, [0])
+    accountant = Accountant(state)
+    accountant.charge_batches({1: compute_gaussian_curve(0.1)}, "pilot")
+    with closing(SellerState(tmp_path / "restored")) as restored:
+        add_selection(restored, [1])
+        SketchAccountant(restored).commit_batches([1])
+        Accountant(restored).merge_remote_checkpoint(accountant.report_checkpoint())
+        Accountant(restored).charge_batches({1: compute_gaussian_curve(0.5)}, "pilot")
+
+        accountant.merge_remote_checkpoint(Accountant(restored).report_checkpoint())
+
+    assert get_pilot_rho(state, add_selection(state, [1]).batch_id) == pytest.approx(0.6)
+
+
+def test_batch_that_only_inherited_spending_can_be_erased_and_added_again(state):
+    lost_spending = Spending(1, "pilot", compute_gaussian_curve(0.5), 1)
+    Accountant(state).merge_checkpoint(Checkpoint(7, 1, (lost_spending,)))
+
+    for is_never_released, expected_rho in ((False, 0.5), (False, 0.5), (True, 0)):
+        report = add_selection(state, np.arange(100), {"is_never_released": is_never_released})
+
+        assert (report.record_count, get_pilot_rho(state, report.batch_id)) == (100, expected_rho)
+        erase_selection(state, batch_ids=[report.batch_id])
