@@ -17,6 +17,10 @@ from lattice_exchange.store.mongodb_client import REPLICA_SET_NAME, build_client
 FIXTURE_DIRECTORY = Path(__file__).with_name("fixtures")
 BUYER_ID = "b0000"
 SELLER_ID = "s0000"
+# From release 0.2.0: a seller with patient and record IDs, which has appended and erased.
+CHANGED_SELLER_ID = "s0001"
+ERASED_PATIENT_ID = "Mrn-000007"
+ERASED_RECORD_ID = "Image-002500"
 # Replaces the directory of the original run in configuration files.
 ROOT_PLACEHOLDER = "@ROOT@"
 
@@ -29,6 +33,7 @@ class Expectations(msgspec.Struct):
         answers: The results of `collect_answers`.
         spent_budget: The output of `lattice seller budget`.
         probabilities: The delivered model's output for `features`.
+        changed_spent_budget: The same as `spent_budget`, for the changed seller.
     """
 
     ports: list[int]
@@ -38,6 +43,7 @@ class Expectations(msgspec.Struct):
     spent_budget: object
     features: list[list[float]]
     probabilities: list[list[float]]
+    changed_spent_budget: object = None
 
 
 class FixturePaths:
@@ -50,6 +56,9 @@ class FixturePaths:
         self.state = root / "state"
         self.seller_config = self.state / "sellers" / SELLER_ID / "config.toml"
         self.seller_data = self.seller_config.with_name("data")
+        self.changed_seller_config = self.state / "sellers" / CHANGED_SELLER_ID / "config.toml"
+        # The files that the changed seller added, in order. The last one is still buffered.
+        self.exports = [root / "exports" / f"{index}.npz" for index in range(3)]
         # The replicas' database in the layout of `mongodump`: one BSON file for each collection.
         self.mongodb_dump = root / "mongodb"
         self.sqlite_store = root / "lattice.sqlite3"

@@ -65,11 +65,12 @@ DOCUMENT_TYPES = {
     "update-usage/*": listings._UpdateUsage,
     "valuation/job/*": valuation_jobs._JobRecord,
 }
-# None marks a manifest, which the test of the enrollment proof reads.
+# None marks a manifest or a model file, which other tests read.
 BLOB_TYPES = {
     "blob/evidence/manifest/*": None,
     "blob/evidence/sketch/*": Sketch,
     "blob/evidence/version/*": SegmentVersion,
+    "blob/purchased-model/*": None,
     "blob/schema/reference/*": Dataset,
     "blob/task/*": TaskRequest,
 }

@@ -84,7 +84,7 @@ def cluster(request, paths, expectations):
         shutil.rmtree(replica.data_directory)
 
 
-def assert_repeats_are_refused(cluster, paths, buyer, payment):
+def assert_repeats_are_refused(cluster, paths, buyer, payment, latest_payment):
     """Quote the seller of the stored `payment` for its task, and for a new task of that lineage."""
     account = buyer.get_account()
     stored_task = buyer.get_task(buyer.get_quote(payment.quote_id).task_id)
@@ -93,7 +93,7 @@ def assert_repeats_are_refused(cluster, paths, buyer, payment):
     for task in (stored_task, renamed_task):
         quote = buyer.request_quote(task, seller_ids=[SELLER_ID])
         assert (quote.price_cents, quote.no_sale_reason) == (0, "already_purchased")
-        assert quote.free_alternative.payment_id == payment.payment_id
+        assert quote.free_alternative.payment_id == latest_payment.payment_id
         with pytest.raises(LatticeError, match="already_purchased") as raised:
             buyer.settle_quote(quote, idempotency_key=task.task_id)
         assert raised.value.payment_id == payment.payment_id
@@ -130,7 +130,8 @@ def test_cluster_resumes_from_stored_state(cluster, paths, expectations):
     assert_fields_preserved(expectations.answers, collect_answers(cluster), "answers")
 
     with cluster.create_client(BUYER_ID) as buyer:
-        (payment,) = [item for item in buyer.iterate_payments() if item.status == "settled"]
+        settled_payments = [item for item in buyer.iterate_payments() if item.status == "settled"]
+        latest_payment, payment = settled_payments[0], settled_payments[-1]
         old_quote = buyer.get_quote(payment.quote_id)
         probabilities = buyer.fetch_estimator(payment).predict_proba(expectations.features)
         np.testing.assert_allclose(probabilities, expectations.probabilities, rtol=1e-5)
@@ -138,7 +139,7 @@ def test_cluster_resumes_from_stored_state(cluster, paths, expectations):
         with pytest.raises(LatticeError, match="idempotency_conflict"):
             buyer.settle_quote(old_quote, idempotency_key="refused")
 
-        assert_repeats_are_refused(cluster, paths, buyer, payment)
+        assert_repeats_are_refused(cluster, paths, buyer, payment, latest_payment)
 
         # This values the stored task on the stored evidence, and audits the stored table.
         quote = buyer.request_quote(
@@ -148,4 +149,5 @@ def test_cluster_resumes_from_stored_state(cluster, paths, expectations):
         assert new_payment.status == "settled"
         assert buyer.wait_for_delivery(new_payment).realized_gain > 0
 
-    assert run_lattice_json(*verify_command)["payment_count"] == 3
+    stored_payment_count = len(expectations.answers["payments"])
+    assert run_lattice_json(*verify_command)["payment_count"] == stored_payment_count + 1

@@ -84,7 +84,8 @@ def test_every_record_of_the_seller_decodes_without_loss(paths, expectations):
     for kind, value in rows:
         assert_record_preserved(value, record_types[kind], kind)
 
-    assert {"Batch", "Commitment", "SentMessage", "TrainingSession"} <= {kind for kind, _ in rows}
+    kinds = {"Segment" if kind == "Commitment" else kind for kind, _ in rows}
+    assert {"Batch", "Segment", "SentMessage", "TrainingSession"} <= kinds
     spent_budget = run_lattice_json("seller", "budget", "--config", paths.seller_config)
     for entry in (*expectations.spent_budget, *spent_budget):
         entry["pilot_rho"] += entry.pop("sketch_rho")  # Format 2 divides these shares differently.

@@ -18,10 +18,13 @@ from lattice_exchange.simulation.market_directory import MarketDirectory, write_
 from lattice_exchange.store.config import SqliteConfig
 from lattice_exchange.store.mongodb_client import DATABASE_NAME
 from testing.cli import run_lattice, run_lattice_json
-from testing.clusters import create_buyer_task, reissue_commitment
+from testing.clusters import create_buyer_task, get_seller_status, reissue_commitment
 from testing.waiting import wait_until
 from tests.formats.fixture import (
     BUYER_ID,
+    CHANGED_SELLER_ID,
+    ERASED_PATIENT_ID,
+    ERASED_RECORD_ID,
     FIXTURE_DIRECTORY,
     SELLER_ID,
     Expectations,
@@ -32,30 +35,54 @@ from tests.formats.fixture import (
 
 WIDTH = 28
 LABEL_SHIFT = 3.0
-PUBLIC_SITE, SELLER_SITE = 0, 1
+PUBLIC_SITE, SELLER_SITE, CHANGED_SELLER_SITE = 0, 1, 2
+EXPORT_ROW_COUNTS = (2_000, 7_000, 200)
 
 
-def write_market(market: MarketDirectory) -> None:
-    """Write tables in which only the seller has the site that the validation set has."""
-    random = np.random.default_rng(0)
-    for path, row_count, site in [
-        (market.reference_path, 300, PUBLIC_SITE),
-        (market.get_seller_path(SELLER_ID), 1_500, SELLER_SITE),
-        (market.get_buyer_path(BUYER_ID, "train"), 100, PUBLIC_SITE),
-        (market.get_buyer_path(BUYER_ID, "validation"), 1_000, SELLER_SITE),
+def generate_rows(random, row_count, sites):
+    labels = random.integers(2, size=row_count)
+    # Integer features compress well.
+    features = random.standard_normal((row_count, WIDTH)).round()
+    columns = random.choice(sites, row_count)
+    features[np.arange(row_count), columns] += LABEL_SHIFT * (2 * labels - 1)
+    return features.astype(np.float16), labels
+
+
+def write_market(paths: FixturePaths) -> None:
+    """Write tables in which each seller alone has one of the validation set's two sites."""
+    market, random = MarketDirectory(paths.market), np.random.default_rng(0)
+    for path, row_count, sites in [
+        (market.reference_path, 300, [PUBLIC_SITE]),
+        (market.get_seller_path(SELLER_ID), 1_500, [SELLER_SITE]),
+        (market.get_buyer_path(BUYER_ID, "train"), 100, [PUBLIC_SITE]),
+        (market.get_buyer_path(BUYER_ID, "validation"), 1_000, [SELLER_SITE, CHANGED_SELLER_SITE]),
     ]:
-        labels = random.integers(2, size=row_count)
-        # Integer features compress well.
-        features = random.standard_normal((row_count, WIDTH)).round()
-        features[:, site] += LABEL_SHIFT * (2 * labels - 1)
+        features, labels = generate_rows(random, row_count, sites)
         write_table(path, [(features, labels)], shape=features.shape, dtype="float16")
+
+    start = 0
+    for path, row_count in zip(paths.exports, EXPORT_ROW_COUNTS, strict=True):
+        features, labels = generate_rows(random, row_count, [CHANGED_SELLER_SITE])
+        indices = range(start, start := start + row_count)
+        path.parent.mkdir(exist_ok=True)
+        np.savez(
+            path,
+            features=features,
+            labels=labels,
+            patient_id=[f"Mrn-{index // 2:06d}" for index in indices],
+            record_id=[f"Image-{index:06d}" for index in indices],
+        )
+    shutil.copy(paths.exports[0], market.get_seller_path(CHANGED_SELLER_ID))
 
 
 def record_purchases(cluster: LocalCluster, paths: FixturePaths) -> None:
     """Leave a delivered payment, a voided one, a stored refusal, an unsold quote and a job."""
     with cluster.create_client(BUYER_ID) as buyer, cluster.create_operator_client() as operator:
         task = create_buyer_task(cluster, buyer, model=ModelSpec(kind="logistic_regression"))
-        sold, voided, unsold = [buyer.request_quote(task, seller_ids=[SELLER_ID]) for _ in range(3)]
+        sold, _unsold, voided, refused = [
+            buyer.request_quote(task, seller_ids=[SELLER_ID], ignore_purchases=ignore_purchases)
+            for ignore_purchases in (False, False, True, True)
+        ]
         buyer.wait_for_job(buyer.submit_quote_job(task, max_seller_count=1))
         payment = buyer.settle_quote(sold, idempotency_key="sold")
         buyer.wait_for_delivery(payment)
@@ -73,13 +100,43 @@ def record_purchases(cluster: LocalCluster, paths: FixturePaths) -> None:
         cluster.start()
         reissue_commitment(cluster, SELLER_ID)
         with pytest.raises(LatticeError, match="commitment_replaced"):
-            buyer.settle_quote(unsold, idempotency_key="refused")
+            buyer.settle_quote(refused, idempotency_key="refused")
+
+
+def record_changes(cluster: LocalCluster, paths: FixturePaths) -> None:
+    """Leave an appended segment, an erasure, a buffered batch, and a lineage's second purchase."""
+
+    def run_seller_command(*arguments):
+        run_lattice("seller", *arguments, "--config", paths.changed_seller_config)
+
+    def wait_for_new_commitment(previous_id):
+        def get_new_commitment_id():
+            status = get_seller_status(cluster, CHANGED_SELLER_ID)
+            return status.quotable and status.commitment_id != previous_id and status.commitment_id
+
+        return wait_until(get_new_commitment_id, "the changed table is listed")
+
+    first_id = wait_for_new_commitment(None)
+    run_seller_command("add", paths.exports[1])
+    run_seller_command("commit")
+    appended_id = wait_for_new_commitment(first_id)
+    run_seller_command("erase", "--patient", ERASED_PATIENT_ID, "--record-id", ERASED_RECORD_ID)
+    wait_for_new_commitment(appended_id)
+    run_seller_command("add", paths.exports[2])
+    cluster.start()
+    with cluster.create_client(BUYER_ID) as buyer, cluster.create_operator_client() as operator:
+        task = create_buyer_task(cluster, buyer, model=ModelSpec(kind="logistic_regression"))
+        quote = buyer.request_quote(task, seller_ids=[CHANGED_SELLER_ID])
+        buyer.wait_for_delivery(buyer.settle_quote(quote, idempotency_key="second purchase"))
+        wait_until(
+            lambda: operator.get_account(CHANGED_SELLER_ID).available_cents, "credits are released"
+        )
 
 
 def save_stores(cluster: LocalCluster, paths: FixturePaths) -> str:
     """Save the replicas' content in each of its three forms, and return the journal's hash."""
     node = cluster.state.list_processes("exchange")[0]
-    for process_id in (SELLER_ID, node.id):
+    for process_id in (SELLER_ID, CHANGED_SELLER_ID, node.id):
         cluster.stop_process(process_id)
     with paths.connect_to_replicas() as client:
         # Only the same code reads a prepared task, so it is no stored format.
@@ -111,10 +168,11 @@ def list_ports(paths: FixturePaths) -> list[int]:
 
 
 def write_fixture(paths: FixturePaths) -> None:
-    write_market(MarketDirectory(paths.market))
+    write_market(paths)
     options = ClusterOptions(node_count=1, worker_count=1, replica_count=3)
     with LocalCluster(paths.market, paths.state, options) as cluster:
         record_purchases(cluster, paths)
+        record_changes(cluster, paths)
         answers = collect_answers(cluster)
         with cluster.create_client(BUYER_ID) as buyer:
             public_key = buyer.get_public_key()
@@ -128,6 +186,9 @@ def write_fixture(paths: FixturePaths) -> None:
         spent_budget=run_lattice_json("seller", "budget", "--config", paths.seller_config),
         features=features.tolist(),
         probabilities=load_estimator(paths.model).predict_proba(features).tolist(),
+        changed_spent_budget=run_lattice_json(
+            "seller", "budget", "--config", paths.changed_seller_config
+        ),
     )
     paths.expectations.write_bytes(msgspec.json.format(msgspec.json.encode(expectations)))
     remove_transient_files(cluster, paths)
