@@ -163,34 +163,28 @@ def test_timeout_of_a_wait_also_bounds_its_requests(network, method_name, argume
     assert network.monotonic() == pytest.approx(5 + buyer.LAST_RESPONSE_SECONDS)
 
 
-def test_operator_change_whose_response_was_lost_is_repeated_under_a_new_version(network):
-    versions = [{"version": version} for version in (7, 8)]
-    outcomes = [versions[0], RESPONSE_LOST, build_refusal(409, "version_conflict"), versions[1]]
-    client = network.create_client(*outcomes, {}, client_type=OperatorClient)
+def test_operator_change_whose_response_was_lost_is_repeated_unchanged(network):
+    client = network.create_client({"version": 7}, RESPONSE_LOST, {}, client_type=OperatorClient)
 
     client.update_settings(SettingsUpdate(settlement_paused=True))
 
-    changes = [request for request in network.requests if request.method == "PATCH"]
-    assert [request.url.query["directory_version"] for request in changes] == ["7", "7", "8"]
+    first, second = [request.url.query for request in network.requests if request.method == "PATCH"]
+    assert first == second
+    assert (first["directory_version"], len(first["request_id"])) == ("7", 32)
 
 
-def test_audit_review_whose_response_was_lost_is_repeated_under_a_new_review_count(network):
+def test_audit_review_whose_response_was_lost_is_repeated_unchanged(network):
     report = dict.fromkeys(
         ("audit_id", "seller_id", "commitment_id", "kind", "outcome", "reason"), ""
     )
     unreviewed, reviewed = (report | {"created_at": 0, "review_count": count} for count in (0, 1))
-    outcomes = [
-        unreviewed,
-        RESPONSE_LOST,
-        build_refusal(409, "version_conflict"),
-        reviewed,
-        reviewed,
-    ]
+    outcomes = [unreviewed, RESPONSE_LOST, reviewed]
 
     network.create_client(*outcomes, client_type=OperatorClient).review_audit("a", "uphold")
 
-    reviews = [request for request in network.requests if request.method == "POST"]
-    assert [request.url.query["review_count"] for request in reviews] == ["0", "0", "1"]
+    first, second = [request.url.query for request in network.requests if request.method == "POST"]
+    assert first == second
+    assert (first["review_count"], len(first["request_id"])) == ("0", 32)
 
 
 def test_lost_response_is_retried_with_the_same_generated_key(network):

@@ -28,6 +28,7 @@ from lattice_exchange.valuation.pilots.coordinator import PilotResult
 DOCUMENT_TYPES = {
     "audit/pending/*": challenges.PendingAudit,
     "audit/report/*": reports._StoredReport,
+    "audit/review/*": reports._StoredReport,
     "blob/*": blobs._Manifest,
     "directory/action/*": directory._HistoryEntry,
     "directory/log/*": directory._LogEntry,

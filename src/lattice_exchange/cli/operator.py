@@ -111,6 +111,7 @@ def set_quota(
 ) -> None:
     """Change one buyer's quota, or the default. Limits that are not given stay."""
     client = connect_client(context, OperatorClient)
+    version = client.get_directory_version()
     quota_by_id = {party.party_id: party.quota for party in client.list_parties()}
     limits = {"tasks_per_day": tasks_per_day, "pending_valuation_count": pending_valuation_count}
     quota = msgspec.structs.replace(
@@ -118,9 +119,9 @@ def set_quota(
         **{name: limit for name, limit in limits.items() if limit is not None},
     )
     if buyer_id is None:
-        client.update_settings(SettingsUpdate(default_quota=quota))
+        client.update_settings(SettingsUpdate(default_quota=quota), directory_version=version)
     else:
-        client.update_party(buyer_id, quota=quota)
+        client.update_party(buyer_id, quota=quota, directory_version=version)
     print_result(quota, as_json=as_json)
 
 

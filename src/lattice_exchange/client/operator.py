@@ -1,6 +1,7 @@
 """The operator's SDK: the schema, parties, funds, settings and audits."""
 
-from collections.abc import Callable, Iterable, Iterator, Sequence
+import secrets
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Literal
 
 import numpy as np
@@ -29,7 +30,6 @@ from lattice_exchange.protocol.api_operator import (
 )
 from lattice_exchange.protocol.api_payments import Account, Payment, StatementEntry
 from lattice_exchange.protocol.api_routes import ResponseT, Route
-from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 
 class OperatorClient(BaseClient):
@@ -67,7 +67,7 @@ class OperatorClient(BaseClient):
         A repeat also disconnects a seller until it joins again, unless `keep_seller_key` is set.
         """
         request = AdmissionRequest(party_id, role, display_name, keep_seller_key)
-        return self._apply_change(api_routes.ADMIT_PARTY, request, self._get_directory_precondition)
+        return self._apply_change(api_routes.ADMIT_PARTY, request, self._get_precondition())
 
     def update_party(
         self,
@@ -76,11 +76,18 @@ class OperatorClient(BaseClient):
         status: PartyStatus | None = None,
         paused: bool | None = None,
         quota: Quota | None = None,
+        directory_version: int | None = None,
     ) -> Party:
-        """Suspend, reactivate or revoke a party, pause a seller, or set a buyer's quota."""
+        """Suspend, reactivate or revoke a party, pause a seller, or set a buyer's quota.
+
+        See `get_directory_version` for `directory_version`.
+        """
         update = PartyUpdate(status, paused, quota)
         return self._apply_change(
-            api_routes.UPDATE_PARTY, update, self._get_directory_precondition, party_id=party_id
+            api_routes.UPDATE_PARTY,
+            update,
+            self._get_precondition(directory_version),
+            party_id=party_id,
         )
 
     def list_parties(self) -> list[Party]:
@@ -115,10 +122,12 @@ class OperatorClient(BaseClient):
         """Return the tariff, the default quota and the settlement switch."""
         return self._transport.call_route(api_routes.GET_SETTINGS)
 
-    def update_settings(self, update: SettingsUpdate) -> MarketSettings:
-        """Change the settings that `update` sets."""
+    def update_settings(
+        self, update: SettingsUpdate, *, directory_version: int | None = None
+    ) -> MarketSettings:
+        """Change the settings that `update` sets. See also `get_directory_version`."""
         return self._apply_change(
-            api_routes.UPDATE_SETTINGS, update, self._get_directory_precondition
+            api_routes.UPDATE_SETTINGS, update, self._get_precondition(directory_version)
         )
 
     def iterate_failed_audits(self) -> Iterator[AuditReport]:
@@ -136,7 +145,7 @@ class OperatorClient(BaseClient):
         return self._apply_change(
             api_routes.REVIEW_AUDIT,
             AuditReview(decision, note),
-            lambda: {"review_count": self.get_failed_audit(audit_id).review_count},
+            {"review_count": self.get_failed_audit(audit_id).review_count},
             audit_id=audit_id,
         )
 
@@ -148,21 +157,23 @@ class OperatorClient(BaseClient):
         """Return the state of every node, replica and seller."""
         return self._transport.call_route(api_routes.GET_CLUSTER_STATUS)
 
-    def _get_directory_precondition(self) -> dict[str, int]:
-        directory = self._transport.call_route(api_routes.GET_DIRECTORY_VERSION)
-        return {"directory_version": directory.version}
+    def get_directory_version(self) -> int:
+        """Return the `directory_version` for a change that depends on values read after this call.
+
+        A change fails with `version_conflict` if it would overwrite one that followed its
+        `directory_version`, which by default is read when the change starts.
+        """
+        return self._transport.call_route(api_routes.GET_DIRECTORY_VERSION).version
+
+    def _get_precondition(self, directory_version: int | None = None) -> dict[str, int]:
+        if directory_version is None:
+            directory_version = self.get_directory_version()
+        return {"directory_version": directory_version}
 
     def _apply_change(
-        self,
-        route: Route[ResponseT],
-        body: RequestBody,
-        get_precondition: Callable[[], dict[str, int]],
-        **path: str,
+        self, route: Route[ResponseT], body: RequestBody, precondition: dict[str, int], **path: str
     ) -> ResponseT:
-        """Send `body` with a precondition, so that an attempt that timed out cannot apply later."""
-        while True:
-            try:
-                return self._transport.call_route(route, body, query=get_precondition(), **path)
-            except LatticeError as error:
-                if error.code is not ErrorCode.VERSION_CONFLICT:
-                    raise
+        """Give all attempts one `precondition` and one `request_id`, so at most one applies."""
+        return self._transport.call_route(
+            route, body, query={**precondition, "request_id": secrets.token_hex(16)}, **path
+        )

@@ -1,6 +1,7 @@
 """Ed25519 signatures over the transmitted bytes of quotes and receipts."""
 
 import hashlib
+import hmac
 from pathlib import Path
 from typing import TypeVar
 
@@ -42,6 +43,11 @@ class DocumentSigner:
         payload = msgspec.json.encode(document).decode()
         signature = self._private_key.sign(_build_message(type(document), payload))
         return SignedDocument(payload=payload, signature=signature, key_id=self.key_id)
+
+    def derive_secret(self, purpose: str, *parts: str) -> bytes:
+        """Return 32 bytes that are equal on all nodes, and unpredictable without the key."""
+        message = msgspec.json.encode([purpose, *parts])
+        return hmac.digest(self._private_key.private_bytes_raw(), message, "sha256")
 
 
 def compute_key_id(public_key: bytes) -> str:

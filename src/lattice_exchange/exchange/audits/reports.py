@@ -8,6 +8,7 @@ from collections import Counter
 import msgspec
 
 from lattice_exchange.exchange.paging import scan_page
+from lattice_exchange.exchange.parties.directory import build_action_put
 from lattice_exchange.protocol.api import Page
 from lattice_exchange.protocol.api_operator import AuditReport, AuditReview
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
@@ -16,6 +17,7 @@ from lattice_exchange.store.base import Document, Put, Store
 _PASSED_RETENTION_SECONDS = 90 * 86_400
 _FAILURE_PREFIX = "audit/failure/"
 _COUNTED_PREFIX = "audit/counted-failure/"
+_REVIEW_PREFIX = "audit/review/"
 
 
 class _StoredReport(msgspec.Struct, frozen=True):
@@ -78,12 +80,17 @@ async def get_failed_report(store: Store, audit_id: str) -> AuditReport:
 
 
 async def review_failure(
-    store: Store, audit_id: str, review: AuditReview, review_count: int | None = None
+    store: Store,
+    audit_id: str,
+    review: AuditReview,
+    review_count: int | None = None,
+    request_hash: str | None = None,
 ) -> AuditReport:
-    """Record `review`, unless the audit has had other than `review_count` reviews.
+    """Record and log `review`, unless the audit has had other than `review_count` reviews.
 
     Reinstating stops counting this failure and the seller's earlier ones, so that it can enroll.
-    A delayed request can therefore undo neither a later review nor a later failure.
+    A delayed request can therefore undo neither a later review nor a later failure. A repeated
+    `request_hash` returns its first result.
     """
     document = await _get_failure_document(store, audit_id)
     previous = document.decode(_StoredReport).report
@@ -98,15 +105,25 @@ async def review_failure(
         prefix = _build_counted_prefix(report.seller_id)
         failures = await store.scan_documents(prefix)
         deletes = [failure.key for failure in failures if failure.key <= prefix + audit_id]
-    if review_count not in (None, previous.review_count) or not await store.write_documents(
-        build_report_puts(report, counts_against_seller=False),
-        deletes,
-        expected_revisions={document.key: document.revision},
+    puts = [
+        *build_report_puts(report, counts_against_seller=False),
+        build_action_put(
+            "review_audit", report.seller_id, audit_id=audit_id, decision=review.decision
+        ),
+    ]
+    expected_revisions: dict[str, str | None] = {document.key: document.revision}
+    if result_key := request_hash and _REVIEW_PREFIX + request_hash:
+        puts.append(Put(result_key, msgspec.msgpack.encode(_StoredReport(report))))
+        expected_revisions[result_key] = None
+    if review_count in (None, previous.review_count) and await store.write_documents(
+        puts, deletes, expected_revisions=expected_revisions
     ):
-        raise LatticeError(
-            ErrorCode.VERSION_CONFLICT, f"{audit_id=} has been reviewed since {review_count=}"
-        )
-    return report
+        return report
+    if result_key and (first_result := await store.get_object(result_key, _StoredReport)):
+        return first_result.report
+    raise LatticeError(
+        ErrorCode.VERSION_CONFLICT, f"{audit_id=} has been reviewed since {review_count=}"
+    )
 
 
 async def _get_failure_document(store: Store, audit_id: str) -> Document:

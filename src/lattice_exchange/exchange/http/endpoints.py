@@ -19,6 +19,14 @@ Cursor = Annotated[
     str | None, Parameter(max_length=200, description="`next_cursor` of the previous page.")
 ]
 PageSize = Annotated[int, Parameter(ge=1, le=MAX_PAGE_SIZE)]
+RequestId = Annotated[
+    str | None,
+    Parameter(
+        min_length=1,
+        max_length=128,
+        description="Random for each call. A repeat with the same body returns the first result.",
+    ),
+]
 WaitSeconds = Annotated[
     float, Parameter(ge=0, le=30, description="How long to wait for a final state.")
 ]

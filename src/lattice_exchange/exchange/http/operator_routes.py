@@ -12,6 +12,7 @@ from lattice_exchange.exchange.http.endpoints import (
     ApiCall,
     Cursor,
     PageSize,
+    RequestId,
     Upload,
     implement_route,
 )
@@ -22,6 +23,8 @@ from lattice_exchange.exchange.parties.accounts import (
     describe_account,
     describe_line,
 )
+from lattice_exchange.exchange.parties.api_keys import encode_secret
+from lattice_exchange.exchange.parties.directory import hash_request
 from lattice_exchange.ledger.types import Transfer
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import Page, SchemaInfo
@@ -64,10 +67,23 @@ async def get_directory_version(call: ApiCall) -> DirectoryVersion:
 
 @implement_route(api_routes.ADMIT_PARTY)
 async def admit_party(
-    call: ApiCall, data: AdmissionRequest, directory_version: Precondition = None
+    call: ApiCall,
+    data: AdmissionRequest,
+    directory_version: Precondition = None,
+    request_id: RequestId = None,
 ) -> Admission:
     """Admit a buyer or seller, or replace its secrets. The secrets are shown only here."""
-    return await call.services.directory.admit_party(data, directory_version)
+    directory, request_hash = call.services.directory, hash_request(request_id, data)
+    if request_id is None or request_hash is None:
+        return await directory.admit_party(data, directory_version)
+
+    # The store has neither the secrets nor `request_id`, so each attempt derives them again.
+    def derive_secret(prefix: str) -> str:
+        signer = call.services.signer
+        secret_bytes = signer.derive_secret("admission", prefix, request_id, request_hash)
+        return encode_secret(prefix, secret_bytes)
+
+    return await directory.admit_party(data, directory_version, request_hash, derive_secret)
 
 
 @implement_route(api_routes.LIST_PARTIES)
@@ -80,10 +96,16 @@ async def list_parties(call: ApiCall, cursor: Cursor = None, limit: PageSize = 1
 
 @implement_route(api_routes.UPDATE_PARTY)
 async def update_party(
-    call: ApiCall, party_id: str, data: PartyUpdate, directory_version: Precondition = None
+    call: ApiCall,
+    party_id: str,
+    data: PartyUpdate,
+    directory_version: Precondition = None,
+    request_id: RequestId = None,
 ) -> Party:
     """Suspend, reactivate, revoke or pause a party, or set its quota, on every node at once."""
-    party = await call.services.directory.update_party(party_id, data, directory_version)
+    party = await call.services.directory.update_party(
+        party_id, data, directory_version, hash_request(request_id, party_id, data)
+    )
     await call.services.suspensions.apply_party_status(party_id)
     return party
 
@@ -133,15 +155,21 @@ async def get_settings(call: ApiCall) -> MarketSettings:
 
 @implement_route(api_routes.UPDATE_SETTINGS)
 async def update_settings(
-    call: ApiCall, data: SettingsUpdate, directory_version: Precondition = None
+    call: ApiCall,
+    data: SettingsUpdate,
+    directory_version: Precondition = None,
+    request_id: RequestId = None,
 ) -> MarketSettings:
     """Change the tariff or the default quota, or pause settlement. Issued quotes stay valid."""
-    settings = await call.services.directory.update_settings(data, directory_version)
+    settings = await call.services.directory.update_settings(
+        data, directory_version, hash_request(request_id, data)
+    )
     if data.settlement_paused is not None:
         directory = call.services.directory
         await call.services.ledger.set_settlement_paused(
             directory.settings.settlement_paused, version=directory.version
         )
+        return settings
     return replace(settings, settlement_paused=(await call.services.ledger.get_head()).is_paused)
 
 

@@ -5,7 +5,14 @@ from typing import Annotated
 from litestar.params import Parameter
 
 from lattice_exchange.exchange.audits import reports
-from lattice_exchange.exchange.http.endpoints import ApiCall, Cursor, PageSize, implement_route
+from lattice_exchange.exchange.http.endpoints import (
+    ApiCall,
+    Cursor,
+    PageSize,
+    RequestId,
+    implement_route,
+)
+from lattice_exchange.exchange.parties.directory import hash_request
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import Page
 from lattice_exchange.protocol.api_operator import AuditReport, AuditReview, SellerStatus
@@ -48,14 +55,17 @@ async def get_failed_audit(call: ApiCall, audit_id: str) -> AuditReport:
 
 @implement_route(api_routes.REVIEW_AUDIT)
 async def review_audit(
-    call: ApiCall, audit_id: str, data: AuditReview, review_count: ReviewCount = None
+    call: ApiCall,
+    audit_id: str,
+    data: AuditReview,
+    review_count: ReviewCount = None,
+    request_id: RequestId = None,
 ) -> AuditReport:
     """Uphold a failed audit, or reinstate its seller so that it can enroll a new commitment."""
-    report = await reports.review_failure(call.services.store, audit_id, data, review_count)
-    await call.services.directory.log_action(
-        "review_audit", report.seller_id, audit_id=audit_id, decision=data.decision
+    request_hash = hash_request(request_id, audit_id, data)
+    return await reports.review_failure(
+        call.services.store, audit_id, data, review_count, request_hash
     )
-    return report
 
 
 ENDPOINTS = [

@@ -8,7 +8,7 @@ copy is current, which is how a revocation takes effect at once on every node.
 import hmac
 import secrets
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
 
 import msgspec
@@ -68,14 +68,22 @@ class _PartyRecord(msgspec.Struct, frozen=True):
 
 
 class _LogEntry(msgspec.Struct, frozen=True):
+    """`request_hash` identifies the call that made the entry, see `hash_request`."""
+
     action: OperatorAction
     record: _PartyRecord | None = None
     settings: MarketSettings | None = None
     format_version: int = 1
+    request_hash: str | None = None
 
     @property
     def party_id(self) -> str | None:
         return None if self.record is None else self.record.party.party_id
+
+    def get_record(self) -> _PartyRecord:
+        if self.record is None:
+            raise ValueError(f"an entry of action={self.action.action!r} has no record")
+        return self.record
 
 
 class _HistoryEntry(msgspec.Struct, frozen=True):
@@ -99,7 +107,9 @@ class Directory:
         self._operator_key_hash = operator_key_hash
         self._records: dict[str, _PartyRecord] = {}
         self._party_ids_by_key_hash: dict[str, str] = {}
-        self._change_versions: dict[str | None, int] = {}  # By party ID; None for the settings.
+        # By party ID, or None for the settings: each parameter's latest version and value.
+        self._changes: defaultdict[str | None, dict[str, tuple[int, str]]] = defaultdict(dict)
+        self._entries_by_request: dict[str, _LogEntry] = {}
         self._log = LogFollower(store, LOG_PREFIX, self._apply_entries)
         self._batcher = Batcher(self._append_batch, max_batch_size=256)
         self.version = 0
@@ -164,10 +174,19 @@ class Directory:
             raise LatticeError(ErrorCode.FORBIDDEN, f"{party.role} {party.party_id} is suspended")
         return Identity(party.role, party.party_id)
 
-    async def admit_party(self, request: AdmissionRequest, version: int | None = None) -> Admission:
-        """Create a party, or replace an existing one's secrets and revoke its seller key."""
-        api_key = generate_secret("lxk")
-        join_token = generate_secret("lxj") if request.role == "seller" else None
+    async def admit_party(
+        self,
+        request: AdmissionRequest,
+        version: int | None = None,
+        request_hash: str | None = None,
+        create_secret: Callable[[str], str] = generate_secret,
+    ) -> Admission:
+        """Create a party, or replace an existing one's secrets and revoke its seller key.
+
+        `create_secret` must give the same secrets to all calls that have one `request_hash`.
+        """
+        api_key = create_secret("lxk")
+        join_token = create_secret("lxj") if request.role == "seller" else None
         expires_at = time.time() + JOIN_TOKEN_LIFETIME_SECONDS if join_token else None
 
         def build_entry() -> _LogEntry:
@@ -191,11 +210,15 @@ class Directory:
             )
             return _LogEntry(_build_action("admit_party", party.party_id, role=party.role), record)
 
-        await self._append_entry(build_entry, version)
-        return Admission(self.require_party(request.party_id), api_key, join_token, expires_at)
+        record = (await self._append_entry(build_entry, version, request_hash)).get_record()
+        return Admission(record.party, api_key, join_token, record.join_token_expires_at)
 
     async def update_party(
-        self, party_id: str, update: PartyUpdate, version: int | None = None
+        self,
+        party_id: str,
+        update: PartyUpdate,
+        version: int | None = None,
+        request_hash: str | None = None,
     ) -> Party:
         """Apply `update`. A revoked party cannot be reactivated."""
         changes = _get_changed_fields(update)
@@ -207,19 +230,20 @@ class Directory:
             record = replace(self._records[party_id], party=replace(party, **changes))
             return _LogEntry(_build_action("update_party", party_id, **changes), record)
 
-        await self._append_entry(build_entry, version)
-        return self.require_party(party_id)
+        return (await self._append_entry(build_entry, version, request_hash)).get_record().party
 
     async def update_settings(
-        self, update: SettingsUpdate, version: int | None = None
+        self, update: SettingsUpdate, version: int | None = None, request_hash: str | None = None
     ) -> MarketSettings:
         """Apply `update` and return the resulting settings."""
         changes = _get_changed_fields(update)
-        action = _build_action("update_settings", "market", **changes)
-        await self._append_entry(
-            lambda: _LogEntry(action, settings=replace(self.settings, **changes)), version
-        )
-        return self.settings
+
+        def build_entry() -> _LogEntry:
+            action = _build_action("update_settings", "market", **changes)
+            return _LogEntry(action, settings=replace(self.settings, **changes))
+
+        entry = await self._append_entry(build_entry, version, request_hash)
+        return entry.settings or self.settings
 
     async def redeem_join_token(self, join_token: str, public_key_hash: str) -> str:
         """Bind the token to one key and return its seller's ID. That key may repeat the call.
@@ -260,7 +284,7 @@ class Directory:
         self, action: str, target: str, *, once_key: str | None = None, **parameters: object
     ) -> None:
         """Log an action whose effect is stored elsewhere, at most once for each `once_key`."""
-        puts = [_build_history_put(_build_action(action, target, **parameters))]
+        puts = [build_action_put(action, target, **parameters)]
         marker_keys = [] if once_key is None else [f"directory/logged/{once_key}"]
         await self._store.write_documents(
             puts + [Put(key, b"") for key in marker_keys],
@@ -273,29 +297,54 @@ class Directory:
         return Page([entry.action for entry in page.items], page.next_cursor)
 
     async def _append_entry(
-        self, build_entry: Callable[[], _LogEntry], version: int | None = None
-    ) -> None:
+        self,
+        build_entry: Callable[[], _LogEntry],
+        version: int | None = None,
+        request_hash: str | None = None,
+    ) -> _LogEntry:
         """Append the entry, which is built again whenever another one precedes it.
 
         The entry is refused if its target has changed since `version`, the directory's version
-        when the operator decided. A delayed request therefore cannot undo a later one.
+        when the operator decided. A delayed request therefore cannot undo a later one. If an
+        entry with `request_hash` exists, that one is returned and nothing changes.
         """
 
         def build_unless_changed() -> _LogEntry:
-            entry = build_entry()
-            if version is not None and self._change_versions.get(entry.party_id, 0) > version:
-                message = f"{entry.action.target} has changed since directory_version={version}"
-                raise LatticeError(ErrorCode.VERSION_CONFLICT, message)
+            if request_hash in self._entries_by_request:
+                return self._entries_by_request[request_hash]
+            entry = replace(build_entry(), request_hash=request_hash)
+            if version is not None and self._has_conflict(entry, version):
+                raise LatticeError(
+                    ErrorCode.VERSION_CONFLICT,
+                    f"{entry.action.target} has changed since directory_version={version}, "
+                    "so this change was not applied",
+                )
             return entry
 
-        if (refusal := await self._batcher.submit_request(build_unless_changed)) is not None:
-            raise refusal
+        outcome = await self._batcher.submit_request(build_unless_changed)
+        if isinstance(outcome, LatticeError):
+            raise outcome
+        return outcome
+
+    def _has_conflict(self, entry: _LogEntry, version: int) -> bool:
+        """Return whether `entry` would overwrite a change that followed `version`.
+
+        Without a `request_hash`, any change of its target may be its own earlier attempt.
+        """
+        changes = self._changes.get(entry.party_id, {})
+        values = {name: value for name, (number, value) in changes.items() if number > version}
+        if entry.request_hash is None:
+            return bool(values)
+        return any(
+            name in values and (values[name] != value or entry.action.action == "admit_party")
+            for name, value in entry.action.parameters.items()
+        )
 
     async def _append_batch(
         self, builders: list[Callable[[], _LogEntry]]
-    ) -> list[LatticeError | None]:
-        """Store the entries in few writes, and return the refusal, if any, of each builder."""
-        outcomes: dict[int, LatticeError | None] = {}
+    ) -> list[_LogEntry | LatticeError]:
+        """Store the entries in few writes, and return each builder's stored entry or refusal."""
+        outcomes: dict[int, _LogEntry | LatticeError] = {}
         await self.refresh_state()
         while len(outcomes) < len(builders):
             # An entry depends on its target's state, so one write holds one entry for each target.
@@ -304,11 +353,15 @@ class Directory:
                 if index not in outcomes:
                     try:
                         entry = build_entry()
-                        entries.setdefault(entry.party_id, (index, entry))
                     except LatticeError as refusal:
                         outcomes[index] = refusal
+                        continue
+                    if entry.request_hash in self._entries_by_request:
+                        outcomes[index] = entry
+                    else:
+                        entries.setdefault(entry.party_id, (index, entry))
             if entries and await self._write_entries([entry for _, entry in entries.values()]):
-                outcomes |= {index: None for index, _ in entries.values()}
+                outcomes.update(entries.values())
         return [outcomes[index] for index in range(len(builders))]
 
     async def _write_entries(self, entries: list[_LogEntry]) -> bool:
@@ -353,7 +406,20 @@ class Directory:
                 self._records[party_id] = entry.record
                 self._party_ids_by_key_hash[entry.record.api_key_hash] = party_id
             self.version += 1
-            self._change_versions[entry.party_id] = self.version
+            for name, value in (entry.action.parameters or {entry.action.action: ""}).items():
+                self._changes[entry.party_id][name] = (self.version, value)
+            if entry.request_hash is not None:
+                self._entries_by_request[entry.request_hash] = entry
+
+
+def hash_request(request_id: str | None, *arguments: object) -> str | None:
+    """Return what identifies all attempts of one call, or None if it has no `request_id`."""
+    return request_id and hash_secret(msgspec.json.encode([request_id, *arguments]).decode())
+
+
+def build_action_put(action: str, target: str, **parameters: object) -> Put:
+    """Return an entry of the action log, for the write that has the action's effect."""
+    return _build_history_put(_build_action(action, target, **parameters))
 
 
 def _get_changed_fields(update: msgspec.Struct) -> dict[str, object]:
