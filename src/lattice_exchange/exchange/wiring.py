@@ -245,6 +245,7 @@ class ExchangeNode:
             evidence=self.evidence,
             workers=self.workers,
             schemas=self.schemas,
+            signer=self.signer,
         )
         self.listings = ListingService(
             config=self.config.market,

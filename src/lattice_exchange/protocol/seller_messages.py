@@ -190,6 +190,7 @@ class Welcome(Message, frozen=True, forbid_unknown_fields=False):
         checkpoint: The stored checkpoint, if any.
         heartbeat_interval_seconds: The longest pause between two heartbeats.
         segments: Those of `commitment_id`.
+        delisted_id: If nothing is listed, the last commitment that was, or "" if there is none.
     """
 
     schema_hash: Identifier
@@ -198,6 +199,7 @@ class Welcome(Message, frozen=True, forbid_unknown_fields=False):
     checkpoint: Checkpoint | None = None
     heartbeat_interval_seconds: Annotated[float, Meta(ge=0.05, le=3600)] = 5.0
     segments: Segments = ()
+    delisted_id: Annotated[str, Meta(max_length=255)] | None = None
 
 
 class Heartbeat(Message, frozen=True, forbid_unknown_fields=False):

@@ -2,7 +2,8 @@
 
 The manifest's hash and its seed are stored in one write before the seller sees the seed, and a
 seller's sequence numbers only rise, so a manifest has one seed for ever. Every later step can be
-repeated: the seller offers the manifest again, to any node, until it has the verdict.
+repeated: the seller offers the manifest again, to any node, until it has the verdict. The seed is
+a keyed hash of the manifest, so that also holds for a store that was restored from a backup.
 """
 
 import asyncio
@@ -17,7 +18,6 @@ import msgspec
 from lattice_exchange.audit.enrollment_verifier import verify_enrollment
 from lattice_exchange.audit.errors import INVALID_PROOF_CODES
 from lattice_exchange.audit.manifest import check_manifest_scope, decode_manifest
-from lattice_exchange.audit.parameters import SEED_SIZE
 from lattice_exchange.audit.sketch import Sketch
 from lattice_exchange.exchange.audits import reports
 from lattice_exchange.exchange.background import Clock
@@ -35,6 +35,7 @@ from lattice_exchange.protocol.api_operator import AuditReport
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.seller_channel import RefusedError
 from lattice_exchange.protocol.seller_messages import RefusalCode
+from lattice_exchange.protocol.signatures import DocumentSigner
 from lattice_exchange.store.base import Put, Store, StoreError
 
 _DAY_SECONDS = 86_400
@@ -81,6 +82,7 @@ class EnrollmentService:
     evidence: EvidenceStore
     workers: WorkerPool
     schemas: SchemaRegistry
+    signer: DocumentSigner
     clock: Clock = time.time
 
     async def accept_offer(self, session: SellerSession, manifest: bytes, schema_hash: str) -> None:
@@ -103,7 +105,7 @@ class EnrollmentService:
             seller_id=seller_id,
             sequence_number=-1 if previous is None else previous.sequence_number,
             manifest_hash=manifest_hash,
-            seed=os.urandom(SEED_SIZE),
+            seed=self.signer.derive_secret("enrollment-seed", seller_id, manifest_hash),
             offer_times=await self._admit_offer(seller_id, previous),
             manifest_count=1 if previous is None else previous.manifest_count + 1,
         )
@@ -188,7 +190,8 @@ class EnrollmentService:
                 _verify_answer, manifest, enrollment.seed, reply.answer
             )
         except RefusedError as error:
-            if error.code is RefusalCode.UNKNOWN_COMMITMENT:
+            # `CONFLICT`: the seller has answered a random seed of release 0.2.0, which is lost.
+            if error.code in (RefusalCode.UNKNOWN_COMMITMENT, RefusalCode.CONFLICT):
                 return _mark_failed(enrollment, _ABANDONED_REASON)
             return _mark_failed(enrollment, f"the seller refused: {error.code}")
         except LatticeError as error:

@@ -1,8 +1,8 @@
 """Changes to a listing: new versions of its segments, and the list of segments itself."""
 
 import asyncio
-import hashlib
 import os
+import secrets
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -97,8 +97,8 @@ class ListingService:
     ) -> None:
         if previous is not None and not previous.is_listed:
             await self._check_relisting(previous)
-        previous_id, version = (previous.commitment_id, previous.version) if previous else ("", 0)
-        commitment = await self._build_commitment(seller_id, previous_id, segments)
+        version = previous.version if previous else 0
+        commitment = await self._build_commitment(seller_id, segments)
         await self.evidence.record_commitment(commitment)
         try:
             await self.ledger.publish_commitment(seller_id, commitment.commitment_id, version + 1)
@@ -112,9 +112,7 @@ class ListingService:
         if failure_count >= get_max_failure_count(self.config, delisted):
             raise RefusedError(RefusalCode.NOT_APPROVED)
 
-    async def _build_commitment(
-        self, seller_id: str, previous_id: str, segments: Segments
-    ) -> CommitmentEntry:
+    async def _build_commitment(self, seller_id: str, segments: Segments) -> CommitmentEntry:
         versions = [await self._get_own_version(seller_id, reference) for reference in segments]
         try:
             check_segment_list([version.header for version in versions])
@@ -124,9 +122,8 @@ class ListingService:
         credited = [version for version in versions if version.segment_id not in copied_ids]
         if not (row_count := sum(version.credited_row_count for version in credited)):
             raise RefusedError(RefusalCode.INVALID_REQUEST)
-        parts = ("lattice/commitment/2", previous_id, *(item.version_id for item in segments))
         return CommitmentEntry(
-            commitment_id=hashlib.sha256("/".join(parts).encode()).hexdigest(),
+            commitment_id=secrets.token_hex(32),  # A restored store must not repeat a lost ID.
             segments=segments,
             row_count=row_count,
             copied_segment_ids=copied_ids,

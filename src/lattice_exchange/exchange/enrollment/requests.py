@@ -87,9 +87,14 @@ class SellerRequestHandler:
             schema=None if is_schema_known else msgspec.msgpack.encode(self.schemas.get_schema()),
             commitment_id=listing.commitment_id,
             segments=listing.segments,
+            delisted_id=None if listing.commitment_id else await self._get_delisted_id(seller_id),
             checkpoint=await get_checkpoint(self.store, seller_id),
             heartbeat_interval_seconds=self.config.heartbeat_interval_seconds,
         )
+
+    async def _get_delisted_id(self, seller_id: str) -> str:
+        listing = await self.ledger.get_listing(seller_id)
+        return "" if listing is None else listing.commitment_id
 
     async def _build_statement(self, seller_id: str, limit: int) -> messages.Statement:
         account_id = build_seller_account_id(seller_id)

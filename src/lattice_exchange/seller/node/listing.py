@@ -12,10 +12,16 @@ from lattice_exchange.protocol.seller_messages import (
     PossessionChallenge,
     PublishListing,
     RefusalCode,
+    Segments,
     SegmentUpdate,
+    Welcome,
 )
 from lattice_exchange.seller.node.outbox import REQUEST_TIMEOUT_SECONDS
 from lattice_exchange.seller.node.replicator import SpendingReplicator
+from lattice_exchange.seller.node.retransmission import (
+    UPDATE_TIMEOUT_SECONDS,
+    SegmentRetransmitter,
+)
 from lattice_exchange.seller.node.worker import Worker
 from lattice_exchange.seller.state import segments
 from lattice_exchange.seller.state.database import SellerState
@@ -23,8 +29,6 @@ from lattice_exchange.seller.state.documents import Segment
 from lattice_exchange.seller.state.segment_files import SegmentFiles
 from lattice_exchange.seller.state.sketch_accountant import SketchAccountant
 
-# An update is as large as a manifest, and is verified before it is acknowledged.
-_UPDATE_TIMEOUT_SECONDS = 300.0
 _REJECTED_UPDATE_PROBLEM = (
     "the exchange cannot verify an erasure's update, and the node keeps sending it; ask the "
     "operator whether the exchange runs an older release"
@@ -40,6 +44,26 @@ class ListingService:
         self._state = state
         self._replicator = replicator
         self._worker = worker
+        self.retransmitter = SegmentRetransmitter(state)
+        # The latest retransmission's connection and segment list, and what it did not confirm.
+        self._retransmission_key: tuple[Channel, Segments] | None = None
+        self._unconfirmed_segments: list[Segment] = []
+
+    def record_welcome(self, welcome: Welcome) -> None:
+        """Store the listing of `welcome`. One that a restored exchange has lost is no delisting."""
+        with self._state.open_transaction():
+            listing = self._state.get_listing()
+            is_exchange_behind = welcome.delisted_id in ("", *listing.replaced_ids)
+            if is_exchange_behind and segments.list_offered_references(self._state):
+                listing.is_confirmed = False
+                self._state.put_document(listing)
+            self.record_listing(ListingState(welcome.commitment_id, welcome.segments))
+
+    def has_unpublished_segment(self) -> bool:
+        """Return whether the exchange may lack a segment that the next manifest must follow."""
+        published = self._state.get_listing().published.segments
+        offered = segments.list_offered_references(self._state)
+        return not {item.segment_id for item in offered} <= {item.segment_id for item in published}
 
     def record_listing(self, published: ListingState) -> None:
         """Store what the exchange lists. If it has delisted the node, only the clinic relists."""
@@ -48,6 +72,11 @@ class ListingService:
             if published == listing.published:
                 return
             _logger.info("listed commitment_id=%s", published.commitment_id)
+            previous_id = listing.published.commitment_id
+            if previous_id is not None and previous_id != published.commitment_id:
+                listing.replaced_ids.add(previous_id)
+            if published.commitment_id in listing.replaced_ids:
+                listing.reissued_id = published.commitment_id
             listing.published = published
             self._state.put_document(listing)
             is_expected = listing.is_confirmed and segments.list_offered_references(self._state)
@@ -84,7 +113,9 @@ class ListingService:
 
     def _find_segments(self, request: PossessionChallenge) -> list[Segment]:
         found = segments.find_auditable_segments(self._state, request.segments)
-        if found is None:
+        listing = self._state.get_listing()
+        is_published = request.commitment_id == listing.published.commitment_id
+        if found is None or (is_published and request.commitment_id in listing.replaced_ids):
             raise RefusedError(RefusalCode.SUPERSEDED)
         return found
 
@@ -121,7 +152,7 @@ class ListingService:
             await channel.send_request(
                 SegmentUpdate(path.read_bytes()),
                 Acknowledgement,
-                timeout_seconds=_UPDATE_TIMEOUT_SECONDS,
+                timeout_seconds=UPDATE_TIMEOUT_SECONDS,
             )
         except RefusedError as error:
             if error.code is RefusalCode.INVALID_REQUEST:  # The node has verified it.
@@ -130,17 +161,14 @@ class ListingService:
                 raise
             if error.code is not RefusalCode.UNKNOWN_COMMITMENT:
                 self._handle_refusal(error)
-                return
-            problem = f"the exchange refused an update of segment {segment.sequence_number}"
-            _logger.error("%s: %s", problem, error.code)
-            segments.end_segment(self._state, segment.sequence_number, problem)
+            else:
+                await self._recover_lost_segments(channel, segment)
             return
         with self._state.edit_segment(segment.sequence_number) as stored:
             stored.sent_version_number = version_number
             with self._state.edit_settings() as settings:
                 if settings.enrollment_problem == _REJECTED_UPDATE_PROBLEM:
                     settings.enrollment_problem = None
-        path.unlink(missing_ok=True)
 
     async def _send_segment_list(self, channel: Channel) -> None:
         with self._state.open_transaction():
@@ -160,6 +188,9 @@ class ListingService:
                 timeout_seconds=REQUEST_TIMEOUT_SECONDS,
             )
         except RefusedError as error:
+            if error.code is RefusalCode.UNKNOWN_COMMITMENT and references:
+                await self._recover_lost_segments(channel)
+                return
             self._handle_refusal(error)
             if not references:
                 raise
@@ -171,6 +202,39 @@ class ListingService:
                     current.is_confirmed = True
         if published == listing.published and published.commitment_id == previous_id and references:
             raise RefusedError(RefusalCode.UNAVAILABLE)  # The exchange ignored a valid request.
+
+    async def _recover_lost_segments(
+        self, channel: Channel, refused_segment: Segment | None = None
+    ) -> None:
+        """Retransmit each version that is not listed, oldest segment first.
+
+        If the refusal recurs after that, end `refused_segment` or the last unconfirmed one.
+        """
+        key = (channel, segments.list_offered_references(self._state))
+        if key != self._retransmission_key:
+            listed = self._state.get_listing().published.segments
+            try:
+                self._unconfirmed_segments = [
+                    segment
+                    for segment in self._state.list_segments("verified")
+                    if segment.reference not in listed
+                    and not await self.retransmitter.retransmit_segment(segment, channel)
+                ]
+            except RefusedError as error:
+                if error.code is not RefusalCode.NOT_APPROVED:
+                    raise
+                self._handle_refusal(error)
+            else:
+                self._retransmission_key = key
+            return
+        if refused_segment is None and not self._unconfirmed_segments:
+            self._retransmission_key = None
+            self._handle_refusal(RefusedError(RefusalCode.UNKNOWN_COMMITMENT))
+            return
+        number = (refused_segment or self._unconfirmed_segments.pop()).sequence_number
+        problem = f"segment {number} ended: the exchange has lost it, and cannot verify it again"
+        _logger.error(problem)
+        segments.end_segment(self._state, number, problem)
 
     def _handle_refusal(self, error: RefusedError) -> None:
         if error.code in TRANSIENT_REFUSALS:

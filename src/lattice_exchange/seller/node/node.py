@@ -100,6 +100,7 @@ class SellerNode:
             case messages.EnrollmentChallenge():
                 return await self.enroller.answer_challenge(request, channel)
             case messages.EnrollmentVerdict():
+                self.listing.retransmitter.record_verdict(request)
                 return self.enroller.apply_verdict(request)
         raise RefusedError(messages.RefusalCode.INVALID_REQUEST)
 
@@ -155,7 +156,7 @@ class SellerNode:
     async def _run_session(self, channel: Outbox, is_recovered: asyncio.Event) -> None:
         welcome = await membership.start_session(self.state, channel)
         self.replicator.recover_checkpoint(welcome.checkpoint)
-        self.listing.record_listing(messages.ListingState(welcome.commitment_id, welcome.segments))
+        self.listing.record_welcome(welcome)
         is_recovered.set()
         self._channel = channel
         try:
@@ -197,7 +198,8 @@ class SellerNode:
             await self._changes.wait_for_change(version, due_seconds)
 
     async def _advance_enrollment(self, channel: Outbox) -> float | None:
-        await self.enroller.advance_enrollment(channel)
+        if not self.listing.has_unpublished_segment():
+            await self.enroller.advance_enrollment(channel)
         return OFFER_INTERVAL_SECONDS if segments.is_enrolling(self.state) else None
 
     async def _update_listing(self, channel: Outbox) -> None:

@@ -159,12 +159,14 @@ class Listing(msgspec.Struct):
         is_offered: Whether the verified segments are to be listed.
         is_confirmed: False from a request to list them until the exchange has answered it.
         reissued_id: An ID that the clinic has asked to replace.
+        replaced_ids: The IDs that were listed earlier. A restored exchange may list one again.
     """
 
     published: ListingState = ListingState()
     is_offered: bool = False
     is_confirmed: bool = True
     reissued_id: str | None = None
+    replaced_ids: set[str] = set()
 
 
 class TrainingSession(msgspec.Struct):

@@ -5,7 +5,6 @@ the sketch and its noise. A table hash confirms a guess.
 """
 
 import os
-from contextlib import suppress
 from pathlib import Path
 
 from lattice_exchange.protocol.files import sync_path
@@ -48,8 +47,8 @@ class SegmentFiles:
         if segment.segment_id is None:
             transient_paths = {self.enrollment_opening}
         else:
-            unsent_numbers = range(segment.sent_version_number + 1, segment.version_number + 1)
-            transient_paths = set(map(self.get_update_path, unsent_numbers))
+            # Updates hold no secret, and an exchange that is restored from a backup needs them.
+            transient_paths = set(map(self.get_update_path, range(1, segment.version_number + 1)))
         return transient_paths | {
             *(self.manifest, self.answer, self.row_indices),
             self.get_version_path(segment.version_number),
@@ -70,12 +69,11 @@ def destroy_unused_files(state: SellerState) -> None:
     for path in sorted((state.directory / _DIRECTORY_NAME).rglob("*"), reverse=True):
         if path in needed_paths:
             continue
-        with suppress(FileNotFoundError):  # The node deletes the updates that it has sent.
-            if path.is_dir():
-                path.rmdir()
-            else:
-                destroy_tail(path, 0)
-                path.unlink()
+        if path.is_dir():
+            path.rmdir()
+        else:
+            destroy_tail(path, 0)
+            path.unlink()
         sync_path(path.parent)
 
 

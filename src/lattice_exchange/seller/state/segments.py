@@ -115,8 +115,10 @@ def find_auditable_segments(
 
 
 def find_quotable_id(state: SellerState) -> str | None:
-    """Return the listed commitment ID, unless the node has superseded one of its segments."""
-    published = state.get_listing().published
+    """Return the listed commitment ID, unless the node has superseded it or a segment of it."""
+    listing = state.get_listing()
+    if (published := listing.published).commitment_id in listing.replaced_ids:
+        return None
     return published.commitment_id if find_auditable_segments(state, published.segments) else None
 
 

@@ -23,7 +23,7 @@ ADMISSION_THREAD_COUNT = 8
 def admit_parties(
     operator: OperatorClient, market: MarketDirectory, state: ClusterState, options: ClusterOptions
 ) -> None:
-    """Admit each party of `market` that has no API key in `state`, and add its key."""
+    """Admit each party of `market` that `state` or a restored store lacks, and add its key."""
 
     def admit_buyer(buyer_id: str) -> str:
         api_key = operator.admit_party(buyer_id, "buyer").api_key
@@ -40,8 +40,9 @@ def admit_parties(
         operator.publish_schema(market.reference_path)
         quota = Quota(tasks_per_day=options.tasks_per_day)
         operator.update_settings(SettingsUpdate(default_quota=quota))
-    buyer_ids = sorted(market.list_buyer_ids() - state.buyer_api_keys.keys())
-    seller_ids = sorted(market.list_seller_ids() - state.seller_api_keys.keys())
+    admitted_ids = {party.party_id for party in operator.list_parties()}
+    buyer_ids = sorted({*market.list_buyer_ids()} - (state.buyer_api_keys.keys() & admitted_ids))
+    seller_ids = sorted({*market.list_seller_ids()} - (state.seller_api_keys.keys() & admitted_ids))
     with ThreadPoolExecutor(ADMISSION_THREAD_COUNT) as pool:
         buyer_keys = dict(zip(buyer_ids, pool.map(admit_buyer, buyer_ids), strict=True))
         seller_keys = dict(zip(seller_ids, pool.map(admit_seller, seller_ids), strict=True))

@@ -1,0 +1,176 @@
+"""A market is backed up under load, its clinics change, and the backup is restored.
+
+The nodes keep their caches, and no clinic runs a command after the restore.
+"""
+
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from pathlib import Path
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from lattice_exchange import LatticeError
+from lattice_exchange.seller.state.accountant import Accountant
+from lattice_exchange.seller.state.database import SellerState
+from testing.cli import run_lattice
+from testing.clusters import create_buyer_task, create_test_cluster, reissue_commitment
+from testing.waiting import wait_until
+
+ERASING, APPENDING, REISSUING, RELISTING, LATE, SPARE = (f"s{index:04d}" for index in range(6))
+SELLER_IDS = (ERASING, APPENDING, REISSUING, RELISTING, LATE)
+
+
+def get_config_option(cluster, process_id="exchange-0"):
+    return "--config", cluster.state.get_process(process_id).config_file
+
+
+def run_seller_command(cluster, seller_id, *arguments, **options):
+    return run_lattice("seller", *arguments, *get_config_option(cluster, seller_id), **options)
+
+
+def erase_row(cluster, seller_id, source_file, index, *arguments, **options):
+    records_file = cluster.state_directory / "erased.npz"
+    with np.load(source_file) as arrays:
+        np.savez(records_file, **{name: arrays[name][index : index + 1] for name in arrays.files})
+    run_seller_command(
+        cluster, seller_id, "erase", "--records", records_file, *arguments, **options
+    )
+
+
+def get_statuses(cluster):
+    with cluster.create_operator_client() as operator:
+        return {status.seller_id: status for status in operator.get_cluster_status().sellers}
+
+
+def read_node_state(cluster, seller_id):
+    with closing(SellerState(Path(cluster.state.get_process(seller_id).data_directory))) as state:
+        return SimpleNamespace(
+            spending=Accountant(state).get_checkpoint().spending,
+            references=tuple(segment.reference for segment in state.list_segments("verified")),
+            published=state.get_listing().published,
+        )
+
+
+def write_backup_under_load(cluster, backup_file, task):
+    arguments = ("ledger", "backup", *get_config_option(cluster), "--output", backup_file)
+    with (
+        ThreadPoolExecutor() as executor,
+        cluster.create_client("b0000") as buyer,
+        cluster.create_operator_client() as operator,
+    ):
+        backup = executor.submit(run_lattice, *arguments)
+        while not backup.done():
+            quote_id = buyer.request_quote(task, [ERASING]).quote_id
+            operator.record_deposit("b0000", 1, idempotency_key=quote_id)
+        backup.result()
+
+
+def replace_stores(cluster, buyer_store_directory):
+    shutil.rmtree(buyer_store_directory)
+    if not (replicas := cluster.state.list_processes("replica")):
+        shutil.rmtree(cluster.state_directory / "store")
+        return
+    for replica in replicas:
+        cluster.kill_process(replica.id)
+    for replica in replicas:
+        shutil.rmtree(replica.data_directory)
+        cluster.start_process(replica.id)
+    run_lattice("replica", "init", *get_config_option(cluster, replicas[0].id))
+
+
+@pytest.fixture(scope="module", params=[1, 3], ids=["sqlite", "mongodb"])
+def drill(request, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("drill")
+    backup_file, buyer_store_file = directory / "market.backup", directory / "east/store.sqlite3"
+    cluster = create_test_cluster(
+        directory,
+        seller_count=6,
+        replica_count=request.param,
+        exchange_settings={
+            "buyer_stores": {"east": {"kind": "sqlite", "path": str(buyer_store_file)}}
+        },
+    )
+    get_seller_path = cluster.market.get_seller_path
+    late_file = get_seller_path(LATE).rename(directory / "late.npz")
+    appended_file = get_seller_path(SPARE).rename(directory / "appended.npz")
+    with cluster:
+        with cluster.create_client("b0000") as buyer:
+            task = create_buyer_task(cluster, buyer)
+            old_quotes = {key: buyer.request_quote(task, [key]) for key in SELLER_IDS[:4]}
+        run_seller_command(cluster, RELISTING, "retire")
+        wait_until(lambda: get_statuses(cluster)[RELISTING].state == "delisted", "it has retired")
+        write_backup_under_load(cluster, backup_file, task)
+
+        for index in range(3):
+            erase_row(cluster, ERASING, get_seller_path(ERASING), index)
+        run_seller_command(cluster, APPENDING, "add", appended_file)
+        run_seller_command(cluster, APPENDING, "commit")
+        reissue_commitment(cluster, REISSUING)
+        with cluster.create_client("b0000") as buyer:
+            old_quotes["lost"] = buyer.request_quote(task, [REISSUING])
+        reissue_commitment(cluster, REISSUING)
+        run_seller_command(cluster, RELISTING, "commit")
+        late_file.rename(get_seller_path(LATE))
+        cluster.start()
+        erase_row(cluster, APPENDING, appended_file, 0)
+        run_seller_command(cluster, RELISTING, "approve", "--buyer", "b0000")
+        cluster.start()
+
+        cluster.kill_process("exchange-0")
+        erase_row(
+            cluster, ERASING, get_seller_path(ERASING), 3, "--timeout-seconds", 0, check=False
+        )
+        expected_states = {key: read_node_state(cluster, key) for key in SELLER_IDS}
+        assert expected_states[ERASING].references != expected_states[ERASING].published.segments
+        replace_stores(cluster, buyer_store_file.parent)
+        run_lattice("ledger", "restore", backup_file, *get_config_option(cluster))
+        cluster.start()
+        yield SimpleNamespace(
+            cluster=cluster, task=task, old_quotes=old_quotes, expected_states=expected_states
+        )
+
+
+@pytest.mark.parametrize("name", [*SELLER_IDS[:4], "lost"])
+def test_quote_of_a_replaced_commitment_does_not_settle_after_a_restore(drill, name):
+    with drill.cluster.create_client("b0000") as buyer:
+        try:
+            outcome = buyer.settle_quote(drill.old_quotes[name]).void_reason
+        except LatticeError as error:
+            outcome = error.code
+
+    assert outcome == "commitment_replaced"
+
+
+@pytest.mark.parametrize("seller_id", SELLER_IDS)
+def test_clinic_relists_its_segments_after_a_restore_without_spending(drill, seller_id):
+    cluster, expected = drill.cluster, drill.expected_states[seller_id]
+
+    wait_until(lambda: get_statuses(cluster)[seller_id].quotable, f"{seller_id} is quotable")
+
+    state = read_node_state(cluster, seller_id)
+    assert state.published.commitment_id == get_statuses(cluster)[seller_id].commitment_id
+    assert state.published.segments == expected.references
+    assert len(expected.references) == (2 if seller_id == APPENDING else 1)
+    assert state.spending == expected.spending
+
+
+def test_narrowed_approval_stands_after_a_restore(drill):
+    with drill.cluster.create_client("b0001") as buyer:
+        reasons = {seller.seller_id: seller.unavailable_reason for seller in buyer.list_sellers()}
+
+    assert reasons[RELISTING] == "buyer_not_approved"
+
+
+@pytest.mark.parametrize("seller_id", SELLER_IDS)
+def test_clinic_sells_after_a_restore(drill, seller_id):
+    with drill.cluster.create_client("b0000") as buyer:
+        quote = buyer.request_quote(drill.task, [seller_id], ignore_purchases=True)
+
+        assert buyer.wait_for_delivery(buyer.settle_quote(quote)).status == "delivered"
+
+
+def test_restored_market_verifies(drill):
+    run_lattice("ledger", "verify", *get_config_option(drill.cluster))
