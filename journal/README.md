@@ -1,7 +1,7 @@
 # Journal
 
 Each file records one decision: the problem, the options with their figures, and what failed. Its figures
-are those of the code at that time; `docs/` has the current ones.
+are those of the code at that time; `docs/` has the current ones. [`bugs/`](bugs) has one file for each bug.
 
 - [The audit protocol](audit-protocol.md)
 - [Enrollment speed](audit-speed.md)

@@ -18,6 +18,7 @@ from lattice_exchange.datasets.columns import (
 )
 from lattice_exchange.datasets.feature_order import list_feature_names, sort_feature_indices
 from lattice_exchange.datasets.table import (
+    ID_ROLES,
     MISSING_VALUE_SPELLINGS,
     ColumnNames,
     RawBlock,
@@ -34,6 +35,12 @@ _PARQUET_BUFFER_BYTES = 2**14
 _NUMBER_PATTERN = r"(?i)^[+-]?((\d+\.?\d*|\.\d+)(e[+-]?\d+)?|nan|inf|infinity)$"
 # A list or an array in one cell, as a data frame writes it to CSV.
 VECTOR_TEXT_PATTERN = r"^\[\s*[+-]?\d[\d\s.,eE+-]*\]$"
+_NUMERIC_TYPE_CHECKS = (
+    pa.types.is_floating,
+    pa.types.is_integer,
+    pa.types.is_boolean,
+    pa.types.is_decimal,
+)
 
 
 class BatchConverter:
@@ -54,7 +61,7 @@ class BatchConverter:
 
     def convert_batch(self, batch: pa.RecordBatch, progress: tuple[int, int]) -> RawBlock:
         """Convert the next non-empty `batch`."""
-        arrays = batch.columns
+        arrays = list(map(_convert_to_plain_type, batch.columns))
         if not self._feature_indices:
             self._feature_indices = self._select_features(arrays)
         feature_arrays = [arrays[index] for index in self._feature_indices]
@@ -76,6 +83,10 @@ class BatchConverter:
         self._row_count += batch.num_rows
         return RawBlock(features, categories, progress, self._feature_names)
 
+    def list_metadata_indices(self) -> list[int]:
+        """Return the indices of the columns that the first batch did not select as features."""
+        return sorted(set(range(len(self._names))).difference(self._feature_indices))
+
     def _select_features(self, arrays: Sequence[pa.Array]) -> list[int]:
         candidates = list_feature_indices(self._names, self._role_indices, self._columns)
         # Beside a column of vectors, scalar columns are metadata.
@@ -93,7 +104,7 @@ class BatchConverter:
         if pa.types.is_dictionary(array.type):
             array = array.dictionary
         if not _is_text(array.type):
-            return not (pa.types.is_temporal(array.type) or pa.types.is_nested(array.type))
+            return any(is_type(array.type) for is_type in _NUMERIC_TYPE_CHECKS)
         # The first value nearly always decides, and Arrow's calls are slow on 6,000 columns.
         if len(array) and re.match(_NUMBER_PATTERN, array[0].as_py() or "", re.ASCII):
             return True
@@ -207,12 +218,29 @@ def _measure_parquet(metadata: pq.FileMetaData) -> tuple[int, int]:
     return value_count, decoded_bytes
 
 
+def _convert_to_plain_type(array: pa.Array) -> pa.Array:
+    """Convert UUIDs, string views and columns of nulls to text, and unwrap extension types."""
+    if isinstance(array.type, pa.UuidType):
+        return pa.array([item and str(item) for item in array.to_pylist()], pa.string())
+    if isinstance(array, pa.ExtensionArray):
+        return _convert_to_plain_type(array.storage)
+    if isinstance(array, pa.DictionaryArray):
+        dictionary = _convert_to_plain_type(array.dictionary)
+        return pa.DictionaryArray.from_arrays(array.indices, dictionary)
+    is_text = pa.types.is_string_view(array.type) or pa.types.is_null(array.type)
+    return array.cast(pa.string()) if is_text else array
+
+
 def _convert_category(array: pa.Array, role: Role) -> NDArray[Any]:
     if pa.types.is_nested(array.type):
         raise build_file_error(f"the {role} column must hold one number or text in each row")
     if pa.types.is_dictionary(array.type):
         array = _decode_dictionary(array, role)
-    if pa.types.is_binary(array.type) or array.null_count:
+    if pa.types.is_decimal(array.type):  # Arrow spells a zero with ten decimal places "0E-10".
+        return np.array([None if item is None else f"{item:f}" for item in array.to_pylist()])
+    # NumPy has no null integer. A floating-point ID keeps its type, which shows its precision.
+    is_float_id = role in ID_ROLES and pa.types.is_floating(array.type)
+    if array.null_count and not is_float_id:
         array = array.cast(pa.string())
     return np.asarray(array.to_numpy(zero_copy_only=False))
 

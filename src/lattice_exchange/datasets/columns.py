@@ -27,7 +27,7 @@ def normalize_name(name: str) -> str:
 
 def is_label_name(name: str, columns: ColumnNames) -> bool:
     """Return whether a column called `name` could be the label column."""
-    return any(normalize_name(name) in tier for tier in _get_name_tiers("label", columns))
+    return bool(_match_role([normalize_name(name)], "label", columns))
 
 
 def find_role_indices(names: Sequence[str], columns: ColumnNames) -> dict[Role, int]:
@@ -35,9 +35,9 @@ def find_role_indices(names: Sequence[str], columns: ColumnNames) -> dict[Role, 
     keys = [normalize_name(name) for name in names]
     indices: dict[Role, int] = {}
     for role in _USUAL_NAMES:
-        tiers = _get_name_tiers(role, columns)
-        matches = ([index for index, key in enumerate(keys) if key in tier] for tier in tiers)
-        match = next(filter(None, matches), [])
+        match = _match_role(keys, role, columns)
+        if role in columns.optional_roles:
+            match = [index for index in match if index not in indices.values()]
         if len(match) > 1:
             raise build_file_error(
                 f"columns {names[match[0]]!r} and {names[match[1]]!r} could both be the {role}: "
@@ -82,6 +82,17 @@ def list_feature_indices(
         and index not in role_indices.values()
         and not _INDEX_PATTERN.fullmatch(key)
     ]
+
+
+def _match_role(keys: Sequence[str], role: Role, columns: ColumnNames) -> list[int]:
+    """Return the indices of the best names for `role`. "SubjectID" matches after "subject_id"."""
+    for tier in _get_name_tiers(role, columns):
+        for separator in ("_", ""):
+            names = {name.replace("_", separator) for name in tier}
+            indices = [i for i, key in enumerate(keys) if key.replace("_", separator) in names]
+            if indices:
+                return indices
+    return []
 
 
 def _get_name_tiers(role: Role, columns: ColumnNames) -> tuple[tuple[str, ...], ...]:

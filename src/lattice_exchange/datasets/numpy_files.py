@@ -157,11 +157,12 @@ def _split_fields(rows: NDArray[Any], columns: ColumnNames, progress: tuple[int,
     names = rows.dtype.names or ()
     role_indices = find_role_indices(names, columns)
     categories = {role: rows[names[index]] for role, index in role_indices.items()}
-    field_names = [
-        names[index]
-        for index in sort_feature_indices(names, list_feature_indices(names, role_indices, columns))
+    numeric_indices = [
+        index
+        for index in list_feature_indices(names, role_indices, columns)
         if rows.dtype[index].base.kind in "biuf"
     ]
+    field_names = [names[index] for index in sort_feature_indices(names, numeric_indices)]
     fields = [rows[name].reshape(len(rows), -1) for name in field_names]
     features = np.hstack(fields) if fields else np.empty((len(rows), 0))
     validate_shapes(features.shape, {role: values.shape for role, values in categories.items()})

@@ -1,6 +1,7 @@
 """A labelled feature table, and the validation that every input format shares."""
 
-from collections.abc import Mapping
+import re
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, Literal, get_args
 
@@ -19,9 +20,20 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 Role = Literal["label", "group", "patient", "site", "record"]
 
 ROLES: tuple[Role, ...] = get_args(Role)
+ID_ROLES: tuple[Role, ...] = ("patient", "record")
 MISSING_CATEGORY = "(missing)"
 MISSING_VALUE_SPELLINGS = ("", "NA", "N/A", "n/a", "#N/A", "NULL", "null", "\\N", "<NA>")
-_MISSING_IDENTIFIERS = (*MISSING_VALUE_SPELLINGS, "nan", "NaN", "#DIV/0!", "#REF!", "#VALUE!")
+_MISSING_LABELS = (*MISSING_VALUE_SPELLINGS, "nan", "NaN", "#DIV/0!", "#REF!", "#VALUE!")
+# These can name a class. As an ID, each would unite all the rows that lack one.
+_MISSING_IDS = [
+    spell(text)
+    for text in (*_MISSING_LABELS, MISSING_CATEGORY, "none", "unknown", "missing", "-", "?", ".")
+    for spell in (str, str.lower, str.upper, str.capitalize)
+]
+_EXPONENT_FORM_PATTERN = re.compile(r"[+-]?\d(?:[.,](\d+))?[eE]\+(\d{1,3})")
+# A float64 holds every integer of up to 15 digits, and a spreadsheet prints up to 11 in full.
+_MAX_EXACT_EXPONENT = 14
+_MAX_UNROUNDED_EXPONENT = 10
 # "NA" can name a region, so only these spellings count for a group or a site.
 _MISSING_CATEGORIES = ("", "nan", "NaN", "<NA>")
 _NUMERIC_KINDS = "biuf"
@@ -164,13 +176,21 @@ def _convert_features(values: NDArray[Any], first_row_index: int) -> NDArray[np.
 
 
 def _convert_categories(values: NDArray[Any], role: Role, first_row_index: int) -> NDArray[Any]:
-    if values.dtype.kind in "iu":
+    if values.dtype.kind in "iu" and values.max() < 2**63:
         return values.astype(np.int64)
     is_float = values.dtype.kind == "f"
+    if is_float and role in ID_ROLES:
+        is_rounded = np.abs(values) >= 2.0 ** (np.finfo(values.dtype).nmant + 1)
+        _refuse_rounded_ids(np.flatnonzero(is_rounded).tolist(), role, first_row_index)
     if is_float and ((np.abs(values) < np.float64(2**53)) & (values == np.trunc(values))).all():
         return values.astype(np.int64)
+    if is_float and role in ID_ROLES:
+        values = np.array([np.format_float_positional(value, trim="-") for value in values])
     text = _convert_to_text(values, role)
-    spellings = _MISSING_CATEGORIES if role in ("group", "site") else _MISSING_IDENTIFIERS
+    spellings: Sequence[str] = _MISSING_LABELS if role == "label" else _MISSING_CATEGORIES
+    if role in ID_ROLES:
+        _refuse_rounded_ids(_find_rounded_ids(text), role, first_row_index)
+        spellings = _MISSING_IDS
     is_missing: BoolArray = np.isin(text, spellings)
     if values.dtype.kind == "O":
         is_missing |= np.array([value is None for value in values])
@@ -184,9 +204,39 @@ def _convert_categories(values: NDArray[Any], role: Role, first_row_index: int) 
     )
 
 
+def _find_rounded_ids(text: NDArray[np.str_]) -> list[int]:
+    """Return the indices of the IDs in exponent form, such as 4.10001E+11, that lack digits."""
+    indices = np.flatnonzero(np.strings.find(text, "+") > 0).tolist()
+    rounded_indices = []
+    for index in indices:
+        if match := _EXPONENT_FORM_PATTERN.fullmatch(text[index]):
+            exponent = int(match[2])
+            has_all_digits = exponent <= min(len(match[1] or ""), _MAX_EXACT_EXPONENT)
+            # Among IDs in full, R writes an exact 100000 as the shorter 1e+05.
+            is_short_form = len(match[0]) <= exponent <= _MAX_UNROUNDED_EXPONENT
+            if not (has_all_digits or (is_short_form and len(indices) < len(text))):
+                rounded_indices.append(index)
+    return rounded_indices
+
+
+def _refuse_rounded_ids(indices: Sequence[int], role: Role, first_row_index: int) -> None:
+    if indices:
+        raise build_file_error(
+            f"the {role} ID of data row {first_row_index + indices[0] + 1} is a floating-point "
+            "number that may have lost digits: export the IDs as text or integers, and do not "
+            "save the file from a spreadsheet"
+        )
+
+
 def _convert_to_text(values: NDArray[Any], role: Role) -> NDArray[np.str_]:
-    if values.dtype.kind == "S":
-        values = np.strings.decode(values, "utf-8", "replace")
+    try:
+        if values.dtype.kind in "SO":
+            items = [item.decode() if isinstance(item, bytes) else item for item in values]
+            values = np.fromiter(items, object, len(items))
+    except UnicodeDecodeError:
+        raise build_file_error(
+            f"the {role} column has bytes that are not UTF-8: convert it to text"
+        ) from None
     # Variable-width strings first: a fixed-width array gives every row the longest value's size.
     text = np.strings.strip(values.astype(np.dtypes.StringDType()))
     length = int(np.strings.str_len(text).max(initial=1))
