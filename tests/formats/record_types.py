@@ -8,7 +8,7 @@ from lattice_exchange.datasets.schema import Schema
 from lattice_exchange.exchange.audits import challenges, reports
 from lattice_exchange.exchange.enrollment import checkpoints, listings
 from lattice_exchange.exchange.enrollment.enrollment import Enrollment
-from lattice_exchange.exchange.gateway import liveness, presence, rosters
+from lattice_exchange.exchange.gateway import consent, liveness, presence, rosters
 from lattice_exchange.exchange.market import evidence, market_cache
 from lattice_exchange.exchange.parties import directory
 from lattice_exchange.exchange.quotes import valuation_jobs
@@ -30,6 +30,7 @@ DOCUMENT_TYPES = {
     "audit/report/*": reports._StoredReport,
     "audit/review/*": reports._StoredReport,
     "blob/*": blobs._Manifest,
+    "consent/*": consent.Consent,
     "directory/action/*": directory._HistoryEntry,
     "directory/log/*": directory._LogEntry,
     "feed/*": base._Feed,

@@ -20,7 +20,7 @@ from lattice_exchange.exchange.enrollment.enrollment import EnrollmentService
 from lattice_exchange.exchange.enrollment.listings import ListingService
 from lattice_exchange.exchange.enrollment.requests import SellerRequestHandler
 from lattice_exchange.exchange.enrollment.status import SellerStatusReader
-from lattice_exchange.exchange.gateway import liveness, rosters
+from lattice_exchange.exchange.gateway import consent_feed, liveness, rosters
 from lattice_exchange.exchange.gateway.gateway import Gateway
 from lattice_exchange.exchange.gateway.outages import OutageTracker
 from lattice_exchange.exchange.gateway.peer_cache import PeerCache
@@ -221,6 +221,7 @@ class ExchangeNode:
             ledger=self.ledger,
             router=self.router,
             challenger=self.challenger,
+            consents=self.presence_feed.consents,
         )
         self.outcome_auditor = OutcomeAuditor(
             config=self.config.market,
@@ -264,6 +265,7 @@ class ExchangeNode:
             enrollments=self.enrollments,
             listings=self.listings,
             challenger=self.challenger,
+            consents=self.presence_feed.consents,
         )
         self.seller_statuses = SellerStatusReader(
             config=self.config.market,
@@ -469,6 +471,9 @@ async def run_market_services(node: ExchangeNode) -> AsyncIterator[None]:
             ),
             run_on_change(
                 node.presence_feed.poll_rosters, node.presence_feed.has_gap, _REFRESH_DELAY_SECONDS
+            ),
+            run_periodically(
+                node.presence_feed.consents.store_changes, consent_feed.STORE_INTERVAL_SECONDS
             ),
             run_periodically(node.events.send_events, events.SEND_INTERVAL_SECONDS),
             run_periodically(node.events.receive_events, events.RECONNECT_INTERVAL_SECONDS),

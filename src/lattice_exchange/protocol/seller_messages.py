@@ -41,6 +41,9 @@ MAX_FRAME_BYTES = 41 * 2**20
 MAX_SEGMENT_COUNT = 32
 MAX_BATCH_COUNT = 1_000
 MAX_STATEMENT_ENTRY_COUNT = 1_000
+# The largest counter that a seller takes over from the exchange. It is far enough below the limit
+# of `Count` that the following values always decode.
+MAX_ADOPTED_VALUE = 2**48
 
 
 class RefusalCode(StrEnum):
@@ -175,9 +178,15 @@ class IssuedCertificate(Message, frozen=True):
 
 
 class Hello(Message, frozen=True, forbid_unknown_fields=False):
-    """Start a session. `schema_hash` names the schema that the seller has. Reply: `Welcome`."""
+    """Start a session. Reply: `Welcome`.
+
+    Attributes:
+        schema_hash: Names the schema that the seller has.
+        session_number: Increases with each session of the process. Release 0.2.0 sends none.
+    """
 
     schema_hash: Identifier | None = None
+    session_number: Count = 0
 
 
 class Welcome(Message, frozen=True, forbid_unknown_fields=False):
@@ -191,6 +200,7 @@ class Welcome(Message, frozen=True, forbid_unknown_fields=False):
         heartbeat_interval_seconds: The longest pause between two heartbeats.
         segments: Those of `commitment_id`.
         delisted_id: If nothing is listed, the last commitment that was, or "" if there is none.
+        sequence_number: That of the newest `Heartbeat` from the seller's key.
     """
 
     schema_hash: Identifier
@@ -200,13 +210,19 @@ class Welcome(Message, frozen=True, forbid_unknown_fields=False):
     heartbeat_interval_seconds: Annotated[float, Meta(ge=0.05, le=3600)] = 5.0
     segments: Segments = ()
     delisted_id: Annotated[str, Meta(max_length=255)] | None = None
+    sequence_number: Count = 0
 
 
 class Heartbeat(Message, frozen=True, forbid_unknown_fields=False):
-    """The seller's status, sent periodically and after each change. It has no reply.
+    """The seller's status. It has no reply.
 
-    `is_enrolling` is true while the seller is preparing or proving a commitment, and
-    `has_enrollment_problem` once its latest attempt has ended without a listing.
+    It is sent periodically, after each change, and directly before each `PossessionAnswer`.
+
+    Attributes:
+        is_enrolling: The seller is preparing or proving a commitment.
+        has_enrollment_problem: Its latest attempt has ended without a listing.
+        sequence_number: Increases with each change of another field, also across restarts.
+            Release 0.2.0 sends none.
     """
 
     commitment_id: Identifier | None
@@ -214,6 +230,7 @@ class Heartbeat(Message, frozen=True, forbid_unknown_fields=False):
     budget: Budget
     is_enrolling: bool = False
     has_enrollment_problem: bool = False
+    sequence_number: Count = 0
 
 
 class ManifestOffer(Message, frozen=True):

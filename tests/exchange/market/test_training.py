@@ -1,6 +1,7 @@
 """Pilots across nodes, crashes and missing sellers."""
 
 import asyncio
+import time
 
 import msgspec
 import pytest
@@ -196,7 +197,12 @@ async def test_a_reported_unit_count_can_only_lower_the_planned_size(market, uni
     )
     heartbeat = messages.Heartbeat(seller.commitment_id, messages.Policy(), budget)
     presence = Presence(
-        seller_id=seller.seller_id, node_id="", gateway_url="", connected_at=0, heartbeat=heartbeat
+        seller_id=seller.seller_id,
+        node_id="",
+        gateway_url="",
+        connected_at=0,
+        heartbeat=heartbeat,
+        received_at=time.time(),
     )
     node.presence.set_local(seller.seller_id, presence)
 

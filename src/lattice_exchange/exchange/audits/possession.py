@@ -13,6 +13,7 @@ from lattice_exchange.exchange.audits.challenges import (
     AUDIT_FAILED_REASON,
     Challenger,
 )
+from lattice_exchange.exchange.gateway.consent_feed import ConsentFeed
 from lattice_exchange.exchange.gateway.relay_messages import (
     AuditOutcome,
     AuditRequest,
@@ -54,9 +55,10 @@ class PossessionAuditor:
     ledger: Ledger
     router: SellerRouter
     challenger: Challenger
+    consents: ConsentFeed
 
     def __post_init__(self) -> None:
-        self._progress: dict[str, _Progress] = {}
+        self._progress: dict[tuple[str, str], _Progress] = {}
         self._audits: KeyedTasks[AuditOutcome] = KeyedTasks("possession audit")
 
     async def audit_for_payment(self, request: AuditRequest) -> AuditOutcome:
@@ -78,7 +80,7 @@ class PossessionAuditor:
 
     async def audit_locally(self, request: AuditRequest) -> AuditVerdict:
         """Start or join the audit of a seller connected to this node, and briefly wait for it."""
-        progress = self._get_progress(request.commitment_id)
+        progress = self._get_progress(request.seller_id, request.commitment_id)
         progress.requested_sequence = max(progress.requested_sequence, request.hold_sequence)
         while progress.covered_sequence < request.hold_sequence:
             audit = self._start_audit(request.seller_id, progress, "payment")
@@ -101,7 +103,7 @@ class PossessionAuditor:
             is_drawn = _random.random() < SCHEDULE_INTERVAL_SECONDS / interval_seconds
             commitment_id = presence.heartbeat.commitment_id
             if commitment_id is not None and (is_drawn or session.has_pending_audit):
-                self._start_audit(seller_id, self._get_progress(commitment_id), "random")
+                self._start_audit(seller_id, self._get_progress(seller_id, commitment_id), "random")
 
     async def close(self) -> None:
         """Cancel running audits. Their stored seeds remain to be answered."""
@@ -118,17 +120,15 @@ class PossessionAuditor:
             return "unresponsive"
         return reply.outcome
 
-    def _get_progress(self, commitment_id: str) -> _Progress:
-        progress = self._progress.get(commitment_id)
-        if progress is None:
-            progress = self._progress[commitment_id] = _Progress(commitment_id)
-        return progress
+    def _get_progress(self, seller_id: str, commitment_id: str) -> _Progress:
+        """A heartbeat can name any `commitment_id`, so the key includes the seller that sent it."""
+        return self._progress.setdefault((seller_id, commitment_id), _Progress(commitment_id))
 
     def _start_audit(
         self, seller_id: str, progress: _Progress, kind: str
     ) -> asyncio.Task[AuditOutcome]:
         return self._audits.start_task(
-            progress.commitment_id, self._run_audit, seller_id, progress, kind
+            (seller_id, progress.commitment_id), self._run_audit, seller_id, progress, kind
         )
 
     async def _run_audit(self, seller_id: str, progress: _Progress, kind: str) -> AuditOutcome:
@@ -136,7 +136,7 @@ class PossessionAuditor:
         is_current = listing is not None and listing.commitment_id == progress.commitment_id
         session = self.router.sessions.get(seller_id)
         if listing is None or not is_current or not listing.is_listed:
-            self._progress.pop(progress.commitment_id, None)
+            self._progress.pop((seller_id, progress.commitment_id), None)
             if session is not None:
                 await self.challenger.refresh_overdue_flag(session)
             has_failed = listing is not None and listing.delisting_reason == AUDIT_FAILED_REASON
@@ -164,5 +164,7 @@ class PossessionAuditor:
         if failure is not None:
             return "failed"
         if audit.is_fresh:  # An older seed may predate the holds.
+            # The policy that preceded the answer must reach the node that settles them.
+            await self.consents.store_consent(session.seller_id)
             progress.covered_sequence = hold_sequence
         return "passed"

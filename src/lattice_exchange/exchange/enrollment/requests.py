@@ -11,6 +11,7 @@ from lattice_exchange.exchange.enrollment.checkpoints import advance_checkpoint,
 from lattice_exchange.exchange.enrollment.credentials import SellerCredentials
 from lattice_exchange.exchange.enrollment.enrollment import EnrollmentService
 from lattice_exchange.exchange.enrollment.listings import ListingService
+from lattice_exchange.exchange.gateway.consent_feed import ConsentFeed
 from lattice_exchange.exchange.gateway.session import SellerSession
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.market_config import MarketConfig
@@ -38,6 +39,7 @@ class SellerRequestHandler:
     enrollments: EnrollmentService
     listings: ListingService
     challenger: Challenger
+    consents: ConsentFeed
 
     def __post_init__(self) -> None:
         self._schema_hash: str | None = None
@@ -82,6 +84,7 @@ class SellerRequestHandler:
         is_schema_known = hello.schema_hash == schema_hash
         listing = await self.listings.get_listing_state(seller_id)
         await self.challenger.refresh_overdue_flag(session)
+        session.session_number = session.session_number or hello.session_number
         return messages.Welcome(
             schema_hash=schema_hash,
             schema=None if is_schema_known else msgspec.msgpack.encode(self.schemas.get_schema()),
@@ -90,6 +93,7 @@ class SellerRequestHandler:
             delisted_id=None if listing.commitment_id else await self._get_delisted_id(seller_id),
             checkpoint=await get_checkpoint(self.store, seller_id),
             heartbeat_interval_seconds=self.config.heartbeat_interval_seconds,
+            sequence_number=await self.consents.get_sequence_number(seller_id, session.key_hash),
         )
 
     async def _get_delisted_id(self, seller_id: str) -> str:

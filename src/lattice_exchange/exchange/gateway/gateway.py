@@ -6,6 +6,7 @@ may relay requests to this node's sellers, and a client without a certificate ma
 
 import asyncio
 import logging
+import math
 import ssl
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager, suppress
@@ -29,7 +30,7 @@ from lattice_exchange.exchange.gateway.outages import OutageTracker
 from lattice_exchange.exchange.gateway.presence import PresenceView
 from lattice_exchange.exchange.gateway.presence_feed import MAX_LAG_SECONDS
 from lattice_exchange.exchange.gateway.router import SellerRouter, log_handler_error
-from lattice_exchange.exchange.gateway.session import GRACE_SECONDS, SellerSession, send_request
+from lattice_exchange.exchange.gateway.session import SellerSession, send_request
 from lattice_exchange.exchange.gateway.store_relay import POLL_INTERVAL_SECONDS, StoreRelayServer
 from lattice_exchange.exchange.market_config import MarketConfig
 from lattice_exchange.protocol import seller_handshake as handshake
@@ -37,7 +38,13 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.message_types import Message
 from lattice_exchange.protocol.seller_channel import Channel, Handler, RefusedError
 from lattice_exchange.protocol.seller_handshake import ConnectionRefusal
-from lattice_exchange.protocol.seller_messages import GatewayNotice, Heartbeat, Join, RefusalCode
+from lattice_exchange.protocol.seller_messages import (
+    GatewayNotice,
+    Heartbeat,
+    Hello,
+    Join,
+    RefusalCode,
+)
 from lattice_exchange.protocol.tls import TlsFiles, create_server_context
 from lattice_exchange.store.base import Store
 
@@ -171,16 +178,30 @@ class Gateway:
     def _update_grace_period(self, session: SellerSession, interval_seconds: float) -> None:
         """Start the period in an outage, and end it once the seller is heard here or elsewhere."""
         remaining_seconds = max(session.grace_seconds - interval_seconds, 0.0)
-        if session.grace_seconds > 0 and self._has_newer_connection(session):
+        if self._has_node_timed_out():
+            session.grace_seconds = 0.0
+        elif session.grace_seconds > 0 and self._has_newer_connection(session):
             session.grace_seconds = min(remaining_seconds, MAX_LAG_SECONDS)
+            session.is_grace_renewable = False
         elif self.outages.is_ongoing():
-            session.grace_seconds = GRACE_SECONDS
-        else:
-            session.grace_seconds = 0.0 if session.has_new_heartbeat() else remaining_seconds
+            session.grace_seconds = remaining_seconds
+            session.start_grace_period()
+        elif session.has_new_heartbeat():
+            session.grace_seconds = 0.0
+        elif session.grace_seconds > 0:
+            session.grace_seconds, session.is_grace_renewable = remaining_seconds, False
+
+    def _has_node_timed_out(self) -> bool:
+        """Return whether the other nodes may have declared this node's sellers offline."""
+        timeout_seconds = NODE_TIMEOUT_FACTOR * self.config.presence_timeout_seconds
+        return timeout_seconds < self.outages.measure_write_age() < math.inf
 
     def _has_newer_connection(self, session: SellerSession) -> bool:
         own, connections = session.presence, self.presence.list_connections(session.seller_id)
-        return any(own is None or item.connected_at > own.connected_at for item in connections)
+        return any(
+            own is None or own.is_superseded_by(item) or item.connected_at > own.connected_at
+            for item in connections
+        )
 
     def _measure_isolation(self, interval_seconds: float) -> None:
         """Update the time since the store last acknowledged this node's roster."""
@@ -192,20 +213,29 @@ class Gateway:
         """Apply the policy of another process with the same key; return whether it is confirmed."""
         if (own := session.presence) is None:
             return False
-        presences = self.presence.list_connections(session.seller_id)
+        presences = connections = self.presence.list_connections(session.seller_id)
         displaced = self._displaced_sessions.get(session.seller_id)
         if displaced and displaced.presence and displaced.presence.is_responsive:
             presences = [*presences, displaced.presence]
         other = next((item for item in presences if item.instance_id != own.instance_id), None)
         if other is None:
             session.overlap_seconds = 0.0
-            if own.has_second_node or own.second_node_policy not in (None, own.heartbeat.policy):
+            newest = self.presence.consents.get(session.seller_id, own.consent)
+            is_outdated = newest.is_newer_than(own.consent) and newest.heartbeat != own.heartbeat
+            if (
+                own.has_second_node
+                or own.second_node_policy not in (None, own.heartbeat.policy)
+                or (is_outdated and not own.is_adopted)
+            ):
                 # Its next greeting shows it any decision that the other process has stored.
                 self._connections[session].transport.abort()
             elif own.second_node_policy is not None:
                 session.update_presence(second_node_policy=None)
             return own.has_second_node
-        session.overlap_seconds += interval_seconds
+        # A gateway that has stopped never notices this process, and an outage delays its timeout.
+        is_mutual = other.second_node_policy is not None or other not in connections
+        if is_mutual and not self.outages.is_ongoing():
+            session.overlap_seconds += interval_seconds
         # The process before a restart is reported for as long as its gateway is thought to be live.
         max_overlap_seconds = (NODE_TIMEOUT_FACTOR + 1) * self.config.presence_timeout_seconds
         is_confirmed = session.overlap_seconds > max_overlap_seconds
@@ -279,8 +309,11 @@ class Gateway:
         self._register_session(session, connection)
         try:
             await _serve_channel(session.channel, partial(self._handle_seller_message, session))
-            if connection.close_code == handshake.FAILOVER_CLOSE_CODE or self.outages.is_ongoing():
-                session.grace_seconds = GRACE_SECONDS
+            is_failover = connection.close_code == handshake.FAILOVER_CLOSE_CODE
+            if self._has_node_timed_out():
+                session.grace_seconds = 0.0
+            elif is_failover or self.outages.is_ongoing():
+                session.start_grace_period()
         finally:
             session.is_disconnected = True
             if session.grace_seconds <= 0:
@@ -302,7 +335,7 @@ class Gateway:
                 self._abort_displaced_session(seller_id)
                 self._displaced_sessions[seller_id] = previous
         self.router.sessions[seller_id], self._connections[session] = session, connection
-        session.adopt_presence(earlier_connections)
+        session.adopt_presence(earlier_connections, previous)
         connection.accept_repeated_message = session.accept_repeated_heartbeat
 
     def _unregister_session(self, session: SellerSession) -> None:
@@ -335,6 +368,8 @@ class Gateway:
         self, session: SellerSession, message: Message
     ) -> Message | None:
         if isinstance(message, Heartbeat):
+            if session.session_number is None:  # Only a greeting finds an overdue audit.
+                await self._handle_seller_message(session, Hello())
             session.record_heartbeat(message)
             if (routed := self.router.sessions.get(session.seller_id)) is not None:
                 self._track_second_node(routed, 0.0)

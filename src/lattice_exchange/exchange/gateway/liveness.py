@@ -1,7 +1,8 @@
 """Finds the nodes that have stopped, without every node reading every other's heartbeat.
 
 A new node watches each peer until it has seen that peer's heartbeat advance, and afterwards only
-its successors on a ring. A process ID names one run of one node.
+its successors on a ring. While any of them is silent, it watches all peers, whose own watchers may
+have stopped too. A process ID names one run of one node.
 """
 
 import bisect
@@ -26,6 +27,7 @@ _HEARTBEAT_PREFIX = "presence/heartbeat/"
 _SUCCESSOR_COUNT = 4
 # After this long without a change of its own heartbeat, a node distrusts the others' silence.
 _MAX_UNCHANGED_SECONDS = 3.0
+_SUSPICION_SECONDS = 2.0
 
 
 class _NodeHeartbeat(msgspec.Struct, frozen=True):
@@ -56,9 +58,10 @@ class LivenessMonitor:
         self._process_id = process_id
         self._node_timeout_seconds = NODE_TIMEOUT_FACTOR * timeout_seconds
         # After a store outage, the other nodes need most of the timeout to write again.
-        self._poll_timer = IntervalTimer(timeout_seconds / 4)
+        self._poll_timer = IntervalTimer(max(timeout_seconds / 4, HEARTBEAT_INTERVAL_SECONDS))
         self._observations: dict[str, _Observation] = {}
         self._successor_ids: set[str] = set()
+        self._watched_ids: set[str] = set()
         self._visible_heartbeat_number = 0
         self._heartbeat_visible_at = -math.inf
 
@@ -92,12 +95,14 @@ class LivenessMonitor:
 
     async def find_stopped_peers(self) -> list[str]:
         """Poll the watched peers. Return those that this node itself saw silent for the timeout."""
+        max_silent_seconds = max((x.silent_seconds for x in self._observations.values()), default=0)
         watched = {
             peer_id: observation
             for peer_id, observation in self._observations.items()
             if peer_id in self._successor_ids
             or observation.initial_age_seconds is not None
             or observation.silent_seconds
+            or max_silent_seconds >= _SUSPICION_SECONDS
         }
         heartbeats = await self._read_heartbeats([self._process_id, *watched])
         interval_seconds = self._measure_interval(heartbeats.get(self._process_id))
@@ -109,6 +114,10 @@ class LivenessMonitor:
                 is_first = observation.initial_age_seconds == math.inf
                 observation.initial_age_seconds = age_seconds if is_first else None
                 observation.heartbeat_number, observation.silent_seconds = heartbeat.number, 0.0
+                was_unwatched = not is_first and peer_id not in self._watched_ids
+                if was_unwatched and age_seconds >= _SUSPICION_SECONDS:
+                    observation.silent_seconds = _SUSPICION_SECONDS
+        self._watched_ids = set(watched)
         return [
             x for x, item in watched.items() if item.silent_seconds >= self._node_timeout_seconds
         ]

@@ -24,7 +24,11 @@ class OutageTracker:
 
     def is_ongoing(self) -> bool:
         """Return whether a write is overdue."""
-        return time.monotonic() - self.written_at > _OUTAGE_THRESHOLD_SECONDS
+        return self.measure_write_age() > _OUTAGE_THRESHOLD_SECONDS
+
+    def measure_write_age(self) -> float:
+        """Return the seconds since `written_at`, including those in which the process stalled."""
+        return time.monotonic() - self.written_at
 
     def record_write(self) -> None:
         """Note that the store has just acknowledged a write."""

@@ -1,7 +1,8 @@
 """Which sellers can be reached now, and through which node. It does no I/O.
 
-Presence decides who is offered in a quote and where a request is routed. No payment's correctness
-depends on it, so it may lag by the bound of `PresenceFeed`, which keeps it current.
+Presence decides who is offered in a quote and where a request is routed. It may lag by the bound of
+`PresenceFeed`, which keeps it current. What a seller permits never comes from a connection's report
+alone, but from the seller's newest `Consent`, which a settlement reads from the store.
 """
 
 import hashlib
@@ -11,6 +12,7 @@ from functools import reduce
 import msgspec
 from cachetools import TTLCache
 
+from lattice_exchange.exchange.gateway.consent import Consent
 from lattice_exchange.protocol.seller_handshake import REFUSAL_MESSAGES, SECOND_NODE_MESSAGE
 from lattice_exchange.protocol.seller_messages import DENY_ALL, Heartbeat, Policy
 
@@ -33,6 +35,11 @@ class Presence(msgspec.Struct, frozen=True, kw_only=True):
             connected during this connection. It restricts the seller until it reconnects.
         has_second_node: Whether the two overlapped for longer than a restart can explain.
         change_number: Increases with each stored version.
+        key_hash: See `Consent`.
+        received_at: See `Consent`.
+        session_number: That of the `Hello` before `heartbeat`, or 0.
+        is_adopted: Whether `heartbeat` arrived on an earlier connection, and none on this one.
+        process_id: The run of the node that has stored this version.
     """
 
     format_version: int = 1
@@ -48,6 +55,24 @@ class Presence(msgspec.Struct, frozen=True, kw_only=True):
     second_node_policy: Policy | None = None
     has_second_node: bool = False
     change_number: int = 0
+    key_hash: str = ""
+    received_at: float = 0.0
+    session_number: int = 0
+    is_adopted: bool = False
+    process_id: str | None = None
+
+    @property
+    def consent(self) -> Consent:
+        """The consent that this connection has reported, which may not be the seller's newest."""
+        return Consent(self.heartbeat, self.key_hash, self.received_at)
+
+    def is_superseded_by(self, other: "Presence") -> bool:
+        """Return whether the seller's process has left this connection for that of `other`."""
+        if self.instance_id != other.instance_id:
+            return False
+        if self.session_number or other.session_number:
+            return self.session_number < other.session_number
+        return self.connected_at < other.connected_at and self.heartbeat != other.heartbeat
 
     @property
     def has_pilots_due(self) -> bool:
@@ -81,6 +106,8 @@ class PresenceView:
 
     Attributes:
         sellers: The presence of each connected seller, by seller ID.
+        consents: The newest known consent of each seller, whether or not it is connected.
+        unstored_consent_ids: The sellers whose consent `ConsentFeed` may have yet to store.
         peer_announcements: Those of each live peer, by process ID.
         is_initialized: Whether the running sellers have had time to connect since the exchange
             started. Until then, a seller's absence says nothing about it.
@@ -91,6 +118,8 @@ class PresenceView:
         self.node_id = node_id
         self.gateway_url = gateway_url
         self.sellers: dict[str, Presence] = {}
+        self.consents: dict[str, Consent] = {}
+        self.unstored_consent_ids: set[str] = set()
         self.peer_announcements: dict[str, Announcements] = {}
         self.is_initialized = False
         self.cache_version: str | None = None
@@ -137,15 +166,24 @@ class PresenceView:
         presence = self.sellers.get(seller_id)
         return presence is not None and presence.heartbeat.policy.approved_buyer_ids is not None
 
+    def get_policy(self, seller_id: str) -> Policy:
+        """Return what the seller permits, even while offline. An unknown policy is `DENY_ALL`."""
+        report = self.sellers.get(seller_id) or self.consents.get(seller_id)
+        return DENY_ALL if report is None else report.heartbeat.policy
+
     def has_declined_buyer(self, seller_id: str, buyer_id: str) -> bool:
-        """Return whether the seller is connected and its policy excludes `buyer_id`."""
-        presence = self.sellers.get(seller_id)
-        approved_ids = None if presence is None else presence.heartbeat.policy.approved_buyer_ids
+        """Return whether the result of `get_policy` excludes `buyer_id`."""
+        approved_ids = self.get_policy(seller_id).approved_buyer_ids
         return approved_ids is not None and buyer_id not in approved_ids
+
+    def apply_consent(self, seller_id: str, consent: Consent) -> None:
+        """Record `consent`, unless a newer one is known."""
+        if self._advance_consent(seller_id, consent) and seller_id in self._reports:
+            self._merge_reports(seller_id)
 
     def list_connections(self, seller_id: str) -> list[Presence]:
         """Return each responsive connection of `seller_id`, with its own unrestricted policy."""
-        return [item for item in self._reports.get(seller_id, {}).values() if item.is_responsive]
+        return [item for item in self._list_current_reports(seller_id) if item.is_responsive]
 
     def build_announcements(self) -> Announcements:
         """Return this node's current announcements."""
@@ -201,6 +239,8 @@ class PresenceView:
         """Record the state of this node's connection to `seller_id`; None if it has closed."""
         if presence != self._reports.get(seller_id, {}).get(_LOCAL_PROCESS_ID):
             self._local_changes[seller_id] = presence
+            if presence is not None:
+                self.unstored_consent_ids.add(seller_id)
             self.set_report(_LOCAL_PROCESS_ID, seller_id, presence)
 
     def set_report(self, process_id: str, seller_id: str, presence: Presence | None) -> None:
@@ -208,6 +248,7 @@ class PresenceView:
         reports = self._reports.setdefault(seller_id, {})
         if presence is not None:
             reports[process_id] = presence
+            self._advance_consent(seller_id, presence.consent)
         elif (closed := reports.pop(process_id, None)) is not None:
             self._discard_outdated_reports(closed, is_local=process_id == _LOCAL_PROCESS_ID)
         self._merge_reports(seller_id)
@@ -217,6 +258,16 @@ class PresenceView:
         if self._reports.get(seller_id, {}).pop(process_id, None) is not None:
             self._merge_reports(seller_id)
 
+    def _advance_consent(self, seller_id: str, consent: Consent) -> bool:
+        known = self.consents.get(seller_id)
+        if is_newer := known is None or consent.is_newer_than(known):
+            self.consents[seller_id] = consent
+        return is_newer
+
+    def _list_current_reports(self, seller_id: str) -> list[Presence]:
+        reports = self._reports.get(seller_id, {}).values()
+        return [item for item in reports if not any(map(item.is_superseded_by, reports))]
+
     def _discard_outdated_reports(self, closed: Presence, *, is_local: bool) -> None:
         """Keep a stopped node's older report of a seller from replacing that of `closed`.
 
@@ -224,7 +275,7 @@ class PresenceView:
         """
         reports = self._reports[closed.seller_id]
         for process_id, other in list(reports.items()):
-            if other.connected_at < closed.connected_at and other.heartbeat != closed.heartbeat:
+            if other.is_superseded_by(closed):
                 if process_id == _LOCAL_PROCESS_ID:
                     self._local_changes[closed.seller_id] = other
                 else:
@@ -233,7 +284,7 @@ class PresenceView:
                         self._outdated_reports[closed.seller_id, other.change_number] = None
 
     def _merge_reports(self, seller_id: str) -> None:
-        """Choose the newest connection, and permit only what every process of the seller does.
+        """Combine the newest connection, the newest consent and each other process's policy.
 
         After a failover, the old node briefly reports a connection of the same process too.
         """
@@ -248,15 +299,23 @@ class PresenceView:
             del self._reports[seller_id]
             self.sellers.pop(seller_id, None)
             return
-        newest = max(reports.values(), key=lambda item: (item.is_responsive, item.connected_at))
-        policies = [DENY_ALL if newest.has_second_node else newest.heartbeat.policy]
-        policies += filter(None, [newest.second_node_policy])
-        policies += [
+        newest = max(
+            self._list_current_reports(seller_id),
+            key=lambda item: (item.is_responsive, item.connected_at),
+        )
+        consent, heartbeat = self.consents[seller_id], newest.heartbeat
+        if consent.is_newer_than(newest.consent):
+            heartbeat = consent.heartbeat
+        policies = [DENY_ALL if newest.has_second_node else heartbeat.policy]
+        other_policies = [*filter(None, [newest.second_node_policy])]
+        other_policies += [
             item.heartbeat.policy
             for item in self.list_connections(seller_id)
             if item.instance_id != newest.instance_id
         ]
+        if other_policies:  # Two processes number their heartbeats independently.
+            policies += [newest.heartbeat.policy, *other_policies]
         heartbeat = msgspec.structs.replace(
-            newest.heartbeat, policy=reduce(Policy.intersect_with, policies)
+            heartbeat, policy=reduce(Policy.intersect_with, policies)
         )
         self.sellers[seller_id] = msgspec.structs.replace(newest, heartbeat=heartbeat)

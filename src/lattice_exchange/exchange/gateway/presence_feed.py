@@ -8,12 +8,14 @@ An answer must not rest on what the node has missed or cannot know yet. So it fi
 
 import asyncio
 import math
+import random
 import time
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
+from lattice_exchange.exchange.gateway.consent_feed import ConsentFeed
 from lattice_exchange.exchange.gateway.liveness import LivenessMonitor
 from lattice_exchange.exchange.gateway.presence import Presence, PresenceView
 from lattice_exchange.exchange.gateway.rosters import (
@@ -53,6 +55,7 @@ class PresenceFeed:
     """Follows the announced rosters, and removes stopped nodes from the feed.
 
     Attributes:
+        consents: It is read together with the rosters.
         has_gap: Set when `poll_rosters` is due, because an event is missing.
     """
 
@@ -66,6 +69,7 @@ class PresenceFeed:
     ) -> None:
         self._store = store
         self.view = view
+        self.consents = ConsentFeed(store, view)
         self._publisher = publisher
         self._liveness = LivenessMonitor(store, publisher.process_id, timeout_seconds)
         self._peers: dict[str, _Peer] = {}
@@ -105,9 +109,11 @@ class PresenceFeed:
         self._update_liveness()
         if not self.view.is_initialized:
             self.view.is_initialized = self._has_initialized_peer() or self._have_arrivals_ended()
-        for process_id in stopped_ids[:1]:  # Its other watchers may remove the rest meanwhile.
-            await self._store.set_feed_entry(FEED_NAME, process_id, None)
-            self._events.publish_event(FEED_NAME)
+        for process_id in random.sample(stopped_ids, len(stopped_ids)):
+            if process_id in self._peers:  # Its other watchers may have removed it meanwhile.
+                await self._store.set_feed_entry(FEED_NAME, process_id, None)
+                self._events.publish_event(FEED_NAME)
+                await self.poll_rosters()
 
     async def close(self) -> None:
         """Cancel the pending reads."""
@@ -151,6 +157,7 @@ class PresenceFeed:
 
     async def _read_changes(self) -> None:
         started_at = time.monotonic()
+        await self.consents.read_changes()
         await self._read_feed()
         outdated = {
             process_id: peer
@@ -196,6 +203,12 @@ class PresenceFeed:
             changes: dict[str, Presence | None] = {
                 seller_id: presences.get(build_seller_key(peer.roster.node_id, seller_id))
                 for seller_id in _list_outdated_ids(peer)
+            }
+            # The node's next run writes to the same keys, and reports those connections itself.
+            changes |= {
+                seller_id: None
+                for seller_id, presence in changes.items()
+                if presence and presence.process_id not in (None, process_id)
             }
             changes |= dict.fromkeys(peer.sellers.keys() - peer.roster.change_numbers.keys())
             self._apply_changes(process_id, changes)

@@ -27,6 +27,8 @@ PUBLICATION_INTERVAL_SECONDS = 0.25
 
 # An unchanged roster is written again, in case a delayed write has replaced it or its entry.
 _RENEWAL_SECONDS = 60.0
+# Sellers leave a gateway that is silent for this long.
+_STALL_SECONDS = 6.0
 
 
 class Roster(msgspec.Struct, frozen=True):
@@ -77,6 +79,7 @@ class RosterPublisher:
         self._changes: dict[str, Presence | None] = {}
         self._write_number = 0
         self._roster_written_at = self._heartbeat_tick = -math.inf
+        self._called_at = math.inf
         self._is_announced = False
 
     def count_sellers(self) -> int:
@@ -89,6 +92,9 @@ class RosterPublisher:
 
     async def publish_roster(self) -> None:
         """Write and announce this node's changes, and write its heartbeat if that is due."""
+        previous_time, self._called_at = self._called_at, time.monotonic()
+        if self._called_at - previous_time > _STALL_SECONDS:
+            return  # The gateway has yet to notice the connections that closed during the stall.
         self._changes |= self._view.pop_local_changes()
         announcements, now = self._view.build_announcements(), time.monotonic()
         # A failed attempt may have been stored, so its number is never used again. The clock keeps
@@ -106,7 +112,10 @@ class RosterPublisher:
             await self._write_with_heartbeat(number, [])
 
     async def _write_roster(self, number: int, announcements: Announcements) -> None:
-        changed = [replace(x, change_number=number) for x in self._changes.values() if x]
+        changed = [
+            replace(presence, change_number=number, process_id=self.process_id)
+            for presence in filter(None, self._changes.values())
+        ]
         numbers = {
             seller_id: change_number
             for seller_id, change_number in self._roster.change_numbers.items()

@@ -31,6 +31,7 @@ GRACE_SECONDS = 15.0
 
 # A paused seller has not rejected the request: it accepts the same one after it resumes.
 _RETRYABLE_REFUSALS = TRANSIENT_REFUSALS | {RefusalCode.PAUSED}
+_CLOCK_TICK_SECONDS = 0.001
 _REQUESTS_PER_SECOND = 20.0
 _MAX_REQUEST_BURST = 200.0
 
@@ -73,6 +74,9 @@ class SellerSession:
         silent_seconds: Time since the last heartbeat during which this node was running.
         grace_seconds: How much longer the seller stays offered although it is silent or
             disconnected, because the fault may be this node's.
+        is_grace_renewable: Whether an outage may restart `grace_seconds`. Only the first outage
+            after a heartbeat does.
+        session_number: That of the seller's `Hello`, or None before it.
         overlap_seconds: Time for which another process of the seller has also been connected.
         tasks: Work that ends with the connection.
     """
@@ -94,22 +98,49 @@ class SellerSession:
         self._notice = GatewayNotice()
         self.presence: Presence | None = None
         self.silent_seconds = self.grace_seconds = 0.0
+        self.is_grace_renewable = False
+        self.session_number: int | None = None
         self.is_audit_overdue = self.has_pending_audit = False
         self.is_disconnected = self.is_closed = False
         self._encoded_heartbeat = b""
         self._request_tokens = TokenBucket(_REQUESTS_PER_SECOND, _MAX_REQUEST_BURST)
         self.tasks: KeyedTasks[None] = KeyedTasks(f"seller {seller_id}")
 
-    def adopt_presence(self, connections: Iterable[Presence]) -> None:
-        """Report the latest of this process's earlier `connections` until the first heartbeat."""
-        earlier = [item for item in connections if item.instance_id == self.instance_id]
+    def adopt_presence(
+        self, connections: Iterable[Presence], previous: "SellerSession | None"
+    ) -> None:
+        """Report the latest of this process's earlier `connections` until the first heartbeat.
+
+        A presence that the `previous` session at this node had adopted keeps its deadline, and one
+        that another node has adopted is ignored. Connecting alone therefore renews nothing.
+        """
+        inherited = previous.presence if previous else None
+        earlier = [
+            item
+            for item in connections
+            if item.instance_id == self.instance_id and (not item.is_adopted or item == inherited)
+        ]
         latest = max(earlier, key=lambda item: item.connected_at, default=None)
         # A restriction by a second node ends only through a greeting.
-        if latest is not None and latest.second_node_policy is None:
-            view, self.presence, self.grace_seconds = self._presence_view, latest, GRACE_SECONDS
-            self.update_presence(
-                node_id=view.node_id, gateway_url=view.gateway_url, connected_at=time.time()
-            )
+        if latest is None or latest.second_node_policy is not None:
+            return
+        self.presence, self.grace_seconds, self.is_grace_renewable = latest, GRACE_SECONDS, True
+        if previous is not None and latest.is_adopted:
+            self.grace_seconds = previous.grace_seconds
+            self.is_grace_renewable = previous.is_grace_renewable
+            self.silent_seconds = previous.silent_seconds
+        view = self._presence_view
+        self.update_presence(
+            node_id=view.node_id,
+            gateway_url=view.gateway_url,
+            connected_at=time.time(),
+            is_adopted=True,
+        )
+
+    def start_grace_period(self) -> None:
+        """Give the seller `GRACE_SECONDS`, unless it has had them since its latest heartbeat."""
+        if self.is_grace_renewable:
+            self.grace_seconds = GRACE_SECONDS
 
     def admit_request(self) -> None:
         """Take one request from the token bucket, since each may cost a write to the store."""
@@ -118,8 +149,13 @@ class SellerSession:
 
     def record_heartbeat(self, heartbeat: Heartbeat) -> None:
         """Publish the status in `heartbeat`, and mark the seller responsive."""
-        self.silent_seconds = 0.0
+        self.silent_seconds, self.is_grace_renewable = 0.0, True
         self._encoded_heartbeat = encode_frame("notification", 0, heartbeat)
+        previous = self.presence
+        if previous is not None and not previous.is_adopted and previous.heartbeat == heartbeat:
+            self.update_presence(is_responsive=True)
+            return
+        known = self._presence_view.consents.get(self.seller_id)
         self.presence = self.presence or Presence(
             seller_id=self.seller_id,
             node_id=self._presence_view.node_id,
@@ -129,13 +165,20 @@ class SellerSession:
             heartbeat=heartbeat,
             instance_id=self.instance_id,
         )
-        self.update_presence(is_responsive=True, heartbeat=heartbeat)
+        self.update_presence(
+            is_responsive=True,
+            is_adopted=False,
+            heartbeat=heartbeat,
+            key_hash=self.key_hash,
+            received_at=max(time.time(), known.received_at + _CLOCK_TICK_SECONDS if known else 0),
+            session_number=self.session_number or 0,
+        )
 
     def accept_repeated_heartbeat(self, frame: bytes) -> bool:
         """Reset `silent_seconds` and return True if that is all that `frame` would change."""
         is_responsive = self.presence is not None and self.presence.is_responsive
         if is_repeated := is_responsive and frame == self._encoded_heartbeat:
-            self.silent_seconds = 0.0
+            self.silent_seconds, self.is_grace_renewable = 0.0, True
         return is_repeated
 
     def has_new_heartbeat(self) -> bool:

@@ -155,6 +155,7 @@ class PaymentService:
                 if not is_paused and payment.payment_id not in expired_ids:
                     self.start_settlement(payment)
             await asyncio.gather(*map(self.deliveries.cancel_job, expired_ids))
+            await asyncio.gather(*map(self._void_if_declined, stalled))
 
     async def void_payment(
         self, payment_id: str, reason: str, seller_id: str | None = None
@@ -176,6 +177,14 @@ class PaymentService:
         except RateLimitError:
             if await self.ledger.get_payment(payment_id) is None:
                 raise
+
+    async def _void_if_declined(self, payment: Payment) -> None:
+        """Void a payment that is waiting for an audit, if a seller's known policy excludes it."""
+        view = self.presence_feed.view
+        known_ids = [x.seller_id for x in payment.lines if x.seller_id in view.consents]
+        is_declined = any(view.has_declined_buyer(x, payment.buyer_id) for x in known_ids)
+        if is_declined and (cause := await self._check_parties(payment)):
+            await self.void_payment(payment.payment_id, *cause)
 
     async def _run_settlement(self, payment: Payment) -> Payment:
         payment = await self._settle_payment(payment)
@@ -227,8 +236,12 @@ class PaymentService:
 
     async def _check_parties(self, payment: Payment) -> _VoidCause | None:
         """Return a cause if a party is inactive, or a clinic has withdrawn its approval."""
-        await asyncio.gather(self.directory.refresh_state(), self.presence_feed.catch_up())
         seller_ids = [line.seller_id for line in payment.lines]
+        await asyncio.gather(
+            self.directory.refresh_state(),
+            self.presence_feed.catch_up(),
+            self.presence_feed.consents.refresh_consents(seller_ids),
+        )
         for seller_id in (None, *seller_ids):
             if self.directory.require_party(seller_id or payment.buyer_id).status != "active":
                 return _VoidCause(ErrorCode.ACCOUNT_SUSPENDED, seller_id)

@@ -1,5 +1,6 @@
 """A node's standing in the market: its certificate, the schema and its account statement."""
 
+import itertools
 import logging
 import time
 from pathlib import Path
@@ -23,6 +24,7 @@ from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import StoredStatement
 
 _logger = logging.getLogger(__name__)
+_session_numbers = itertools.count(1)
 
 
 async def start_session(state: SellerState, channel: Channel) -> Welcome:
@@ -33,9 +35,8 @@ async def start_session(state: SellerState, channel: Channel) -> Welcome:
             schemas would probe a file: each one shows whether the file has a label that it lacks.
     """
     schema_hash = state.get_settings().schema_hash
-    welcome = await channel.send_request(
-        Hello(schema_hash), Welcome, timeout_seconds=REQUEST_TIMEOUT_SECONDS
-    )
+    hello = Hello(schema_hash, next(_session_numbers))
+    welcome = await channel.send_request(hello, Welcome, timeout_seconds=REQUEST_TIMEOUT_SECONDS)
     if welcome.schema_hash != schema_hash:
         with state.edit_settings() as settings:
             if welcome.schema is None or schema_hash is not None:

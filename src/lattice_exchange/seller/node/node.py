@@ -19,6 +19,7 @@ from lattice_exchange.seller.node import membership
 from lattice_exchange.seller.node.diagnosis import describe_failure
 from lattice_exchange.seller.node.dialer import Dialer
 from lattice_exchange.seller.node.enrollment import OFFER_INTERVAL_SECONDS, Enroller
+from lattice_exchange.seller.node.heartbeats import HeartbeatSequencer, get_reported_policy
 from lattice_exchange.seller.node.keepalive import compute_tick_delay
 from lattice_exchange.seller.node.listing import ListingService
 from lattice_exchange.seller.node.outbox import Outbox
@@ -66,6 +67,7 @@ class SellerNode:
         self.enroller = Enroller(config, state, self.replicator, self._enrollment_worker)
         self.listing = ListingService(state, self.replicator, self._request_worker)
         self.training = TrainingService(state, self.replicator, self._request_worker)
+        self._heartbeats = HeartbeatSequencer(state, self.replicator, self.build_heartbeat)
         self._changes = ChangeSignal()
         self._channel: Outbox | None = None
         self._dialer = Dialer(config, state, self._run_connection)
@@ -96,7 +98,9 @@ class SellerNode:
             case CloseTraining():
                 return self.training.close_session(request)
             case messages.PossessionChallenge():
-                return await self.listing.answer_challenge(request)
+                answer = await self.listing.answer_challenge(request)
+                await self._send_current_policy(channel)
+                return answer
             case messages.EnrollmentChallenge():
                 return await self.enroller.answer_challenge(request, channel)
             case messages.EnrollmentVerdict():
@@ -109,11 +113,17 @@ class SellerNode:
         settings, is_enrolling = self.state.get_settings(), segments.is_enrolling(self.state)
         return messages.Heartbeat(
             commitment_id=segments.find_quotable_id(self.state),
-            policy=settings.policy if settings.pause_reason is None else messages.DENY_ALL,
+            policy=get_reported_policy(self.state),
             budget=self.accountant.summarize_budget(segments.select_reported_batches(self.state)),
             is_enrolling=is_enrolling,
             has_enrollment_problem=settings.enrollment_problem is not None and not is_enrolling,
         )
+
+    async def _send_current_policy(self, channel: Outbox) -> None:
+        """Send a heartbeat now, so that the payments of an audit are checked against its policy."""
+        while (heartbeat := self._heartbeats.refresh_heartbeat()) is None:
+            await self.replicator.confirm_checkpoint(channel)
+        await channel.send_notification(heartbeat)
 
     async def _recover_records(self) -> None:
         """Complete an interrupted erasure or migration, retrying until it succeeds."""
@@ -157,6 +167,7 @@ class SellerNode:
         welcome = await membership.start_session(self.state, channel)
         self.replicator.recover_checkpoint(welcome.checkpoint)
         self.listing.record_welcome(welcome)
+        self._heartbeats.start_session(welcome.sequence_number)
         is_recovered.set()
         self._channel = channel
         try:
@@ -170,9 +181,9 @@ class SellerNode:
         while True:
             if state_version != self.state.get_version():
                 self._checkpoint_file.synchronize_state()
-                # A heartbeat discloses the outcome of a charged step, so it waits like a release.
-                if self.replicator.is_spending_confirmed():
-                    state_version, heartbeat = self.state.get_version(), self.build_heartbeat()
+                is_confirmed = self.replicator.is_spending_confirmed()
+                state_version = self.state.get_version() if is_confirmed else None
+                heartbeat = self._heartbeats.refresh_heartbeat()
                 self._changes.notify_waiters()
             version = self._changes.version
             if heartbeat is not None:
