@@ -14,6 +14,7 @@ from lattice_exchange.exchange.provisioning import (
     MarketKeys,
     NodeEndpoint,
     provision_node,
+    read_shared_settings,
 )
 from lattice_exchange.protocol.config_files import read_config_file
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
@@ -48,7 +49,8 @@ def initialize_node(
     store = load_store_config(store_file) if store_file else embedded_store
     _require_same_store(directory / "nodes", store)
     settings = _read_settings(directory / "nodes" / node_id / CONFIG_FILE_NAME, host)
-    keys = MarketKeys.load_or_create(directory / "keys")
+    node_config_files = list(directory.glob(f"nodes/*/{CONFIG_FILE_NAME}"))
+    keys = MarketKeys.load_or_create(directory / "keys", node_config_files)
     endpoint = NodeEndpoint(host, api_port, gateway_port, listen_host or host)
     config_file = provision_node(
         directory / "nodes" / node_id,
@@ -56,7 +58,7 @@ def initialize_node(
         endpoint,
         keys,
         store,
-        {"worker_count": worker_count, **settings},
+        {"worker_count": worker_count, **(settings or read_shared_settings(node_config_files))},
     )
     config = load_config(config_file)
     summary = {

@@ -1,6 +1,6 @@
 """Creation of a market's keys, and of a self-contained directory for each exchange node."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, NamedTuple, Self
@@ -10,12 +10,23 @@ import msgspec
 from lattice_exchange.exchange.config import ExchangeConfig
 from lattice_exchange.exchange.parties.api_keys import generate_secret, hash_secret
 from lattice_exchange.protocol.certificates import CertificateAuthority
+from lattice_exchange.protocol.config_files import read_config_file
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.files import write_private_file
 from lattice_exchange.protocol.signatures import generate_signing_key_pem
 from lattice_exchange.protocol.tls import TlsFiles
 from lattice_exchange.store.config import MongoConfig, StoreConfig
 
 CONFIG_FILE_NAME = "config.toml"
+# Each node has a copy of these.
+_SHARED_KEY_FILE_NAMES = ("ca.pem", "ca.key", "signing.key")
+_SHARED_SETTING_NAMES = (
+    "buyer_stores",
+    "market",
+    "max_upload_bytes",
+    "task_lifetime_seconds",
+    "unsold_quote_retention_seconds",
+)
 
 
 class NodeEndpoint(NamedTuple):
@@ -36,8 +47,14 @@ class MarketKeys:
     operator_api_key: str
 
     @classmethod
-    def load_or_create(cls, directory: Path) -> Self:
-        """Read the keys in `directory`, generating those that do not exist."""
+    def load_or_create(cls, directory: Path, node_config_files: Iterable[Path] = ()) -> Self:
+        """Read the keys in `directory`. They are generated only for a market without nodes.
+
+        Raises:
+            LatticeError: A key is absent, or differs from that of one of `node_config_files`.
+        """
+        for config_file in node_config_files:
+            _require_node_keys(directory, config_file)
         authority = CertificateAuthority.load_or_create(directory)
         if not (directory / "signing.key").exists():
             write_private_file(directory / "signing.key", generate_signing_key_pem())
@@ -45,6 +62,14 @@ class MarketKeys:
         if not operator_key_file.exists():
             write_private_file(operator_key_file, generate_secret("lxk").encode())
         return cls(directory, authority, operator_key_file.read_text().strip())
+
+
+def read_shared_settings(node_config_files: Iterable[Path]) -> dict[str, object]:
+    """Return the first node's settings that apply to the whole market, for an added node."""
+    if (config_file := min(node_config_files, default=None)) is None:
+        return {}
+    settings = read_config_file(config_file, dict[str, object])
+    return {name: settings[name] for name in _SHARED_SETTING_NAMES if name in settings}
 
 
 def provision_node(
@@ -94,6 +119,21 @@ def provision_node(
     msgspec.convert(fields, ExchangeConfig)  # Fails here instead of in the node's process.
     write_private_file(directory / CONFIG_FILE_NAME, msgspec.toml.encode(fields))
     return directory / CONFIG_FILE_NAME
+
+
+def _require_node_keys(directory: Path, config_file: Path) -> None:
+    for name in (*_SHARED_KEY_FILE_NAMES, "operator-api-key"):
+        key_file, node_file = directory / name, config_file.parent / "keys" / name
+        if not key_file.exists():
+            problem = f"does not exist, but {config_file} was created from it"
+        elif node_file.exists() and node_file.read_text().split() != key_file.read_text().split():
+            problem = f"differs from {node_file}"
+        else:
+            continue
+        raise LatticeError(
+            ErrorCode.INVALID_FILE,
+            f"{key_file} {problem}; copy the market's keys to {directory}. Nothing was changed",
+        )
 
 
 def _copy_private_file(source: Path, destination: Path) -> str:

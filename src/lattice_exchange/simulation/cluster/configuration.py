@@ -11,6 +11,7 @@ from lattice_exchange.exchange.provisioning import (
     MarketKeys,
     NodeEndpoint,
     provision_node,
+    read_shared_settings,
 )
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.seller.config import SellerConfig, write_config
@@ -47,7 +48,8 @@ def configure_cluster(
             ErrorCode.INVALID_REQUEST, f"replica_count must be 1 or 3, got {options.replica_count}"
         )
     market.validate_party_ids()
-    keys = MarketKeys.load_or_create(state_directory / "keys")
+    node_config_files = state_directory.glob(f"exchanges/*/{CONFIG_FILE_NAME}")
+    keys = MarketKeys.load_or_create(state_directory / "keys", node_config_files)
     state = _load_or_create_state(state_directory, keys, options)
     _add_exchange_nodes(state, state_directory, keys, options, len(market.list_seller_ids()))
     _add_sellers(state, state_directory, keys, options, market)
@@ -124,6 +126,7 @@ def _add_exchange_nodes(
     settings = {
         "worker_count": worker_count,
         "result_cache_bytes_per_worker": compute_cache_bytes(seller_count),
+        **read_shared_settings(Path(node.config_file) for node in state.list_processes("exchange")),
         **options.exchange_settings,
     }
     store = _configure_store(state, state_directory)
