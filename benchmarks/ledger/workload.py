@@ -49,7 +49,7 @@ async def prepare_market(config: StoreConfig) -> None:
             ],
             *[
                 ledger.record_deposit(
-                    build_buyer_account_id(f"b{index}"), 10**12, idempotency_key="start"
+                    build_buyer_account_id(f"b{index}"), 10**12, idempotency_key=f"start-{index}"
                 )
                 for index in range(BUYER_COUNT)
             ],

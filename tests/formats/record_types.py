@@ -50,6 +50,8 @@ DOCUMENT_TYPES = {
     "ledger/payment/*": ledger_types.Payment,
     "ledger/retired/*": bool,
     "ledger/statement/*": list[tuple[int, ledger_types.StatementLine]],
+    "ledger/transfer-owner/*": str,
+    "lost/*": None,
     "market/prior-sample": market_cache._PriorSample,
     "migration/lineages": lineage_migration._MigrationCheckpoint,
     "node/*": NodeStatus,

@@ -46,7 +46,7 @@ QUOTES = {
 ALL_COMMITMENT_IDS = frozenset({"x0", "x1", "y0", "y1"})
 SETUP_COMMANDS = [
     TransferFunds(EntryKind.DEPOSIT, "buyer:a", 100, "setup"),
-    TransferFunds(EntryKind.DEPOSIT, "buyer:b", 100, "setup"),
+    TransferFunds(EntryKind.DEPOSIT, "buyer:b", 100, "setup-b"),
     PublishCommitment("x", "x0", None),
     PublishCommitment("y", "y0", None),
 ]
@@ -145,7 +145,7 @@ class EscrowModel:
         return None
 
     def transfer_funds(self, command):
-        key = (command.account_id, command.idempotency_key)
+        key = ("transfer", command.idempotency_key)
         if key not in self.outcomes:
             is_deposit = command.kind is EntryKind.DEPOSIT
             refusal = self.find_debit_refusal(
@@ -155,7 +155,9 @@ class EscrowModel:
             if self.outcomes[key][1] == "ok":
                 self.available[command.account_id] += command.amount_cents * (is_deposit or -1)
         first_command, answer = self.outcomes[key]
-        requests = {(item.kind, item.amount_cents) for item in (first_command, command)}
+        requests = {
+            (item.account_id, item.kind, item.amount_cents) for item in (first_command, command)
+        }
         return answer if len(requests) == 1 else "idempotency_conflict"
 
     def hold_payment(self, command):

@@ -1,17 +1,31 @@
 """`lattice ledger`: verify, back up and restore a store."""
 
 import asyncio
+import sys
 from collections.abc import Awaitable, Callable, Mapping
 from contextlib import AsyncExitStack
 from pathlib import Path
 from typing import Annotated
 
+import msgspec
 import typer
 
 from lattice_exchange.cli.output import JsonOption, print_result
 from lattice_exchange.exchange.parties.directory import Directory
-from lattice_exchange.ledger.backup import read_backup, restore_backup, write_backup
+from lattice_exchange.exchange.settlement.sold_documents import (
+    MissingDocument,
+    find_missing_documents,
+    repair_buyer_store,
+)
+from lattice_exchange.ledger.backup import (
+    read_backup,
+    restore_backup,
+    restore_buyer_store,
+    write_backup,
+)
+from lattice_exchange.ledger.backup_succession import describe_store
 from lattice_exchange.ledger.verification import (
+    MAX_PROBLEM_COUNT,
     VerificationReport,
     verify_documents,
     verify_store,
@@ -36,8 +50,12 @@ BackupArgument = Annotated[Path, typer.Argument(exists=True, dir_okay=False)]
 
 @app.command("verify")
 def verify_ledger(config_file: ConfigOption, as_json: JsonOption = False) -> None:
-    """Replay the journal against the balances. Exits with 1 if they disagree."""
-    _print_report(_run_on_stores(config_file, lambda store, _: verify_store(store)), as_json)
+    """Replay the journal against the stored rows. Exits with 1 if they disagree."""
+
+    async def verify_stores(store: Store, buyer_stores: Mapping[str, Store]) -> VerificationReport:
+        return await _add_missing_documents(await verify_store(store), store, buyer_stores)
+
+    _print_report(_run_on_stores(config_file, verify_stores), as_json)
 
 
 @app.command("backup")
@@ -59,7 +77,8 @@ def back_up_store(
                     ErrorCode.INVALID_REQUEST,
                     f"{config_file} lacks buyer_stores.{name}; pass a node's configuration",
                 )
-        return await write_backup(store, output_file, buyer_stores)
+        report = await write_backup(store, output_file, buyer_stores)
+        return await _add_missing_documents(report, store, buyer_stores)
 
     _print_report(_run_on_stores(config_file, save_stores), as_json)
 
@@ -72,15 +91,47 @@ def verify_backup(backup_file: BackupArgument, as_json: JsonOption = False) -> N
 
 @app.command("restore")
 def restore_store(
-    backup_file: BackupArgument, config_file: ConfigOption, as_json: JsonOption = False
+    backup_file: BackupArgument,
+    config_file: ConfigOption,
+    buyer_store_name: Annotated[
+        str | None,
+        typer.Option("--buyer-store", help="Only add what this store lacks, and keep the ledger."),
+    ] = None,
+    as_json: JsonOption = False,
 ) -> None:
     """Load a backup into empty stores of either engine."""
-    report = _run_on_stores(
-        config_file,
-        lambda store, buyer_stores: restore_backup(store, backup_file, buyer_stores),
-        may_create=True,
-    )
-    _print_report(report, as_json)
+
+    async def restore_stores(store: Store, buyer_stores: Mapping[str, Store]) -> VerificationReport:
+        if (name := buyer_store_name) is None:
+            return await restore_backup(store, backup_file, buyer_stores)
+        if name not in buyer_stores:
+            raise LatticeError(
+                ErrorCode.INVALID_REQUEST, f"{config_file} lacks buyer_stores.{name}"
+            )
+        await restore_buyer_store(store, backup_file, name, buyer_stores[name])
+        for lost in await repair_buyer_store(store, name, buyer_stores[name]):
+            print(
+                f"warning: {_describe_missing(lost)}; its buyer must upload it again",
+                file=sys.stderr,
+            )
+        return await verify_store(store)
+
+    _print_report(_run_on_stores(config_file, restore_stores, may_create=True), as_json)
+
+
+async def _add_missing_documents(
+    report: VerificationReport, store: Store, buyer_stores: Mapping[str, Store]
+) -> VerificationReport:
+    if report.problems:
+        return report
+    missing = await find_missing_documents(store, buyer_stores)
+    problems = list(map(_describe_missing, missing[:MAX_PROBLEM_COUNT]))
+    return msgspec.structs.replace(report, problems=problems)
+
+
+def _describe_missing(missing: MissingDocument) -> str:
+    payment_id = missing.payment.payment_id
+    return f"{describe_store(missing.store_name)} lacks {missing.key} of payment {payment_id}"
 
 
 def _run_on_stores(
@@ -92,8 +143,16 @@ def _run_on_stores(
     main_config = load_store_config(config_file)
     buyer_configs = load_buyer_store_configs(config_file)
     for config in (main_config, *buyer_configs.values()):
-        if isinstance(config, SqliteConfig) and not may_create and not Path(config.path).exists():
+        if not isinstance(config, SqliteConfig) or Path(config.path).exists():
+            continue
+        if not may_create:
             raise LatticeError(ErrorCode.NOT_FOUND, f"the store {config.path} does not exist")
+        if not Path(config.path).is_absolute():
+            raise LatticeError(
+                ErrorCode.INVALID_REQUEST,
+                f"path={config.path!r} in {config_file} must be absolute, because a node with "
+                "another working directory would start with an empty store",
+            )
 
     async def enter_store(stack: AsyncExitStack, config: StoreConfig) -> Store:
         store = await open_store(config)

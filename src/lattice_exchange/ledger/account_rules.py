@@ -35,13 +35,18 @@ def require_available_funds(account: Account, amount_cents: int) -> None:
 
 
 class TransferFunds(msgspec.Struct, frozen=True):
-    """Move money into or out of the market."""
+    """Move money into or out of the market. All accounts share one namespace of keys.
+
+    Attributes:
+        is_key_used: Some account has an outcome for the key. Releases up to 0.2.0 stored no owner.
+    """
 
     kind: Literal[EntryKind.DEPOSIT, EntryKind.WITHDRAWAL]
     account_id: str
     amount_cents: int
     idempotency_key: str
     allow_suspended: bool = False
+    is_key_used: bool = False
 
     def __post_init__(self) -> None:
         validate_account_id(self.account_id)
@@ -49,13 +54,15 @@ class TransferFunds(msgspec.Struct, frozen=True):
         validate_text(idempotency_key=self.idempotency_key)
 
     def list_required_keys(self, rows: Mapping[str, bytes | None]) -> list[str]:
-        return [self._build_outcome_key(), keys.ACCOUNT_PREFIX + self.account_id]
+        owner_key = keys.TRANSFER_OWNER_PREFIX + self.idempotency_key
+        return [self._build_outcome_key(), owner_key, keys.ACCOUNT_PREFIX + self.account_id]
 
     def apply_to_state(self, state: LedgerState) -> Transfer:
         outcome_key, request = self._build_outcome_key(), f"{self.kind} {self.amount_cents}"
         outcome = find_outcome(state, outcome_key, request)
         if outcome is not None and outcome.transfer is not None:
             return outcome.transfer
+        self._claim_key(state)
         try:
             self._check_funds(state)
         except LatticeError as refusal:
@@ -77,6 +84,15 @@ class TransferFunds(msgspec.Struct, frozen=True):
         state.put_row(outcome_key, Outcome(request, transfer=transfer))
         return transfer
 
+    def _claim_key(self, state: LedgerState) -> None:
+        owner_key = keys.TRANSFER_OWNER_PREFIX + self.idempotency_key
+        if self.is_key_used or state.get_row(owner_key, str) is not None:
+            raise LatticeError(
+                ErrorCode.IDEMPOTENCY_CONFLICT,
+                "idempotency_key was already used for a transfer of another party",
+            )
+        state.put_row(owner_key, self.account_id)
+
     def _check_funds(self, state: LedgerState) -> None:
         if self.kind is EntryKind.WITHDRAWAL:
             account = state.get_account(self.account_id)
@@ -89,8 +105,7 @@ class TransferFunds(msgspec.Struct, frozen=True):
             )
 
     def _build_outcome_key(self) -> str:
-        # The operator chooses these keys, so they do not share the buyer's namespace.
-        return keys.build_idempotency_key(f"transfer:{self.account_id}", self.idempotency_key)
+        return keys.build_transfer_outcome_key(self.account_id, self.idempotency_key)
 
 
 class SetAccountSuspended(msgspec.Struct, frozen=True):

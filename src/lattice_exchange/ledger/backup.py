@@ -10,7 +10,8 @@ import os
 import re
 import struct
 import tempfile
-from collections.abc import AsyncGenerator, Mapping
+import time
+from collections.abc import AsyncGenerator, AsyncIterable, Mapping
 from contextlib import aclosing
 from pathlib import Path
 from types import MappingProxyType
@@ -18,6 +19,7 @@ from types import MappingProxyType
 import msgspec
 
 from lattice_exchange.ledger import keys
+from lattice_exchange.ledger.backup_succession import describe_lost_document, describe_store
 from lattice_exchange.ledger.state import decode_head
 from lattice_exchange.ledger.types import LedgerHead
 from lattice_exchange.ledger.verification import VerificationReport, verify_documents
@@ -36,6 +38,8 @@ from lattice_exchange.store.base import (
 from lattice_exchange.store.leases import LEASE_PREFIXES
 
 BACKUP_FORMAT_VERSION = 1
+# It is present in a buyer store while `restore_buyer_store` loads it.
+RESTORE_MARKER_KEY = "restore/incomplete"
 
 # The documents have the meaning that the second version gives them.
 _HEADER = b"lattice-exchange backup %d store %d\n" % (BACKUP_FORMAT_VERSION, STORE_FORMAT_VERSION)
@@ -47,6 +51,8 @@ _BATCH_BYTES = 4 * 1024 * 1024
 _BATCH_DOCUMENT_COUNT = 1000
 # It is followed by a store's name, which has no space, a space, and the document's own key.
 _BUYER_STORE_PREFIX = "~buyer-store "
+# What buyers keep in their store. It tells their documents from the others in a shared store.
+_BUYER_KEY_PREFIXES = ("blob-chunk/", "blob/prepared/", "blob/task/", "lost/", "quote/", "task")
 _NO_STORES: Mapping[str, Store] = MappingProxyType({})
 
 
@@ -104,9 +110,7 @@ async def restore_backup(
 
     Until the end, the head row has `is_restoring`, so the ledger refuses every call.
     """
-    report = await verify_documents(read_backup(path))
-    if report.problems:
-        raise LatticeError(ErrorCode.INVALID_FILE, f"{path} is inconsistent: {report.problems[0]}")
+    report = await _verify_for_restore(path)
     if missing_names := await _read_store_names(path) - buyer_stores.keys():
         raise LatticeError(
             ErrorCode.INVALID_REQUEST,
@@ -118,32 +122,110 @@ async def restore_backup(
     await _require_empty_stores(store, buyer_stores, placeholder)
     await store.run_transaction(_PutRows({keys.HEAD_KEY: placeholder}))
     head = msgspec.msgpack.encode(LedgerHead())
-    batch: list[Document] = []
-    batch_bytes = 0
-    async for document in read_backup(path):
-        if document.key == keys.HEAD_KEY:
-            head = document.value
-            continue
-        batch.append(document)
-        batch_bytes += len(document.value)
-        if batch_bytes >= _BATCH_BYTES or len(batch) >= _BATCH_DOCUMENT_COUNT:
-            await _restore_documents(store, buyer_stores, batch)
-            batch, batch_bytes = [], 0
-    await _restore_documents(store, buyer_stores, batch)
+    async for name, batch in _iterate_batches(_read_restorable_documents(path)):
+        rows = {item.key: item.value for item in batch if item.key.startswith(TRANSACTION_PREFIX)}
+        puts = [_build_put(document) for document in batch if document.key not in rows]
+        head = rows.pop(keys.HEAD_KEY, head)
+        if rows:
+            await store.run_transaction(_PutRows(rows))
+        await (buyer_stores[name] if name else store).put_many(puts)
     await store.run_transaction(_PutRows({keys.HEAD_KEY: head}))
     return report
+
+
+async def restore_buyer_store(store: Store, path: Path, name: str, buyer_store: Store) -> None:
+    """Add what `buyer_store` lacks of its copy in a backup. The ledger's `store` does not change.
+
+    Until the end, `buyer_store` has `RESTORE_MARKER_KEY`.
+    """
+    report = await _verify_for_restore(path)
+    entry_key = keys.build_sequence_key(keys.JOURNAL_PREFIX, report.entry_count)
+    entry = await store.get_document(entry_key)
+    if (entry and entry.value) != await _find_value(path, entry_key):
+        raise LatticeError(
+            ErrorCode.INVALID_REQUEST,
+            f"{path} is of another ledger: the store lacks its journal entry {report.entry_count}",
+        )
+    await buyer_store.put_document(RESTORE_MARKER_KEY, b"")
+    documents = (item async for item in _read_restorable_documents(path) if item[0] == name)
+    async for _, batch in _iterate_batches(documents):
+        stored = await buyer_store.get_many(document.key for document in batch)
+        await buyer_store.put_many(
+            [_build_put(item) for item in batch if _is_restore_needed(item, stored.get(item.key))]
+        )
+    await buyer_store.delete_document(RESTORE_MARKER_KEY)
+
+
+async def require_complete_restore(name: str, buyer_store: Store) -> None:
+    """Raise `unavailable` if `restore_buyer_store` has not finished on `buyer_store`."""
+    if await buyer_store.get_document(RESTORE_MARKER_KEY) is not None:
+        raise LatticeError(
+            ErrorCode.UNAVAILABLE,
+            f"{describe_store(name)} holds an incomplete restore; "
+            "run the same `lattice ledger restore` again",
+        )
+
+
+async def _verify_for_restore(path: Path) -> VerificationReport:
+    report = await verify_documents(read_backup(path))
+    if report.problems:
+        raise LatticeError(ErrorCode.INVALID_FILE, f"{path} is inconsistent: {report.problems[0]}")
+    return report
+
+
+def _is_restore_needed(saved: Document, stored: Document | None) -> bool:
+    """A sold task that was uploaded again after its loss must become permanent again."""
+    return stored is None or (saved.expires_at is None and stored.expires_at is not None)
 
 
 async def _iterate_snapshots(
     store: Store, buyer_stores: Mapping[str, Store]
 ) -> AsyncGenerator[Document, None]:
     """Read the ledger first, so that the task and quote of each saved payment are saved too."""
+    await store.flush_insertions()
     async for document in store.iterate_snapshot(""):
         yield document
     for name in sorted(buyer_stores):
         prefix = f"{_BUYER_STORE_PREFIX}{name} "
+        await require_complete_restore(name, buyer_stores[name])
+        await buyer_stores[name].flush_insertions()
         async for document in buyer_stores[name].iterate_snapshot(""):
             yield msgspec.structs.replace(document, key=prefix + document.key)
+
+
+async def _read_saved_documents(path: Path) -> AsyncGenerator[tuple[str, Document], None]:
+    async for document in read_backup(path):
+        name, key = _split_key(document.key)
+        yield name, msgspec.structs.replace(document, key=key)
+
+
+async def _read_restorable_documents(path: Path) -> AsyncGenerator[tuple[str, Document], None]:
+    """Omit the second copy of the market that a buyer store has if it is also the ledger's."""
+    shared_names = {
+        name
+        async for name, document in _read_saved_documents(path)
+        if name and document.key == keys.HEAD_KEY
+    }
+    async for name, document in _read_saved_documents(path):
+        if name not in shared_names or document.key.startswith(_BUYER_KEY_PREFIXES):
+            yield name, document
+
+
+async def _iterate_batches(
+    documents: AsyncIterable[tuple[str, Document]],
+) -> AsyncGenerator[tuple[str, list[Document]], None]:
+    """Yield the documents in batches of one store each."""
+    batch: list[Document] = []
+    batch_name, batch_bytes = "", 0
+    async for name, document in documents:
+        is_full = batch_bytes >= _BATCH_BYTES or len(batch) >= _BATCH_DOCUMENT_COUNT
+        if batch and (is_full or name != batch_name):
+            yield batch_name, batch
+            batch, batch_bytes = [], 0
+        batch.append(document)
+        batch_name, batch_bytes = name, batch_bytes + len(document.value)
+    if batch:
+        yield batch_name, batch
 
 
 def _split_key(saved_key: str) -> tuple[str, str]:
@@ -172,6 +254,10 @@ async def _require_successor(new_path: Path, new_report: VerificationReport, pat
         cause = f"the store lacks its journal entry {head.journal_sequence}"
     elif lost_names := await _read_store_names(path) - await _read_store_names(new_path):
         cause = f"buyer_stores {sorted(lost_names)} are absent or empty"
+    elif loss := await describe_lost_document(
+        _read_saved_documents(path), _read_saved_documents(new_path), time.time()
+    ):
+        cause = loss
     else:
         return
     raise LatticeError(
@@ -201,28 +287,17 @@ async def _require_empty_stores(
     head = await store.get_document(keys.HEAD_KEY)
     if head is not None and head.value == placeholder:
         return
-    targets = {f"buyer_stores.{name}": target for name, target in buyer_stores.items()}
-    for name, target in {"the store": store, **targets}.items():
+    for name, target in {"": store, **buyer_stores}.items():
         if await target.scan_documents("", limit=1):
             raise LatticeError(
                 ErrorCode.INVALID_REQUEST,
-                f"{name} is not empty; restore into a new one before any exchange node starts",
+                f"{describe_store(name)} is not empty; restore into a new one before any exchange "
+                "node starts, or restore one lost buyer store with --buyer-store",
             )
 
 
-async def _restore_documents(
-    store: Store, buyer_stores: Mapping[str, Store], documents: list[Document]
-) -> None:
-    rows = {item.key: item.value for item in documents if item.key.startswith(TRANSACTION_PREFIX)}
-    if rows:
-        await store.run_transaction(_PutRows(rows))
-    puts_by_store: dict[str, list[Put]] = {"": []}
-    for document in documents:
-        if document.key not in rows:
-            name, key = _split_key(document.key)
-            puts_by_store.setdefault(name, []).append(Put(key, document.value, document.expires_at))
-    for name, puts in puts_by_store.items():
-        await (buyer_stores[name] if name else store).put_many(puts)
+def _build_put(document: Document) -> Put:
+    return Put(document.key, document.value, document.expires_at)
 
 
 class _PutRows(msgspec.Struct):

@@ -14,6 +14,14 @@ CATALOGUE_PREFIX = f"{TRANSACTION_PREFIX}catalogue/"
 # Indexes of the payments that await audits, and of those that await delivery.
 HELD_PREFIX = f"{TRANSACTION_PREFIX}held/"
 UNDELIVERED_PREFIX = f"{TRANSACTION_PREFIX}undelivered/"
+IDEMPOTENCY_PREFIX = f"{TRANSACTION_PREFIX}idempotency/"
+# The operator chooses a transfer's key, so it does not share the buyer's namespace.
+TRANSFER_OUTCOME_PREFIX = f"{IDEMPOTENCY_PREFIX}transfer:"
+# The account that first used each transfer's key.
+TRANSFER_OWNER_PREFIX = f"{TRANSACTION_PREFIX}transfer-owner/"
+STATEMENT_PREFIX = f"{TRANSACTION_PREFIX}statement/"
+HISTORY_PREFIX = f"{TRANSACTION_PREFIX}history/"
+BUYER_HISTORY_PREFIX = f"{TRANSACTION_PREFIX}buyer-history/"
 
 
 def build_sequence_key(prefix: str, sequence: int) -> str:
@@ -23,7 +31,12 @@ def build_sequence_key(prefix: str, sequence: int) -> str:
 
 def build_idempotency_key(account_id: str, idempotency_key: str) -> str:
     """Return the key of the stored outcome of an account's request."""
-    return f"{TRANSACTION_PREFIX}idempotency/{_escape_identifier(account_id)}/{idempotency_key}"
+    return f"{IDEMPOTENCY_PREFIX}{_escape_identifier(account_id)}/{idempotency_key}"
+
+
+def build_transfer_outcome_key(account_id: str, idempotency_key: str) -> str:
+    """Return the key of the stored outcome of a deposit or withdrawal."""
+    return f"{TRANSFER_OUTCOME_PREFIX}{_escape_identifier(account_id)}/{idempotency_key}"
 
 
 def build_retired_key(seller_id: str, commitment_id: str) -> str:
@@ -38,14 +51,14 @@ def build_lineage_key(buyer_id: str, lineage_id: str) -> str:
 
 def build_statement_prefix(account_id: str) -> str:
     """Return the prefix of an account's statement log."""
-    return f"{TRANSACTION_PREFIX}statement/{_escape_identifier(account_id)}/"
+    return f"{STATEMENT_PREFIX}{_escape_identifier(account_id)}/"
 
 
 def build_history_prefix(buyer_id: str | None) -> str:
     """Return the prefix of the payment log of one buyer, or of all buyers for None."""
     if buyer_id is None:
-        return f"{TRANSACTION_PREFIX}history/"
-    return f"{TRANSACTION_PREFIX}buyer-history/{_escape_identifier(buyer_id)}/"
+        return HISTORY_PREFIX
+    return f"{BUYER_HISTORY_PREFIX}{_escape_identifier(buyer_id)}/"
 
 
 def _escape_identifier(identifier: str) -> str:

@@ -52,6 +52,12 @@ class LedgerReader:
         store = await self._get_checked_store()
         return [item.decode(Account) async for item in store.iterate_documents(keys.ACCOUNT_PREFIX)]
 
+    async def list_transfer_keys(self) -> set[str]:
+        """Return the idempotency key of every deposit and withdrawal, refused ones included."""
+        store, prefix = await self._get_checked_store(), keys.TRANSFER_OUTCOME_PREFIX
+        documents = store.iterate_documents(prefix)
+        return {item.key.removeprefix(prefix).partition("/")[2] async for item in documents}
+
     async def get_listing(self, seller_id: str) -> Listing | None:
         """Return the latest commitment of `seller_id`, listed or delisted."""
         store = await self._get_checked_store()
@@ -109,7 +115,8 @@ class LedgerReader:
     async def require_usable_ledger(self) -> None:
         """Refuse a ledger of another format version, or one whose restore is incomplete."""
         if not self._is_head_checked:
-            await self.get_head()
+            document = await self._store.get_monotonic(keys.HEAD_KEY)
+            decode_head(None if document is None else document.value)
             self._is_head_checked = True
 
     async def _get_checked_store(self) -> Store:

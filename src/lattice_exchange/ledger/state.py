@@ -71,6 +71,22 @@ def apply_posting(account: Account, posting: Posting) -> Account:
     return updated
 
 
+def build_statement_line(entry: JournalEntry, posting: Posting, account: Account) -> StatementLine:
+    """Return the line of `posting`, given `account` after it."""
+    return StatementLine(
+        entry.sequence,
+        entry.timestamp,
+        entry.kind,
+        entry.reference,
+        posting.available_cents,
+        posting.held_cents,
+        posting.pending_cents,
+        account.available_cents,
+        account.held_cents,
+        account.pending_cents,
+    )
+
+
 def sum_postings(postings: Sequence[Posting]) -> int:
     """Return the net amount of `postings`, which is zero for a balanced entry."""
     return sum(item.available_cents + item.held_cents + item.pending_cents for item in postings)
@@ -169,18 +185,7 @@ class LedgerState:
     def _post_to_account(self, entry: JournalEntry, posting: Posting) -> None:
         account = apply_posting(self.get_account(posting.account_id), posting)
         self.put_row(keys.ACCOUNT_PREFIX + account.account_id, account)
-        line = StatementLine(
-            entry.sequence,
-            entry.timestamp,
-            entry.kind,
-            entry.reference,
-            posting.available_cents,
-            posting.held_cents,
-            posting.pending_cents,
-            account.available_cents,
-            account.held_cents,
-            account.pending_cents,
-        )
+        line = build_statement_line(entry, posting, account)
         self.append_to_log(keys.build_statement_prefix(account.account_id), entry.sequence, line)
 
 

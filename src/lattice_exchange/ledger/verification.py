@@ -6,6 +6,7 @@ from collections.abc import AsyncIterable, Iterable
 import msgspec
 
 from lattice_exchange.ledger import keys
+from lattice_exchange.ledger.derived_rows import DerivedRowVerifier
 from lattice_exchange.ledger.state import decode_head, hash_journal_entry, sum_postings
 from lattice_exchange.ledger.types import (
     EXTERNAL_ACCOUNT_ID,
@@ -21,8 +22,9 @@ from lattice_exchange.ledger.types import (
 )
 from lattice_exchange.store.base import TRANSACTION_PREFIX, Document, Store
 
-_MAX_PROBLEM_COUNT = 100
+MAX_PROBLEM_COUNT = 100
 _RELEASED = "released"
+_BALANCE_FIELDS = ("available_cents", "held_cents", "pending_cents")
 # The state that each kind of entry requires of its payment, and the state that it leaves.
 _PAYMENT_TRANSITIONS: dict[EntryKind, tuple[str | None, str]] = {
     EntryKind.HOLD: (None, PaymentStatus.HELD),
@@ -54,7 +56,7 @@ async def verify_documents(documents: AsyncIterable[Document]) -> VerificationRe
     async for document in documents:
         try:
             verifier.add_document(document)
-        except (msgspec.DecodeError, LookupError) as error:
+        except (msgspec.DecodeError, LookupError, ValueError) as error:
             verifier.report_problem(f"{document.key} cannot be decoded: {error!r}")
     return verifier.build_report()
 
@@ -78,9 +80,10 @@ class _Verifier:
         self._listings: set[Listing] = set()
         self._catalogue_listings: set[Listing] = set()
         self._suspended_ids: set[str] = set()
+        self._derived_rows = DerivedRowVerifier()
 
     def report_problem(self, problem: str) -> None:
-        if len(self._problems) < _MAX_PROBLEM_COUNT:
+        if len(self._problems) < MAX_PROBLEM_COUNT:
             self._problems.append(problem)
 
     def add_document(self, document: Document) -> None:
@@ -101,6 +104,8 @@ class _Verifier:
             self._undelivered_ids.add(document.decode(str))
         elif key == keys.HEAD_KEY:
             self._stored_head = decode_head(document.value)
+        else:
+            self._derived_rows.add_document(document)
 
     def build_report(self) -> VerificationReport:
         self._head.pause_version = self._stored_head.pause_version  # The journal omits it.
@@ -119,6 +124,7 @@ class _Verifier:
             ^ {key for key, account in self._stored_accounts.items() if account.is_suspended},
             "the suspension of {} differs from the journal",
         )
+        self._report_each(self._derived_rows.iterate_problems(), "{}")
         return VerificationReport(
             entry_count=self._head.journal_sequence,
             journal_hash=self._head.journal_hash,
@@ -140,14 +146,18 @@ class _Verifier:
         if sum_postings(entry.postings) != 0:
             self.report_problem(f"entry {entry.sequence} is unbalanced")
         for posting in entry.postings:
-            for field_name in ("available_cents", "held_cents", "pending_cents"):
+            for field_name in _BALANCE_FIELDS:
                 balance_key = (posting.account_id, field_name)
                 self._balances[balance_key] += getattr(posting, field_name)
                 if self._balances[balance_key] < 0 and posting.account_id != EXTERNAL_ACCOUNT_ID:
                     self.report_problem(f"entry {entry.sequence} overdraws {posting.account_id}")
+            if posting.account_id != EXTERNAL_ACCOUNT_ID:
+                account = self._get_replayed_account(posting.account_id)
+                self._derived_rows.replay_posting(entry, head.journal_hash, posting, account)
         self._replay_totals(entry)
         if entry.kind in _PAYMENT_TRANSITIONS:
             self._replay_payment(entry)
+            self._derived_rows.replay_payment(entry, head.journal_hash)
         elif entry.kind is EntryKind.LISTING:
             self._listed_commitments[entry.reference] = entry.details["commitment_id"]
         elif entry.kind is EntryKind.DELISTING:
@@ -156,6 +166,10 @@ class _Verifier:
             self._suspended_ids.discard(entry.reference)
             if entry.details["state"] == "suspended":
                 self._suspended_ids.add(entry.reference)
+
+    def _get_replayed_account(self, account_id: str) -> Account:
+        available, held, pending = (self._balances[account_id, name] for name in _BALANCE_FIELDS)
+        return Account(account_id, available, held, pending)
 
     def _replay_totals(self, entry: JournalEntry) -> None:
         head = self._head
@@ -199,6 +213,8 @@ class _Verifier:
             self.report_problem(f"payment {payment_id} is {state}, which the journal does not show")
         if sum(line.amount_cents for line in payment.lines) != payment.amount_cents:
             self.report_problem(f"the lines of payment {payment_id} do not sum to its amount")
+        if names := self._derived_rows.list_wrong_fields(payment):
+            self.report_problem(f"payment {payment_id} differs from the journal in {names}")
         if state == PaymentStatus.HELD:
             if payment_id not in self._held_ids:
                 self.report_problem(f"payment {payment_id} is held but not indexed")

@@ -166,7 +166,7 @@ class TestMarket:
         self.schema = await node.schemas.publish_schema(request)
         await node.directory.admit_party(AdmissionRequest(BUYER_ID, "buyer"))
         account_id = build_buyer_account_id(BUYER_ID)
-        await node.ledger.record_deposit(account_id, DEPOSIT_CENTS, idempotency_key="initial")
+        await node.ledger.record_deposit(account_id, DEPOSIT_CENTS, idempotency_key=account_id)
 
     async def add_seller(self, node_index=0, policy=NO_PILOTS):
         """Admit a seller and connect it to a node."""

@@ -5,9 +5,10 @@ therefore moves no data. A buyer without an assignment uses the ledger's store.
 """
 
 from collections.abc import Awaitable, Callable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from lattice_exchange.exchange.parties.directory import Directory
+from lattice_exchange.ledger.backup import require_complete_restore
 from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.store.base import Store, StoreError
 
@@ -22,6 +23,7 @@ class BuyerStores:
     main_store: Store
     stores: Mapping[str, Store]
     directory: Directory
+    _checked_names: set[str] = field(default_factory=set, init=False)
 
     async def get_store(self, buyer_id: str) -> Store:
         """Return the buyer's store, or raise `unavailable` if this node does not have it."""
@@ -32,4 +34,7 @@ class BuyerStores:
         if name not in self.stores:
             message = f"this node's buyer_stores lacks {name!r}, which {buyer_id=} is assigned to"
             raise StoreError(ErrorCode.UNAVAILABLE, message)
+        if name not in self._checked_names:
+            await require_complete_restore(name, self.stores[name])
+            self._checked_names.add(name)
         return self.stores[name]

@@ -10,12 +10,14 @@ import secrets
 import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 
 import msgspec
 from msgspec.structs import replace
 
 from lattice_exchange.exchange.paging import scan_page
 from lattice_exchange.exchange.parties.api_keys import generate_secret, hash_secret
+from lattice_exchange.ledger.reader import LedgerReader
 from lattice_exchange.protocol.api import Identity, Page
 from lattice_exchange.protocol.api_operator import (
     Admission,
@@ -28,7 +30,7 @@ from lattice_exchange.protocol.api_operator import (
     SettingsUpdate,
 )
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.store.base import Document, Put, Store
+from lattice_exchange.store.base import Document, Put, Store, StoreError
 from lattice_exchange.store.batching import Batcher
 from lattice_exchange.store.logs import LogFollower
 
@@ -104,6 +106,8 @@ class Directory:
         """New buyers are spread over `store_names`."""
         self._store_names = store_names
         self._store = store
+        # Each read of the log first checks the head, so a partly restored store serves nothing.
+        self._ledger = LedgerReader(store)
         self._operator_key_hash = operator_key_hash
         self._records: dict[str, _PartyRecord] = {}
         self._party_ids_by_key_hash: dict[str, str] = {}
@@ -117,10 +121,12 @@ class Directory:
 
     async def refresh_state(self) -> None:
         """Apply every action that was committed before this call."""
+        await self._ledger.require_usable_ledger()
         await self._log.apply_all()
 
     async def require_majority(self) -> None:
         """Raise `unavailable` unless a majority of the store answers. It needs no primary."""
+        await self._ledger.require_usable_ledger()
         await self._log.apply_committed()
 
     def get_party(self, party_id: str) -> Party | None:
@@ -163,7 +169,10 @@ class Directory:
         """
         key_hash = hash_secret(api_key)
         if hmac.compare_digest(key_hash, self._operator_key_hash):
+            with suppress(StoreError):  # The metrics need no store.
+                await self._ledger.require_usable_ledger()
             return OPERATOR_IDENTITY
+        await self._ledger.require_usable_ledger()
         undecided = await self._log.apply_committed()
         if any(self._affects_key(item.decode(_LogEntry), key_hash) for item in undecided):
             await self._log.resolve_undecided()

@@ -1,0 +1,80 @@
+"""Checks that the store of each settled payment's buyer has the payment's quote and task."""
+
+from collections.abc import AsyncIterator, Mapping
+from typing import NamedTuple
+
+from lattice_exchange.exchange.parties.directory import Directory
+from lattice_exchange.exchange.settlement.purchases import PurchaseStore
+from lattice_exchange.exchange.tasks.task_store import build_task_key
+from lattice_exchange.ledger.reader import MAX_PAGE_SIZE, LedgerReader
+from lattice_exchange.ledger.types import Payment, PaymentStatus
+from lattice_exchange.store.base import Store
+
+# It is followed by the key of a document that no backup had. A restore has reported that loss.
+_LOST_PREFIX = "lost/"
+
+
+class MissingDocument(NamedTuple):
+    """A key that is absent from the buyer store `store_name`, which is empty for the ledger's."""
+
+    store_name: str
+    key: str
+    payment: Payment
+
+
+async def find_missing_documents(
+    store: Store, buyer_stores: Mapping[str, Store]
+) -> list[MissingDocument]:
+    """Check the buyers of `store` and of `buyer_stores`, and omit losses that were recorded."""
+    directory, stores = Directory(store, operator_key_hash=""), {"": store, **buyer_stores}
+    missing = []
+    async for payments in _iterate_settled_payments(store):
+        await directory.refresh_state()
+        for name, buyer_store in stores.items():
+            required = {
+                key: payment
+                for payment in payments
+                if (directory.get_store_name(payment.buyer_id) or "") == name
+                for key in _list_required_keys(payment)
+            }
+            keys = [*required, *(_LOST_PREFIX + key for key in required)]
+            stored = await buyer_store.get_many(keys) if keys else {}
+            missing += [
+                MissingDocument(name, key, payment)
+                for key, payment in required.items()
+                if key not in stored and _LOST_PREFIX + key not in stored
+            ]
+    return missing
+
+
+async def repair_buyer_store(store: Store, name: str, buyer_store: Store) -> list[MissingDocument]:
+    """Copy missing sold quotes from their purchases. Record and return what remains lost."""
+    purchases, lost = PurchaseStore(store), []
+    for missing in await find_missing_documents(store, {name: buyer_store}):
+        if missing.store_name != name:
+            continue
+        purchase = await purchases.find_purchase(missing.payment.payment_id)
+        if purchase is not None and missing.key == _build_quote_key(missing.payment):
+            await buyer_store.put_object(missing.key, purchase.signed_quote)
+        else:
+            await buyer_store.put_document(_LOST_PREFIX + missing.key, b"")
+            lost.append(missing)
+    return lost
+
+
+async def _iterate_settled_payments(store: Store) -> AsyncIterator[list[Payment]]:
+    reader, cursor = LedgerReader(store), None
+    while True:
+        page = await reader.list_payments(cursor=cursor, limit=MAX_PAGE_SIZE)
+        yield [payment for payment in page.items if payment.status is PaymentStatus.SETTLED]
+        if (cursor := page.next_cursor) is None:
+            return
+
+
+def _list_required_keys(payment: Payment) -> list[str]:
+    task_keys = [build_task_key(payment.buyer_id, payment.task_id)] if payment.task_id else []
+    return [_build_quote_key(payment), *task_keys]
+
+
+def _build_quote_key(payment: Payment) -> str:
+    return f"quote/{payment.buyer_id}/{payment.quote_id}"
