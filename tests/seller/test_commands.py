@@ -114,7 +114,6 @@ def test_every_file_of_an_erasure_is_erased(state, config_file, tmp_path):
         ("erase", "invalid_request"),
         ("erase --patient P-1 --withdraw", "invalid_request"),
         ("erase --batch 3", "not_found"),
-        ("erase --patient P-1", "not_found"),
         ("commit", "empty_dataset"),
         ("commit --dry-run --no-wait", "invalid_request"),
         ("reissue --no-wait --timeout-seconds 5", "invalid_request"),

@@ -257,10 +257,11 @@ def test_erasure_before_the_add_keeps_the_records_out(state):
 
 
 def test_returning_patient_has_one_lifetime_limit_which_erasure_does_not_free(state):
-    first = add_selection(state, np.arange(6), patients=["A", "a", "A", "B", "C", "C"])
+    options = {"has_exact_ids": False}
+    first = add_selection(state, np.arange(6), options, patients=["A", "a", "A", "B", "C", "C"])
     erase_selection(state, [4])
 
-    options = {"max_records_per_patient": 4}
+    options |= {"max_records_per_patient": 4}
     second = add_selection(state, np.arange(6, 11), options, patients=["b", "B", "C", "A", "D"])
 
     assert (first.privacy_unit, first.record_count, first.surplus_count) == ("patient", 5, 1)

@@ -69,6 +69,24 @@ WithoutPatientsOption = Annotated[
 NeverReleasedOption = Annotated[
     bool, typer.Option("--never-released", help="After a restore: no lost batch had these records.")
 ]
+SpellingOption = Annotated[
+    bool | None,
+    typer.Option(
+        "--exact-ids/--normalized-ids",
+        help="Whether IDs that differ only in letter case, spacing or number format are different "
+        "IDs or the same. Default: refuse, unless the records show it.",
+        show_default=False,
+    ),
+]
+MergeOption = Annotated[
+    bool | None,
+    typer.Option(
+        "--merge-patients/--keep-patients",
+        help="Let the file unite any stored patients, or leave each stored record with its "
+        "patient. Default: link corrected IDs, and refuse to unite many.",
+        show_default=False,
+    ),
+]
 DryRunOption = Annotated[bool, typer.Option("--dry-run", help="Only report what would happen.")]
 NoWaitOption = Annotated[
     bool, typer.Option("--no-wait", help="Only queue the request, even for a stopped node.")
@@ -120,6 +138,8 @@ def add_file(
     corrects_labels: CorrectionOption = None,
     has_no_patients: WithoutPatientsOption = False,
     is_never_released: NeverReleasedOption = False,
+    has_exact_ids: SpellingOption = None,
+    merges_patients: MergeOption = None,
     config: ConfigOption = DEFAULT_CONFIG,
     as_json: JsonOption = False,
 ) -> None:
@@ -131,7 +151,12 @@ def add_file(
         excluded=tuple(excluded_columns or ()),
     )
     options = IngestionOptions(
-        max_records_per_patient, corrects_labels, has_no_patients, is_never_released
+        max_records_per_patient,
+        corrects_labels,
+        has_no_patients,
+        is_never_released,
+        has_exact_ids,
+        merges_patients,
     )
     read_file = ingestion.check_file if context.info_name == "check" else ingestion.ingest_file
     with _open_clinic(config) as clinic:
@@ -229,6 +254,13 @@ def erase_selected_records(
             "records leave the listing, so try --dry-run first.",
         ),
     ] = False,
+    normalizes_ids: Annotated[
+        bool,
+        typer.Option(
+            "--normalized-ids",
+            help="Also erase IDs that differ only in letter case, spacing or number format.",
+        ),
+    ] = False,
     label_column: LabelOption = None,
     record_column: RecordOption = None,
     excluded_columns: ExcludedColumnsOption = None,
@@ -257,7 +289,12 @@ def erase_selected_records(
         with show_progress("Erasing") as update_progress:
             sources = [SourceFile(file, columns, update_progress) for file in files or ()]
             request = ErasureRequest(
-                patient_ids or (), record_ids or (), sources, batch_ids or (), withdraws_evidence
+                patient_ids or (),
+                record_ids or (),
+                sources,
+                batch_ids or (),
+                withdraws_evidence,
+                normalizes_ids,
             )
             report = erase_records(clinic.state, request, is_dry_run=is_dry_run)
         if not (is_dry_run or report.unmatched_count):
@@ -267,8 +304,9 @@ def erase_selected_records(
         outcome = "would erase" if is_dry_run else "erased"
         problem = (
             f"{outcome} {report.erased_count} records, but {report.unmatched_count} of the named "
-            "patients and records match nothing that was added: check their spelling. An erasure "
-            "also keeps those from being added later"
+            "patients, records and batches match nothing that was added: check their spelling, or "
+            "pass --normalized-ids to ignore letter case and leading zeros. An erasure also keeps "
+            "those patients and records from being added later"
         )
         raise LatticeError(ErrorCode.NOT_FOUND, "; ".join([problem, *report.warnings]))
     _print_report(report, as_json, commitment_id=commitment_id)

@@ -162,10 +162,14 @@ class Clinic:
             if epsilon < self.state.get_settings().ceiling_epsilon:
                 # What they have yet to release was admitted under the old ceiling.
                 close_sessions(self.state)
-                segments.abandon_enrollment(self.state)
+                segments.abandon_enrollment(self.state, includes_paid_answer=True)
             with self.state.edit_settings() as settings:
                 settings.ceiling_epsilon = epsilon
                 settings.decision_count += 1
+            for batch in self.state.get_all(Batch):
+                if not batch.is_committed:  # Its size omits the patients who are over the ceiling.
+                    batch.noisy_size = None
+                    self.state.put_document(batch, batch.batch_id)
 
     def plan_commit(self) -> CommitPlan:
         """Return what `request_commit` would list, buffer, leave out and cost."""

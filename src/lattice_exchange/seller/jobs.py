@@ -11,9 +11,11 @@ class CommitResult(msgspec.Struct, frozen=True):
     Attributes:
         unit_counts: See `Segment`.
         manifest_hash: Names the manifest on disk, or is None if the noisy counts are too small.
+        covered_batch_ids: See `Segment`.
     """
 
     scope: SketchScope
     unit_counts: dict[int, int]
     manifest_hash: str | None = None
     class_ids: tuple[int, ...] = ()
+    covered_batch_ids: tuple[int, ...] = ()

@@ -91,8 +91,11 @@ class Enroller:
         await self._replicator.confirm_checkpoint(channel)  # A refusal releases the verdict too.
         # A lost connection must not discard minutes of proving.
         await asyncio.shield(self._prove_enrollment(sequence_number, request.seed))
+        self._charge_answer(request)
         await self._replicator.confirm_checkpoint(channel)
-        self._accept_seed(request)  # The clinic may have paused or erased records meanwhile.
+        with self._state.edit_segment(sequence_number) as segment:
+            self._accept_seed(request)  # The clinic may have paused or erased records meanwhile.
+            segment.answer_state = "sent"
         return EnrollmentAnswer(SegmentFiles(self._state, sequence_number).answer.read_bytes())
 
     def apply_verdict(self, verdict: EnrollmentVerdict) -> Acknowledgement:
@@ -167,6 +170,7 @@ class Enroller:
             result.class_ids,
             result.unit_counts,
             result.scope,
+            covered_batch_ids=result.covered_batch_ids,
         )
         self._state.put_document(segment, sequence_number)
         self._accountant.record_manifest_sequence(sequence_number)
@@ -253,7 +257,6 @@ class Enroller:
         return segment.state == "challenged" and segment.segment_id is None
 
     def _store_answer(self, sequence_number: int, segment_id: str | None) -> RefusalCode | None:
-        """Pay for the moments, which a table that fails its duplicate test never releases."""
         with self._state.open_transaction():
             segment = self._state.get_segment(sequence_number)
             if not self._needs_answer(sequence_number):
@@ -261,14 +264,25 @@ class Enroller:
             if segment_id is None:
                 self._reject_segment(segment, "the table has changed, or has too many near copies")
                 return RefusalCode.SELF_CHECK_FAILED
+            segment.segment_id, segment.answer_state = segment_id, "stored"
+            self._state.put_document(segment, sequence_number)
+        return None
+
+    def _charge_answer(self, request: EnrollmentChallenge) -> None:
+        """Pay for the moments only now, so that an erasure can replace a stored answer for free."""
+        with self._state.open_transaction():
+            segment = self._state.get_segment(self._accept_seed(request))
+            if segment.answer_state != "stored":
+                return
             try:
                 SketchAccountant(self._state).charge_answer(segment.scope)
             except LatticeError as error:
                 self._reject_segment(segment, error.message)
-                return RefusalCode.BUDGET_EXCEEDED
-            segment.segment_id, segment.are_erasures_paid = segment_id, True
-            self._state.put_document(segment, sequence_number)
-        return None
+            else:
+                segment.answer_state, segment.are_erasures_paid = "paid", True
+                self._state.put_document(segment, segment.sequence_number)
+                return
+        raise RefusedError(RefusalCode.BUDGET_EXCEEDED)
 
     def _reject_segment(self, segment: Segment, problem: str) -> None:
         _logger.warning("sequence_number=%d was not listed: %s", segment.sequence_number, problem)

@@ -45,6 +45,7 @@ class TrainingService:
         self._replicator = replicator
         self._worker = worker
         self._round_lock = asyncio.Lock()
+        self._unsent_ids: set[str] = set()
 
     def open_session(self, request: OpenTraining) -> TrainingOpened:
         """Reserve the session's cost, unless an earlier request did."""
@@ -66,13 +67,14 @@ class TrainingService:
     async def answer_round(self, request: TrainingRound, channel: Channel) -> TrainingUpdate:
         """Return the round's update, which is stored before it is first sent."""
         async with self._round_lock:
+            self._discard_outdated_update(request.pilot_id)
             session = self._get_open_session(request.pilot_id)
             if request.round_index + 1 != session.next_round_index:
                 _validate_round(request, session)
                 await self._store_update(session, request)
             update = self._get_open_session(request.pilot_id).latest_update
         await self._replicator.confirm_checkpoint(channel)
-        self._get_open_session(request.pilot_id)  # The clinic may have paused or erased meanwhile.
+        self._record_sent_update(request, update)
         return TrainingUpdate(update)
 
     def close_session(self, request: CloseTraining) -> Acknowledgement:
@@ -87,6 +89,37 @@ class TrainingService:
         for reservation in self._state.get_all(Reservation):
             if reservation.expires_at <= time.time():
                 self.close_session(CloseTraining(reservation.pilot_id))
+
+    def _has_outdated_update(self, session: TrainingSession) -> bool:
+        return session.unsent_erasure_count not in (None, self._state.get_settings().erasure_count)
+
+    def _discard_outdated_update(self, pilot_id: str) -> None:
+        """Have a round computed again if an erasure came before its update was first sent."""
+        with self._state.open_transaction():
+            session = self._get_open_session(pilot_id)
+            if not self._has_outdated_update(session):
+                return
+            if (
+                pilot_id not in self._unsent_ids
+            ):  # This disk may be a backup from before it was sent.
+                close_session(self._state, session)
+                return
+            session.next_round_index -= 1
+            session.latest_update, session.unsent_erasure_count = b"", None
+            self._state.put_document(session, pilot_id)
+
+    def _record_sent_update(self, request: TrainingRound, update: bytes) -> None:
+        """Refuse `update` if the clinic has paused or erased since it was read."""
+        with self._state.open_transaction():
+            session = self._get_open_session(request.pilot_id)
+            if not update:
+                raise RefusedError(RefusalCode.STALE_ROUND)
+            if self._has_outdated_update(session) or update != session.latest_update:
+                raise RefusedError(RefusalCode.UNAVAILABLE)
+            if session.unsent_erasure_count is not None:
+                session.unsent_erasure_count = None
+                self._state.put_document(session, request.pilot_id)
+        self._unsent_ids.discard(request.pilot_id)
 
     def _charge_reservation(self, pilot_id: str) -> None:
         if (reservation := self._state.get_document(Reservation, pilot_id)) is None:
@@ -113,6 +146,8 @@ class TrainingService:
                 raise RefusedError(RefusalCode.UNAVAILABLE)  # It may have read an erased record.
             self._charge_reservation(request.pilot_id)
             session.next_round_index, session.latest_update = request.round_index + 1, update
+            session.unsent_erasure_count = self._state.get_settings().erasure_count
+            self._unsent_ids.add(request.pilot_id)
             self._state.put_document(session, request.pilot_id)
             self._accountant.record_answered_round()
 

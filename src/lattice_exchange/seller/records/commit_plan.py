@@ -18,7 +18,7 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.seller.records.enrollment_plan import EnrollmentPlan, plan_enrollment
 from lattice_exchange.seller.records.record_index import NO_LABEL
 from lattice_exchange.seller.records.record_store import RecordStore
-from lattice_exchange.seller.records.segment_store import find_segment_rows
+from lattice_exchange.seller.records.segment_store import find_masked_rows, find_segment_rows
 from lattice_exchange.seller.state.documents import LIVE_STATES, Batch
 from lattice_exchange.seller.state.segments import request_listing
 from lattice_exchange.seller.state.sketch_accountant import SketchAccountant
@@ -35,7 +35,7 @@ class ClassStatus(msgspec.Struct, frozen=True):
 
     Attributes:
         buffered_count: Records that a later `commit` can list.
-        left_out_count: Records that have no budget for another sketch.
+        left_out_count: Records that have no budget for another sketch, such as relabelled ones.
     """
 
     class_name: str
@@ -188,6 +188,8 @@ def _count_classes(
     store: RecordStore, is_listed: BoolArray, is_listable: BoolArray
 ) -> list[ClassStatus]:
     labels, schema = store.map_metadata()["label"], store.schema
+    is_masked = find_masked_rows(store)
+    is_listed, is_listable = is_listed & ~is_masked, is_listable & ~is_masked
     counts = [
         np.bincount(labels[is_selected & (labels != NO_LABEL)], minlength=schema.class_count)
         for is_selected in (is_listed, ~is_listed & is_listable, ~is_listed & ~is_listable)

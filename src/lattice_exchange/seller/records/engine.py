@@ -93,7 +93,11 @@ class Engine:
         )
         stored = SegmentStore(self.store, sequence_number)
         stored.write_enrollment(manifest, opening, table.source_indices)
-        return CommitResult(scope, unit_counts, hash_manifest(manifest.encoded), table.class_ids)
+        earlier_segments = self.state.list_segments(*LIVE_STATES)
+        covered_ids = stored.list_covered_batches(scope, table.class_ids, earlier_segments)
+        return CommitResult(
+            scope, unit_counts, hash_manifest(manifest.encoded), table.class_ids, covered_ids
+        )
 
     def arrange_records(self, labels: NDArray[np.int8], rho: float) -> Table:
         """Return the table of the stored rows that have an entry in `labels`."""

@@ -90,7 +90,8 @@ def plan_enrollment(store: RecordStore, *, includes_uncommitted: bool) -> Enroll
     buffered_ids = [
         key
         for key in all_sizes
-        if len(combine_segments(list_segments_of_batch(segments, key)).class_ids)
+        if key in new_sizes
+        or len(combine_segments(list_segments_of_batch(segments, key)).class_ids)
         < store.schema.class_count
     ]
     scope = accountant.select_scope(buffered_ids, rho)
@@ -126,7 +127,12 @@ def _draw_missing_sizes(store: RecordStore) -> None:
     """Store each size once, so that a dry run and its commit agree. `commit` pays for it."""
     batches, metadata = store.state.get_all(Batch), store.map_metadata()
     unit_limits = compute_unit_limits(batches)
-    paying_ids = [batch.batch_id for batch in batches if not batch.is_withdrawn]
+    accountant = SketchAccountant(store.state)
+    paying_ids = [
+        batch.batch_id
+        for batch in batches
+        if not batch.is_withdrawn and accountant.is_within_ceiling(batch.batch_id)
+    ]
     for batch in batches:
         if batch.noisy_size is not None or batch.is_erased:
             continue

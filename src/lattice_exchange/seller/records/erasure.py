@@ -1,32 +1,38 @@
 """Removes records from a node. `recovery` has the order of the steps."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import msgspec
 import numpy as np
 
 from lattice_exchange.protocol.arrays import BoolArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.seller.records import spellings, undo
 from lattice_exchange.seller.records.delisting import DelistingReporter
-from lattice_exchange.seller.records.fingerprints import fingerprint_ids
 from lattice_exchange.seller.records.matching import find_new_identities, match_records
-from lattice_exchange.seller.records.patient_links import reassign_budgets
+from lattice_exchange.seller.records.patient_links import (
+    describe_merged_budgets,
+    merge_budgets,
+    reassign_budgets,
+)
 from lattice_exchange.seller.records.record_index import (
-    DROPPED_ROW,
     ERASED_ROW,
     IDENTITY_DTYPE,
     NO_LABEL,
     NO_PATIENT,
+    Entries,
+    IdRole,
     Keys,
     RecordIndex,
 )
 from lattice_exchange.seller.records.record_store import RecordStore
 from lattice_exchange.seller.records.recovery import commit_index, open_store_for_writing
+from lattice_exchange.seller.records.segment_store import find_segment_rows
 from lattice_exchange.seller.records.source_file import SourceFile, read_records
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.database import SellerState
-from lattice_exchange.seller.state.documents import Batch
+from lattice_exchange.seller.state.documents import LIVE_STATES, Batch
 from lattice_exchange.seller.state.segments import withdraw_batches
 
 
@@ -37,6 +43,7 @@ class ErasureRequest:
     Attributes:
         withdraws_evidence: End every segment that covers one of `batch_ids`, although other
             batches have paid for its sketch and pilots.
+        normalizes_ids: An ID also names those that differ in case, spacing or number format.
     """
 
     patient_ids: Sequence[str] = ()
@@ -44,13 +51,14 @@ class ErasureRequest:
     sources: Sequence[SourceFile] = ()
     batch_ids: Sequence[int] = ()
     withdraws_evidence: bool = False
+    normalizes_ids: bool = False
 
 
 class ErasureReport(msgspec.Struct, frozen=True):
     """The result of an erasure.
 
     Attributes:
-        unmatched_count: Named patients, record IDs and rows that the node has never seen.
+        unmatched_count: Named patients, record IDs, rows and batches that the node does not know.
         ended_segments: The sequence numbers of the segments that leave the listing for ever.
         delisted_count: Their records that were not erased.
         relistable_count: Those of them that have budget for another sketch.
@@ -74,35 +82,46 @@ def erase_records(
     tell whether the node held a patient. It needs no connection.
 
     Raises:
-        LatticeError: The node has no batch, or lacks a named one, or a file is invalid.
+        LatticeError: The request names only unknown batches, or a file is invalid, or a patient ID
+            may stand for several patients. Nothing changes.
     """
     with open_store_for_writing(state) as store:
-        erased_batches = [state.get_batch(batch_id) for batch_id in request.batch_ids]
-        if not state.get_all(Batch):
-            raise LatticeError(ErrorCode.NOT_FOUND, "the node has no records")
-        index = store.map_index()
+        batches, index = state.get_all(Batch), store.map_index()
+        unknown_ids = set(request.batch_ids) - {batch.batch_id for batch in batches}
+        request = replace(request, batch_ids=sorted(set(request.batch_ids) - unknown_ids))
+        if unknown_ids and not (
+            request.patient_ids or request.record_ids or request.sources or request.batch_ids
+        ):
+            raise LatticeError(ErrorCode.NOT_FOUND, f"batch {min(unknown_ids)} does not exist")
         record_count = _count_records(index)
-        unmatched_count = _erase_named_records(store, index, request)
+        patients, unmatched_count = _erase_named_records(store, index, request)
         charged_ids = Accountant(state).list_released_batch_ids()
-        for batch in erased_batches:
-            if batch.batch_id in charged_ids:
-                index.erase_records(_select_identities(index, batch))
-            else:
-                _forget_batch(index, batch)
+        forgotten = []
+        for batch in batches:
+            is_named = batch.batch_id in request.batch_ids
+            if is_named and batch.batch_id in charged_ids:
+                _erase_identities(index, undo.select_batch_identities(index, batch))
+            elif batch.batch_id not in charged_ids and (is_named or batch.is_erased):
+                forgotten.append(batch)
+        old_units = index.metadata["patient"].copy()
+        reverted = undo.forget_batches(index, forgotten if request.batch_ids else [])
+        warnings = _merge_trained_units(store, index, old_units, reverted)
+        warnings += _list_link_warnings(index, patients, set(request.batch_ids) - charged_ids)
         withdrawn_ids = _select_withdrawn_ids(state, request, charged_ids)
         reporter = DelistingReporter(store, index.metadata["label"], withdrawn_ids)
         if not is_dry_run:
-            _commit_erasure(store, index, request, charged_ids, withdrawn_ids)
+            _commit_erasure(store, index, request, charged_ids, withdrawn_ids, reverted)
     remaining_count, delisting = _count_records(index), reporter.build_report()
     return ErasureReport(
         erased_count=record_count - remaining_count,
-        unmatched_count=unmatched_count,
+        unmatched_count=unmatched_count + len(unknown_ids),
         remaining_count=remaining_count,
         ended_segments=delisting.ended_segments,
         delisted_count=delisting.delisted_count,
         relistable_count=delisting.relistable_count,
         warnings=(
             *delisting.warnings,
+            *warnings,
             *_list_warnings(index, request, charged_ids & set(withdrawn_ids)),
         ),
     )
@@ -120,16 +139,56 @@ def _select_withdrawn_ids(
     ]
 
 
-def _erase_named_records(store: RecordStore, index: RecordIndex, request: ErasureRequest) -> int:
-    """Erase all but the batches of `request` from `index`, and return the unmatched count."""
-    key = store.state.get_settings().fingerprint_key
-    patients, record_ids = (
-        np.unique(fingerprint_ids(np.array(identifiers, str), key))
-        for identifiers in (request.patient_ids, request.record_ids)
+def _find_named_keys(
+    index: RecordIndex, role: IdRole, names: Sequence[str], key: bytes, *, normalizes_ids: bool
+) -> tuple[Keys, int]:
+    """Return the keys that `names` stand for, and how many names the node has never seen."""
+    if not names:
+        return np.empty(0, np.uint64), 0
+    texts, hasher = sorted(set(names)), spellings.IdHasher(index, role, key)
+    hasher.add_ids(np.array(texts, str))
+    ids, misread_keys = hasher.build_ids(), hasher.find_misread_keys(texts)
+    if role == "patient" and not normalizes_ids:
+        _require_confirmed_patients(index, texts, ids.normalized)
+    keys = spellings.assign_keys(index, role, ids, is_exact=not normalizes_ids)
+    unmatched_count = len(np.setdiff1d(keys, index.list_id_keys(role)))
+    if normalizes_ids:
+        entries = index.get_spellings(role)
+        keys = np.append(keys, entries["key"][np.isin(entries["normalized"], ids.normalized)])
+    return np.union1d(keys, misread_keys[misread_keys != 0]), unmatched_count
+
+
+def _require_confirmed_patients(index: RecordIndex, texts: list[str], normalized: Keys) -> None:
+    """Refuse IDs whose spelling matters, while it is unknown for records under their key."""
+    is_exact = np.array(list(map(spellings.has_mixed_case, texts)))
+    is_exact |= spellings.has_exact_ids(index, "patient")
+    rows = index.identities["row_index"][np.isin(index.identities["patient"], normalized[is_exact])]
+    if count := index.metadata["is_unconfirmed"][np.unique(rows[rows >= 0])].sum():
+        raise LatticeError(
+            ErrorCode.INVALID_REQUEST,
+            f"nothing was erased: {count} matching records may be another patient's, because an "
+            "earlier release ignored the letter case and leading zeros of IDs. Add their files "
+            "again first, or pass --normalized-ids to erase the records of every spelling",
+        )
+
+
+def _erase_named_records(
+    store: RecordStore, index: RecordIndex, request: ErasureRequest
+) -> tuple[Keys, int]:
+    """Erase all but the batches of `request`. Return its patients' IDs and the unmatched count."""
+    key, normalizes_ids = store.state.get_settings().fingerprint_key, request.normalizes_ids
+    patients, unmatched_count = _find_named_keys(
+        index, "patient", request.patient_ids, key, normalizes_ids=normalizes_ids
     )
-    unmatched_count = int((~np.isin(patients, index.patients["patient"])).sum())
+    record_ids, unknown_count = _find_named_keys(
+        index, "record_id", request.record_ids, key, normalizes_ids=normalizes_ids
+    )
     index.add_patients(patients)
-    index.patients["is_erased"] |= np.isin(index.patients["patient"], patients)
+    owners = index.patients["owner"]
+    is_erased = np.isin(owners, owners[np.isin(index.patients["patient"], patients)])
+    index.patients["is_erased"] |= is_erased
+    patients = index.patients["patient"][is_erased]
+    undo.retain_patient_erasures(index, patients)
 
     unknown_ids = record_ids[~np.isin(record_ids, index.identities["record_id"])]
     tombstones = [np.zeros(len(unknown_ids), IDENTITY_DTYPE)]
@@ -138,7 +197,9 @@ def _erase_named_records(store: RecordStore, index: RecordIndex, request: Erasur
     fingerprints: list[Keys] = [unknown_ids]
     for source in request.sources:
         records = read_records(source, store, index, reads_labels=False)
-        matches = match_records(records, index.identities, store.map_rows())
+        matches = match_records(
+            records, index, store.map_rows(), has_exact_ids=not normalizes_ids, is_erasure=True
+        )
         unmatched_count += int((~matches.is_known).sum())
         records.identities["row_index"] = ERASED_ROW
         is_new = find_new_identities(records.identities, matches, index.identities)
@@ -147,24 +208,43 @@ def _erase_named_records(store: RecordStore, index: RecordIndex, request: Erasur
     if any(map(len, tombstones)):
         index.identities = np.concatenate([index.identities, *tombstones])
     is_named = np.isin(index.identities["fingerprint"], np.concatenate(fingerprints))
-    index.erase_records(is_named | np.isin(index.identities["record_id"], record_ids))
-    return unmatched_count + len(unknown_ids)
+    is_named |= np.isin(index.identities["record_id"], record_ids)
+    _erase_identities(index, is_named | np.isin(index.identities["patient"], patients))
+    return patients, unmatched_count + unknown_count
 
 
-def _select_identities(index: RecordIndex, batch: Batch) -> BoolArray:
-    row_indices = index.identities["row_index"]
-    return (batch.start_index <= row_indices) & (row_indices < batch.stop_index)
+def _erase_identities(index: RecordIndex, is_selected: BoolArray) -> None:
+    index.erase_records(is_selected)
+    undo.retain_record_erasures(index, is_selected)
 
 
-def _forget_batch(index: RecordIndex, batch: Batch) -> None:
-    """Undo the `add` of a batch that nothing was released about. What was erased stays erased."""
-    identities = index.identities
-    is_dropped = (identities["batch_id"] == batch.batch_id) & (
-        identities["row_index"] == DROPPED_ROW
-    )
-    index.identities = identities[~(is_dropped | _select_identities(index, batch))]
-    index.metadata["label"][batch.row_range] = NO_LABEL
-    index.metadata["patient"][batch.row_range] = NO_PATIENT
+def _merge_trained_units(
+    store: RecordStore, index: RecordIndex, old_units: Keys, reverted: Entries
+) -> list[str]:
+    """Withhold the patients whom training treated as several units before the undo, and warn."""
+    round_count = Accountant(store.state).get_checkpoint().answered_round_count
+    if (reverted["key"][reverted["kind"] == undo.ChangeKind.ROUND_COUNT] == round_count).all():
+        return []
+    old_units = old_units * (index.metadata["patient"] != NO_PATIENT)
+    is_enrolled = find_segment_rows(store, *LIVE_STATES)
+    count = merge_budgets(index.metadata, old_units, is_enrolled, store.state.get_all(Batch))
+    return [describe_merged_budgets(count)] if count else []
+
+
+def _list_link_warnings(index: RecordIndex, patients: Keys, forgotten_ids: set[int]) -> list[str]:
+    warnings = []
+    if count := undo.count_changed_rows(index, forgotten_ids):
+        warnings.append(
+            f"{count} earlier records keep the patient or label that the erased batch's file gave "
+            "them, because a later file relies on it: erase its batch too, or add a corrected file"
+        )
+    is_linked = np.isin(index.metadata["patient"], index.find_units(patients))
+    if count := int((is_linked & (index.metadata["label"] != NO_LABEL)).sum()):
+        warnings.append(
+            f"{count} records stay stored under other IDs that an earlier release merged with a "
+            "named patient's: add a complete export, which erases those that it gives this patient"
+        )
+    return warnings
 
 
 def _commit_erasure(
@@ -173,6 +253,7 @@ def _commit_erasure(
     request: ErasureRequest,
     charged_ids: set[int],
     withdrawn_ids: list[int],
+    reverted: Entries,
 ) -> None:
     state, batches = store.state, store.state.get_all(Batch)
     forgotten_ids = set(request.batch_ids) - charged_ids
@@ -184,12 +265,19 @@ def _commit_erasure(
         ):
             break
         removed_ids.append(batch.batch_id)
-        index.metadata = index.metadata[: batch.start_index]
-    with commit_index(store, index, is_erasure=True):
+        undo.remove_last_batch(index, batch)
+    with commit_index(store, index, is_erasure=bool(batches)):
+        if not batches:  # An `erasure_count` would keep the node from adding `initial_data_file`.
+            with state.edit_settings() as settings:
+                settings.decision_count += 1
         if forgotten_ids & Accountant(state).list_released_batch_ids():
             raise LatticeError(ErrorCode.UNAVAILABLE, "a `commit` ran meanwhile; retry")
         for batch in map(state.get_batch, request.batch_ids):
             batch.is_erased = True
+            state.put_document(batch, batch.batch_id)
+        limited_ids = reverted["key"][reverted["kind"] == undo.ChangeKind.BATCH_LIMIT]
+        for batch in map(state.get_batch, set(limited_ids.tolist()) - charged_ids):
+            batch.max_records_per_patient = None
             state.put_document(batch, batch.batch_id)
         withdraw_batches(state, withdrawn_ids)
         for batch_id in removed_ids:

@@ -1,6 +1,7 @@
 """Keyed 64-bit fingerprints that recognize a record or a patient. They never leave the node."""
 
 import hashlib
+from collections.abc import Iterable
 from typing import Any
 
 import numpy as np
@@ -29,9 +30,13 @@ def fingerprint_records(features: FloatArray, key: bytes) -> Fingerprints:
 def fingerprint_ids(identifiers: NDArray[Any], key: bytes) -> Fingerprints:
     """Hash IDs to odd values, ignoring letter case and the spelling of numbers."""
     distinct_ids, inverse = np.unique(identifiers, return_inverse=True)
+    return fingerprint_texts(map(normalize_label, distinct_ids.tolist()), key)[inverse]
+
+
+def fingerprint_texts(texts: Iterable[str], key: bytes) -> Fingerprints:
+    """Hash `texts`, exactly as they are, to odd values."""
     digests = b"".join(
-        hashlib.blake2b(normalize_label(identifier).encode(), key=key, digest_size=8).digest()
-        for identifier in distinct_ids.tolist()
+        hashlib.blake2b(text.encode(), key=key, digest_size=8).digest() for text in texts
     )
     fingerprints: Fingerprints = np.frombuffer(digests, "<u8") | np.uint64(1)
-    return fingerprints[inverse]
+    return fingerprints

@@ -25,6 +25,7 @@ from lattice_exchange.seller.records.record_index import (
     METADATA_DTYPE,
     NO_BUDGET,
     NO_LABEL,
+    NO_PATIENT,
     Keys,
     combine_keys,
     find_first_indices,
@@ -38,6 +39,7 @@ from lattice_exchange.seller.records.record_store import (
 from lattice_exchange.seller.records.recovery import commit_index, open_store_for_writing
 from lattice_exchange.seller.records.segment_store import find_segment_rows
 from lattice_exchange.seller.records.source_file import SourceFile, read_records
+from lattice_exchange.seller.records.undo import ChangeRecorder
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import LIVE_STATES, Batch, LostSpending
@@ -58,12 +60,18 @@ class IngestionOptions:
         has_no_patients: The file has no patient column, and none of the node's patients.
         is_never_released: No batch that a restore has lost had these records. Otherwise the new
             batch inherits the lost batches' spending, since the node cannot recognize them.
+        has_exact_ids: Whether IDs that differ only in spelling are different IDs. None refuses
+            them, unless the files show which is true.
+        merges_patients: True lets the file unite any stored patients, and False leaves each stored
+            record with its patient. None refuses an implausible union.
     """
 
     max_records_per_patient: int | None = None
     corrects_labels: bool | None = None
     has_no_patients: bool = False
     is_never_released: bool = False
+    has_exact_ids: bool | None = None
+    merges_patients: bool | None = None
 
     def __post_init__(self) -> None:
         limit = self.max_records_per_patient
@@ -136,15 +144,34 @@ class _Ingestion:
     def __init__(self, store: RecordStore, source: SourceFile, options: IngestionOptions) -> None:
         self._store, self._source, self._options = store, source, options
         self._index, self._batches = store.map_index(), store.state.get_all(Batch)
+        accountant = Accountant(store.state)
+        self._charged_ids = accountant.list_charged_batch_ids()
+        open_ids = {
+            batch.batch_id for batch in self._batches
+        } - accountant.list_released_batch_ids()
+        self._recorder = ChangeRecorder(self._index, open_ids)
+        self._limited_ids: list[int] = []
+        spelling_count = len(self._index.spellings)
         self._records = read_records(source, store, self._index)
-        self._matches = match_records(self._records, self._index.identities, store.map_rows())
-        require_distinct_record_ids(self._records.identities)
+        self._matches = match_records(
+            self._records, self._index, store.map_rows(), has_exact_ids=options.has_exact_ids
+        )
+        identities = self._records.identities
+        require_distinct_record_ids(identities)
         self.report = FileReport(len(self._records.labels))
-        self._charged_ids = Accountant(store.state).list_charged_batch_ids()
         self._batch = self._create_batch()
-        units = self._link_patients()
+        units, corrected_ids = self._link_patients()
+        has_new_forms = patient_links.confirm_patients(
+            self._index, identities["patient"], self._matches
+        )
+        new_keys = self._index.spellings["key"][spelling_count:]
+        has_new_forms |= bool(
+            np.isin(self._matches.patients[self._matches.is_known], new_keys).any()
+        )
         self._is_kept = self._select_records(units)
-        has_new_forms = self._add_identities()
+        has_new_forms |= self._add_identities()
+        if self._matches.is_known.any() and identities["patient"].any():
+            patient_links.reassign_identities(self._index, identities, corrected_ids)
         changed_count, report = self._erase_linked_records() + self._correct_labels(), self.report
         has_links = report.linked_count > 0 or has_new_forms
         # An update must not show whether a label differed, or whether a new ID was an erased one.
@@ -184,6 +211,12 @@ class _Ingestion:
         store.write_rows(ROWS_FILE, batch.stop_index, ((row_indices[i], rows[i]) for i in blocks))
         if store.schema.transform.has_dropped_columns:
             store.write_rows(FULL_WIDTH_FILE, batch.stop_index, self._read_full_width_rows())
+        self._recorder.record_changes(
+            batch.batch_id if batch.record_count else NO_BUDGET,
+            self._records.identities,
+            self._limited_ids,
+            Accountant(state).get_checkpoint().answered_round_count,
+        )
         with commit_index(store, self._index, is_erasure=self._is_erasure):
             for changed in self._batches:
                 stored = state.get_batch(changed.batch_id)
@@ -236,26 +269,35 @@ class _Ingestion:
             max_records_per_patient=limit if has_patients else None,
         )
 
-    def _link_patients(self) -> Keys:
+    def _link_patients(self) -> tuple[Keys, Keys]:
+        """Return the unit of each row, and the stored patient IDs that the file corrects."""
+        index, matches, patients = self._index, self._matches, self._records.identities["patient"]
+        old_units = index.metadata["patient"].copy()
+        if self._options.merges_patients is False and patients.any():
+            patients[:] = np.where(matches.patients != NO_PATIENT, matches.patients, patients)
+        patient_links.separate_owners(index, patients, self._batches)
+        separate_units, old_patients = index.metadata["patient"].copy(), index.patients.copy()
+        units = patient_links.link_patients(index, patients, matches)
+        if self._options.merges_patients is None:
+            patient_links.require_few_unions(index, separate_units, matches.row_indices)
+        self._merge_budgets(old_units)
+        is_corrected = old_patients["unit"] != index.patients["unit"][: len(old_patients)]
+        return units, old_patients["patient"][is_corrected]
+
+    def _merge_budgets(self, old_units: Keys) -> None:
         metadata = self._index.metadata
-        old_units = metadata["patient"].copy()
-        patients = self._records.identities["patient"]
-        units = patient_links.link_patients(self._index, patients, self._matches)
         is_linked = metadata["patient"] != old_units
         self.report.linked_count = int((is_linked & (metadata["label"] != NO_LABEL)).sum())
         if not is_linked.any():
-            return units
+            return
         for batch in self._batches:
             is_unused = not (batch.max_records_per_patient or batch.batch_id in self._charged_ids)
             if is_unused and is_linked[batch.row_range].any():
                 batch.max_records_per_patient = self._batch.max_records_per_patient
+                self._limited_ids.append(batch.batch_id)
         is_enrolled = find_segment_rows(self._store, *LIVE_STATES)
         if count := patient_links.merge_budgets(metadata, old_units, is_enrolled, self._batches):
-            self.report.warnings.append(
-                f"earlier releases treated each of {count} patients as several privacy units, so "
-                "their ceiling holds for each of those units and not for the patient"
-            )
-        return units
+            self.report.warnings.append(patient_links.describe_merged_budgets(count))
 
     def _select_records(self, units: Keys) -> BoolArray:
         """Append the metadata of the rows to keep, set each row's `row_index`, and count."""
@@ -264,7 +306,8 @@ class _Ingestion:
         first_indices = find_first_indices(keys, keys)
         is_first = first_indices == np.arange(len(keys))
         row_indices = self._matches.row_indices.copy()
-        is_erased = np.isin(units, index.patients["unit"][index.patients["is_erased"]])
+        patients = identities["patient"] if identities["patient"].any() else self._matches.patients
+        is_erased = np.isin(patients, index.list_erased_patients())
         is_erased |= row_indices == ERASED_ROW
         is_new = is_first & ~is_erased & (row_indices == DROPPED_ROW)
         batches = [*self._batches, self._batch]

@@ -1,6 +1,8 @@
 """Recognizes the rows of a file among the records that the node has seen, and among each other."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 
 import numpy as np
 
@@ -13,13 +15,16 @@ from lattice_exchange.seller.records.record_index import (
     NO_RECORD_ID,
     TOKEN_COUNT,
     Entries,
+    IdRole,
     Keys,
+    RecordIndex,
     combine_keys,
     find_first_indices,
     look_up,
 )
 from lattice_exchange.seller.records.record_store import Rows
 from lattice_exchange.seller.records.source_file import FileRecords
+from lattice_exchange.seller.records.spellings import assign_keys
 
 # A rounded export changes few entries of a table row, so some group of its columns stays equal.
 _MAX_COLUMN_GROUP_COUNT = 8
@@ -28,6 +33,9 @@ _MIN_COLUMN_GROUP_SIZE = 4
 _MIN_REENCODED_COSINE = 0.5
 _COSINE_SAMPLE_SIZE = 10_000
 _BLOCK_ROW_COUNT = 65_536
+# Between the table rows of a record and of its rounded copy, as a share of their norm.
+_MAX_COPY_DISTANCE = 0.25
+_MAX_CANDIDATE_COUNT = 16
 
 
 @dataclass(frozen=True)
@@ -47,27 +55,53 @@ class Matches:
     has_known_tokens: BoolArray
 
 
-def match_records(records: FileRecords, known: Entries, stored_rows: Rows) -> Matches:
-    """Match `records` to the `known` identities, and give each its first form's fingerprint.
+def match_records(
+    records: FileRecords,
+    index: RecordIndex,
+    stored_rows: Rows,
+    *,
+    has_exact_ids: bool | None,
+    is_erasure: bool = False,
+) -> Matches:
+    """Match `records` to the index, and give each its IDs' keys and its first form's fingerprint.
+
+    Args:
+        has_exact_ids: See `assign_keys`.
+        is_erasure: Whether the file names records to erase, so that it adds no patient's spelling.
 
     Raises:
-        LatticeError: The file's record IDs also name other records.
+        LatticeError: The file's record IDs also name other records, or an ID is ambiguous.
     """
-    identities = records.identities
-    _unify_copies(identities)
+    identities, known = records.identities, index.identities
+    _unify_copies(records)
     entry_indices = np.full(len(identities), -1)
 
     def match_remaining(queries: Keys, keys: Keys) -> None:
         if (is_open := (entry_indices < 0) & (queries != 0)).any() and len(keys):
             entry_indices[is_open] = find_first_indices(queries[is_open], keys)
 
-    for column in range(TOKEN_COUNT):
-        match_remaining(identities["tokens"][:, column], known["tokens"][:, column])
+    _match_tokens(entry_indices, identities["tokens"], records, known, stored_rows)
     has_known_tokens = entry_indices >= 0
     match_remaining(identities["fingerprint"], known["fingerprint"])
+    for tokens in records.other_tokens:
+        _match_tokens(entry_indices, tokens, records, known, stored_rows)
     _match_table_rows(entry_indices, records.rows, known, stored_rows)
     has_known_features = entry_indices >= 0
+    if ids := records.ids.get("record_id"):
+        stored_keys = None if is_erasure else _find_latest_ids(known, entry_indices, "record_id")
+        identities["record_id"] = assign_keys(
+            index, "record_id", ids, is_exact=has_exact_ids, stored_keys=stored_keys
+        )
     match_remaining(identities["record_id"], known["record_id"])
+    if (ids := records.ids.get("patient")) and not is_erasure:
+        stored_keys = _find_latest_ids(known, entry_indices, "patient")
+        is_unconfirmed = np.isin(
+            known["row_index"], np.flatnonzero(index.metadata["is_unconfirmed"])
+        )
+        stored_keys[np.isin(entry_indices, np.flatnonzero(is_unconfirmed))] = NO_PATIENT
+        identities["patient"] = assign_keys(
+            index, "patient", ids, is_exact=has_exact_ids, stored_keys=stored_keys
+        )
     is_known = entry_indices >= 0
 
     row_indices = np.full(len(identities), DROPPED_ROW)
@@ -76,17 +110,11 @@ def match_records(records: FileRecords, known: Entries, stored_rows: Rows) -> Ma
         identities["fingerprint"][is_known] = known["fingerprint"][entry_indices[is_known]]
         # Several patients can have equal features, such as those of a blank image.
         own_indices = find_first_indices(_get_owner_keys(identities), _get_owner_keys(known))
-        entry_indices = np.where(own_indices >= 0, own_indices, entry_indices)[is_known]
-        row_indices[is_known] = known["row_index"][entry_indices]
-        patients[is_known] = known["patient"][entry_indices]
-        # The first form may lack the patient that a later one has.
-        is_open, is_named = is_known & (patients == NO_PATIENT), known["patient"] != NO_PATIENT
-        patients[is_open] = look_up(
-            identities["fingerprint"][is_open],
-            known["fingerprint"][is_named],
-            known["patient"][is_named],
-            patients[is_open],
-        )
+        is_own = (own_indices >= 0) & (identities["patient"] != NO_PATIENT)
+        entry_indices = np.where(own_indices >= 0, own_indices, entry_indices)
+        row_indices[is_known] = known["row_index"][entry_indices[is_known]]
+        patients = _find_latest_ids(known, entry_indices, "patient")
+        patients[is_own] = identities["patient"][is_own]
     if is_known.any() and identities["record_id"].any():
         _require_stable_record_ids(records, has_known_features, known, stored_rows)
     return Matches(is_known, row_indices, patients, has_known_tokens)
@@ -125,14 +153,120 @@ def _get_owner_keys(identities: Entries) -> Keys:
     return combine_keys(identities["fingerprint"], identities["patient"])
 
 
-def _unify_copies(identities: Entries) -> None:
-    """Give rows that share a token the fingerprint of the first."""
+def are_rows_near(
+    first_rows: Rows, first_indices: IntArray, second_rows: Rows, second_indices: IntArray
+) -> BoolArray:
+    """Return whether each pair of the indexed table rows could be one record, rounded."""
+    is_near = np.empty(len(first_indices), bool)
+    for start in range(0, len(is_near), _BLOCK_ROW_COUNT):
+        span = slice(start, start + _BLOCK_ROW_COUNT)
+        first = first_rows[first_indices[span]].astype(np.float32)
+        distances = np.linalg.norm(first - second_rows[second_indices[span]], axis=1)
+        limits = _MAX_COPY_DISTANCE * np.linalg.norm(first, axis=1)
+        is_near[span] = distances <= np.maximum(limits, np.sqrt(first.shape[1]))
+    return is_near
+
+
+def _find_latest_ids(known: Entries, entry_indices: IntArray, role: IdRole) -> Keys:
+    """Return the ID that the latest file gave each entry's record. An index of -1 gives 0."""
+    ids, is_known = np.zeros(len(entry_indices), np.uint64), entry_indices >= 0
+    keys = combine_keys(known["fingerprint"], known["row_index"].astype(np.uint64))
+    named = np.flatnonzero(known[role])[::-1]
+    ids[is_known] = look_up(
+        keys[entry_indices[is_known]], keys[named], known[role][named], ids[is_known]
+    )
+    return ids
+
+
+def _find_verified_indices(
+    queries: Keys,
+    keys: Keys,
+    query_indices: IntArray,
+    verify_pairs: Callable[[IntArray, IntArray], BoolArray],
+) -> IntArray:
+    """Return the first equal key of each indexed query that `verify_pairs` accepts, or -1."""
+    found = np.full(len(query_indices), -1)
+    pending, candidates = np.arange(len(query_indices)), np.arange(len(keys))
+    for _ in range(_MAX_CANDIDATE_COUNT):
+        positions = find_first_indices(queries[query_indices[pending]], keys[candidates])
+        pending, positions = pending[positions >= 0], positions[positions >= 0]
+        is_verified = verify_pairs(query_indices[pending], candidates[positions])
+        found[pending[is_verified]] = candidates[positions[is_verified]]
+        if is_verified.all():
+            break
+        pending, candidates = pending[~is_verified], np.delete(candidates, positions)
+    return found
+
+
+def _match_tokens(
+    entry_indices: IntArray, tokens: Keys, records: FileRecords, known: Entries, stored_rows: Rows
+) -> None:
+    """Match the remaining rows by `tokens`, and then by those among their patient's records."""
+    patients = records.identities["patient"]
+    for column in range(TOKEN_COUNT if len(known) else 0):
+        queries, keys = tokens[:, column], known["tokens"][:, column]
+        verify_pairs = partial(_verify_token_matches, queries, records, known, stored_rows)
+        indices = np.flatnonzero(entry_indices < 0)
+        indices = indices[find_first_indices(queries[indices], keys) >= 0]
+        entry_indices[indices] = _find_verified_indices(queries, keys, indices, verify_pairs)
+        if len(
+            indices := indices[(entry_indices[indices] < 0) & (patients[indices] != NO_PATIENT)]
+        ):
+            queries, keys = combine_keys(queries, patients), combine_keys(keys, known["patient"])
+            entry_indices[indices] = _find_verified_indices(queries, keys, indices, verify_pairs)
+
+
+def _verify_token_matches(
+    tokens: Keys,
+    records: FileRecords,
+    known: Entries,
+    stored_rows: Rows,
+    indices: IntArray,
+    entry_indices: IntArray,
+) -> BoolArray:
+    """Return whether each row at `indices` is the record of the entry that has its token."""
+    row_indices = known["row_index"][entry_indices]
+    is_stored = row_indices >= 0
+    is_same: BoolArray = is_stored.copy()
+    is_same[is_stored] = are_rows_near(
+        records.rows, indices[is_stored], stored_rows, row_indices[is_stored]
+    )
+    if is_same.all():
+        return is_same
+    # No row shows an erased record or another encoding. The token must then single out a record.
+    is_first_form = entry_indices == find_first_indices(
+        row_indices.astype(np.uint64), known["row_index"].astype(np.uint64)
+    )
+    has_no_row = ~is_stored | (~is_first_form & (known["record_id"][entry_indices] != NO_RECORD_ID))
+    fingerprints, patients = (
+        records.identities["fingerprint"],
+        records.identities["patient"][indices],
+    )
+    positions = find_first_indices(tokens, tokens[indices])
+    is_shared = (positions >= 0) & (fingerprints != fingerprints[indices[positions]])
+    is_identified = ~np.isin(tokens[indices], tokens[is_shared])
+    is_identified |= (patients != NO_PATIENT) & (patients == known["patient"][entry_indices])
+    is_same |= has_no_row & is_identified
+    return is_same
+
+
+def _unify_copies(records: FileRecords) -> None:
+    """Give rows that share a token, and are near each other, the fingerprint of the first."""
+    identities, rows = records.identities, records.rows
+
+    def verify_pairs(first: IntArray, second: IntArray) -> BoolArray:
+        return are_rows_near(rows, first, rows, second)
+
     first_indices = np.arange(len(identities))
     for tokens in identities["tokens"].T:
         sorted_tokens = np.sort(tokens)
         repeated_tokens = sorted_tokens[1:][sorted_tokens[1:] == sorted_tokens[:-1]]
         indices = np.flatnonzero(np.isin(tokens, repeated_tokens))
-        earlier_indices = indices[find_first_indices(tokens[indices], tokens[indices])]
+        earlier_indices = _find_verified_indices(tokens, tokens, indices, verify_pairs)
+        indices, earlier_indices = (
+            indices[earlier_indices >= 0],
+            earlier_indices[earlier_indices >= 0],
+        )
         first_indices[indices] = np.minimum(first_indices[indices], earlier_indices)
     while (first_indices != first_indices[first_indices]).any():
         first_indices = first_indices[first_indices]

@@ -5,6 +5,7 @@ import numpy as np
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.files import sync_path
 from lattice_exchange.seller.records.matching import Matches
+from lattice_exchange.seller.records.migration_v2 import repair_index
 from lattice_exchange.seller.records.patient_links import link_patients, merge_budgets
 from lattice_exchange.seller.records.record_index import (
     DROPPED_ROW,
@@ -43,6 +44,7 @@ def convert_files(store: RecordStore) -> None:
         index = build_empty_index()
         if row_count := store.count_rows():
             _fill_index(index, np.fromfile(metadata_file, _METADATA_DTYPE, row_count), store)
+            repair_index(index, store.map_rows())
         state.put_document(StoreVersion(store.write_index(index), "migrate"))
     metadata_file.unlink(missing_ok=True)
     sync_path(store.directory)

@@ -5,9 +5,11 @@ from collections.abc import Sequence
 import numpy as np
 
 from lattice_exchange.protocol.arrays import BoolArray, IntArray
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.seller.records.matching import Matches
 from lattice_exchange.seller.records.record_index import (
     NO_BUDGET,
+    NO_LABEL,
     NO_PATIENT,
     Entries,
     Keys,
@@ -17,7 +19,12 @@ from lattice_exchange.seller.records.record_index import (
     look_up,
     rank_within_groups,
 )
+from lattice_exchange.seller.records.spellings import normalize_patient_keys
 from lattice_exchange.seller.state.documents import Batch
+
+# Misfiled records and duplicate charts unite few pairs. IDs that lost a digit unite many.
+_MAX_UNION_COUNT = 3
+_MAX_UNION_SHARE = 0.01
 
 
 def link_patients(index: RecordIndex, patients: Keys, matches: Matches) -> Keys:
@@ -34,12 +41,123 @@ def link_patients(index: RecordIndex, patients: Keys, matches: Matches) -> Keys:
     old_units, new_units = np.unique(np.stack([stored_units, units])[:, is_moved], axis=1)
     ambiguous_units = old_units[rank_within_groups(old_units) > 0]
     is_corrected = ~np.isin(old_units, ambiguous_units) & ~np.isin(old_units, units)
+    is_corrected &= ~_are_spelled_alike(index, old_units, new_units)
+    entries, row_units = index.patients, index.metadata["patient"]
+    is_corrected &= ~np.isin(old_units, entries["unit"][entries["owner"] != entries["unit"]])
     if is_corrected.any():
-        for column in (index.patients["unit"], index.metadata["patient"]):
-            column[:] = look_up(column, old_units[is_corrected], new_units[is_corrected], column)
+        old_units, new_units = old_units[is_corrected], new_units[is_corrected]
+        new_ids = look_up(old_units, stored_units, patients, new_units)
+        new_owners = look_up(new_ids, entries["patient"], entries["owner"], new_units)
+        entries["owner"] = look_up(entries["unit"], old_units, new_owners, entries["owner"])
+        for column in (entries["unit"], row_units):
+            column[:] = look_up(column, old_units, new_units, column)
     is_stored = matches.row_indices >= 0
-    index.metadata["patient"][matches.row_indices[is_stored]] = units[is_stored]
+    rows, named_units = matches.row_indices[is_stored], units[is_stored]
+    # An image that the file shows under several patients stays with the one who has it.
+    is_moved = ~np.isin(rows, rows[row_units[rows] == named_units])
+    row_units[rows[is_moved]] = named_units[is_moved]
     return units
+
+
+def separate_owners(index: RecordIndex, patients: Keys, batches: Sequence[Batch]) -> None:
+    """Split each unit that an earlier format merged, if `patients` name several of its owners."""
+    entries, identities, metadata = index.patients, index.identities, index.metadata
+    if (entries["owner"] == entries["unit"]).all():
+        return
+    named = entries[np.isin(entries["patient"], patients)]
+    named = named[rank_within_groups(named["owner"]) == 0]
+    is_split = np.isin(named["unit"], named["unit"][rank_within_groups(named["unit"]) > 0])
+    is_moved = np.isin(
+        entries["owner"], named["owner"][is_split & (named["owner"] != named["unit"])]
+    )
+    moved = entries[is_moved]
+    stored = identities[
+        (identities["row_index"] >= 0) & np.isin(identities["patient"], moved["patient"])
+    ]
+    stored = stored[metadata["patient"][stored["row_index"]] == index.find_units(stored["patient"])]
+    rows = stored["row_index"]
+    owners = look_up(stored["patient"], moved["patient"], moved["owner"], stored["patient"])
+    entries["unit"][is_moved], metadata["patient"][rows] = moved["owner"], owners
+    # Only the merge withheld an owner of one ID. `merge_budgets` applies its limit again.
+    rows = rows[~np.isin(owners, moved["owner"][moved["owner"] != moved["patient"]])]
+    metadata["budget_batch_id"][rows] = _find_source_batch_ids(rows, batches)
+
+
+def require_few_unions(index: RecordIndex, old_units: Keys, row_indices: IntArray) -> None:
+    """Refuse links that unite more patients than corrections plausibly do.
+
+    Args:
+        old_units: Each stored row's unit before `link_patients`.
+        row_indices: See `Matches`.
+    """
+    units = index.metadata["patient"]
+    rows = np.flatnonzero((old_units != units) & (old_units != NO_PATIENT))
+    is_alike = _are_spelled_alike(index, old_units[rows], units[rows])
+    is_union = ~(is_alike & index.metadata["is_unconfirmed"][rows])
+    rows, is_alike = rows[is_union], is_alike[is_union]
+    if not len(rows):
+        return
+    targets = np.unique(np.stack([units[rows], old_units[rows]]), axis=1)[0]
+    united = np.intersect1d(targets, units[old_units == units])
+    shown_units = np.where(row_indices >= 0, units[row_indices.clip(min=0)], NO_PATIENT)
+    if len(united) <= max(_MAX_UNION_COUNT, _MAX_UNION_SHARE * len(np.unique(shown_units))):
+        united = np.intersect1d(united, units[rows[is_alike]])
+    if len(refused := np.union1d(united, targets[rank_within_groups(targets) > 0])):
+        raise LatticeError(
+            ErrorCode.INVALID_REQUEST,
+            f"{len(refused)} patient IDs, first in data row "
+            f"{np.isin(shown_units, refused).argmax() + 1}, each have stored records of several "
+            "patients, as after IDs lose digits or with a wrong --patient-column. Correct the "
+            "file, or `erase --batch` a wrong earlier one. Otherwise pass --merge-patients if they "
+            "are one patient, or --keep-patients to leave stored records with their patients",
+        )
+
+
+def confirm_patients(index: RecordIndex, patients: Keys, matches: Matches) -> bool:
+    """Record that a file has spelled its stored records' patients. Return whether that is new.
+
+    Raises:
+        LatticeError: A new patient may already have a budget under another spelling's key.
+    """
+    metadata, rows = index.metadata, matches.row_indices[matches.row_indices >= 0]
+    if not (patients.any() and metadata["is_unconfirmed"].any()):
+        return False
+    is_new = bool(metadata["is_unconfirmed"][rows].any())
+    metadata["is_unconfirmed"][rows] = False
+    open_units = metadata["patient"][metadata["is_unconfirmed"] & (metadata["label"] != NO_LABEL)]
+    is_refused = np.isin(index.find_units(normalize_patient_keys(index, patients)), open_units)
+    is_refused &= ~np.isin(index.find_units(patients), metadata["patient"])
+    if is_refused.any():
+        raise LatticeError(
+            ErrorCode.INVALID_REQUEST,
+            f"an earlier release may have stored the patient of data row {is_refused.argmax() + 1} "
+            "under an ID that differs only in spelling: first add the earlier files in order",
+        )
+    return is_new
+
+
+def reassign_identities(index: RecordIndex, file_identities: Entries, corrected_ids: Keys) -> None:
+    """Remove a moved record's former patient ID, whose erasure would otherwise destroy it.
+
+    That needs evidence: the file has the record, and has the former patient without it.
+    """
+    known, row_units = index.identities, index.metadata["patient"]
+    indices = np.flatnonzero((known["row_index"] >= 0) & (known["patient"] != NO_PATIENT))
+    units = index.find_units(known["patient"][indices])
+    is_moved = units != row_units[known["row_index"][indices]]
+    indices, units = indices[is_moved], units[is_moved]
+    if not len(indices):
+        return
+    moved, file_units = known[indices], index.find_units(file_identities["patient"])
+    new_units = row_units[moved["row_index"]]
+    is_stale = np.isin(units, file_units) | _are_spelled_alike(index, units, new_units)
+    is_stale &= np.isin(moved["fingerprint"], file_identities["fingerprint"])
+    is_stale |= np.isin(moved["patient"], corrected_ids)
+    is_stale &= (new_units != NO_PATIENT) & ~np.isin(
+        combine_keys(moved["fingerprint"], units),
+        combine_keys(file_identities["fingerprint"], file_units),
+    )
+    known["patient"][indices[is_stale]] = new_units[is_stale]
 
 
 def merge_budgets(
@@ -81,6 +199,14 @@ def merge_budgets(
     return len(merged_units)
 
 
+def describe_merged_budgets(patient_count: int) -> str:
+    """Return the warning for a result of `merge_budgets`."""
+    return (
+        f"earlier releases treated each of {patient_count} patients as several privacy units, so "
+        "their ceiling holds for each of those units and not for the patient"
+    )
+
+
 def assign_budgets(metadata: Entries, units: Keys, batches: Sequence[Batch]) -> IntArray:
     """Return the budget batch of each record of `batches[-1]`, or `NO_BUDGET` past its limit.
 
@@ -109,6 +235,13 @@ def reassign_budgets(metadata: Entries, batches: Sequence[Batch], forgotten_ids:
     budget_ids = batch_ids[find_first_indices(units, units)]
     is_within_limit = rank_within_groups(units) < _list_record_limits(batches)[budget_ids]
     metadata["budget_batch_id"][rows] = np.where(is_within_limit, budget_ids, NO_BUDGET)
+
+
+def _are_spelled_alike(index: RecordIndex, first: Keys, second: Keys) -> BoolArray:
+    is_alike: BoolArray = normalize_patient_keys(index, first) == normalize_patient_keys(
+        index, second
+    )
+    return is_alike
 
 
 def _find_source_batch_ids(row_indices: IntArray, batches: Sequence[Batch]) -> IntArray:

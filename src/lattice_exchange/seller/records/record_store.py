@@ -90,8 +90,12 @@ class RecordStore:
             generation = self.state.get_store_version().generation
             if generation == 0:
                 return build_empty_index()
-            paths = self._list_index_paths(generation).values()
-            return RecordIndex(*(np.asarray(np.load(path, mmap_mode="c")) for path in paths))
+            return RecordIndex(*map(self.map_index_array, self._list_index_paths(generation)))
+
+    def map_index_array(self, name: str) -> NDArray[Any]:
+        """Return the array `name` of the current generation. Changes to it stay in memory."""
+        directory = self._get_index_directory(self.state.get_store_version().generation)
+        return np.asarray(np.load(directory / f"{name}.npy", mmap_mode="c"))
 
     def map_metadata(self) -> Entries:
         """Return `RecordIndex.metadata`."""

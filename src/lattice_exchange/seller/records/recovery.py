@@ -12,6 +12,7 @@ from contextlib import contextmanager
 import numpy as np
 
 from lattice_exchange.seller.records.migration import convert_files
+from lattice_exchange.seller.records.migration_v2 import convert_index
 from lattice_exchange.seller.records.record_index import NO_LABEL, RecordIndex
 from lattice_exchange.seller.records.record_store import RecordStore, load_schema
 from lattice_exchange.seller.records.segment_updates import update_segments
@@ -52,7 +53,7 @@ def commit_index(store: RecordStore, index: RecordIndex, *, is_erasure: bool) ->
     state, generation = store.state, store.write_index(index)
     with state.open_transaction():
         if is_erasure:
-            abandon_enrollment(state)
+            abandon_enrollment(state, includes_paid_answer=True)
             with state.edit_settings() as settings:
                 settings.erasure_count += 1
                 settings.decision_count += 1
@@ -69,6 +70,8 @@ def commit_index(store: RecordStore, index: RecordIndex, *, is_erasure: bool) ->
 
 def _complete_steps(store: RecordStore) -> None:
     state = store.state
+    if state.get_store_version().pending_step == "migrate_v2":
+        convert_index(store)
     if state.get_store_version().pending_step == "migrate":
         convert_files(store)
     store.discard_uncommitted_data()

@@ -17,8 +17,9 @@ from lattice_exchange.audit.table import PADDING_INDEX
 from lattice_exchange.protocol.arrays import BoolArray, IntArray
 from lattice_exchange.protocol.files import sync_path, write_private_file
 from lattice_exchange.seller.records.record_store import RecordStore, Rows
-from lattice_exchange.seller.state.documents import SegmentState
+from lattice_exchange.seller.state.documents import LIVE_STATES, Segment, SegmentState, SketchScope
 from lattice_exchange.seller.state.segment_files import SegmentFiles
+from lattice_exchange.seller.state.segments import combine_segments, list_segments_of_batch
 
 _ROW_INDEX_DTYPE = "<i4"
 
@@ -54,6 +55,24 @@ class SegmentStore:
     def read_row_indices(self) -> IntArray:
         """Return the store's index of each enrolled table row, or `PADDING_INDEX`."""
         return np.fromfile(self.files.row_indices, _ROW_INDEX_DTYPE)
+
+    def list_covered_batches(
+        self, scope: SketchScope, class_ids: tuple[int, ...], earlier_segments: list[Segment]
+    ) -> tuple[int, ...]:
+        """Return the batches of `scope` that had one of `class_ids` buffered.
+
+        A class counts even without a record, so that the result does not disclose one. Only a
+        corrected label adds a batch whose `earlier_segments` have all of these classes.
+        """
+        row_indices, covered_ids = np.sort(self.read_row_indices()), []
+        for batch in map(self._store.state.get_batch, scope.source_batch_ids):
+            listed = combine_segments(list_segments_of_batch(earlier_segments, batch.batch_id))
+            start, stop = row_indices.searchsorted(
+                np.array([batch.start_index, batch.stop_index], row_indices.dtype)
+            )
+            if start < stop or set(class_ids) - set(listed.class_ids):
+                covered_ids.append(batch.batch_id)
+        return tuple(covered_ids)
 
     def read_manifest(self) -> Manifest:
         """Return the manifest of the enrollment."""
@@ -105,3 +124,16 @@ def find_segment_rows(store: RecordStore, *states: SegmentState) -> BoolArray:
             row_indices = SegmentStore(store, segment.sequence_number).read_row_indices()
             is_enrolled[row_indices[row_indices != PADDING_INDEX]] = True
     return is_enrolled
+
+
+def find_masked_rows(store: RecordStore) -> BoolArray:
+    """Return the stored rows that an erasure or a corrected label has removed from a segment."""
+    with store.state.open_transaction():
+        is_masked = np.zeros(store.count_rows(), bool)
+        for segment in store.state.list_segments(*LIVE_STATES):
+            if segment.version_number:
+                stored = SegmentStore(store, segment.sequence_number)
+                _, opening, _ = stored.read_version(segment.version_number)
+                row_indices = stored.read_row_indices()[list(opening.erased_indices)]
+                is_masked[row_indices[row_indices != PADDING_INDEX]] = True
+    return is_masked

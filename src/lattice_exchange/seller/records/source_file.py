@@ -15,11 +15,19 @@ from lattice_exchange.datasets.reader import stream_table
 from lattice_exchange.datasets.schema import Schema
 from lattice_exchange.datasets.table import MISSING_CATEGORY, ColumnNames, Table
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.seller.records.fingerprints import fingerprint_ids, fingerprint_records
+from lattice_exchange.seller.records.fingerprints import fingerprint_records
 from lattice_exchange.seller.records.projection import ExactProjection
-from lattice_exchange.seller.records.record_index import IDENTITY_DTYPE, Entries, RecordIndex
+from lattice_exchange.seller.records.record_index import (
+    IDENTITY_DTYPE,
+    TOKEN_COUNT,
+    Entries,
+    IdRole,
+    Keys,
+    RecordIndex,
+)
 from lattice_exchange.seller.records.record_store import RecordStore, Rows
-from lattice_exchange.seller.records.tokens import TokenHasher, fit_token_scaling
+from lattice_exchange.seller.records.spellings import IdHasher, SpelledIds, find_keys
+from lattice_exchange.seller.records.tokens import TokenHasher, update_token_scalings
 
 RECORD_ID_COLUMN = "record_id"
 # Duplicates and surplus records of a patient are dropped, so a file may exceed a table's limit.
@@ -58,34 +66,60 @@ class SourceFile:
 
 @dataclass(frozen=True)
 class FileRecords:
-    """The table row, class index and `IDENTITY_DTYPE` entry of each row of a file."""
+    """The table row, class index and `IDENTITY_DTYPE` entry of each row of a file.
+
+    Attributes:
+        ids: The file's ID columns. Their keys in `identities` start as those of `find_keys`.
+        other_tokens: The tokens under each of the node's scalings but the file's own.
+    """
 
     rows: Rows
     labels: NDArray[np.int8]
     identities: Entries
+    ids: dict[IdRole, SpelledIds]
+    other_tokens: list[Keys]
 
 
 def read_records(
     source: SourceFile, store: RecordStore, index: RecordIndex, *, reads_labels: bool = True
 ) -> FileRecords:
-    """Read all of `source`. The first file of a node also sets `index.token_scaling`."""
+    """Read all of `source`, and make its scaling the first of `index.token_scalings`."""
     schema, key = store.schema, store.state.get_settings().fingerprint_key
-    projection, hasher = ExactProjection(schema.transform), None
-    row_bytes, label_bytes, identity_bytes = bytearray(), bytearray(), bytearray()
+    projection = ExactProjection(schema.transform)
+    row_bytes, label_bytes, identity_bytes, token_bytes = (bytearray() for _ in range(4))
+    hashers: list[TokenHasher] = []
+    id_hashers: dict[IdRole, IdHasher] = {}
     for block in source.read_blocks(schema):
-        if index.token_scaling.size == 0:
-            index.token_scaling = fit_token_scaling(block.features)
-        hasher = hasher or TokenHasher(key, index.token_scaling)
+        if not hashers:
+            scalings = index.token_scalings if len(index.identities) else index.token_scalings[:0]
+            index.token_scalings = update_token_scalings(scalings, block.features)
+            hashers = [TokenHasher(key, scaling) for scaling in index.token_scalings]
         if reads_labels:
             offset = block.first_row_index
             labels = encode_labels(block.labels, schema.class_names, first_row_index=offset)
             label_bytes += labels.astype(np.int8).tobytes()
         row_bytes += projection.quantize_features(block.features).tobytes()
-        identity_bytes += _identify_records(block, hasher, key).tobytes()
+        identity_bytes += _identify_records(block, hashers[0], key).tobytes()
+        if tokens := [hasher.compute_tokens(block.features) for hasher in hashers[1:]]:
+            token_bytes += np.stack(tokens, axis=1).tobytes()
+        if block.patients is not None:
+            id_hashers.setdefault("patient", IdHasher(index, "patient", key)).add_ids(
+                block.patients
+            )
+        if block.record_ids is not None:
+            id_hasher = id_hashers.setdefault("record_id", IdHasher(index, "record_id", key))
+            id_hasher.add_ids(block.record_ids, MISSING_CATEGORY)
+    identities = np.frombuffer(identity_bytes, IDENTITY_DTYPE)
+    ids = {role: id_hasher.build_ids() for role, id_hasher in id_hashers.items()}
+    for role, column in ids.items():
+        identities[role] = find_keys(index, role, column)
+    token_shape = (len(identities), len(hashers[1:]), TOKEN_COUNT)
     return FileRecords(
         np.frombuffer(row_bytes, np.int8).reshape(-1, schema.dimension),
         np.frombuffer(label_bytes, np.int8),
-        np.frombuffer(identity_bytes, IDENTITY_DTYPE),
+        identities,
+        ids,
+        list(np.frombuffer(token_bytes, np.uint64).reshape(token_shape).swapaxes(0, 1)),
     )
 
 
@@ -93,10 +127,4 @@ def _identify_records(block: Table, hasher: TokenHasher, key: bytes) -> Entries:
     identities = np.zeros(len(block.features), IDENTITY_DTYPE)
     identities["fingerprint"] = fingerprint_records(block.features, key)
     identities["tokens"] = hasher.compute_tokens(block.features)
-    if block.patients is not None:
-        identities["patient"] = fingerprint_ids(block.patients, key)
-    if block.record_ids is not None:
-        identities["record_id"] = fingerprint_ids(block.record_ids, key)
-        if block.record_ids.dtype.kind == "U":
-            identities["record_id"] *= block.record_ids != MISSING_CATEGORY
     return identities

@@ -19,7 +19,11 @@ _CELLS_PER_DEVIATION = 8
 # With fewer features, distinct records of a large table would share cells of the usual size.
 _MIN_USUAL_WIDTH = 8
 _NARROW_CELLS_PER_DEVIATION = 1024
-_MIN_SCALING_ROW_COUNT = 64
+_MIN_SCALING_ROW_COUNT = 8
+# Every file is hashed once for each scaling.
+_MAX_SCALING_COUNT = 8
+_MAX_SCALE_RATIO = 8
+_MAX_OFFSET_DEVIATIONS = 2
 _BLOCK_ROW_COUNT = 1024
 
 
@@ -31,13 +35,37 @@ def fit_token_scaling(features: FloatArray) -> NDArray[np.float64]:
     """
     width = features.shape[1]
     if len(features) < _MIN_SCALING_ROW_COUNT:
-        return np.stack([np.zeros(width), np.ones(width)])
+        # The quantiles would describe a record, so only orders of magnitude are kept.
+        magnitudes = np.abs(features).max(axis=0, initial=0).astype(np.float64)
+        usual = np.median(magnitudes[magnitudes > 0]) if magnitudes.any() else 1.0
+        return np.stack([np.zeros(width), 16 ** (np.log2(np.maximum(magnitudes / usual, 1)) // 4)])
     lower, medians, upper = np.quantile(features.astype(np.float64), [0.1, 0.5, 0.9], axis=0)
     spreads = (upper - lower) / 2
     # Enlarging a nearly constant column would magnify its rounding errors.
     min_spread = np.median(spreads[spreads > 0]) if spreads.any() else 1.0
     scales = np.exp2(np.rint(np.log2(np.maximum(spreads, min_spread))))
     return np.stack([np.rint(medians / scales) * scales, scales])
+
+
+def update_token_scalings(
+    scalings: NDArray[np.float64], features: FloatArray
+) -> NDArray[np.float64]:
+    """Return `scalings`, reordered or extended so that the first tells `features` apart."""
+    fitted = fit_token_scaling(features)
+    if len(scalings) and len(features) < _MIN_SCALING_ROW_COUNT:
+        return scalings
+    distortions = [_measure_distortion(scaling, fitted) for scaling in scalings]
+    if min(distortions, default=np.inf) > 1 and len(scalings) < _MAX_SCALING_COUNT:
+        return np.stack([fitted, *scalings])
+    return scalings[np.argsort(np.maximum(distortions, 1), kind="stable")]
+
+
+def _measure_distortion(scaling: NDArray[np.float64], fitted: NDArray[np.float64]) -> float:
+    """Return over 1 if an offset or a few columns dominate `fitted` records under `scaling`."""
+    spreads = fitted[1] / scaling[1]
+    offset = np.sqrt(np.mean(((fitted[0] - scaling[0]) / scaling[1]) ** 2))
+    largest = max(spreads.max() / _MAX_SCALE_RATIO, offset / _MAX_OFFSET_DEVIATIONS)
+    return float(largest / np.median(spreads))
 
 
 class TokenHasher:

@@ -208,9 +208,11 @@ class Accountant:
             if (lost := self._state.get_document(LostSpending)) is not None:
                 inherited = _assign_batch(lost.spending, batch_id)
                 known_spending = self.get_checkpoint().spending
+                released_ids = self.list_released_batch_ids()
                 self._store_spending(merge_spending(known_spending, inherited))
-                lost.inheriting_ids |= {batch_id}
-                self._state.put_document(lost)
+                if not self._state.get_batch(batch_id).is_erased or batch_id not in released_ids:
+                    lost.inheriting_ids |= {batch_id}
+                    self._state.put_document(lost)
                 self._raise_buffered_costs(
                     [entry for entry in known_spending if entry.batch_id != batch_id]
                 )

@@ -24,7 +24,7 @@ from lattice_exchange.seller.state.documents import (
 from lattice_exchange.seller.state.locks import is_node_running
 from lattice_exchange.seller.state.migration import convert_documents
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 _LOCK_TIMEOUT_SECONDS = 60.0
 
 DocumentT = TypeVar("DocumentT", bound=msgspec.Struct)
@@ -183,19 +183,26 @@ class SellerState:
                 for statement in _TABLES:
                     self._database.execute(statement)
                 self.put_document(Settings(fingerprint_key=secrets.token_bytes(32)))
-            elif version == 1:
-                self._migrate_documents()
+            elif version in (1, 2):
+                self._migrate_documents(version)
             else:
                 require_format_version(str(self.directory), version, FORMAT_VERSION)
                 return
             self._database.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
 
-    def _migrate_documents(self) -> None:
+    def _migrate_documents(self, version: int) -> None:
         if is_node_running(self.directory):
             raise LatticeError(
                 ErrorCode.UNSUPPORTED_VERSION,
                 f"a node of an earlier release is using {self.directory}; stop it first",
             )
+        if version == 2:
+            stored = self.get_store_version()
+            if stored.generation:
+                self.put_document(
+                    StoreVersion(stored.generation, "migrate_v2", stored.pending_step)
+                )
+            return
         rows = self._database.execute("SELECT kind, value FROM documents ORDER BY key").fetchall()
         self._database.execute("DELETE FROM documents WHERE kind = 'Commitment'")
         for key, document in convert_documents(rows):

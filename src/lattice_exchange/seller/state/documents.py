@@ -20,6 +20,7 @@ from lattice_exchange.protocol.training_messages import OpenTraining
 SegmentState = Literal["offered", "challenged", "verified", "ended"]
 PENDING_STATES: tuple[SegmentState, ...] = ("offered", "challenged")
 LIVE_STATES: tuple[SegmentState, ...] = (*PENDING_STATES, "verified")
+StoreStep = Literal["migrate", "migrate_v2", "prove", "overwrite"]
 
 
 class Settings(msgspec.Struct):
@@ -53,10 +54,12 @@ class StoreVersion(msgspec.Struct):
     Attributes:
         generation: Names the directory of the current `RecordIndex`.
         pending_step: What the next holder of the writer lock must do first.
+        interrupted_step: The step of format 2 that follows `migrate_v2`.
     """
 
     generation: int = 0
-    pending_step: Literal["migrate", "prove", "overwrite"] | None = None
+    pending_step: StoreStep | None = None
+    interrupted_step: StoreStep | None = None
 
 
 class NoisySize(msgspec.Struct, frozen=True):
@@ -118,7 +121,7 @@ class Segment(msgspec.Struct):
     Attributes:
         sequence_number: Increases with each manifest, and names the segment's directory.
         unit_counts: The noisy number of units of each batch that no earlier live segment lists.
-        segment_id: Set once the answer is stored and paid for.
+        segment_id: Set once the answer is stored.
         version_id: The ID of the version that the node holds.
         version_number: The number of updates since the enrollment.
         sent_version_number: The number of those that the exchange has acknowledged.
@@ -126,6 +129,8 @@ class Segment(msgspec.Struct):
         counted_row_counts: Secret. The masked rows of each class that its erased count covers.
         threshold_noise: Secret. See `ErasureCounter`. Both are empty before the first update.
         ending_cause: Why an update ended the segment.
+        covered_batch_ids: With `unit_counts`, the batches whose records its sketch may include.
+        answer_state: How far the stored answer has got. Only a `sent` one outlives an erasure.
     """
 
     sequence_number: int
@@ -143,6 +148,8 @@ class Segment(msgspec.Struct):
     counted_row_counts: tuple[int, ...] = ()
     threshold_noise: tuple[int, ...] = ()
     ending_cause: str | None = None
+    covered_batch_ids: tuple[int, ...] = ()
+    answer_state: Literal["stored", "paid", "sent"] = "sent"
 
     @property
     def reference(self) -> SegmentReference | None:
@@ -179,6 +186,7 @@ class TrainingSession(msgspec.Struct):
         cost_shares: The share of the session's cost that each batch pays; empty for all of it.
             A row's weight is the square root of its batch's share.
         mean_row_weight: The mean of those weights over the noisy units.
+        unsent_erasure_count: The `erasure_count` of `latest_update`, until that is first sent.
     """
 
     request: OpenTraining
@@ -191,6 +199,7 @@ class TrainingSession(msgspec.Struct):
     is_closed: bool = False
     cost_shares: tuple[float, ...] = ()
     mean_row_weight: float = 1.0
+    unsent_erasure_count: int | None = None
 
 
 class Reservation(msgspec.Struct):

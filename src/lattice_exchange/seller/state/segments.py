@@ -172,26 +172,28 @@ def cancel_commit(state: SellerState, batch_ids: list[int], problem: str | None)
             state.put_document(batch, batch.batch_id)
 
 
-def abandon_enrollment(state: SellerState) -> None:
-    """Replace an enrollment that has no stored answer with a request for a new one."""
+def abandon_enrollment(state: SellerState, *, includes_paid_answer: bool = False) -> None:
+    """Replace an enrollment whose answer is not paid for with a request for a new one.
+
+    Args:
+        includes_paid_answer: Also replace one whose paid answer has not been sent.
+    """
+    answer_states = ("stored", "paid") if includes_paid_answer else ("stored",)
     with state.open_transaction():
         for segment in state.list_segments(*PENDING_STATES):
-            if segment.segment_id is None:
+            if segment.segment_id is None or segment.answer_state in answer_states:
                 _return_records_to_buffer(state, segment)
                 with state.edit_settings() as settings:
                     settings.is_enrollment_requested = True
 
 
 def list_segments_of_batch(live_segments: list[Segment], batch_id: int) -> list[Segment]:
-    """Return the `live_segments` that enrolled a class while the batch had it buffered."""
-    segments: list[Segment] = []
-    for segment in live_segments:
-        new_class_ids = set(segment.class_ids) - set(combine_segments(segments).class_ids)
-        if batch_id in segment.unit_counts or (
-            batch_id in segment.scope.source_batch_ids and new_class_ids
-        ):
-            segments.append(segment)
-    return segments
+    """Return the `live_segments` whose sketch may include records of the batch."""
+    return [
+        segment
+        for segment in live_segments
+        if batch_id in segment.unit_counts or batch_id in segment.covered_batch_ids
+    ]
 
 
 def _omit_erased_batches(state: SellerState, unit_counts: dict[int, int]) -> dict[int, int]:
@@ -207,7 +209,8 @@ def _return_records_to_buffer(state: SellerState, segment: Segment) -> None:
     unit_limits = compute_unit_limits(state.get_all(Batch))
     for batch in map(state.get_batch, segment.scope.source_batch_ids):
         costs = compute_sketch_costs(segment.scope.rho, unit_limits[batch.batch_id])
-        cost = costs.verdict if segment.segment_id is None else costs.answer
+        is_paid = segment.segment_id is not None and segment.answer_state != "stored"
+        cost = costs.answer if is_paid else costs.verdict
         batch.buffered_cost = add_curves(batch.buffered_cost, cost)
         batch.buffered_delta += ANSWER_DELTA
         state.put_document(batch, batch.batch_id)

@@ -38,11 +38,18 @@ class SketchAccountant:
         self.budget = self._accountant.get_budget()
         self.unit_limits = compute_unit_limits(self._batches.values())
 
+    def is_within_ceiling(self, batch_id: int) -> bool:
+        """Return False if the batch has spent more than a lowered ceiling, prepayments included."""
+        curves = (self.budget.get_spending(batch_id, purpose).divergences for purpose in PURPOSES)
+        return get_rho(add_curves(*curves), self.budget.order) <= self.budget.total_rho
+
     def can_afford(self, batch_id: int, rho: float) -> bool:
         """Return whether the batch's buffered records can pay for a whole sketch with `rho`."""
         limit, share_rho = self.unit_limits[batch_id], SHARES["sketch"] * self.budget.total_rho
         delta = limit * (self._batches[batch_id].buffered_delta + COUNT_DELTA + ANSWER_DELTA)
         if rho * limit**2 > MAX_SKETCH_SHARE * share_rho or delta > _RESERVED_DELTA:
+            return False
+        if not self.is_within_ceiling(batch_id):
             return False
         total = self._predict_total(batch_id, rho)
         return get_rho(total, self.budget.order) <= share_rho and self.budget.can_afford(
@@ -54,7 +61,9 @@ class SketchAccountant:
         source_ids = tuple(key for key in batch_ids if self.can_afford(key, rho))
         increases = self._spread_totals({key: self._predict_total(key, rho) for key in source_ids})
         budget_ids = tuple(
-            key for key, cost in increases.items() if self.budget.can_afford(key, "sketch", cost)
+            key
+            for key, cost in increases.items()
+            if self.is_within_ceiling(key) and self.budget.can_afford(key, "sketch", cost)
         )
         return SketchScope(rho, source_ids, budget_ids)
 

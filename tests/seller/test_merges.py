@@ -1,0 +1,222 @@
+"""Two patients or records are merged only on evidence, and an undo separates them again."""
+
+from contextlib import closing
+
+import numpy as np
+import pytest
+
+from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.seller.records.record_index import NO_BUDGET
+from lattice_exchange.seller.records.record_store import RecordStore
+from lattice_exchange.seller.state.accountant import Accountant
+from lattice_exchange.seller.state.documents import Batch
+from tests.seller.harness import (
+    FEATURES,
+    LABELS,
+    SCHEMA,
+    add_selection,
+    create_state,
+    erase_selection,
+    read_stored_bytes,
+)
+from tests.seller.test_identity import list_budget_ids, list_stored_indices, release_counts
+from tests.seller.write_format_2_directories import (
+    BASE_62_IDS,
+    INDICES,
+    UNSCALED_FEATURES,
+    UNSCALED_SCHEMA,
+    add_unscaled_records,
+)
+
+
+@pytest.mark.parametrize(
+    "rounded_ids", [1_000 + INDICES // 50, 1_000 + INDICES // 2, INDICES // 2 * 2]
+)
+def test_export_whose_ids_lost_digits_is_refused(state, rounded_ids):
+    add_selection(state, INDICES, patients=INDICES)
+    stored_bytes = read_stored_bytes(state.directory / "records")
+
+    with pytest.raises(LatticeError, match="stored records of several patients"):
+        add_selection(state, INDICES, patients=rounded_ids)
+
+    assert read_stored_bytes(state.directory / "records") == stored_bytes
+    assert erase_selection(state, patient_ids=["8"]).erased_count == 1
+
+
+@pytest.mark.parametrize(("merges_patients", "expected_indices"), [(True, []), (False, [0, 1])])
+def test_clinic_decides_whether_several_patients_are_one(state, merges_patients, expected_indices):
+    add_selection(state, [0, 1], patients=["A", "B"])
+
+    add_selection(state, [0, 1, 2], {"merges_patients": merges_patients}, patients=["C"] * 3)
+    erase_selection(state, patient_ids=["C"])
+
+    assert list_stored_indices(state) == expected_indices
+
+
+def test_base_62_ids_are_different_patients(state):
+    assert add_selection(state, INDICES[:60], patients=BASE_62_IDS[:60]).record_count == 60
+
+    add_selection(state, [60, 61], patients=BASE_62_IDS[60:])
+
+    assert list_budget_ids(state)[60:] == [2, 2]
+    assert erase_selection(state, patient_ids=["0015eQxa", "0015eQxZ"]).erased_count == 2
+
+
+@pytest.mark.parametrize(
+    "spellings", [("ab", "AB"), ("007", "7"), ("1.000", "1"), ("PatId1", "PatID1")]
+)
+@pytest.mark.parametrize("is_exact", [False, True])
+@pytest.mark.parametrize("file_count", [1, 2])
+def test_colliding_spellings_need_the_clinics_choice(state, spellings, is_exact, file_count):
+    if file_count == 2:
+        add_selection(state, [0], patients=spellings[:1])
+    indices, patients = [0, 1][file_count - 1 :], spellings[file_count - 1 :]
+    with pytest.raises(LatticeError, match=r"--exact-ids .* --normalized-ids"):
+        add_selection(state, indices, patients=patients)
+
+    add_selection(state, indices, {"has_exact_ids": is_exact}, patients=patients)
+
+    assert (
+        add_selection(state, [2, 3, 99], patients=[*spellings, "X"]).record_count
+        == 1 + 2 * is_exact
+    )
+    erase_selection(state, patient_ids=spellings[1:])
+    assert list_stored_indices(state) == ([0, 2] if is_exact else [])
+
+
+def test_respelled_export_keeps_its_patients(state):
+    add_selection(state, [0, 1, 2], patients=["007", "AB", "9"], record_id=["01", "02", "03"])
+
+    add_selection(
+        state, [0, 1, 3, 4, 5], patients=["7", "ab", "7", "ab", "9.0"], record_id=[1, 2, 4, 5, 6]
+    )
+
+    assert list_budget_ids(state) == [1] * 6
+    assert erase_selection(state, patient_ids=["007", "ab"]).erased_count == 4
+
+
+@pytest.mark.parametrize("field", ["patient_ids", "record_ids"])
+def test_erasure_of_another_spelling_needs_the_clinics_choice(state, field):
+    add_selection(state, [0], patients=["AB"], record_id=["AB"])
+
+    report = erase_selection(state, **{field: ["ab"]})
+
+    assert (report.erased_count, report.unmatched_count) == (0, 1)
+    assert erase_selection(state, normalizes_ids=True, **{field: ["ab"]}).erased_count == 1
+
+
+@pytest.mark.parametrize("trial_count", [1, 5, 20])
+@pytest.mark.parametrize("fields", [{"batch_ids": [1]}, {"patient_ids": ["0"]}])
+def test_small_first_file_merges_no_later_records(tmp_path, trial_count, fields):
+    with closing(create_state(tmp_path / "data", UNSCALED_SCHEMA)) as state:
+        assert add_unscaled_records(state, np.arange(trial_count)).record_count == trial_count
+        erase_selection(state, **fields)
+
+        report = add_unscaled_records(state, np.arange(trial_count, 2_000))
+
+        assert report.record_count == 2_000 - trial_count
+        assert erase_selection(state, patient_ids=["500"]).erased_count == 1
+        indices = np.arange(trial_count if "batch_ids" in fields else 0, 3_000)
+        rounded = UNSCALED_FEATURES[indices].round(4)
+        assert (
+            add_selection(state, indices, features=rounded, patients=indices).record_count == 1_000
+        )
+
+
+@pytest.mark.parametrize("is_undone", [False, True])
+def test_first_file_in_another_unit_drops_no_later_records(state, is_undone):
+    add_selection(state, INDICES, features=1_000 * (FEATURES[INDICES] + 3))
+    if is_undone:
+        erase_selection(state, batch_ids=[1])
+
+    assert add_selection(state, np.arange(3_000)).record_count == 3_000
+
+
+def test_moved_record_is_not_erased_with_its_former_patient(state):
+    add_selection(state, [0, 1], patients=["P", "P"])
+    add_selection(state, [0, 1], patients=["P", "Q"])
+
+    erase_selection(state, patient_ids=["P"])
+
+    assert list_stored_indices(state) == [1]
+
+
+def test_erased_patient_stays_erased_after_a_second_correction(state):
+    add_selection(state, [0, 1], patients=["P", "P"])
+    add_selection(state, [0, 1], patients=["P", "Q"])
+    erase_selection(state, patient_ids=["Q"])
+
+    add_selection(state, [0, 1, 2, 3], patients=["P", "NEW", "NEW", "S"])
+
+    assert list_stored_indices(state) == [0, 3]
+
+
+def test_patient_is_erased_without_a_batch_and_beside_an_unknown_one(state):
+    assert erase_selection(state, patient_ids=["A"]).unmatched_count == 1
+    add_selection(state, [0, 1, 2], patients=list("ABC"))
+
+    report = erase_selection(state, patient_ids=["B"], batch_ids=[9])
+
+    assert (report.unmatched_count, list_stored_indices(state)) == (1, [2])
+
+
+def read_index(state):
+    arrays = vars(RecordStore(state, SCHEMA).map_index())
+    limits = [batch.max_records_per_patient for batch in state.get_all(Batch)]
+    return limits, [
+        arrays[name].tobytes() for name in ("metadata", "identities", "patients", "spellings")
+    ]
+
+
+@pytest.mark.parametrize("first_columns", [{}, {"patients": INDICES[:100] // 2}])
+@pytest.mark.parametrize(
+    "wrong_ids", [1_000 + INDICES, 1_000 + INDICES // 2, INDICES // 50, INDICES]
+)
+def test_undo_leaves_the_index_as_if_the_file_had_never_been_added(state, first_columns, wrong_ids):
+    add_selection(state, INDICES[:100], **first_columns)
+    expected = read_index(state)
+    options = {"merges_patients": True, "corrects_labels": True}
+    add_selection(
+        state, INDICES, options, patients=wrong_ids, record_id=INDICES, labels=1 - LABELS[INDICES]
+    )
+
+    erase_selection(state, batch_ids=[2])
+
+    assert read_index(state) == expected
+
+
+def test_undo_keeps_a_link_until_no_later_file_relies_on_it(state):
+    add_selection(state, [0], patients=["typo"])
+    expected = read_index(state)
+    add_selection(state, [0, 1], patients=["A", "B"])
+    add_selection(state, [2], patients=["A"])
+
+    assert "a later file relies on it" in erase_selection(state, batch_ids=[2]).warnings[0]
+    assert erase_selection(state, patient_ids=["A"], is_dry_run=True).erased_count == 2
+
+    erase_selection(state, batch_ids=[3])
+    assert read_index(state) == expected
+
+
+@pytest.mark.parametrize("is_erased_by_name", [False, True])
+def test_undo_admits_a_patient_whom_only_a_wrong_link_had_blocked(state, is_erased_by_name):
+    add_selection(state, [0], patients=["erased"])
+    erase_selection(state, patient_ids=["erased"])
+    add_selection(state, [0, 1, 2], patients=list("AAB"))
+
+    erase_selection(state, batch_ids=[2], patient_ids=["A"] * is_erased_by_name)
+    add_selection(state, [0, 1, 2, 3], patients=["erased", "A", "B", "A"])
+
+    assert list_stored_indices(state) == ([2] if is_erased_by_name else [1, 2, 3])
+
+
+def test_undo_withholds_a_patient_who_was_trained_on_as_two(state):
+    add_selection(state, [0, 1, 2], patients=list("AAB"))
+    release_counts(state, 1)
+    add_selection(state, [0, 1, 2, 3], patients=list("WXBZ"))
+    Accountant(state).record_answered_round()
+
+    report = erase_selection(state, batch_ids=[2])
+
+    assert list_budget_ids(state) == [NO_BUDGET, NO_BUDGET, 1]
+    assert "each of 1 patients" in report.warnings[0]
