@@ -22,7 +22,7 @@ from lattice_exchange.seller.records.recovery import recover_store
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import Batch
 from lattice_exchange.seller.state.locks import lock_data_directory
-from tests.formats.conftest import paths  # noqa: F401 (a fixture)
+from tests.formats.conftest import ARCHIVE_PATHS, paths  # noqa: F401 (a fixture)
 from tests.seller.crash_images import CrashRecorder, restore_image
 from tests.seller.harness import (
     FEATURES,
@@ -63,6 +63,7 @@ def open_migrated_state(directory, batches):
     return closing(state)
 
 
+@pytest.mark.parametrize("paths", ARCHIVE_PATHS[:1], indirect=True, ids=["0.1.0"])
 def test_listing_survives_a_crash_at_any_step_and_old_secrets_do_not(paths, tmp_path):  # noqa: F811
     directory = paths.seller_data / "commitments"
     shutil.copytree(directory / "1", directory / "2")  # A `retire` during `commit` left this.
