@@ -15,7 +15,7 @@ from pymongo.pool_options import PoolOptions
 _FUNCTION_NAME = "_configured_protocol_interface"
 # The function is private. If a release renames it, this import fails.
 _open_connection = getattr(pool, _FUNCTION_NAME)
-# The event loop and server address of each handshake in progress.
+# The event loop and server address of each operation's handshake in progress.
 _handshakes: dict[asyncio.Timeout, tuple[asyncio.AbstractEventLoop, object]] = {}
 
 
@@ -45,8 +45,11 @@ async def _open_connection_with_timeout(
     address: object, options: PoolOptions, *arguments: Any
 ) -> Any:
     async with asyncio.timeout(options.connect_timeout) as timeout:
-        _handshakes[timeout] = (asyncio.get_running_loop(), address)
+        # Only a monitor's pool lacks `pause_enabled`. Its error names the cause of a failure, such
+        # as a foreign certificate, which another client's heartbeat must not turn into a timeout.
+        if options.pause_enabled:
+            _handshakes[timeout] = (asyncio.get_running_loop(), address)
         try:
             return await _open_connection(address, options, *arguments)
         finally:
-            del _handshakes[timeout]
+            _handshakes.pop(timeout, None)
