@@ -218,9 +218,10 @@ async def test_lagging_secondary_hides_no_acknowledged_change(network, roles, op
     await writer.put_document("lagging", b"old")
     await ledger.get_catalogue()
     await wait_for_replication(network)
-    network.cut_links(leader, lagging_index)
+    # With a link to the other secondary, it would copy the writes from there.
+    network.cut_links(lagging_index, leader, roles[2])
     await Ledger(writer).publish_commitment("lagging", "new")
-    await writer.put_document("lagging", b"new")
+    await writer.put_many([Put("lagging", b"new"), Put("lagging/new", b"")])
 
     network.cut_links(CLIENTS, leader)
     await asyncio.to_thread(network.replica_set.wait_for_replication, roles[2])
@@ -228,6 +229,7 @@ async def test_lagging_secondary_hides_no_acknowledged_change(network, roles, op
     assert (await ledger.get_catalogue()).listings["lagging"].commitment_id == "new"
     reads = [reader.get_document("lagging"), reader.get_monotonic("lagging")]
     await asyncio.gather(*map(assert_unanswered, reads))
+    assert "lagging/new" not in network.replica_set.list_local_keys(lagging_index)
 
 
 async def test_stale_reads_leave_a_secondary_that_stopped_replicating(network, roles, open_client):
