@@ -33,6 +33,7 @@ class ReplicaNetwork:
     def __init__(self, replica_set: ReplicaSet) -> None:
         self.replica_set = replica_set
         self._one_way_delays: dict[frozenset[int], float] = {}
+        self._rejecting_links: set[frozenset[int]] = set()
         self._tasks: set[asyncio.Task[None]] = set()
         self._is_stopped = False
         self._lookups = Batcher(partial(asyncio.to_thread, self._find_sources), max_batch_size=1000)
@@ -46,7 +47,12 @@ class ReplicaNetwork:
         """Hold all data until `heal_links`. Connections still open, as to a paused server."""
         self.delay_links(source, *targets, round_trip_seconds=math.inf)
 
+    def reject_links(self, source: int, *targets: int) -> None:
+        """Close every connection that carries data, so that no caller waits for a timeout."""
+        self._rejecting_links.update(frozenset((source, target)) for target in targets)
+
     def heal_links(self) -> None:
+        self._rejecting_links.clear()
         self._one_way_delays.clear()
 
     async def run(self) -> None:
@@ -99,7 +105,7 @@ class ReplicaNetwork:
                 if (remaining_seconds := due_time - time.monotonic()) <= 0:
                     break
                 await asyncio.sleep(min(remaining_seconds, _POLL_SECONDS))
-            if not chunk:
+            if not chunk or link in self._rejecting_links:
                 raise ConnectionResetError
             writer.write(chunk)
             await writer.drain()

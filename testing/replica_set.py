@@ -161,6 +161,14 @@ class ReplicaSet:
         for path in (self.files.data_directories[index] / "db").glob("*.wt"):
             path.write_bytes(b"\xa5" * path.stat().st_size)
 
+    def count_log_events(self, index: int, event: str) -> int:
+        return (self.directory / f"supervisor-{index}.log").read_text().count(f'"{event}"')
+
+    def run_command(self, index: int, name: str) -> dict:
+        """Run an administrative command on one replica's server."""
+        with self._connect_directly(index) as client:
+            return client.admin.command(name)
+
     def get_statuses(self) -> dict[int, SupervisorStatus]:
         config = load_replica_config(self.files.replica_config_files[0])
         return asyncio.run(SupervisorClient(config).collect_statuses())

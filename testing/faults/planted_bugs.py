@@ -143,7 +143,7 @@ def rejoin_unsafely() -> None:
 
     async def start_as_voter(supervisor: Supervisor) -> None:
         if not supervisor._directory.is_empty():
-            await supervisor._start_server(is_voter=True, may_resynchronize=False)
+            await supervisor._start_server(is_voter=True, required_position=None)
 
     patch.object(Supervisor, "_rejoin_if_primary_exists", start_as_voter).start()
     patch.object(Supervisor, "_coordinate_recovery", lambda _: asyncio.Event().wait()).start()

@@ -79,9 +79,14 @@ def test_inspection_survives_the_server_closing_its_connections(replica_set, mon
         monkeypatch.undo()
         raise AutoReconnect("connection is already closed")
 
+    async def inspect_and_stop():
+        report = await server.inspect_disk()
+        await server.stop()
+        return report
+
     monkeypatch.setattr(server, "_read_local_document", lose_connection)
     try:
-        assert asyncio.run(server.inspect_disk()).position is not None
+        assert asyncio.run(inspect_and_stop()).position is not None
     finally:
         os.close(server._lock_descriptor)
         replica_set.start_replicas(index)

@@ -1,6 +1,7 @@
 import itertools
 
 import pytest
+from msgspec.structs import replace
 
 from lattice_exchange.store.replication.messages import DiskReport, Position, ReplicationError
 from lattice_exchange.store.replication.planning import plan_initialization, plan_recovery
@@ -9,9 +10,8 @@ EMPTY = DiskReport()
 
 
 def build_report(seconds, *, term=1, excluded_index=None, replica_set_id="set", version=1):
-    voter_indexes = frozenset({0, 1, 2} - {excluded_index})
     position = Position(term, seconds, 0)
-    return DiskReport(position, replica_set_id, version, voter_indexes, excluded_index)
+    return DiskReport(position, replica_set_id, version, excluded_index)
 
 
 def test_first_starter_has_acknowledged_write_after_any_one_disk_fault():
@@ -52,7 +52,7 @@ def test_starter_without_vote_forces_config_and_revokes_exclusions():
         2: build_report(9, version=9),
     }
     plan = plan_recovery(reports)
-    assert (plan.starter_indexes, plan.forced_config_version) == ((2, 1), 9)
+    assert (plan.starter_indexes, plan.fence.config_version) == ((2, 1), 10)
     assert not plan.keeps_exclusion
 
 
@@ -77,3 +77,28 @@ def test_disk_of_another_set_is_refused():
     reports = {0: build_report(1), 1: build_report(1), 2: build_report(9, replica_set_id="other")}
     with pytest.raises(ReplicationError, match="different replica sets"):
         plan_recovery(reports)
+
+
+def test_damaged_disk_is_the_source_only_if_another_disk_is_bad_too():
+    damaged = replace(build_report(9), is_damaged=True)
+
+    assert plan_recovery({0: damaged, 1: build_report(7), 2: build_report(8)}).starter_indexes == (
+        2,
+        1,
+    )
+    assert plan_recovery({0: damaged, 1: build_report(7), 2: EMPTY}).starter_indexes == (0, 1)
+
+
+@pytest.mark.parametrize(
+    "fields", [{"failed_partner_index": 1}, {"unreachable_indexes": frozenset({1})}]
+)
+def test_source_gets_the_other_partner_if_one_cannot_elect_it(fields):
+    reports = {0: replace(build_report(9), **fields), 1: build_report(9), 2: build_report(1)}
+
+    assert plan_recovery(reports).starter_indexes == (0, 2)
+
+
+def test_fence_covers_the_term_that_only_the_third_replica_has_voted_in():
+    reports = {0: build_report(9), 1: build_report(9), 2: replace(build_report(1), vote_term=7)}
+
+    assert plan_recovery(reports).fence.vote_term == 7

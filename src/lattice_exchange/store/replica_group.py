@@ -49,36 +49,31 @@ class ReplicaGroup:
             if (address := f"{host}:{port}") not in self._links:
                 self._links[address] = ReplicaLink(address, self._config)
             penalty_seconds = _PRIMARY_PENALTY_SECONDS if server.is_writable else 0.0
-            if last_write_time - (server.last_write_date or 0.0) > _MAX_LAG_SECONDS:
+            lag_seconds = last_write_time - (server.last_write_date or 0.0)
+            if lag_seconds > _MAX_LAG_SECONDS or self._links[address].is_catching_up:
                 penalty_seconds += _MAX_LAG_SECONDS
             latencies[address] = self._links[address].estimate_latency(now) + penalty_seconds
         return {key: self._links[key] for key in sorted(latencies, key=latencies.__getitem__)}
 
     async def call_any(self, call: ReplicaCall[T]) -> T:
-        """Return the result of `call` on one replica."""
+        """Return the result of `call` on one replica that has caught up since its start."""
         timeout_seconds = self._config.timeout_seconds
-        return (await self._call_replicas(call, 1, self._single_hedger, timeout_seconds))[0]
+        replies = await self._call_replicas(call, 1, self._single_hedger, timeout_seconds)
+        return replies[0][1]
 
     async def call_quorum(self, call: ReplicaCall[T], *, is_hedged: bool = True) -> list[T]:
-        """Return the results of `call` on two servers that were both running before either call.
+        """Return the results of `call` on two servers that had both caught up before either call.
 
         The supervisors guarantee that two such servers hold every acknowledged write. Two that ran
         at different times need not: the second can have restarted with an old disk.
 
         Without `is_hedged`, the third replica is called at once.
         """
-
-        async def call_and_identify(link: ReplicaLink) -> tuple[ServerProcess, T]:
-            result = await call(link)
-            return await link.identify_process(), result
-
         deadline = time.monotonic() + self._config.timeout_seconds
         hedger = self._quorum_hedger if is_hedged else Hedger(min_delay_seconds=0)
         while (timeout_seconds := deadline - time.monotonic()) > 0:
             known_processes = {link.process for link in self._links.values()}
-            replies = await self._call_replicas(
-                call_and_identify, QUORUM_SIZE, hedger, timeout_seconds
-            )
+            replies = await self._call_replicas(call, QUORUM_SIZE, hedger, timeout_seconds)
             if len(known_processes.intersection(dict(replies))) == QUORUM_SIZE:
                 return [result for _, result in replies]
         raise self._build_timeout_error()
@@ -90,12 +85,19 @@ class ReplicaGroup:
 
     async def _call_replicas(
         self, call: ReplicaCall[T], result_count: int, hedger: Hedger, timeout_seconds: float
-    ) -> list[T]:
-        async def call_until_answered(link: ReplicaLink) -> T:
+    ) -> list[tuple[ServerProcess, T]]:
+        async def call_and_identify(link: ReplicaLink) -> tuple[ServerProcess, T]:
+            while True:
+                process = link.process or await link.identify_process()
+                result = await call(link)
+                if await link.identify_process() == process:
+                    return process, result
+
+        async def call_until_answered(link: ReplicaLink) -> tuple[ServerProcess, T]:
             # An error may be brief, as at a change of role, while the other replicas are silent.
             while True:
                 try:
-                    return await link.run_call(call(link))
+                    return await link.run_call(call_and_identify(link))
                 except StoreError as error:
                     errors.append(error)
                 await asyncio.sleep(_RETRY_DELAY_SECONDS)

@@ -13,6 +13,7 @@ from pymongo.read_concern import ReadConcern
 from pymongo.write_concern import WriteConcern
 
 from lattice_exchange.protocol.errors import ErrorCode
+from lattice_exchange.store.base import StoreError
 from lattice_exchange.store.config import MongoConfig
 from lattice_exchange.store.mongodb_client import (
     COLLECTION_NAME,
@@ -67,7 +68,8 @@ class ReplicaLink:
         applied: The documents with every write that this replica has applied, committed or not.
         committed: The documents as of the latest commit that this replica knows of.
         spool: Immutable documents that await the primary. MongoDB does not replicate it.
-        process: The server as of the latest `identify_process`.
+        process: The server as of the latest `identify_process`, if it had caught up.
+        is_catching_up: Whether it had not.
     """
 
     def __init__(self, address: str, config: MongoConfig) -> None:
@@ -86,6 +88,7 @@ class ReplicaLink:
         self.spool = local_database[SPOOL_COLLECTION_NAME]
         self.probe_history = ProbeHistory()
         self.process: ServerProcess | None = None
+        self.is_catching_up = False
 
     def estimate_latency(self, now: float) -> float:
         """Return the seconds that a call would take at least. Unanswered calls count too."""
@@ -111,12 +114,21 @@ class ReplicaLink:
             raise convert_driver_error(error, ErrorCode.UNAVAILABLE) from error
 
     async def identify_process(self) -> ServerProcess:
-        """Return the server that sent the latest reply, or one that started after it."""
+        """Return the server that sent the latest reply, or one that started after it.
+
+        Raises:
+            StoreError: Its supervisor has not yet found that it has caught up.
+        """
         connection_count = self._counter.connection_count
         if self.process is None or connection_count != self._identified_connection_count:
             reply = await self._client.admin.command("hello")
-            process_id = reply["topologyVersion"]["processId"]
-            self.process = ServerProcess(process_id, reply["maxWireVersion"])
+            process = ServerProcess(reply["topologyVersion"]["processId"], reply["maxWireVersion"])
+            if process != self.process and not await self.spool.find_one(process.process_id):
+                self.process, self.is_catching_up = None, True
+                raise StoreError(
+                    ErrorCode.UNAVAILABLE, "no majority of store replicas has caught up"
+                )
+            self.process, self.is_catching_up = process, False
             self._identified_connection_count = connection_count
         return self.process
 
@@ -164,10 +176,11 @@ class ReplicaLink:
             "$currentDate": {"reported_at": True},
         }
         self.probe_history.record_request(start_time := time.monotonic())
-        with contextlib.suppress(PyMongoError):
+        with contextlib.suppress(PyMongoError, StoreError):
             write = self._health_reports.update_one({"_id": client_id}, update, upsert=True)
             await run_driver_call(write, _PROBE_TIMEOUT_SECONDS)
             self.probe_history.record_reply(time.monotonic() - start_time)
+            await run_driver_call(self.identify_process(), _PROBE_TIMEOUT_SECONDS)
 
     def _get_documents(self, level: str) -> AsyncCollection[BsonDocument]:
         database = self._client.get_database(DATABASE_NAME, read_concern=ReadConcern(level))

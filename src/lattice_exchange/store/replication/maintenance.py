@@ -4,6 +4,7 @@ import time
 from datetime import timedelta
 
 import structlog
+from pymongo.errors import OperationFailure
 
 from lattice_exchange.store.mongodb_client import QUORUM_SIZE, REPLICA_COUNT, BsonDocument
 from lattice_exchange.store.replication.config import ReplicaConfig
@@ -22,7 +23,7 @@ from lattice_exchange.store.replication.messages import (
 )
 from lattice_exchange.store.replication.planning import ALL_INDEXES
 from lattice_exchange.store.replication.primary_replacement import PrimaryReplacement
-from lattice_exchange.store.replication.server import MongodServer
+from lattice_exchange.store.replication.server import INVALID_REPLICA_SET_CONFIG, MongodServer
 from lattice_exchange.store.replication.transport import PeerNotRunningError, SupervisorClient
 
 # A replica regains its vote once it reaches a barrier that is at most this old.
@@ -34,6 +35,8 @@ _ELECTION_DELAY_SECONDS = 0.2
 _MAX_LOG_IDLE_TIME = timedelta(milliseconds=200)
 # Over twice the longest interval between a primary's keepalive entries.
 _CHAINED_LOG_TIMEOUT_SECONDS = 1.2
+# A server whose disk has an earlier address gets the present one from a peer long before this.
+_MEMBERSHIP_TIMEOUT_SECONDS = 45.0
 
 _logger = structlog.get_logger()
 
@@ -49,7 +52,11 @@ def choose_early_candidate(voters: list[BsonDocument], silence_seconds: float) -
         silence_seconds: The time since the heartbeats of a peer failed.
     """
     secondaries = [member for member in voters if member["stateStr"] == "SECONDARY"]
-    has_failed_peer = silence_seconds >= _ELECTION_DELAY_SECONDS or any(map(_is_stopped, voters))
+    has_failed_peer = (
+        silence_seconds >= _ELECTION_DELAY_SECONDS
+        or len(voters) < REPLICA_COUNT
+        or any(map(_is_stopped, voters))
+    )
     if len(secondaries) < QUORUM_SIZE or not has_failed_peer:
         return None
     return int(max(secondaries, key=lambda member: parse_position(member["optime"]))["_id"])
@@ -67,6 +74,7 @@ class ReplicaMaintenance:
     """The state of one run of the server, as of the latest `run_step`.
 
     Attributes:
+        is_caught_up: Whether the log has reached `required_position`, and clients may use it.
         is_too_stale: Whether the primary has discarded log entries that this replica needs.
         silent_indexes: The peers that have not answered for `exclusion_delay_seconds`.
     """
@@ -79,8 +87,10 @@ class ReplicaMaintenance:
         peers: SupervisorClient,
         *,
         is_voter: bool,
+        required_position: Position | None,
     ) -> None:
         self.is_voter = is_voter
+        self.is_caught_up = False
         self.is_primary = False
         self.has_primary = False
         self.is_too_stale = False
@@ -99,15 +109,26 @@ class ReplicaMaintenance:
         self._silence_start_times: dict[int, float] = {}
         self._applied_position: Position | None = None
         self._applied_time = 0.0
+        self._required_position = required_position
+        self._removal_time: float | None = None
+
+    @property
+    def is_removed(self) -> bool:
+        """Whether the set has lost this replica's address, which only a rejoin restores."""
+        now = time.monotonic()
+        return now - (self._removal_time or now) > _MEMBERSHIP_TIMEOUT_SECONDS
 
     async def run_step(self) -> None:
         """Read the server's state and act on it."""
         try:
             status = await self._server.run_command("replSetGetStatus")
             set_config = (await self._server.run_command("replSetGetConfig"))["config"]
-        except BaseException:
+        except BaseException as error:
             self.is_primary = self.has_primary = False
+            if isinstance(error, OperationFailure) and error.code == INVALID_REPLICA_SET_CONFIG:
+                self._removal_time = self._removal_time or time.monotonic()
             raise
+        self._removal_time = None
         members = {member["_id"]: member for member in status["members"]}
         state = members[self._config.index]["stateStr"]
         voter_indexes = get_voter_indexes(set_config)
@@ -122,13 +143,15 @@ class ReplicaMaintenance:
         is_chained = self._detect_chained_replication(status, members)
         self._replacement.observe_term(status["term"])
         self.client_verdict = await self._server.read_client_verdict(status["date"])
+        position = parse_position(status["optimes"]["durableOpTime"])
+        if state in ("PRIMARY", "SECONDARY") and not self.is_caught_up:
+            await self._publish_readiness_if_caught_up(position)
         if self.is_primary:
             await self._append_keepalive_entry(status)
             await self._update_settings(set_config["settings"], voters)
             await self._run_primary_step(members, voter_indexes)
         elif state == "SECONDARY":
             await self._restore_sync_source(status)
-            position = parse_position(status["optimes"]["durableOpTime"])
             if not self.is_voter:
                 await self._seek_admission(position)
             elif self.has_primary:
@@ -138,6 +161,12 @@ class ReplicaMaintenance:
                 and choose_early_candidate(voters, silence_seconds) == self._config.index
             ):
                 await self._server.run_command("replSetStepUp")
+
+    async def _publish_readiness_if_caught_up(self, durable_position: Position) -> None:
+        if self._required_position is None or durable_position >= self._required_position:
+            await self._server.publish_readiness()
+            self.is_caught_up = True
+            _logger.info("replica_caught_up")
 
     def _track_silence(self, members: dict[int, BsonDocument]) -> float:
         """Update `silent_indexes`, and return the seconds of the longest silence."""

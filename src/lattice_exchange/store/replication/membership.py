@@ -11,6 +11,7 @@ import contextlib
 from collections.abc import Collection
 from typing import Any
 
+from bson import Int64, ObjectId
 from pymongo.errors import OperationFailure, PyMongoError
 
 from lattice_exchange.store.base import STORE_FORMAT_VERSION
@@ -27,16 +28,19 @@ from lattice_exchange.store.mongodb_client import (
     close_client,
     create_direct_client,
     create_set_client,
+    insert_absent_rows,
     run_driver_call,
 )
+from lattice_exchange.store.mongodb_rows import build_prefix_filter
+from lattice_exchange.store.mongodb_transactions import MAJORITY
 from lattice_exchange.store.replication.config import ReplicaConfig
-from lattice_exchange.store.replication.messages import Position, ReplicationError
+from lattice_exchange.store.replication.messages import Fence, Position, ReplicationError
 
 STORE_CLIENT_NAME = "store-client"
 
 _STORE_CLIENT_SUBJECT = f"CN={STORE_CLIENT_NAME},OU=exchange,O=Lattice Exchange"
 _EXCLUSION_TAGS = {"excluded": "true"}
-_MAJORITY = {"w": "majority", "j": True}
+_SPOOL_PAGE_SIZE = 200
 _COMMAND_TIMEOUT_SECONDS = 4.0
 _COMMITMENT_POLL_SECONDS = 0.05
 _PING_INTERVAL_SECONDS = 2.0
@@ -69,6 +73,22 @@ def build_set_config(config: ReplicaConfig, voter_indexes: Collection[int]) -> B
         ],
         "writeConcernMajorityJournalDefault": True,
         "settings": build_set_settings(has_silent_voter=False),
+    }
+
+
+def build_fenced_config(
+    config: ReplicaConfig, voter_indexes: Collection[int], fence: Fence, *, keeps_exclusion: bool
+) -> BsonDocument:
+    """Return the configuration of a recovery plan, as the server stores it on disk."""
+    set_config = build_set_config(config, voter_indexes)
+    set_config["settings"]["replicaSetId"] = ObjectId(fence.replica_set_id)
+    for member in set_config["members"]:
+        if keeps_exclusion and not member["votes"]:
+            member["tags"] = _EXCLUSION_TAGS
+    return set_config | {
+        "version": fence.config_version,
+        "term": fence.config_term,
+        "protocolVersion": Int64(1),
     }
 
 
@@ -110,6 +130,7 @@ class Membership:
     def __init__(self, config: ReplicaConfig) -> None:
         addresses = [endpoint.database_address for endpoint in config.endpoints]
         self._client = create_set_client(addresses, config.tls)
+        self._tls = config.tls
         self._peer_clients = {
             address: create_direct_client(address, config.tls, socketTimeoutMS=60_000)
             for address in addresses
@@ -145,16 +166,23 @@ class Membership:
         reply = await self._run_command("supervision", "update", "barrier", updates=[update])
         return parse_position(reply["opTime"])
 
-    async def exclude_replica(self, index: int, address: str | None = None) -> None:
-        """Take the vote of replica `index`, and optionally give it a new `address`."""
+    async def exclude_replica(self, index: int, address: str | None = None) -> Position:
+        """Take the vote of replica `index`, and optionally give it a new `address`.
+
+        Returns:
+            A position after every write that the replica has acknowledged as a voter.
+        """
         await self.commit_barrier()
         await self._update_member(index, _build_vote(False))
-        await self.commit_barrier()
+        position = await self.commit_barrier()
+        await self._replicate_spools()
         host = {} if address is None else {"host": address}
         await self._update_member(index, {"tags": _EXCLUSION_TAGS, **host}, required={"votes": 0})
+        return position
 
     async def admit_replica(self, index: int) -> None:
         """Return the vote of replica `index`, which must have caught up with a barrier."""
+        await self._replicate_spools()
         await self._update_member(index, {"tags": {}})
         await self._update_member(index, _build_vote(True), required={"tags": {}})
 
@@ -189,6 +217,33 @@ class Membership:
         # The user of release 0.1.0 has only the first role.
         await self._run_command("$external", "grantRolesToUser", _STORE_CLIENT_SUBJECT, roles=roles)
 
+    async def _replicate_spools(self) -> None:
+        """Commit the rows in the voters' spools, before the set of voters gains or loses one.
+
+        The second copy of such a row may be on the replica that leaves, or lost with an old disk.
+        """
+        async with asyncio.timeout(_COMMAND_TIMEOUT_SECONDS):
+            set_config = await self._wait_for_committed_config()
+        for member in set_config["members"]:
+            if member["votes"]:
+                await self._replicate_spool(member["host"])
+
+    async def _replicate_spool(self, address: str) -> None:
+        documents = self._client.get_database(DATABASE_NAME, write_concern=MAJORITY)[
+            COLLECTION_NAME
+        ]
+        client, after = create_direct_client(address, self._tls), None
+        try:
+            while True:
+                cursor = client.local[SPOOL_COLLECTION_NAME].find(build_prefix_filter("", after))
+                page = cursor.sort("_id").limit(_SPOOL_PAGE_SIZE).to_list()
+                if not (rows := await run_driver_call(page, _COMMAND_TIMEOUT_SECONDS)):
+                    return
+                await run_driver_call(insert_absent_rows(documents, rows), _COMMAND_TIMEOUT_SECONDS)
+                after = rows[-1]["_id"]
+        finally:
+            await close_client(client)
+
     async def _create_if_absent(
         self, database_name: str, command_name: str, name: str, **arguments: Any
     ) -> None:
@@ -202,7 +257,7 @@ class Membership:
         self, database_name: str, command_name: str, value: object = 1, **arguments: Any
     ) -> BsonDocument:
         database = self._client[database_name]
-        call = database.command(command_name, value, writeConcern=_MAJORITY, **arguments)
+        call = database.command(command_name, value, writeConcern=MAJORITY.document, **arguments)
         reply = await run_driver_call(call, _COMMAND_TIMEOUT_SECONDS)
         # `command` raises for neither of these.
         if failure := reply.get("writeConcernError") or reply.get("writeErrors"):

@@ -4,9 +4,21 @@ from enum import StrEnum
 
 import msgspec
 
+# Supervisors of different versions exchange statuses, but never share a round.
+RECOVERY_VERSION = 2
+
 
 class ReplicationError(Exception):
     """A step cannot complete now. The supervisor logs the cause and tries again."""
+
+
+def require_recovery_version(name: str, recovery_version: int) -> None:
+    """Raise `ReplicationError` unless the supervisor `name` runs this version of the round."""
+    if recovery_version != RECOVERY_VERSION:
+        raise ReplicationError(
+            f"{name} has {recovery_version=}, expected {RECOVERY_VERSION}; "
+            "run the same release of lattice-exchange on every replica"
+        )
 
 
 class Position(msgspec.Struct, frozen=True, order=True):
@@ -22,13 +34,24 @@ class DiskReport(msgspec.Struct, frozen=True):
 
     Attributes:
         excluded_index: The replica that this disk certifies to have no vote.
+        config_term: The latest term in which this disk knows that a primary was elected.
+        vote_term: The latest term in which this disk has voted.
+        is_damaged: Whether the server has crashed on these files, although they can be inspected.
+        is_too_stale: Whether a peer has discarded log entries that this disk needs.
+        unreachable_indexes: The supervisors that did not answer this one during the inspection.
+        failed_partner_index: The other starter of the previous plan, if that elected no primary.
     """
 
     position: Position | None = None
     replica_set_id: str | None = None
     config_version: int = 0
-    voter_indexes: frozenset[int] = frozenset()
     excluded_index: int | None = None
+    config_term: int = 0
+    vote_term: int = 0
+    is_damaged: bool = False
+    is_too_stale: bool = False
+    unreachable_indexes: frozenset[int] = frozenset()
+    failed_partner_index: int | None = None
 
 
 class RoundId(msgspec.Struct, frozen=True):
@@ -38,21 +61,35 @@ class RoundId(msgspec.Struct, frozen=True):
     nonce: str
 
 
+class Fence(msgspec.Struct, frozen=True):
+    """What each starter stores before any peer can connect to its server.
+
+    Attributes:
+        config_version: Of a new configuration, in which only the starters vote.
+        config_term: With `config_version`, it supersedes every earlier configuration.
+        vote_term: The next election has a higher term than this, and so than every earlier one.
+    """
+
+    replica_set_id: str | None
+    config_version: int
+    config_term: int
+    vote_term: int
+
+
 class RecoveryPlan(msgspec.Struct, frozen=True):
     """Which replicas may start without a primary.
 
     Attributes:
-        starter_indexes: The first has the most complete log.
-        forced_config_version: If set, the first starter forces a configuration above this
-            version, in which exactly the starters vote.
+        starter_indexes: The first, the source, has every acknowledged write.
+        fence: None if the source creates the replica set.
+        source_position: A starter serves clients only after its log has reached this.
         keeps_exclusion: Whether the plan relies on an exclusion. Otherwise it revokes all.
-        is_initialization: Whether the first starter creates the replica set.
     """
 
     starter_indexes: tuple[int, ...]
-    forced_config_version: int | None = None
+    fence: Fence | None = None
+    source_position: Position | None = None
     keeps_exclusion: bool = False
-    is_initialization: bool = False
 
 
 class Phase(StrEnum):
@@ -91,6 +128,8 @@ class SupervisorStatus(msgspec.Struct, frozen=True):
         report: The disk as inspected for `round_id`.
         last_error: Why the supervisor's latest step did not complete.
         silent_indexes: The peers that its server has not heard for `exclusion_delay_seconds`.
+        can_elect: Whether its server takes part in elections. A starter that is still catching up
+            does, but can elect only the source.
     """
 
     index: int
@@ -104,6 +143,8 @@ class SupervisorStatus(msgspec.Struct, frozen=True):
     last_error: str | None = None
     silent_indexes: frozenset[int] = frozenset()
     client_verdict: ClientVerdict = ClientVerdict()
+    can_elect: bool = False
+    recovery_version: int = 1
 
 
 class Message(msgspec.Struct, frozen=True, kw_only=True):
@@ -124,6 +165,7 @@ class JoinRound(_Request, frozen=True):
     """Stop the server and inspect the disk. Repeating the request keeps the round active."""
 
     round_id: RoundId
+    recovery_version: int = 1
 
 
 class PreparePlan(_Request, frozen=True):

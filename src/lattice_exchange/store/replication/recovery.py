@@ -7,6 +7,7 @@ from collections.abc import Callable, Collection, Mapping
 
 from lattice_exchange.store.mongodb_client import QUORUM_SIZE, REPLICA_COUNT
 from lattice_exchange.store.replication.messages import (
+    RECOVERY_VERSION,
     CommitPlan,
     DiskReport,
     JoinRound,
@@ -17,6 +18,7 @@ from lattice_exchange.store.replication.messages import (
     Request,
     RoundId,
     SupervisorStatus,
+    require_recovery_version,
 )
 from lattice_exchange.store.replication.planning import (
     ALL_INDEXES,
@@ -53,7 +55,8 @@ async def run_round(
 
     round_id = RoundId(priority, secrets.token_hex(16))
     while True:
-        statuses = await broadcast_request(JoinRound(round_id))
+        statuses = await broadcast_request(JoinRound(round_id, RECOVERY_VERSION))
+        _require_same_version(statuses)
         reports = {status.index: status.report for status in statuses if status.report}
         if len(reports) == len(indexes):
             break
@@ -88,6 +91,7 @@ class RecoveryCoordinator:
         if not self._is_round_due(statuses):
             return
         self._stall_start = None
+        _require_same_version(statuses.values())
         reports = {index: status.report for index, status in statuses.items() if status.report}
         if reports.keys() == statuses.keys():
             # Raises if inspecting the same disks again would be pointless.
@@ -99,7 +103,7 @@ class RecoveryCoordinator:
             status.is_primary or status.is_round_active or status.phase is Phase.STARTING
             for status in statuses.values()
         )
-        can_elect = sum(status.phase is Phase.VOTING for status in statuses.values()) >= QUORUM_SIZE
+        can_elect = sum(status.can_elect for status in statuses.values()) >= QUORUM_SIZE
         if is_progressing or not _could_recover(statuses):
             self._stall_start = None
             if is_progressing or can_elect:
@@ -109,6 +113,11 @@ class RecoveryCoordinator:
             return True
         self._stall_start = self._stall_start or time.monotonic()
         return time.monotonic() - self._stall_start > _ELECTION_STALL_SECONDS
+
+
+def _require_same_version(statuses: Collection[SupervisorStatus]) -> None:
+    for status in statuses:
+        require_recovery_version(f"replica {status.index}", status.recovery_version)
 
 
 def _could_recover(statuses: Mapping[int, SupervisorStatus]) -> bool:

@@ -7,10 +7,13 @@ import signal
 import socket
 import sys
 from collections import Counter
+from collections.abc import Awaitable, Callable
 from datetime import datetime, timedelta
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
+import msgspec
+from bson import Int64
 from pymongo import ReadPreference, WriteConcern
 from pymongo.errors import ConnectionFailure, OperationFailure, PyMongoError
 
@@ -18,6 +21,7 @@ from lattice_exchange.store.mongodb_client import (
     HEALTH_COLLECTION_NAME,
     JOURNAL_FLUSH_INTERVAL_MILLISECONDS,
     REPLICA_SET_NAME,
+    SPOOL_COLLECTION_NAME,
     BsonDocument,
     MongoClient,
     close_client,
@@ -27,20 +31,22 @@ from lattice_exchange.store.mongodb_client import (
 )
 from lattice_exchange.store.replication.config import ReplicaConfig
 from lattice_exchange.store.replication.data_directory import DataDirectory
-from lattice_exchange.store.replication.membership import (
-    get_excluded_index,
-    get_voter_indexes,
-    parse_position,
-)
+from lattice_exchange.store.replication.membership import get_excluded_index, parse_position
 from lattice_exchange.store.replication.messages import ClientVerdict, DiskReport, ReplicationError
+
+T = TypeVar("T")
+
+# The error code of a server that does not find its own address in its configuration.
+INVALID_REPLICA_SET_CONFIG = 93
 
 _EXEC_SCRIPT = Path(__file__).with_name("exec_child.py")
 _LOOPBACK_HOST = "127.0.0.1"
 _COMMAND_TIMEOUT_SECONDS = 3.0
+_CHECKPOINT_TIMEOUT_SECONDS = 60.0
 _SHUTDOWN_TIMEOUT_SECONDS = 5.0
 _POLL_SECONDS = 0.05
 _MAX_HEALTH_REPORT_AGE = timedelta(seconds=2)
-_INVALID_REPLICA_SET_CONFIG = 93
+_NAMESPACE_EXISTS = 48
 _NOT_YET_INITIALIZED = 94
 # mongod's EXIT_ABRUPT and EXIT_UNCAUGHT, and the signals of a crash. The files are intact after a
 # kill, a bad option, an occupied port, or EXIT_NEED_DOWNGRADE (62: another version wrote them).
@@ -133,37 +139,111 @@ class MongodServer:
     async def inspect_disk(self) -> DiskReport:
         """Run crash recovery where no peer can connect, and report the result.
 
-        On another port the server does not find itself in its configuration, so it cannot vote.
+        The server stays there until `stop`, so that `store_fence` need not repeat the recovery.
         """
         if self._directory.is_empty():
             return DiskReport()
-        port = _find_free_port()
         try:
-            await self._launch_process(_LOOPBACK_HOST, port, f"{_LOOPBACK_HOST}:{port}")
-            while True:
-                self._require_running()
-                # The server closes its connections when it finds that it is not a member.
-                with contextlib.suppress(ConnectionFailure):
-                    return await self._read_report()
-                await asyncio.sleep(_POLL_SECONDS)
+            await self._start_isolated()
+            return await self._retry_after_disconnection(self._read_report)
+        except BaseException:
+            await self.stop()
+            raise
+
+    async def store_fence(self, set_config: BsonDocument, vote_term: int) -> None:
+        """Durably replace the configuration and the term of the last vote, unseen by any peer.
+
+        The server must be stopped, or left by `inspect_disk`. It loads both at its next start.
+        """
+
+        async def write_documents() -> None:
+            database = self._get_client().get_database("local", write_concern=WriteConcern(1))
+            vote = {"$max": {"term": Int64(vote_term)}}
+            await database["replset.election"].update_one({}, vote)
+            await database["system.replset"].replace_one({}, set_config, upsert=True)
+            await self._get_client().admin.command("fsync")
+
+        try:
+            if not self.is_running:
+                await self._start_isolated()
+            await self._retry_after_disconnection(
+                lambda: run_driver_call(write_documents(), _CHECKPOINT_TIMEOUT_SECONDS)
+            )
         finally:
             await self.stop()
+
+    async def publish_readiness(self) -> None:
+        """Let clients use this run of the server, which must have caught up.
+
+        They look for its process ID in the spool, which their role can read on a disk of any age.
+        """
+
+        async def write_marker(client: MongoClient) -> None:
+            database = client.get_database("local", write_concern=WriteConcern(1))
+            await database.command(
+                "create", SPOOL_COLLECTION_NAME, allowable_errors=[_NAMESPACE_EXISTS]
+            )
+            # Crash recovery drops a collection that no checkpoint has, with its journaled rows.
+            await client.admin.command("fsync")
+            spool = database[SPOOL_COLLECTION_NAME]
+            marker = {"_id": (await client.admin.command("hello"))["topologyVersion"]["processId"]}
+            await delete_local_rows(spool, {"_id": {"$type": "objectId", "$ne": marker["_id"]}})
+            await spool.replace_one(marker, marker, upsert=True)
+
+        await run_driver_call(write_marker(self._get_client()), _CHECKPOINT_TIMEOUT_SECONDS)
+
+    async def wait_for_config(self) -> None:
+        """Wait until the server has recovered its log and loaded the configuration on its disk.
+
+        To find its own address there, it may ask each member, and waits 30 s for a silent one.
+        """
+        while True:
+            self._require_running()
+            try:
+                await self._retry_after_disconnection(lambda: self.run_command("replSetGetStatus"))
+            except OperationFailure as error:
+                if error.code == INVALID_REPLICA_SET_CONFIG:
+                    return
+                if error.code != _NOT_YET_INITIALIZED:
+                    raise
+            else:
+                return
+            await asyncio.sleep(_POLL_SECONDS)
+
+    async def _start_isolated(self) -> None:
+        """On another port the server is no member, so it neither votes nor replicates."""
+        port = _find_free_port()
+        await self._launch_process(_LOOPBACK_HOST, port, f"{_LOOPBACK_HOST}:{port}")
+
+    async def _retry_after_disconnection(self, call: Callable[[], Awaitable[T]]) -> T:
+        while True:
+            self._require_running()
+            # The server closes its connections when it finds that it is not a member.
+            with contextlib.suppress(ConnectionFailure):
+                return await call()
+            await asyncio.sleep(_POLL_SECONDS)
 
     async def _read_report(self) -> DiskReport:
         set_config = await self._read_local_document("system.replset")
         if set_config is None:
             return DiskReport()
-        await self._wait_for_log_recovery()
-        last_entry = await self._read_local_document("oplog.rs")
+        await self.wait_for_config()
+        last_entry = await self._read_local_document("oplog.rs") or {}
+        last_vote = await self._read_local_document("replset.election") or {}
         sync_state = await self._read_local_document("replset.minvalid") or {}
-        if last_entry is None or sync_state.get("doingInitialSync"):
-            return DiskReport()
+        report = DiskReport(
+            config_version=int(set_config["version"]),
+            # A forced configuration has no term.
+            config_term=int(max(set_config.get("term", 0), last_entry.get("t", 0))),
+            vote_term=int(last_vote.get("term", 0)),
+        )
+        if not last_entry or sync_state.get("doingInitialSync"):
+            return report
         is_revoked = self._directory.is_exclusion_revoked(set_config["version"])
-        return DiskReport(
+        return msgspec.structs.replace(
+            report,
             position=parse_position(last_entry),
             replica_set_id=str(set_config["settings"]["replicaSetId"]),
-            config_version=set_config["version"],
-            voter_indexes=get_voter_indexes(set_config),
             excluded_index=None if is_revoked else get_excluded_index(set_config),
         )
 
@@ -173,19 +253,6 @@ class MongodServer:
         )
         call = collection.find_one(sort=[("$natural", -1)])
         return await run_driver_call(call, _COMMAND_TIMEOUT_SECONDS)
-
-    async def _wait_for_log_recovery(self) -> None:
-        """Wait for the error that follows the truncation of the log's incomplete tail."""
-        while True:
-            self._require_running()
-            try:
-                await self.run_command("replSetGetStatus")
-            except OperationFailure as error:
-                if error.code == _INVALID_REPLICA_SET_CONFIG:
-                    return
-                if error.code != _NOT_YET_INITIALIZED:
-                    raise
-            await asyncio.sleep(_POLL_SECONDS)
 
     async def _launch_process(self, bind_host: str, port: int, address: str) -> None:
         await self.stop()

@@ -2,7 +2,7 @@
 
 A replica cannot tell that its disk is old, so every start is untrusted. With a primary, the
 replica gives up its vote first and regains it after catching up. Without one, it starts only if a
-recovery round chooses it.
+recovery round chooses it. In both cases, clients ignore it until it has caught up.
 """
 
 import asyncio
@@ -13,22 +13,24 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from pathlib import Path
 
+import msgspec
 import structlog
 from pymongo.errors import PyMongoError
 
 from lattice_exchange.protocol.errors import LatticeError
-from lattice_exchange.store.config import MongoConfig, open_store
 from lattice_exchange.store.replication.config import ReplicaConfig
 from lattice_exchange.store.replication.data_directory import DataDirectory
 from lattice_exchange.store.replication.installation import locate_mongod
 from lattice_exchange.store.replication.maintenance import ReplicaMaintenance
-from lattice_exchange.store.replication.membership import Membership
+from lattice_exchange.store.replication.membership import Membership, build_fenced_config
 from lattice_exchange.store.replication.messages import (
+    RECOVERY_VERSION,
     ClientVerdict,
     CommitPlan,
     DiskReport,
     JoinRound,
     Phase,
+    Position,
     PreparePlan,
     RecoveryPlan,
     ReplicationError,
@@ -36,11 +38,12 @@ from lattice_exchange.store.replication.messages import (
     Response,
     RoundId,
     SupervisorStatus,
+    require_recovery_version,
 )
 from lattice_exchange.store.replication.planning import ALL_INDEXES
 from lattice_exchange.store.replication.recovery import RecoveryCoordinator
 from lattice_exchange.store.replication.server import MongodServer
-from lattice_exchange.store.replication.set_creation import apply_plan
+from lattice_exchange.store.replication.set_creation import create_set
 from lattice_exchange.store.replication.transport import SupervisorClient, start_listener
 from lattice_exchange.store.replication.wall_clock import WallClockMonitor
 
@@ -82,6 +85,8 @@ class Supervisor:
         self._step_task: asyncio.Task[None] | None = None
         self._start_time = 0.0
         self._is_too_stale = False
+        # The other starter of the latest plan, until the set has a primary.
+        self._partner_index: int | None = None
         self._errors: dict[str, str] = {}
 
     async def run(self) -> None:
@@ -101,6 +106,7 @@ class Supervisor:
     def _handle_request(self, request: Request) -> Response:
         try:
             if isinstance(request, JoinRound):
+                require_recovery_version("the coordinator", request.recovery_version)
                 self._join_round(request.round_id)
             elif isinstance(request, PreparePlan | CommitPlan):
                 self._accept_plan(request)
@@ -124,6 +130,8 @@ class Supervisor:
             last_error="; ".join(self._errors.values()) or None,
             silent_indexes=maintenance.silent_indexes if maintenance else frozenset(),
             client_verdict=maintenance.client_verdict if maintenance else ClientVerdict(),
+            can_elect=maintenance is not None and maintenance.is_voter,
+            recovery_version=RECOVERY_VERSION,
         )
 
     def _measure_round_idle_time(self) -> float:
@@ -209,7 +217,7 @@ class Supervisor:
             await self._inspect_disk(current)
         elif self._maintenance is not None and self._server.is_running:
             await self._run_maintenance(self._maintenance)
-        else:
+        elif self._measure_round_idle_time() >= _ROUND_IDLE_SECONDS:
             await self._stop_server()
             await self._rejoin_if_primary_exists()
 
@@ -219,10 +227,26 @@ class Supervisor:
         await self._server.stop()
 
     async def _inspect_disk(self, current: _Round) -> None:
+        status_collection = asyncio.create_task(self._peers.collect_statuses())
+        try:
+            report = await self._read_disk_report()
+            statuses = await status_collection
+        finally:
+            status_collection.cancel()
+        current.report = msgspec.structs.replace(
+            report,
+            is_damaged=self._server.crash_count >= _MAX_CRASH_COUNT,
+            is_too_stale=self._is_too_stale,
+            unreachable_indexes=ALL_INDEXES.difference(statuses),
+            failed_partner_index=self._partner_index,
+        )
+        self._phase = Phase.STOPPED
+
+    async def _read_disk_report(self) -> DiskReport:
         await self._server.stop()
         previous_crash_count = self._server.crash_count
         try:
-            current.report = await self._server.inspect_disk()
+            return await self._server.inspect_disk()
         except _RETRYABLE_ERRORS:
             if self._server.crash_count == previous_crash_count:
                 # Not the files' fault, so this replica must not count as the one lost disk.
@@ -230,17 +254,26 @@ class Supervisor:
                 raise
             if self._server.crash_count < _MAX_CRASH_COUNT:
                 raise
-            current.report = DiskReport()
-        self._phase = Phase.STOPPED
+            return DiskReport()
 
     async def _start_by_plan(self, plan: RecoveryPlan) -> None:
         _logger.info("recovery_planned", plan=plan)
         self._round = None
         is_source = plan.starter_indexes[0] == self._config.index
-        await self._start_server(is_voter=True, may_resynchronize=not is_source)
-        if is_source:
-            await apply_plan(self._config, self._server, plan)
-        self._phase = Phase.VOTING
+        if not is_source:
+            await self._quarantine_unusable_files()
+        if plan.fence is not None:
+            self._partner_index = plan.starter_indexes[1 if is_source else 0]
+            set_config = build_fenced_config(
+                self._config, plan.starter_indexes, plan.fence, keeps_exclusion=plan.keeps_exclusion
+            )
+            await self._server.store_fence(set_config, plan.fence.vote_term)
+        await self._start_server(is_voter=True, required_position=plan.source_position)
+        if plan.fence is not None:
+            # Until then, another round would take the delay for a failed election.
+            await self._server.wait_for_config()
+        elif is_source:
+            await create_set(self._config, self._server)
 
     async def _rejoin_if_primary_exists(self) -> None:
         statuses = await self._peers.collect_statuses()
@@ -248,34 +281,33 @@ class Supervisor:
             self._directory.discard_quarantine_if_full()
             self._directory.require_free_space()
             address = self._config.endpoint.database_address
-            await self._membership.exclude_replica(self._config.index, address)
-            await self._flush_peer_spools()
+            position = await self._membership.exclude_replica(self._config.index, address)
             self._round = None
-            await self._start_server(is_voter=False, may_resynchronize=True)
+            await self._quarantine_unusable_files()
+            await self._start_server(is_voter=False, required_position=position)
 
-    async def _flush_peer_spools(self) -> None:
-        """Replicate the spooled documents, of which this disk may have lost the second copy."""
-        addresses = tuple(endpoint.database_address for endpoint in self._config.endpoints)
-        store = await open_store(MongoConfig(addresses, self._config.tls))
-        try:
-            await store.flush_insertions()
-        finally:
-            await store.close()
-
-    async def _start_server(self, *, is_voter: bool, may_resynchronize: bool) -> None:
-        self._phase = Phase.STARTING if is_voter else Phase.CATCHING_UP
+    async def _quarantine_unusable_files(self) -> None:
         is_damaged = self._server.crash_count >= _MAX_CRASH_COUNT
-        if may_resynchronize and (is_damaged or self._is_too_stale):
+        if is_damaged or self._is_too_stale:
             _logger.warning("resynchronizing", cause="damaged" if is_damaged else "too stale")
+            await self._server.stop()
             self._directory.quarantine_database()
-            self._server.crash_count = 0
+            self._server.crash_count, self._is_too_stale = 0, False
+
+    async def _start_server(self, *, is_voter: bool, required_position: Position | None) -> None:
+        self._phase = Phase.STARTING if is_voter else Phase.CATCHING_UP
         self._is_too_stale = False
         _logger.info("server_starting", is_voter=is_voter)
         self._wall_clock.reset_maximum()
         await self._server.start()
         self._start_time = time.monotonic()
         self._maintenance = ReplicaMaintenance(
-            self._config, self._server, self._membership, self._peers, is_voter=is_voter
+            self._config,
+            self._server,
+            self._membership,
+            self._peers,
+            is_voter=is_voter,
+            required_position=required_position,
         )
 
     async def _can_restart_server(self, maintenance: ReplicaMaintenance) -> bool:
@@ -288,13 +320,20 @@ class Supervisor:
             _logger.warning("server_restarting", cause="the wall clock stepped back")
             await self._stop_server()
             return
+        if maintenance.is_removed:
+            _logger.warning("server_restarting", cause="the set's configuration lacks its address")
+            await self._stop_server()
+            return
         if time.monotonic() - self._start_time > _STABLE_UPTIME_SECONDS:
             self._server.crash_count = 0
         try:
             await maintenance.run_step()
         finally:
             if self._maintenance is maintenance:
-                self._phase = Phase.VOTING if maintenance.is_voter else Phase.CATCHING_UP
+                is_voting = maintenance.is_voter and maintenance.is_caught_up
+                self._phase = Phase.VOTING if is_voting else Phase.CATCHING_UP
+                if maintenance.has_primary:
+                    self._partner_index = None
         if maintenance.is_too_stale:
             self._is_too_stale = True
             await self._stop_server()

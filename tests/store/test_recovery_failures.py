@@ -1,0 +1,52 @@
+"""Restarts of all three replicas, after which the set must recover without an operator."""
+
+from lattice_exchange.store.replication.provisioning import provision_replica_set
+from testing.replica_set import REPLICA_INDEXES, create_loopback_endpoints
+
+ROLE_NAME = b"latticeDirectAccess"
+
+
+def damage_role_index(database_directory):
+    """Flip a bit in a page that the inspection does not read, but a primary does."""
+    contents = {path: path.read_bytes() for path in database_directory.glob("index-*.wt")}
+    (path,) = (
+        path
+        for path, content in contents.items()
+        if ROLE_NAME in content and b"admin." + ROLE_NAME not in content
+    )
+    path.write_bytes(contents[path].replace(ROLE_NAME, b"m" + ROLE_NAME[1:]))
+
+
+def assert_set_recovers(replica_set):
+    replica_set.write_documents()
+    replica_set.wait_until_healthy()
+    primary = replica_set.wait_for_primary()
+    assert replica_set.list_local_keys(primary) >= replica_set.acknowledged_keys
+
+
+def test_damaged_disk_with_the_longest_log_is_rebuilt(replica_set):
+    leader = replica_set.wait_for_primary()
+    replica_set.write_documents()
+    replica_set.wait_for_replication()
+    replica_set.run_command(leader, "fsync")
+    replica_set.kill_replicas(*{*REPLICA_INDEXES} - {leader}, leader)
+    data_directory = replica_set.files.data_directories[leader]
+    damage_role_index(data_directory / "db")
+
+    replica_set.start_replicas(*REPLICA_INDEXES)
+
+    assert_set_recovers(replica_set)
+    # After a tie between the logs, the damaged replica may never have read that page.
+    assert (data_directory / "db.quarantined").is_dir() or replica_set.wait_for_primary() != leader
+
+
+def test_three_intact_disks_recover_under_new_addresses(replica_set):
+    replica_set.write_documents()
+    replica_set.kill_all()
+    replica_set.endpoints = create_loopback_endpoints(3)
+    files = provision_replica_set(replica_set.directory, replica_set.endpoints)
+    replica_set.store_config = files.store_config
+
+    replica_set.start_replicas(*REPLICA_INDEXES)
+
+    assert_set_recovers(replica_set)
