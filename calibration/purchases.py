@@ -59,7 +59,7 @@ class SimulatedTask:
     @cached_property
     def free_score(self) -> float:
         """That of a quote's free alternative."""
-        free = assess_entitlement(self.valuator.session, self.market, ()).free_alternative
+        free = assess_entitlement(self.valuator.session).free_alternative
         return self.score_purchase(()) if free.is_ensemble else self.tuned_score
 
     def deliver_model(self, seller_ids: Iterable[str]) -> tuple[Layer, ...]:

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from lattice_exchange.exchange.tasks.lineage import derive_lineage_id
+from lattice_exchange.exchange.tasks.lineage import derive_lineage_id, summarize_training_set
 from lattice_exchange.protocol.api import encode_dataset
 from lattice_exchange.protocol.api_quotes import TaskRequest
 
@@ -30,3 +30,28 @@ def test_different_tables_of_equal_shape_have_different_lineage_ids():
     tables = draw_tables(64)
 
     assert len(set(map(derive_table_lineage_id, tables))) == len(tables)
+
+
+def summarize_table(features):
+    dataset = encode_dataset(features, ["0"] * len(features))
+    return summarize_training_set(TaskRequest(dataset, dataset), None)
+
+
+@pytest.mark.parametrize("width", [64, 768])
+def test_summary_ignores_row_order_rounding_and_one_corrected_row(width):
+    for features in draw_tables(width):
+        summary, corrected = summarize_table(features), np.vstack([-features[:1], features[1:]])
+        variants = (features[::-1], features.round(3), features.astype(np.float16), corrected)
+
+        for variant in map(summarize_table, variants):
+            assert variant.shape_id == summary.shape_id
+            assert variant.has_same_rows(summary.encoded_means)
+
+
+def test_summaries_of_independent_tables_from_one_site_differ():
+    rng = np.random.default_rng(0)
+    tables = rng.standard_normal((100, 300, 64), np.float32) / np.arange(1, 65)
+    summaries = list(map(summarize_table, tables))
+
+    for summary in summaries:
+        assert sum(summary.has_same_rows(other.encoded_means) for other in summaries) == 1

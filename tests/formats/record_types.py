@@ -14,7 +14,7 @@ from lattice_exchange.exchange.parties import directory
 from lattice_exchange.exchange.quotes import valuation_jobs
 from lattice_exchange.exchange.settlement import lineage_migration
 from lattice_exchange.exchange.settlement.purchases import Purchase, PurchasedModel
-from lattice_exchange.exchange.tasks import task_quota
+from lattice_exchange.exchange.tasks import lineage_registry, task_quota
 from lattice_exchange.ledger import types as ledger_types
 from lattice_exchange.ledger.idempotency import Outcome
 from lattice_exchange.protocol.api import Dataset
@@ -38,6 +38,7 @@ DOCUMENT_TYPES = {
     "enrollment/*": Enrollment,
     "evidence/log/*": list[evidence._Entry],
     "evidence/pilot/*": PilotResult,
+    "joined-lineages/*": lineage_registry._JoinedLineages,
     "ledger/account/*": ledger_types.Account,
     "ledger/buyer-history/*": list[tuple[int, str]],
     "ledger/catalogue/*": ledger_types.Listing,
@@ -66,6 +67,7 @@ DOCUMENT_TYPES = {
     "task-history/*": Task,
     "task-quota/*": task_quota._QuotaUsage,
     "task/*": Task,
+    "training-sets/*": lineage_registry._TrainingSets,
     "update-usage/*": listings._UpdateUsage,
     "valuation/job/*": valuation_jobs._JobRecord,
 }

@@ -20,13 +20,13 @@ from lattice_exchange.valuation.market.market import build_market
 from lattice_exchange.valuation.pilots.consistency import compute_share_error
 from lattice_exchange.valuation.pilots.operator_gain import measure_operator_gain
 from lattice_exchange.valuation.pricing import offers
-from lattice_exchange.valuation.pricing.entitlement import assess_entitlement
+from lattice_exchange.valuation.pricing.entitlement import Ownership, assess_entitlement
 from lattice_exchange.valuation.pricing.reserve import compute_reserve_gain
 from lattice_exchange.valuation.result_cache import LocalResultCache
 from lattice_exchange.valuation.statistics.context import build_context
 from lattice_exchange.valuation.statistics.moments import ClassMoments
 from lattice_exchange.valuation.tasks.task import prepare_task
-from lattice_exchange.valuation.types import EarlierPurchase, Tariff, TaskData, ValuationRequest
+from lattice_exchange.valuation.types import Tariff, TaskData, ValuationRequest
 from lattice_exchange.valuation.valuator import Valuator
 
 CLASS_COUNT = 4
@@ -149,15 +149,19 @@ def test_delisting_other_sellers_does_not_change_a_price(market, row_count):
 def test_a_purchased_seller_is_sold_again_only_for_new_gain(market, task):
     first = value_sellers(market, task, "good")
 
-    def value_again(owned_gain, *seller_ids, shortfall=0.0):
-        purchases = (EarlierPurchase("pay_1", ("good",), owned_gain, shortfall),)
-        return value_sellers(market, task, *seller_ids, purchases=purchases)
+    def value_again(owned_gain, *seller_ids, profile=market.profiles["good"]):
+        extended_ids = set() if profile is market.profiles["good"] else {"good"}
+        ownership = Ownership({"pay_1": owned_gain}, {"good": profile}, extended_ids)
+        request = ValuationRequest(seller_ids)
+        return Valuator(task).value_request(market, request, TARIFF, ownership)
 
     repeat = value_again(first.deliverable_gain, "clone", "good")
     assert (repeat.lines, repeat.no_sale_reason) == ((), "already_purchased")
     assert repeat.omitted_counts == {"already_purchased": 1, "duplicate": 1}
-    assert 1 < value_again(first.deliverable_gain - 2, "good").priced_gain <= 2.1
-    assert not value_again(first.deliverable_gain - 2, "good", shortfall=2.0).lines
+    assert not value_again(first.deliverable_gain - 2, "good").lines
+    part = dataclasses.replace(market.profiles["flipped"], seller_id="good")
+    assert 1 < value_again(first.deliverable_gain - 2, "good", profile=part).priced_gain <= 2.1
+    assert not value_again(first.deliverable_gain - 0.8, "good", profile=part).lines
 
 
 def test_copies_public_data_and_harmful_sellers_are_not_sold(market, task):
@@ -310,8 +314,7 @@ def test_the_operators_reserve_is_bounded_and_is_paid_once_in_a_lineage(market, 
     def compute_reserve(operator_gain, paid_gain):
         profile = dataclasses.replace(market.profiles["good"], operator_gain=operator_gain)
         other = dataclasses.replace(market.profiles["shifted"], operator_gain=paid_gain)
-        purchases = [EarlierPurchase("pay_1", ("shifted",), 0.0)]
-        owned = assess_entitlement(session, build_market([other]), purchases)
+        owned = assess_entitlement(session, Ownership({"pay_1": 0.0}, {"shifted": other}))
         return compute_reserve_gain(session, [profile], owned.deliverable, owned, 0.2)
 
     reserves = [compute_reserve(*gains) for gains in [(3, 0), (30, 0), (3, 1), (3, 4)]]

@@ -58,6 +58,7 @@ _CODES_BY_ERROR_TYPE: dict[type[LatticeError], tuple[ErrorCode, ...]] = {
         ErrorCode.QUOTE_EXPIRED,
         ErrorCode.COMMITMENT_REPLACED,
         ErrorCode.ALREADY_PURCHASED,
+        ErrorCode.PURCHASE_REFUNDED,
         ErrorCode.INSUFFICIENT_FUNDS,
         ErrorCode.IDEMPOTENCY_CONFLICT,
         ErrorCode.ACCOUNT_SUSPENDED,

@@ -45,6 +45,7 @@ from lattice_exchange.exchange.quotes.valuation_jobs import PENDING_PREFIX, Valu
 from lattice_exchange.exchange.settlement import suspensions
 from lattice_exchange.exchange.settlement.delivery import DeliveryService
 from lattice_exchange.exchange.settlement.delivery_reader import DeliveryReader
+from lattice_exchange.exchange.settlement.delivery_terms import TermsResolver
 from lattice_exchange.exchange.settlement.lineage_migration import (
     MIGRATION_INTERVAL_SECONDS,
     LineageMigration,
@@ -52,10 +53,13 @@ from lattice_exchange.exchange.settlement.lineage_migration import (
 from lattice_exchange.exchange.settlement.model_building import ModelBuilder
 from lattice_exchange.exchange.settlement.owned_models import OwnedModels
 from lattice_exchange.exchange.settlement.payments import PaymentService
+from lattice_exchange.exchange.settlement.purchases import PurchaseStore
 from lattice_exchange.exchange.settlement.stall_detector import SWEEP_INTERVAL_SECONDS
 from lattice_exchange.exchange.settlement.suspensions import SuspensionService
 from lattice_exchange.exchange.settlement.training_jobs import TrainingJobService
+from lattice_exchange.exchange.tasks.lineage_registry import LineageRegistry
 from lattice_exchange.exchange.tasks.network_store import NetworkStore
+from lattice_exchange.exchange.tasks.task_quota import TaskQuota
 from lattice_exchange.exchange.tasks.task_service import TaskService
 from lattice_exchange.exchange.tasks.task_store import TaskStore
 from lattice_exchange.exchange.training import solo_pilots
@@ -125,24 +129,29 @@ class ExchangeNode:
         self.selector = SellerSelector(
             self.ledger, self.directory, self.presence_feed, self.market_cache
         )
+        task_store = TaskStore(get_buyer_store, config.market.hold_seconds)
+        self.lineages = LineageRegistry(store, get_buyer_store, task_store)
+        find_quote = PurchaseStore(store).find_quote
         self.tasks = TaskService(
             config,
             get_buyer_store,
-            self.ledger,
+            TaskQuota(get_buyer_store, self.directory, self.ledger, find_quote),
             self.directory,
             self.schemas,
             self.market_cache,
             self.workers,
             cache_directory,
             NetworkStore(get_buyer_store, self.signer, config.task_lifetime_seconds),
+            self.lineages,
         )
         self.quotes = QuoteStore(get_buyer_store, config.unsold_quote_retention_seconds)
         self.lineage_migration = LineageMigration(
-            store=store,
-            ledger=self.ledger,
-            tasks=TaskStore(get_buyer_store, config.market.hold_seconds),
+            store=store, ledger=self.ledger, tasks=task_store, lineages=self.lineages
         )
         self.owned_models = OwnedModels(
+            evidence=self.evidence,
+            market_cache=self.market_cache,
+            lineages=self.lineages,
             lineage_migration=self.lineage_migration,
             store=store,
             ledger=self.ledger,
@@ -158,7 +167,7 @@ class ExchangeNode:
             workers=self.workers,
             signer=self.signer,
             quote_store=self.quotes,
-            list_purchases=self.owned_models.list_purchases,
+            owned_models=self.owned_models,
             metrics=self.metrics,
         )
         self.valuation_jobs = ValuationJobService(store, self.leases, self.quote_service)
@@ -301,7 +310,14 @@ class ExchangeNode:
             runner=self.runner,
         )
         self.model_builder = ModelBuilder(
-            store=self.store,
+            terms_resolver=TermsResolver(
+                directory=self.directory,
+                evidence=self.evidence,
+                market_cache=self.market_cache,
+                owned_models=self.owned_models,
+                tasks=self.tasks,
+                workers=self.workers,
+            ),
             schemas=self.schemas,
             owned_models=self.owned_models,
             evidence=self.evidence,
@@ -413,6 +429,7 @@ async def open_node(config: ExchangeConfig) -> AsyncIterator[ExchangeNode]:
         setup = WorkerSetup(initialize_worker, (cache_memory.fileno(),))
         await stack.enter_async_context(node.workers.start_workers(setup))
         stack.push_async_callback(node.market_cache.close)
+        stack.push_async_callback(node.lineages.close)
         stack.push_async_callback(node.tasks.close)
         stack.push_async_callback(node.valuation_jobs.close)
         stack.push_async_callback(node.lineage_migration.close)

@@ -32,13 +32,48 @@ def get_lineage(state: LedgerState, buyer_id: str, lineage_id: str | None) -> Li
     return state.get_row(keys.build_lineage_key(buyer_id, lineage_id), Lineage) or Lineage()
 
 
+def list_scope_keys(buyer_id: str, scope: PurchaseScope | None) -> list[str]:
+    """Return the keys of the lineages and the listings that `scope` names."""
+    if scope is None:
+        return []
+    lineage_ids = (*scope.joined_lineage_ids, scope.lineage_id)
+    return [
+        *(keys.build_lineage_key(buyer_id, lineage_id) for lineage_id in lineage_ids),
+        *(keys.LISTING_PREFIX + seller_id for seller_id in scope.purchased_commitment_ids),
+    ]
+
+
+def get_joined_lineage(state: LedgerState, buyer_id: str, scope: PurchaseScope) -> Lineage:
+    """Return the entries of all lineages of `scope`."""
+    lineage_ids = (*scope.joined_lineage_ids, scope.lineage_id)
+    lineages = (get_lineage(state, buyer_id, lineage_id) for lineage_id in lineage_ids)
+    return Lineage(tuple(entry for lineage in lineages for entry in lineage.entries))
+
+
+def require_purchased_sellers(state: LedgerState, buyer_id: str, scope: PurchaseScope) -> None:
+    """Raise `purchase_refunded` if the quote includes a seller that has since been refunded."""
+    owned_ids = {
+        seller_id
+        for entry in get_joined_lineage(state, buyer_id, scope).entries
+        if entry.is_settled
+        for seller_id in entry.seller_ids
+    }
+    if seller_ids := sorted(scope.purchased_commitment_ids.keys() - owned_ids):
+        raise LatticeError(
+            ErrorCode.PURCHASE_REFUNDED,
+            f"the quote builds on a purchase of seller {seller_ids[0]} that was refunded; no funds "
+            "moved, request a new quote",
+            seller_ids[0],
+        )
+
+
 def require_new_seller(
     state: LedgerState, buyer_id: str, scope: PurchaseScope, lines: Sequence[PaymentLine]
 ) -> None:
     """Raise `already_purchased` if payments that the quote did not know cover all of `lines`."""
     payment_ids = {
         seller_id: entry.payment_id
-        for entry in get_lineage(state, buyer_id, scope.lineage_id).entries
+        for entry in get_joined_lineage(state, buyer_id, scope).entries
         if entry.payment_id not in scope.known_payment_ids
         for seller_id in entry.seller_ids
     }
@@ -57,19 +92,27 @@ def build_repeat_error(seller_id: str, payment_id: str) -> LatticeError:
     )
 
 
+def is_refunded_in_full(amount_cents: int, refund_cents: int) -> bool:
+    """Return whether a line's refund leaves its buyer without the seller's evidence."""
+    return 0 < amount_cents == refund_cents
+
+
 def update_lineage(state: LedgerState, payment: Payment) -> None:
     """Index the current state of `payment`. A void or a full refund removes it."""
     if payment.lineage_id is None:
         return
     lineage = get_lineage(state, payment.buyer_id, payment.lineage_id)
     entries = {entry.payment_id: entry for entry in lineage.entries}
-    if payment.status is PaymentStatus.VOIDED or 0 < payment.amount_cents == payment.refunded_cents:
+    seller_ids = tuple(
+        line.seller_id
+        for line in payment.lines
+        if not is_refunded_in_full(line.amount_cents, payment.refunds.get(line.seller_id, 0))
+    )
+    is_refunded = is_refunded_in_full(payment.amount_cents, payment.refunded_cents)
+    if payment.status is PaymentStatus.VOIDED or is_refunded:
         entries.pop(payment.payment_id, None)
     else:
-        entries[payment.payment_id] = LineageEntry(
-            payment.payment_id,
-            tuple(line.seller_id for line in payment.lines),
-            is_settled=payment.status is PaymentStatus.SETTLED,
-        )
+        is_settled = payment.status is PaymentStatus.SETTLED
+        entries[payment.payment_id] = LineageEntry(payment.payment_id, seller_ids, is_settled)
     key = keys.build_lineage_key(payment.buyer_id, payment.lineage_id)
     state.put_row(key, Lineage(tuple(entries.values()), state.head.journal_sequence))

@@ -9,9 +9,12 @@ from lattice_exchange.ledger import keys
 from lattice_exchange.ledger.account_rules import require_active_account, require_available_funds
 from lattice_exchange.ledger.idempotency import Outcome, find_outcome, record_refusal
 from lattice_exchange.ledger.lineage_rules import (
+    get_joined_lineage,
     get_lineage,
     list_lineage_keys,
+    list_scope_keys,
     require_new_seller,
+    require_purchased_sellers,
     update_lineage,
 )
 from lattice_exchange.ledger.state import LedgerState
@@ -63,10 +66,8 @@ class HoldPayment(msgspec.Struct, frozen=True):
     def list_required_keys(self, rows: Mapping[str, bytes | None]) -> list[str]:
         payment_key = keys.PAYMENT_PREFIX + derive_payment_id(self.quote_id)
         party_keys = _list_party_keys(self.buyer_id, self.lines)
-        lineage_keys = list_lineage_keys(
-            self.buyer_id, self.scope.lineage_id if self.scope else None
-        )
-        return [self._build_outcome_key(), payment_key, *party_keys, *lineage_keys]
+        scope_keys = list_scope_keys(self.buyer_id, self.scope)
+        return [self._build_outcome_key(), payment_key, *party_keys, *scope_keys]
 
     def apply_to_state(self, state: LedgerState) -> Payment:
         payment = state.get_row(keys.PAYMENT_PREFIX + derive_payment_id(self.quote_id), Payment)
@@ -92,6 +93,7 @@ class HoldPayment(msgspec.Struct, frozen=True):
         if state.now >= self.quote_expires_at:
             raise LatticeError(ErrorCode.QUOTE_EXPIRED, f"quote {self.quote_id} has expired")
         _require_payable_lines(state, self.lines)
+        _require_purchased_evidence(state, self.buyer_id, self.scope)
         buyer_account = state.get_account(build_buyer_account_id(self.buyer_id))
         require_active_account(buyer_account)
         require_available_funds(buyer_account, self.amount_cents)
@@ -164,6 +166,13 @@ class SettlePayment(_PaymentCommand, frozen=True):
     """Pay the sellers from escrow, or void the payment if a party is no longer eligible."""
 
     audited_commitment_ids: frozenset[str]
+    scope: PurchaseScope | None = None
+
+    def list_required_keys(self, rows: Mapping[str, bytes | None]) -> list[str]:
+        required_keys = super().list_required_keys(rows)
+        if (encoded := rows.get(keys.PAYMENT_PREFIX + self.payment_id)) is not None:
+            required_keys += list_scope_keys(decode_record(encoded, Payment).buyer_id, self.scope)
+        return required_keys
 
     def apply_to_state(self, state: LedgerState) -> Payment:
         payment = self._get_payment(state)
@@ -172,6 +181,7 @@ class SettlePayment(_PaymentCommand, frozen=True):
         buyer_account_id = build_buyer_account_id(payment.buyer_id)
         try:
             _require_payable_lines(state, payment.lines)
+            _require_purchased_evidence(state, payment.buyer_id, self.scope)
             require_active_account(state.get_account(buyer_account_id))
         except LatticeError as refusal:
             return _void_payment(state, payment, refusal.code.value, refusal.seller_id)
@@ -188,7 +198,11 @@ class SettlePayment(_PaymentCommand, frozen=True):
         receipt = state.append_entry(EntryKind.SETTLEMENT, self.payment_id, postings, details)
         state.delete_row(keys.HELD_PREFIX + self.payment_id)
         state.put_row(keys.UNDELIVERED_PREFIX + self.payment_id, self.payment_id)
-        earlier_ids = get_lineage(state, payment.buyer_id, payment.lineage_id).settled_payment_ids
+        earlier_ids = (
+            get_lineage(state, payment.buyer_id, payment.lineage_id)
+            if self.scope is None
+            else get_joined_lineage(state, payment.buyer_id, self.scope)
+        ).settled_payment_ids
         settled = replace(
             payment, status=PaymentStatus.SETTLED, receipt=receipt, earlier_payment_ids=earlier_ids
         )
@@ -286,16 +300,29 @@ def _require_unpaused(state: LedgerState) -> None:
         raise LatticeError(ErrorCode.SETTLEMENT_PAUSED, "the operator has paused settlement")
 
 
+def _require_listed_commitment(state: LedgerState, seller_id: str, commitment_id: str) -> None:
+    listing = state.get_listing(seller_id)
+    if listing is None or not listing.is_listed or listing.commitment_id != commitment_id:
+        raise LatticeError(
+            ErrorCode.COMMITMENT_REPLACED,
+            f"seller {seller_id} no longer lists the quoted commitment; no funds moved, "
+            "request a new quote",
+            seller_id,
+        )
+
+
+def _require_purchased_evidence(
+    state: LedgerState, buyer_id: str, scope: PurchaseScope | None
+) -> None:
+    if scope is not None:
+        for seller_id, commitment_id in scope.purchased_commitment_ids.items():
+            _require_listed_commitment(state, seller_id, commitment_id)
+        require_purchased_sellers(state, buyer_id, scope)
+
+
 def _require_payable_lines(state: LedgerState, lines: Sequence[PaymentLine]) -> None:
     for line in lines:
-        listing = state.get_listing(line.seller_id)
-        if listing is None or not listing.is_listed or listing.commitment_id != line.commitment_id:
-            raise LatticeError(
-                ErrorCode.COMMITMENT_REPLACED,
-                f"seller {line.seller_id} no longer lists the quoted commitment; no funds moved, "
-                "request a new quote",
-                line.seller_id,
-            )
+        _require_listed_commitment(state, line.seller_id, line.commitment_id)
         if state.get_account(build_seller_account_id(line.seller_id)).is_suspended:
             raise LatticeError(
                 ErrorCode.ACCOUNT_SUSPENDED, f"seller {line.seller_id} is suspended", line.seller_id

@@ -103,8 +103,9 @@ class Ledger(LedgerReader):
 
         Raises:
             LatticeError: `QUOTE_EXPIRED`, `COMMITMENT_REPLACED`, `INSUFFICIENT_FUNDS`,
-                `ALREADY_PURCHASED`, `ACCOUNT_SUSPENDED` or `SETTLEMENT_PAUSED`, each final for
-                `idempotency_key`; or `IDEMPOTENCY_CONFLICT` if the key was used for another quote.
+                `ALREADY_PURCHASED`, `PURCHASE_REFUNDED`, `ACCOUNT_SUSPENDED` or
+                `SETTLEMENT_PAUSED`, each final for `idempotency_key`; or `IDEMPOTENCY_CONFLICT` if
+                the key was used for another quote.
         """
         command = HoldPayment(
             buyer_id,
@@ -119,17 +120,21 @@ class Ledger(LedgerReader):
         return await self._committer.submit_command(command)
 
     async def settle_payment(
-        self, payment_id: str, audited_commitment_ids: Iterable[str]
+        self,
+        payment_id: str,
+        audited_commitment_ids: Iterable[str],
+        scope: PurchaseScope | None = None,
     ) -> Payment:
         """Credit the sellers of a held payment, whose credits stay pending until delivery.
 
-        The result is voided instead if a commitment is no longer listed or a party is suspended.
+        The result is voided instead if a commitment is no longer listed, a party is suspended, or
+        a purchase that `scope` builds on was refunded.
 
         Raises:
             LatticeError: `SETTLEMENT_PAUSED`, or `AUDIT_FAILED` if a line's commitment is not in
                 `audited_commitment_ids`. The payment stays held.
         """
-        command = SettlePayment(payment_id, frozenset(audited_commitment_ids))
+        command = SettlePayment(payment_id, frozenset(audited_commitment_ids), scope)
         return await self._committer.submit_command(command)
 
     async def void_payment(

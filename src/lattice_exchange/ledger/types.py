@@ -90,15 +90,23 @@ class PaymentLine(msgspec.Struct, frozen=True):
 
 
 class PurchaseScope(msgspec.Struct, frozen=True):
-    """The task of a quote, and the payments of that task's lineage that its price accounts for."""
+    """The task of a quote, and the payments of that task's lineage that its price accounts for.
+
+    Attributes:
+        joined_lineage_ids: The other lineages whose purchases the task shares.
+        purchased_commitment_ids: By seller ID, the commitments of the purchased evidence that the
+            quoted model includes.
+    """
 
     task_id: str
     lineage_id: str
     known_payment_ids: frozenset[str] = frozenset()
+    joined_lineage_ids: tuple[str, ...] = ()
+    purchased_commitment_ids: dict[str, str] = {}
 
 
 class LineageEntry(msgspec.Struct, frozen=True):
-    """A payment that is held, or is settled and was not refunded in full."""
+    """A held or settled payment, with the sellers whose lines were not refunded in full."""
 
     payment_id: str
     seller_ids: tuple[str, ...]

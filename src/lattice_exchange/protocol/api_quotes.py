@@ -81,7 +81,7 @@ class Task(msgspec.Struct, frozen=True):
 
     Attributes:
         lineage_id: Tasks of one lineage share their purchases: a quote prices only the gain beyond
-            them, and a delivery includes them.
+            them, and a delivery includes them. Lineages that `builds_on` joins keep their IDs.
         label_groups: Sorted by name, with every class listed.
     """
 
@@ -144,6 +144,8 @@ class QuoteLine(msgspec.Struct, frozen=True):
     Attributes:
         weight: Its share of the training loss.
         reserve_cents: The part of `amount_cents` that a shortfall at delivery does not refund.
+        pilot_ids: The pilots that are sold with the segments of `commitment_id`. Null in a quote
+            of release 0.2.0 or earlier.
     """
 
     seller_id: str
@@ -152,6 +154,7 @@ class QuoteLine(msgspec.Struct, frozen=True):
     distance: float
     amount_cents: int
     reserve_cents: int = 0
+    pilot_ids: tuple[str, ...] | None = None
 
 
 class OmittedSeller(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -167,11 +170,20 @@ class OmittedSeller(msgspec.Struct, frozen=True, omit_defaults=True):
 
 
 class PurchasedSeller(msgspec.Struct, frozen=True):
-    """A seller of an earlier payment, whose evidence the quoted model includes at no charge."""
+    """A seller of an earlier payment, whose evidence the quoted model includes at no charge.
+
+    Attributes:
+        commitment_id: The seller's current commitment. Its replacement ends the quote.
+        payment_id: The latest payment that purchased any of this evidence.
+        segment_ids: The purchased segments of that commitment.
+        pilot_ids: The purchased pilots of those segments.
+    """
 
     seller_id: str
     commitment_id: str
     payment_id: str
+    segment_ids: tuple[str, ...] = ()
+    pilot_ids: tuple[str, ...] = ()
 
 
 class FreeModelSpec(msgspec.Struct, frozen=True):
@@ -227,6 +239,9 @@ class Quote(msgspec.Struct, frozen=True, kw_only=True):
         omitted_counts: The number of covered sellers that are not sold, by reason.
         lineage_id: See `Task`.
         known_payment_ids: The settled payments of that lineage, which the price accounts for.
+        delivered_payment_ids: Those of them that were delivered. If any other payment of the
+            lineage settles before this quote, the quote is priced again at its delivery.
+        cents_per_point: The tariff of this quote, with `reserve_share`.
     """
 
     EARLIER_VERSIONS: ClassVar[tuple[int, ...]] = (1,)
@@ -265,6 +280,21 @@ class Quote(msgspec.Struct, frozen=True, kw_only=True):
     lineage_id: str | None = None
     known_payment_ids: list[str] = []
     purchased_sellers: list[PurchasedSeller] = []
+    delivered_payment_ids: list[str] = []
+    cents_per_point: int | None = None
+    reserve_share: float | None = None
+
+    def list_included_sellers(self) -> list[QuoteLine | PurchasedSeller]:
+        """Return each seller whose commitment must still be listed for a payment to settle."""
+        sold_ids = {line.seller_id for line in self.lines}
+        return [*self.lines, *(x for x in self.purchased_sellers if x.seller_id not in sold_ids)]
+
+    def find_cents_per_point(self) -> int | None:
+        """Return the tariff. Without `cents_per_point`, only a price above the reserve shows it."""
+        reserve_cents = sum(line.reserve_cents for line in self.lines)
+        if self.cents_per_point is None and self.priced_gain and self.price_cents > reserve_cents:
+            return round(self.price_cents / self.priced_gain)
+        return self.cents_per_point
 
     def get_offered_gain(self) -> tuple[float, tuple[float, float]]:
         """Return the gain to show beside the price and its interval; in format 1, the predicted."""

@@ -33,6 +33,7 @@ class ErrorCode(StrEnum):
     QUOTE_EXPIRED = "quote_expired"
     COMMITMENT_REPLACED = "commitment_replaced"
     ALREADY_PURCHASED = "already_purchased"
+    PURCHASE_REFUNDED = "purchase_refunded"
     INSUFFICIENT_FUNDS = "insufficient_funds"
     IDEMPOTENCY_CONFLICT = "idempotency_conflict"
     SETTLEMENT_PAUSED = "settlement_paused"

@@ -8,6 +8,7 @@ _VOID_CAUSES = {
     "audit_timeout": "{party} did not answer its possession audit in time",
     "outcome_audit_failed": "{party} did not reproduce its pilot in an outcome audit",
     "commitment_replaced": "{party} no longer lists the quoted commitment",
+    "purchase_refunded": "{party} refunded an earlier purchase that the quote builds on",
     "account_suspended": "{party} is suspended",
     "buyer_not_approved": "{party} no longer approves this buyer",
     "hold_expired": "The hold expired before the audits ended",

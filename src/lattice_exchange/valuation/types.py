@@ -6,7 +6,6 @@ from lattice_exchange.protocol.api_quotes import (
     FreeAlternative,
     NoSaleReason,
     OmittedSeller,
-    PurchasedSeller,
 )
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.protocol.specs import (
@@ -77,20 +76,6 @@ class Tariff:
 
 
 @dataclass(frozen=True)
-class EarlierPurchase:
-    """A settled payment of the task's lineage, and the gain of its model on the task.
-
-    Attributes:
-        shortfall: The points by which that model missed its quote's deliverable gain.
-    """
-
-    payment_id: str
-    seller_ids: tuple[str, ...]
-    gain: float
-    shortfall: float = 0.0
-
-
-@dataclass(frozen=True)
 class ValuationRequest:
     """A named mix, or a search among `seller_ids` when either limit is set.
 
@@ -101,7 +86,6 @@ class ValuationRequest:
     seller_ids: tuple[str, ...]
     max_seller_count: int | None = None
     budget_cents: int | None = None
-    purchases: tuple[EarlierPurchase, ...] = ()
     is_whole_market: bool = False
 
     @property
@@ -148,7 +132,6 @@ class Valuation:
     surrogate_gain: float = 0.0
     price_cents: int = 0
     lines: tuple[ValuationLine, ...] = ()
-    purchased_sellers: tuple[PurchasedSeller, ...] = ()
     omitted: tuple[OmittedSeller, ...] = ()
     omitted_counts: dict[str, int] = field(default_factory=dict)
     no_sale_reason: NoSaleReason | None = None

@@ -5,23 +5,24 @@ from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import replace
 
-from lattice_exchange.protocol.api_quotes import NoSaleReason, OmittedSeller, PurchasedSeller
+from lattice_exchange.protocol.api_quotes import NoSaleReason, OmittedSeller
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.valuation.estimation.breakdown import compute_class_gains, compute_group_gains
 from lattice_exchange.valuation.estimation.constants import load_constants
 from lattice_exchange.valuation.estimation.estimator import Estimate
-from lattice_exchange.valuation.estimation.nearest import find_later_copies, select_nearest_ids
+from lattice_exchange.valuation.estimation.nearest import select_nearest_ids
 from lattice_exchange.valuation.estimation.session import TaskSession
 from lattice_exchange.valuation.market.market import Market
 from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.pricing.delivered_interval import predict_delivered_interval
+from lattice_exchange.valuation.pricing.entitlement import NO_OWNERSHIP, Ownership
 from lattice_exchange.valuation.pricing.offers import Offer, OfferBuilder
 from lattice_exchange.valuation.pricing.prices import round_figure
 from lattice_exchange.valuation.pricing.reserve import find_validation_defect, get_repeated_rows
 from lattice_exchange.valuation.pricing.search import NEAREST_COUNT, search_mixes
 from lattice_exchange.valuation.result_cache import ResultCache
 from lattice_exchange.valuation.tasks.task import PreparedTask
-from lattice_exchange.valuation.types import EarlierPurchase, Tariff, Valuation, ValuationRequest
+from lattice_exchange.valuation.types import Tariff, Valuation, ValuationRequest
 
 ESTIMATOR_VERSION = load_constants().estimator_version
 
@@ -32,14 +33,20 @@ class Valuator:
     def __init__(self, task: PreparedTask, cache: ResultCache | None = None) -> None:
         self.session = TaskSession(task, cache)
 
-    def value_request(self, market: Market, request: ValuationRequest, tariff: Tariff) -> Valuation:
+    def value_request(
+        self,
+        market: Market,
+        request: ValuationRequest,
+        tariff: Tariff,
+        ownership: Ownership = NO_OWNERSHIP,
+    ) -> Valuation:
         """Value the named mix, or the best mix within the request's limits.
 
         Raises:
             LatticeError: `unknown_seller`, or `numerical_failure`.
         """
         _require_listed(market, request.seller_ids)
-        builder = OfferBuilder(self.session, market, tariff, request.purchases)
+        builder = OfferBuilder(self.session, market, tariff, ownership)
         if request.is_search:
             return self._value_best_mix(builder, request)
         return self._value_named_mix(builder, request, is_final=True)
@@ -49,11 +56,11 @@ class Valuator:
         market: Market,
         seller_ids: Sequence[str],
         tariff: Tariff,
-        purchases: Sequence[EarlierPurchase] = (),
+        ownership: Ownership = NO_OWNERSHIP,
     ) -> list[Valuation]:
         """Value each seller alone with the screening estimate, in the order of `seller_ids`."""
         _require_listed(market, seller_ids)
-        builder = OfferBuilder(self.session, market, tariff, purchases)
+        builder = OfferBuilder(self.session, market, tariff, ownership)
         return [
             self._value_named_mix(builder, ValuationRequest((seller_id,)), is_final=False)
             for seller_id in seller_ids
@@ -69,7 +76,7 @@ class Valuator:
     ) -> Valuation:
         """Predict the gain of all named sellers, and sell those that add gain."""
         profiles = _get_profiles(builder.market, request.seller_ids)
-        reasons = _find_ineligible_sellers(builder, request.seller_ids)
+        reasons = builder.find_ineligible_sellers(request.seller_ids)
         eligible = [profile for profile in profiles if profile.seller_id not in reasons]
         shares = builder.compute_shares(eligible)
         offer = builder.build_offer(shares, is_final=is_final)
@@ -81,7 +88,7 @@ class Valuator:
 
     def _value_best_mix(self, builder: OfferBuilder, request: ValuationRequest) -> Valuation:
         session, market = self.session, builder.market
-        reasons = _find_ineligible_sellers(builder, request.seller_ids)
+        reasons = builder.find_ineligible_sellers(request.seller_ids)
         eligible_ids = set(request.seller_ids).difference(reasons)
         nearest_ids = select_nearest_ids(
             session.task, session.cache, market, eligible_ids, NEAREST_COUNT
@@ -120,10 +127,6 @@ class Valuator:
             priced_gain=offer.priced_gain,
             price_cents=offer.price_cents,
             lines=offer.lines,
-            purchased_sellers=tuple(
-                PurchasedSeller(key, profile.commitment_id, entitlement.payment_ids[key])
-                for key, profile in entitlement.profiles.items()
-            ),
         )
 
     def _add_delivery(
@@ -181,18 +184,6 @@ class Valuator:
         return lower, upper
 
 
-def _find_ineligible_sellers(builder: OfferBuilder, seller_ids: Sequence[str]) -> dict[str, str]:
-    """Return the reason for each of `seller_ids` that no offer can contain."""
-    summary, purchased_ids = builder.market.summary, builder.entitlement.profiles.keys()
-    named_ids = set(seller_ids)
-    ids_by_reason = {
-        "duplicate": find_later_copies(summary, named_ids | purchased_ids),
-        "public_data": summary.reference_copy_ids,
-        "already_purchased": purchased_ids,
-    }
-    return {key: reason for reason, keys in ids_by_reason.items() for key in named_ids & keys}
-
-
 def _add_omissions(
     valuation: Valuation,
     builder: OfferBuilder,
@@ -205,12 +196,10 @@ def _add_omissions(
     unsold_ids = set(request.seller_ids) - {line.seller_id for line in valuation.lines}
     counts = Counter(sorted(reason for key, reason in reasons.items() if key in unsold_ids))
     counts += Counter({default_reason: len(unsold_ids) - counts.total()})
-    payment_ids = builder.entitlement.payment_ids
+    purchased_ids = builder.entitlement.profiles.keys()
     omitted = tuple(
-        OmittedSeller(key, reasons.get(key, default_reason), payment_ids.get(key))
-        for key in sorted(
-            unsold_ids & payment_ids.keys() if request.is_whole_market else unsold_ids
-        )
+        OmittedSeller(key, reasons.get(key, default_reason))
+        for key in sorted(unsold_ids & purchased_ids if request.is_whole_market else unsold_ids)
     )
     reason: NoSaleReason = "no_gain"
     if valuation.cheapest_price_cents is not None:

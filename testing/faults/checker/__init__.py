@@ -40,7 +40,7 @@ def check_history(history: History) -> list[Violation]:
             payments.check_payments(history, timeline, quotes_by_id),
             payments.check_idempotency_keys(history),
             repeats.check_repeated_purchases(history, timeline, quotes_by_id),
-            deliveries.check_deliveries(history, quotes_by_id),
+            deliveries.check_deliveries(history, timeline, quotes_by_id),
             deliveries.check_deliverable_gains(history, quotes_by_id),
             commitments.check_commitments(history, linearization, quotes_by_id),
             OperatorActionChecker(history, linearization, quotes_by_id).iterate_violations(),

@@ -27,7 +27,7 @@ class _CommitmentLifetimes:
         self._erasures = list(_iterate_erasures(history.list_calls("reissue")))
         sightings: dict[str, list[tuple[str, Call]]] = defaultdict(list)
         for call in history.list_calls("request_quote", outcome="success"):
-            for line in decode_quote(call).lines:
+            for line in decode_quote(call).list_included_sellers():
                 sightings[line.seller_id].append((line.commitment_id, call))
         for call in history.list_calls("reissue"):
             first_time = self._first_reissue_times[call.party_id]
@@ -96,23 +96,26 @@ def check_commitments(
     """No quote, hold or settlement follows a replacement, and no refusal precedes it."""
     lifetimes = _CommitmentLifetimes(history)
     for call in history.list_calls("request_quote", outcome="success"):
-        if seller_ids := lifetimes.list_replaced_sellers(decode_quote(call).lines, call.start):
+        lines = decode_quote(call).list_included_sellers()
+        if seller_ids := lifetimes.list_replaced_sellers(lines, call.start):
             yield Violation(
                 "commitment", f"{call.format_summary()} names old commitments: {seller_ids}"
             )
     for call in history.list_calls("pay", outcome="refusal"):
-        lines = quotes[call.subject].lines
+        lines = quotes[call.subject].list_included_sellers()
         if call.code == "commitment_replaced" and not lifetimes.may_be_replaced(lines, call.end):
             yield Violation("refusal", f"{call.format_summary()}, but its commitments were current")
     for payment in history.payments:
+        quote = quotes.get(payment.quote_id)
+        lines = [*payment.lines, *(quote.purchased_sellers if quote else ())]
         for kind, earliest, latest in linearization.iterate_step_windows(payment.payment_id):
-            seller_ids = lifetimes.list_replaced_sellers(payment.lines, earliest)
+            seller_ids = lifetimes.list_replaced_sellers(lines, earliest)
             if kind in ("hold", "settlement") and seller_ids:
                 message = f"the {kind} of {payment.payment_id} follows a reissue by {seller_ids}"
                 yield Violation("commitment", message)
             is_claimed = kind == "void" and payment.void_reason == "commitment_replaced"
             if is_claimed and not (
-                lifetimes.may_be_replaced(payment.lines, latest)
+                lifetimes.may_be_replaced(lines, latest)
                 or lifetimes.may_be_erased(payment.lines, latest)
             ):
                 message = f"{payment.payment_id} was voided, but its commitments were current"

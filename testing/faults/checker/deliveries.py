@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterator
 
 from lattice_exchange.protocol.api_payments import Delivery, Payment
 from lattice_exchange.protocol.api_quotes import Quote
+from testing.faults.checker.escrow_model import Timeline
 from testing.faults.checker.quotes import decode_quote
 from testing.faults.checker.violations import Violation
 from testing.faults.history import Call, History
@@ -15,7 +16,9 @@ REFUND_THRESHOLD_POINTS = 0.1
 ROUNDING_TOLERANCE_POINTS = 0.15
 
 
-def check_deliveries(history: History, quotes: dict[str, Quote]) -> Iterator[Violation]:
+def check_deliveries(
+    history: History, timeline: Timeline, quotes: dict[str, Quote]
+) -> Iterator[Violation]:
     """Each settled payment has one model, which has the stated gain, and refunds its shortfall.
 
     No fault is a reason for the status `failed`. A revoked buyer may never have seen its delivery.
@@ -30,7 +33,7 @@ def check_deliveries(history: History, quotes: dict[str, Quote]) -> Iterator[Vio
     lineages = defaultdict(set)
     for payment in history.payments:
         if payment.status == "settled" and (quote := quotes.get(payment.quote_id)):
-            lineages[quote.lineage_id].add(payment.payment_id)
+            lineages[quote.buyer_id, quote.lineage_id].add(payment.payment_id)
     for payment in history.payments:
         results, calls = deliveries[payment.payment_id], downloads[payment.payment_id]
         digests, is_settled = {call.value for call in calls}, payment.status == "settled"
@@ -39,8 +42,14 @@ def check_deliveries(history: History, quotes: dict[str, Quote]) -> Iterator[Vio
             message = f"{payment.status} {payment.payment_id} has {results=} and {digests=}"
             yield Violation("delivery", message)
         elif results and (quote := quotes.get(payment.quote_id)):
-            yield from _check_delivery(*results, payment, quote, calls)
-            other_ids = lineages[quote.lineage_id] - {payment.payment_id}
+            position = timeline.steps[payment.payment_id].get("settlement", math.inf)
+            other_ids = {
+                key
+                for key in lineages[quote.buyer_id, quote.lineage_id]
+                if timeline.steps[key].get("settlement", math.inf) < position
+            }
+            is_outdated = not other_ids.issubset(quote.delivered_payment_ids)
+            yield from _check_delivery(*results, payment, quote, calls, is_outdated)
             if not _is_free_gain_correct(*results, quote, other_ids):
                 yield Violation("refund", f"{results} misstates the free alternative of {quote}")
 
@@ -71,12 +80,12 @@ def _identify_offer(quote: Quote) -> tuple:
 
 
 def _check_delivery(
-    delivery: Delivery, payment: Payment, quote: Quote, downloads: list[Call]
+    delivery: Delivery, payment: Payment, quote: Quote, downloads: list[Call], is_outdated: bool
 ) -> Iterator[Violation]:
     if delivery.realized_gain is None:
         yield Violation("delivery", f"{delivery} is final without a model")
         return
-    if not _is_refund_correct(delivery, payment, quote):
+    if not _is_refund_correct(delivery, payment, quote, is_outdated):
         yield Violation("refund", f"{delivery} refunds {payment.refunded_cents} cents for {quote}")
     for call in downloads:
         gain = call.score - quote.baseline_score
@@ -85,7 +94,9 @@ def _check_delivery(
 
 
 def _is_free_gain_correct(delivery: Delivery, quote: Quote, other_payment_ids: set[str]) -> bool:
-    """Only another purchase of the lineage can give a better free alternative than the quote's."""
+    """Only an earlier purchase that the quote did not see delivered changes its free gain."""
+    if set(quote.known_payment_ids) != set(quote.delivered_payment_ids):
+        return True
     if delivery.free_gain not in (None, quote.free_gain):
         is_overlapping = not other_payment_ids.issubset(quote.known_payment_ids)
         return is_overlapping and delivery.free_gain > quote.free_gain
@@ -94,30 +105,29 @@ def _is_free_gain_correct(delivery: Delivery, quote: Quote, other_payment_ids: s
     return True
 
 
-def _is_refund_correct(delivery: Delivery, payment: Payment, quote: Quote) -> bool:
+def _is_refund_correct(
+    delivery: Delivery, payment: Payment, quote: Quote, is_outdated: bool
+) -> bool:
     if delivery.model_source == "free_alternative":
         return payment.refunded_cents == delivery.refunded_cents == payment.amount_cents
     free_gain = quote.free_gain if delivery.free_gain is None else delivery.free_gain
 
-    def compute_refund_cents(
-        shortfall: float, round_cents: Callable[[float], int], reserve_share: int
-    ) -> int:
+    def compute_refund_cents(shortfall: float, round_cents: Callable[[float], int]) -> int:
         if shortfall <= REFUND_THRESHOLD_POINTS:
             return 0
         share = shortfall / max(quote.priced_gain, shortfall)
         return sum(
             min(
                 round_cents(share * line.amount_cents),
-                line.amount_cents - reserve_share * line.reserve_cents,
+                line.amount_cents - line.reserve_cents,
             )
             for line in quote.lines
         )
 
     shortfall = quote.priced_gain - (delivery.realized_gain - free_gain)
-    # An earlier payment that the quote did not know may have paid the reserve.
-    least_reserve_share = int(free_gain == quote.free_gain)
-    least_cents = compute_refund_cents(shortfall - ROUNDING_TOLERANCE_POINTS, math.floor, 1)
-    most_cents = compute_refund_cents(
-        shortfall + ROUNDING_TOLERANCE_POINTS, math.ceil, least_reserve_share
-    )
+    least_cents = compute_refund_cents(shortfall - ROUNDING_TOLERANCE_POINTS, math.floor)
+    most_cents = compute_refund_cents(shortfall + ROUNDING_TOLERANCE_POINTS, math.ceil)
+    if is_outdated:
+        # Its new priced gain is not shown to the buyer. Each line that is sold costs a cent.
+        least_cents, most_cents = least_cents - len(quote.lines), payment.amount_cents - 1
     return least_cents <= payment.refunded_cents == delivery.refunded_cents <= most_cents

@@ -38,6 +38,12 @@ def check_repeated_purchases(
             )
             if not _is_covered(quote, possible_payments):
                 yield Violation("refusal", f"{call.format_summary()}, but it has a new seller")
+    refused_ids = [x.quote_id for x in history.payments if x.void_reason == "purchase_refunded"]
+    refused_ids += [x.subject for x in history.list_calls("pay") if x.code == "purchase_refunded"]
+    for quote in filter(None, map(quotes.get, refused_ids)):
+        payment_ids = {seller.payment_id for seller in quote.purchased_sellers}
+        if not any(x.refunded_cents for x in history.payments if x.payment_id in payment_ids):
+            yield Violation("refusal", f"{quote.quote_id} builds on no refunded purchase")
 
 
 def _is_live(payment: Payment, timeline: Timeline, position: int) -> bool:

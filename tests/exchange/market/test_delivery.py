@@ -17,7 +17,7 @@ from lattice_exchange.exchange.audits import reports
 from lattice_exchange.exchange.errors import WorkerCrashError
 from lattice_exchange.exchange.settlement import delivery as delivery_module
 from lattice_exchange.exchange.settlement import delivery_queue, model_building, purchases
-from lattice_exchange.exchange.settlement.refunds import compute_refunds
+from lattice_exchange.exchange.settlement.refunds import compute_refunds, compute_revised_refunds
 from lattice_exchange.ledger.types import build_buyer_account_id, build_seller_account_id
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.api import encode_dataset
@@ -639,8 +639,17 @@ def test_refund_is_the_undelivered_share_above_the_reserve(realized_gain, expect
     assert compute_refunds(quote, realized_gain - 2.0) == expected_refunds
 
 
-def test_an_overlapping_purchase_counts_towards_the_reserve():
-    line = SimpleNamespace(seller_id="a", amount_cents=300, reserve_cents=200)
-    quote = SimpleNamespace(priced_gain=3.0, lines=[line])
+@pytest.mark.parametrize(
+    ("revised_amounts", "expected_refunds"),
+    [([(250, 200)], {"a": 100}), ([(150, 150)], {"a": 150}), ([], {"a": 300}), ([(400, 400)], {})],
+)
+def test_an_outdated_line_keeps_only_its_revised_reserve(revised_amounts, expected_refunds):
+    def build_quote(amounts):
+        lines = [
+            SimpleNamespace(seller_id="a", amount_cents=x, reserve_cents=y) for x, y in amounts
+        ]
+        return SimpleNamespace(priced_gain=3.0, lines=lines)
 
-    assert [compute_refunds(quote, 0.0, cents)["a"] for cents in (0, 50, 900)] == [100, 150, 300]
+    quote, revised = build_quote([(300, 200)]), build_quote(revised_amounts)
+
+    assert compute_revised_refunds(quote, revised, 0.0) == expected_refunds

@@ -15,6 +15,7 @@ from lattice_exchange.exchange.market import profile_cache
 from lattice_exchange.exchange.wiring import ExchangeNode
 from lattice_exchange.exchange.workers.cache_files import load_object
 from lattice_exchange.protocol.api_operator import PartyUpdate
+from lattice_exchange.protocol.api_quotes import PurchasedSeller
 from lattice_exchange.protocol.seller_messages import Policy
 from tests.exchange.market.harness import BUYER_ID, NO_PILOTS, run_with_market, wait_until
 
@@ -93,12 +94,18 @@ async def test_a_replaced_commitment_rebuilds_one_profile_and_deletes_the_old_fi
 async def test_a_profile_keeps_its_pilots_after_a_reissue_of_its_commitment(market):
     node, seller = market.nodes[0], await market.add_listed_seller(policy=Policy())
     await wait_until(lambda: len(node.evidence.get_solo_pilot_ids(seller.commitment_id)) == 2)
-    purchased_ids = {seller.seller_id: seller.commitment_id}
+    purchased = PurchasedSeller(
+        *(seller.seller_id, seller.commitment_id, "payment"),
+        tuple(node.evidence.get_segment_ids(seller.commitment_id)),
+        node.evidence.get_solo_pilot_ids(seller.commitment_id),
+    )
     await seller.publish_segments(seller.segments)
 
-    snapshot = await node.market_cache.get_purchase_snapshot(purchased_ids)
+    snapshot = await node.market_cache.refresh_snapshot()
+    files = await node.market_cache.load_profile_files([purchased], snapshot)
 
-    profile = load_object(snapshot.profiles[seller.seller_id].file)
+    assert files[seller.seller_id] is snapshot.profiles[seller.seller_id].file
+    profile = load_object(files[seller.seller_id])
     assert None not in (profile.pilots.linear, profile.pilots.mlp)
 
 

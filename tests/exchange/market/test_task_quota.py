@@ -1,7 +1,5 @@
 """The total limit on a buyer's tasks, which purchases raise."""
 
-from unittest.mock import AsyncMock
-
 import pytest
 
 from lattice_exchange.exchange.tasks import task_quota
@@ -20,9 +18,7 @@ async def test_tasks_beyond_the_free_allowance_require_a_delivered_purchase(mark
     directory = market.nodes[0].directory
     await directory.update_party(BUYER_ID, PartyUpdate(quota=Quota(tasks_per_day=1)))
     await directory.update_settings(SettingsUpdate(cents_per_point=LINE_CENTS))
-    quota = task_quota.TaskQuota(
-        AsyncMock(return_value=market.nodes[0].store), directory, market.ledger
-    )
+    quota = market.nodes[0].tasks._quota
 
     async def use_allowance(name, task_count):
         for index in range(task_count):

@@ -53,7 +53,7 @@ async def read_quote_states(ledger: Ledger, quotes: Sequence[Quote]) -> list[Quo
 def _list_replaced_ids(quote: Quote, listings: Mapping[str, Listing]) -> list[str]:
     return [
         line.seller_id
-        for line in quote.lines
+        for line in quote.list_included_sellers()
         if (listing := listings.get(line.seller_id)) is None
         or listing.commitment_id != line.commitment_id
     ]

@@ -171,9 +171,26 @@ class EvidenceStore:
             raise LatticeError(ErrorCode.NOT_FOUND, f"no evidence is stored for {commitment_id=}")
         return commitment
 
-    async def get_sketch(self, commitment_id: str) -> ListingSketch:
-        """Return the audited sketches of a commitment that is or was listed."""
+    async def select_segments(
+        self, commitment_id: str, segment_ids: Sequence[str] | None
+    ) -> CommitmentEntry:
+        """Return a commitment without its credited segments outside `segment_ids`, if given."""
         commitment = await self.get_commitment(commitment_id)
+        if segment_ids is None or set(commitment.credited_segment_ids).issubset(segment_ids):
+            return commitment
+        versions = await self.get_versions(commitment_id)
+        return CommitmentEntry(
+            commitment_id,
+            tuple(x for x in commitment.segments if x.segment_id in segment_ids),
+            sum(x.credited_row_count for x in versions if x.segment_id in segment_ids),
+            erased_counts=tuple(x for x in commitment.erased_counts if x[0] in segment_ids),
+        )
+
+    async def get_sketch(
+        self, commitment_id: str, segment_ids: Sequence[str] | None = None
+    ) -> ListingSketch:
+        """Return the audited sketches of a commitment that is or was listed, or of a part of it."""
+        commitment = await self.select_segments(commitment_id, segment_ids)
         sketches = [await self.get_segment_sketch(key) for key in commitment.credited_segment_ids]
         return ListingSketch(tuple(sketches), commitment.row_count, dict(commitment.erased_counts))
 

@@ -8,10 +8,12 @@ import asyncio
 import hashlib
 import math
 import time
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 import msgspec
+from cachetools import LRUCache
 
+from lattice_exchange.exchange.errors import WorkerCrashError
 from lattice_exchange.exchange.market import market_jobs
 from lattice_exchange.exchange.market.evidence import EvidenceStore
 from lattice_exchange.exchange.market.market_snapshots import (
@@ -29,6 +31,7 @@ from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.workers.cache_files import CacheFile
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.types import Catalogue, Listing
+from lattice_exchange.protocol.api_quotes import PurchasedSeller
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.base import Store
 from lattice_exchange.store.batching import CoalescedCall
@@ -36,6 +39,7 @@ from lattice_exchange.store.batching import CoalescedCall
 _PRIOR_SAMPLE_KEY = "market/prior-sample"
 _PRIOR_REFIT_GROWTH = 1.25
 _MAX_PRIOR_SAMPLE_SIZE = 128
+_MAX_PURCHASED_PROFILE_COUNT = 512
 
 
 class _PriorSample(msgspec.Struct, frozen=True):
@@ -74,6 +78,9 @@ class MarketCache:
         self._prior: LazyPrior | None = None
         self._is_prior_final = False
         self._profiles: dict[str, CachedProfile] = {}
+        self._purchased_profiles: LRUCache[tuple[object, ...], CachedProfile] = LRUCache(
+            _MAX_PURCHASED_PROFILE_COUNT
+        )
         self._listings: Mapping[str, Listing] = {}
         self._piloted_segment_count = 0
         self._source_versions: tuple[int, int] | None = None
@@ -101,22 +108,15 @@ class MarketCache:
         pilot_ids = self._evidence.get_solo_pilot_ids(listing.commitment_id)
         return profile is not None and profile.inputs.solo_pilot_ids == pilot_ids
 
-    async def get_purchase_snapshot(self, commitment_ids: Mapping[str, str]) -> MarketSnapshot:
-        """Return a market with the given commitments by seller ID, even if they are not listed."""
-        snapshot = await self.refresh_snapshot()
-        profiles = dict(snapshot.profiles)
-        prior = LazyPrior(snapshot.prior.sample_id, lambda: asyncio.sleep(0, snapshot.prior))
-        for seller_id, commitment_id in commitment_ids.items():
-            cached = snapshot.listings.get(seller_id)
-            if cached is None or cached.commitment_id != commitment_id:
-                listing = await self._ledger.get_listing(seller_id)
-                if listing is None:
-                    raise LatticeError(ErrorCode.UNKNOWN_SELLER, f"{seller_id=} was never listed")
-                purchased = msgspec.structs.replace(listing, commitment_id=commitment_id)
-                profiles[seller_id] = await self._profile_cache.load_profile(
-                    purchased, prior, is_urgent=False
-                )
-        return await self._builder.build_snapshot(snapshot, snapshot.prior, profiles)
+    async def load_profile_files(
+        self, sellers: Sequence[PurchasedSeller], snapshot: MarketSnapshot
+    ) -> dict[str, CacheFile]:
+        """Return the profile of exactly the evidence of each seller, listed or not, by seller ID.
+
+        The profiles have the prior of `snapshot`. Evidence that cannot be valued has none.
+        """
+        profiles = await asyncio.gather(*(self._load_purchased(x, snapshot) for x in sellers))
+        return {profile.inputs.seller_id: profile.file for profile in profiles if profile.file}
 
     async def answer_peer_query(self, query: bytes) -> bytes | None:
         """Return the profile that another node asks for, or None."""
@@ -127,6 +127,28 @@ class MarketCache:
         """Cancel the running builds."""
         await self._shared_rebuild.close()
         await self._profile_cache.close()
+
+    async def _load_purchased(
+        self, seller: PurchasedSeller, snapshot: MarketSnapshot
+    ) -> CachedProfile:
+        seller_id, prior = seller.seller_id, snapshot.prior
+        key = (seller.commitment_id, seller.segment_ids, seller.pilot_ids, prior.sample_id)
+        if (cached := self._purchased_profiles.get(key)) is not None:
+            return cached
+        listing = snapshot.listings.get(seller_id) or await self._ledger.get_listing(seller_id)
+        if listing is None:
+            raise LatticeError(ErrorCode.UNKNOWN_SELLER, f"{seller_id=} was never listed")
+        profile = await self._profile_cache.load_profile(
+            msgspec.structs.replace(listing, commitment_id=seller.commitment_id),
+            LazyPrior(prior.sample_id, lambda: asyncio.sleep(0, prior)),
+            is_urgent=True,
+            segment_ids=seller.segment_ids,
+            pilot_ids=seller.pilot_ids,
+        )
+        if math.isfinite(profile.retry_at):
+            raise WorkerCrashError(f"workers exited while building the profile of {seller_id=}")
+        self._purchased_profiles[key] = profile
+        return profile
 
     async def _rebuild_snapshot(self) -> MarketSnapshot:
         catalogue = await self._ledger.get_catalogue()

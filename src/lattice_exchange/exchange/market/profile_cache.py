@@ -83,11 +83,12 @@ class ProfileInputs(NamedTuple):
 
 
 class _ProfileQuery(NamedTuple):
-    """`commitment_id` is any commitment with the `content_id` of `inputs`."""
+    """`commitment_id` is any commitment whose `segment_ids` have the `content_id` of `inputs`."""
 
     inputs: ProfileInputs
     commitment_id: str
     is_urgent: bool
+    segment_ids: tuple[str, ...] | None = None
 
 
 class _ProfileCopy(NamedTuple):
@@ -127,18 +128,29 @@ class ProfileCache:
         self._shared: TTLCache[ProfileInputs, CachedProfile] = TTLCache(math.inf, _SHARING_SECONDS)
 
     async def load_profile(
-        self, listing: Listing, prior: LazyPrior, *, is_urgent: bool
+        self,
+        listing: Listing,
+        prior: LazyPrior,
+        *,
+        is_urgent: bool,
+        segment_ids: tuple[str, ...] | None = None,
+        pilot_ids: tuple[str, ...] | None = None,
     ) -> CachedProfile:
-        """Return the profile of `listing`. It is the same object while its inputs are the same."""
-        commitment = await self._evidence.get_commitment(listing.commitment_id)
+        """Return the profile of `listing`. It is the same object while its inputs are the same.
+
+        `segment_ids` and `pilot_ids` select a part of the evidence. None selects all.
+        """
+        commitment = await self._evidence.select_segments(listing.commitment_id, segment_ids)
+        if pilot_ids is None:
+            pilot_ids = self._evidence.get_solo_pilot_ids(listing.commitment_id)
         inputs = ProfileInputs(
             listing.seller_id,
             _hash_value(msgspec.structs.replace(commitment, commitment_id="")),
-            self._evidence.get_solo_pilot_ids(listing.commitment_id),
+            pilot_ids,
             listing.first_listing_sequence,
             prior.sample_id,
         )
-        query = _ProfileQuery(inputs, listing.commitment_id, is_urgent)
+        query = _ProfileQuery(inputs, listing.commitment_id, is_urgent, segment_ids)
         return (
             self._find_loaded(inputs)
             or await self._find_copy(query)
@@ -214,7 +226,7 @@ class ProfileCache:
 
     async def _build_profile(self, query: _ProfileQuery, lazy_prior: LazyPrior) -> CachedProfile:
         inputs, prior = query.inputs, await lazy_prior.get_prior()
-        sketch = await self._evidence.get_sketch(query.commitment_id)
+        sketch = await self._evidence.get_sketch(query.commitment_id, query.segment_ids)
         pilots = await self._evidence.get_pilot_results(inputs.solo_pilot_ids)
         file = self._directory.allocate_file(_hash_value(inputs))
         run_job = self._workers.run_urgent if query.is_urgent else self._workers.run_job

@@ -8,14 +8,19 @@ from lattice_exchange.exchange.market.worker_state import (
     load_valuator,
 )
 from lattice_exchange.exchange.workers.cache_files import FilePath
-from lattice_exchange.valuation.types import EarlierPurchase, Tariff, Valuation, ValuationRequest
+from lattice_exchange.valuation.pricing.entitlement import NO_OWNERSHIP, Ownership
+from lattice_exchange.valuation.types import Tariff, Valuation, ValuationRequest
 
 
 def value_request(
-    files: MarketFiles, task_file: FilePath, request: ValuationRequest, tariff: Tariff
+    files: MarketFiles,
+    task_file: FilePath,
+    request: ValuationRequest,
+    tariff: Tariff,
+    ownership: Ownership = NO_OWNERSHIP,
 ) -> Valuation:
     """Value one mix, or search for the best."""
-    return load_valuator(task_file).value_request(load_market(files), request, tariff)
+    return load_valuator(task_file).value_request(load_market(files), request, tariff, ownership)
 
 
 def rank_sellers(
@@ -23,10 +28,10 @@ def rank_sellers(
     task_file: FilePath,
     seller_ids: Sequence[str],
     tariff: Tariff,
-    purchases: Sequence[EarlierPurchase],
+    ownership: Ownership,
 ) -> list[tuple[Valuation, float]]:
     """Return the valuation and the distance of each seller alone, in the order of `seller_ids`."""
     valuator, market = load_valuator(task_file), load_market(files)
-    valuations = valuator.rank_sellers(market, seller_ids, tariff, purchases)
+    valuations = valuator.rank_sellers(market, seller_ids, tariff, ownership)
     distances = valuator.compute_distances(market, seller_ids)
     return list(zip(valuations, map(float, distances), strict=True))

@@ -5,12 +5,13 @@ import math
 import os
 import time
 from collections import Counter
-from collections.abc import Awaitable, Callable
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
 from lattice_exchange.exchange.background import Clock
+from lattice_exchange.exchange.market.owned_profiles import EarlierPurchase, PurchaseReader
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.exchange.parties.directory import Directory
@@ -21,6 +22,7 @@ from lattice_exchange.exchange.tasks.task_service import CachedTask, TaskService
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.protocol.api_quotes import (
     MAX_MIX_SIZE,
+    PurchasedSeller,
     Quote,
     QuoteLine,
     QuoteRequest,
@@ -31,7 +33,8 @@ from lattice_exchange.protocol.api_quotes import (
 )
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.signatures import DocumentSigner, SignedDocument
-from lattice_exchange.valuation.types import EarlierPurchase, Tariff, Valuation, ValuationRequest
+from lattice_exchange.valuation.pricing.entitlement import NO_OWNERSHIP, Ownership
+from lattice_exchange.valuation.types import Tariff, Valuation, ValuationRequest
 from lattice_exchange.valuation.valuator import ESTIMATOR_VERSION
 
 # A search of the whole market names this many unavailable sellers, and counts the rest.
@@ -53,7 +56,7 @@ class QuoteService:
     signer: DocumentSigner
     quote_store: QuoteStore
     metrics: NodeMetrics
-    list_purchases: Callable[[Task], Awaitable[tuple[EarlierPurchase, ...]]]
+    owned_models: PurchaseReader
     clock: Clock = time.time
 
     async def create_quote(self, buyer_id: str, request: QuoteRequest) -> SignedDocument:
@@ -70,7 +73,9 @@ class QuoteService:
             )
         if request.require_all and selection.omitted:
             raise selection.build_refusal()
+        tariff = self._get_tariff()
         with self.metrics.time_quote_stage("valuation"):
+            ownership, purchased_sellers = await self._load_ownership(purchases, selection)
             valuation = await self.workers.run_for_buyer(
                 buyer_id,
                 os.fspath(cached.file),
@@ -81,13 +86,14 @@ class QuoteService:
                     selection.available_ids,
                     request.max_seller_count,
                     request.budget_cents,
-                    purchases,
                     is_whole_market=request.seller_ids is None,
                 ),
-                self._get_tariff(),
+                tariff,
+                ownership,
                 validation_row_count=cached.task.validation_row_count,
             )
-        quote = self._build_quote(cached.task, request, valuation, selection, purchases)
+        quote = self._build_quote(cached.task, request, valuation, selection, tariff)
+        quote = _add_purchases(quote, purchases, purchased_sellers)
         signed = self.signer.sign_document(quote)
         with self.metrics.time_quote_stage("storage"):
             await self.quote_store.save_quote(quote, signed)
@@ -99,9 +105,10 @@ class QuoteService:
         cached = await self.tasks.load_task(buyer_id, request.task_id)
         selection, purchases = await asyncio.gather(
             self.selector.select_sellers(buyer_id, request.seller_ids),
-            self.list_purchases(cached.task),
+            self.owned_models.list_purchases(cached.task),
         )
-        results = await self._value_sellers(cached, selection, purchases)
+        ownership, _ = await self._load_ownership(purchases, selection)
+        results = await self._value_sellers(cached, selection, ownership)
         sellers = [
             RankedSeller(
                 seller_id=seller_id,
@@ -120,7 +127,7 @@ class QuoteService:
         return Ranking(request.task_id, results[0][0].baseline_score, sellers, selection.omitted)
 
     async def _value_sellers(
-        self, cached: CachedTask, selection: SellerSelection, purchases: tuple[EarlierPurchase, ...]
+        self, cached: CachedTask, selection: SellerSelection, ownership: Ownership
     ) -> list[tuple[Valuation, float]]:
         """Use jobs about as long as a quote's. If one fails, the others are cancelled."""
         tariff = self._get_tariff()
@@ -136,7 +143,7 @@ class QuoteService:
                     cached.file,
                     selection.available_ids[start : start + _SELLERS_PER_RANKING_JOB],
                     tariff,
-                    purchases,
+                    ownership,
                     validation_row_count=cached.task.validation_row_count,
                     is_bulk=True,
                 )
@@ -149,10 +156,19 @@ class QuoteService:
             for job in jobs:
                 job.cancel()
 
-    async def _find_purchases(
-        self, task: Task, request: QuoteRequest
-    ) -> tuple[EarlierPurchase, ...]:
-        return () if request.ignore_purchases else await self.list_purchases(task)
+    async def _find_purchases(self, task: Task, request: QuoteRequest) -> Sequence[EarlierPurchase]:
+        return () if request.ignore_purchases else await self.owned_models.list_purchases(task)
+
+    async def _load_ownership(
+        self, purchases: Sequence[EarlierPurchase], selection: SellerSelection
+    ) -> tuple[Ownership, list[PurchasedSeller]]:
+        if not purchases:
+            return NO_OWNERSHIP, []
+        seller_ids = (seller.seller_id for purchase in purchases for seller in purchase.sellers)
+        listings = await self.selector.get_listings(selection, seller_ids)
+        return await self.owned_models.load_listed_ownership(
+            purchases, listings, selection.snapshot
+        )
 
     def _get_tariff(self) -> Tariff:
         settings = self.directory.settings
@@ -164,7 +180,7 @@ class QuoteService:
         request: QuoteRequest,
         valuation: Valuation,
         selection: SellerSelection,
-        purchases: tuple[EarlierPurchase, ...],
+        tariff: Tariff,
     ) -> Quote:
         issued_at, unavailable = self.clock(), selection.omitted
         expires_at = issued_at + self.directory.settings.quote_lifetime_seconds
@@ -190,7 +206,9 @@ class QuoteService:
             price_cents=valuation.price_cents,
             lines=[
                 replace(
-                    QuoteLine(**vars(x)), commitment_id=selection.get_commitment_id(x.seller_id)
+                    QuoteLine(**vars(x)),
+                    commitment_id=selection.get_commitment_id(x.seller_id),
+                    pilot_ids=selection.get_pilot_ids(x.seller_id),
                 )
                 for x in valuation.lines
             ],
@@ -210,12 +228,23 @@ class QuoteService:
             cheapest_price_cents=valuation.cheapest_price_cents,
             omitted_counts={**Counter(x.reason for x in unavailable), **valuation.omitted_counts},
             lineage_id=quote_id if request.ignore_purchases else task.get_lineage_id(),
-            known_payment_ids=[purchase.payment_id for purchase in purchases],
-            purchased_sellers=[
-                replace(x, commitment_id=selection.get_commitment_id(x.seller_id))
-                for x in valuation.purchased_sellers
-            ],
+            cents_per_point=tariff.cents_per_point,
+            reserve_share=tariff.reserve_share,
         )
+
+
+def _add_purchases(
+    quote: Quote, purchases: Sequence[EarlierPurchase], sellers: list[PurchasedSeller]
+) -> Quote:
+    """Name the payments that the price of `quote` accounts for, and the evidence of `sellers`."""
+    payment_ids = {seller.seller_id: seller.payment_id for seller in sellers}
+    return replace(
+        quote,
+        omitted=[replace(x, payment_id=payment_ids.get(x.seller_id)) for x in quote.omitted],
+        known_payment_ids=[purchase.payment_id for purchase in purchases],
+        delivered_payment_ids=[x.payment_id for x in purchases if x.is_delivered],
+        purchased_sellers=sellers if quote.lines else [],
+    )
 
 
 def validate_quote_request(request: QuoteRequest) -> None:

@@ -1,9 +1,9 @@
 """Which sellers a buyer can be offered now, and why each of the others cannot."""
 
 import asyncio
-from collections.abc import Sequence, Set
+from collections.abc import Iterable, Mapping, Sequence, Set
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import filterfalse
 
 from lattice_exchange.exchange.gateway.presence_feed import PresenceFeed
@@ -22,15 +22,25 @@ _MAX_REPORTED_SELLER_COUNT = 10
 
 @dataclass(frozen=True)
 class SellerSelection:
-    """The sellers to value, whose commitments in `snapshot` were current during the selection."""
+    """The sellers to value, whose commitments in `snapshot` were current during the selection.
+
+    Attributes:
+        listings: The ledger's catalogue, which may be outdated only for `changing_ids`.
+    """
 
     snapshot: MarketSnapshot
     available_ids: tuple[str, ...]
     omitted: list[OmittedSeller]
+    listings: Mapping[str, Listing] = field(default_factory=dict)
+    changing_ids: Set[str] = frozenset()
 
     def get_commitment_id(self, seller_id: str) -> str:
         """Return the commitment that a valuation of `seller_id` on `snapshot` applies to."""
         return self.snapshot.listings[seller_id].commitment_id
+
+    def get_pilot_ids(self, seller_id: str) -> tuple[str, ...]:
+        """Return the pilots that a valuation of `seller_id` on `snapshot` uses."""
+        return self.snapshot.profiles[seller_id].inputs.solo_pilot_ids
 
     def build_refusal(self) -> LatticeError:
         """Return the `seller_unavailable` error that names the omitted sellers."""
@@ -85,6 +95,14 @@ class SellerSelector:
         if not selection.available_ids:
             raise selection.build_refusal()
         return selection
+
+    async def get_listings(
+        self, selection: SellerSelection, seller_ids: Iterable[str]
+    ) -> Mapping[str, Listing]:
+        """Return a catalogue that was current for `seller_ids` during the request."""
+        if selection.changing_ids.isdisjoint(seller_ids):
+            return selection.listings
+        return (await self._ledger.get_catalogue()).listings
 
     def require_readiness(self) -> None:
         """Raise `unavailable` unless this node can select among all listed sellers."""
@@ -153,7 +171,7 @@ class SellerSelector:
         )
         skipped_ids = {*excluded_ids, *(seller.seller_id for seller in omitted)}
         available_ids = tuple(filterfalse(skipped_ids.__contains__, candidate_ids))
-        return SellerSelection(snapshot, available_ids, omitted)
+        return SellerSelection(snapshot, available_ids, omitted, catalogue.listings, changing_ids)
 
     def _find_reason(
         self, seller_id: str, buyer_id: str, catalogue: Catalogue, snapshot: MarketSnapshot

@@ -7,6 +7,7 @@ import msgspec
 
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.settlement.purchases import PurchaseStore
+from lattice_exchange.exchange.tasks.lineage_registry import LineageRegistry
 from lattice_exchange.exchange.tasks.task_store import TaskStore
 from lattice_exchange.ledger.reader import MAX_PAGE_SIZE
 from lattice_exchange.ledger.service import Ledger
@@ -37,6 +38,7 @@ class LineageMigration:
     store: Store
     ledger: Ledger
     tasks: TaskStore
+    lineages: LineageRegistry
 
     def __post_init__(self) -> None:
         self._purchases = PurchaseStore(self.store)
@@ -59,8 +61,13 @@ class LineageMigration:
             task := await self.tasks.find_task(quote.buyer_id, quote.task_id)
         ):
             lineage_id = task.lineage_id
+        lineage_id = lineage_id or quote.task_id
         return PurchaseScope(
-            quote.task_id, lineage_id or quote.task_id, frozenset(quote.known_payment_ids)
+            quote.task_id,
+            lineage_id,
+            frozenset(quote.known_payment_ids),
+            await self.lineages.list_joined_ids(quote.buyer_id, lineage_id),
+            {seller.seller_id: seller.commitment_id for seller in quote.purchased_sellers},
         )
 
     async def close(self) -> None:

@@ -8,18 +8,19 @@ of its earlier payments.
 import asyncio
 from collections.abc import Sequence
 from dataclasses import dataclass
-from typing import NamedTuple
 
 from lattice_exchange.exchange.market.evidence import EvidenceStore
 from lattice_exchange.exchange.market.market_cache import MarketCache
+from lattice_exchange.exchange.market.owned_profiles import EarlierPurchase
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
+from lattice_exchange.exchange.settlement.delivery_terms import DeliveryTerms, TermsResolver
 from lattice_exchange.exchange.settlement.model_selection import SelectedModel, select_model
 from lattice_exchange.exchange.settlement.owned_models import OwnedModels
-from lattice_exchange.exchange.settlement.purchases import (
-    DeliveryResult,
-    PurchaseStore,
+from lattice_exchange.exchange.settlement.purchases import DeliveryResult
+from lattice_exchange.exchange.settlement.refunds import (
+    compute_full_refunds,
+    compute_revised_refunds,
 )
-from lattice_exchange.exchange.settlement.refunds import compute_full_refunds, compute_refunds
 from lattice_exchange.exchange.settlement.training_jobs import (
     TrainingJobService,
 )
@@ -27,19 +28,9 @@ from lattice_exchange.exchange.tasks.task_service import TaskService
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.models.export import ExportedModel, encode_model
 from lattice_exchange.protocol.api_quotes import Quote, Task
-from lattice_exchange.store.base import Store
 from lattice_exchange.valuation.pricing.prices import round_figure
 
 _MAX_SCORED_JOB_COUNT = 8
-
-
-class _EarlierModel(NamedTuple):
-    """The model of an earlier payment, with its gain on the task that is being delivered."""
-
-    payment_id: str
-    quote: Quote
-    gain: float
-    paid_cents: int
 
 
 @dataclass(kw_only=True)
@@ -51,12 +42,9 @@ class ModelBuilder:
     market_cache: MarketCache
     tasks: TaskService
     jobs: TrainingJobService
-    store: Store
     schemas: SchemaRegistry
     owned_models: OwnedModels
-
-    def __post_init__(self) -> None:
-        self._purchases = PurchaseStore(self.store)
+    terms_resolver: TermsResolver
 
     async def build_model(
         self, quote: Quote, earlier_payment_ids: Sequence[str]
@@ -64,64 +52,50 @@ class ModelBuilder:
         """Return the result and the model file. The earlier payments' deliveries must be final."""
         task = await self.tasks.get_task(quote.buyer_id, quote.task_id)
         schema = await self.schemas.wait_for_schema()
-        earlier = await self._list_earlier_models(task, earlier_payment_ids)
-        unpriced = [model for model in earlier if model.payment_id not in quote.known_payment_ids]
-        same_task_quotes = [x.quote for x in unpriced if x.quote.task_id == task.task_id]
-        source, gain, layers = await self._select_model(task, quote, same_task_quotes)
-        owned = max(earlier, key=lambda model: model.gain, default=None)
-        if owned is not None and round_figure(owned.gain) >= round_figure(gain):
-            source, gain = "free_alternative", owned.gain
-            model_file = await self._purchases.get_model_file(owned.payment_id, schema)
+        earlier = await self.owned_models.find_purchases(task, earlier_payment_ids)
+        terms = await self.terms_resolver.resolve_terms(quote, earlier)
+        job_ids = await self._list_job_ids(quote, terms, earlier)
+        source, gain, layers, job_id = await self._select_model(task, terms, job_ids)
+        gains = {x.payment_id: x.gain for x in earlier if x.gain is not None}
+        owned_id = max(gains, key=gains.__getitem__, default=None)
+        if owned_id is not None and round_figure(gains[owned_id]) >= round_figure(gain):
+            source, gain, job_id = "free_alternative", gains[owned_id], None
+            model_file = await self.owned_models.get_model_file(task, owned_id)
         else:
             label_names = task.get_label_names(schema.class_names)
             model = ExportedModel(label_names, layers, schema.feature_names)
             model_file = await asyncio.to_thread(encode_model, model)
-        free_gain = max([quote.free_gain, *(model.gain for model in unpriced)])
-        refunds = (
-            compute_full_refunds(quote)
-            if source == "free_alternative"
-            else compute_refunds(quote, gain - free_gain, sum(x.paid_cents for x in unpriced))
+        free_gain = terms.quote.free_gain
+        if source == "free_alternative" or not terms.quote.lines:
+            source, refunds = "free_alternative", compute_full_refunds(quote)
+        else:
+            refunds = compute_revised_refunds(quote, terms.quote, gain - free_gain)
+        result = DeliveryResult(
+            source, round_figure(gain), refunds, round_figure(free_gain), job_id
         )
-        return DeliveryResult(
-            source, round_figure(gain), refunds, round_figure(free_gain)
-        ), model_file
-
-    async def _list_earlier_models(
-        self, task: Task, payment_ids: Sequence[str]
-    ) -> list[_EarlierModel]:
-        models = []
-        for payment_id in payment_ids:
-            purchase = await self._purchases.get_purchase(payment_id)
-            owned = await self.owned_models.find_purchase(task, payment_id)
-            if purchase.result is not None and owned is not None:
-                quote = purchase.decode_quote()
-                paid_cents = quote.price_cents - sum(purchase.result.refunds.values())
-                models.append(_EarlierModel(payment_id, quote, owned.gain, paid_cents))
-        return models
+        return result, model_file
 
     async def _select_model(
-        self, task: Task, quote: Quote, other_quotes: Sequence[Quote]
+        self, task: Task, terms: DeliveryTerms, job_ids: Sequence[str]
     ) -> SelectedModel:
-        """Use the sellers of `quote`, those that it builds on, and those of `other_quotes`."""
-        commitment_ids = {
-            x.seller_id: x.commitment_id for other in other_quotes for x in other.lines
-        }
-        commitment_ids |= {x.seller_id: x.commitment_id for x in quote.purchased_sellers}
-        commitment_ids |= {x.seller_id: x.commitment_id for x in quote.lines}
-        jobs = await self.jobs.list_finished_jobs(
-            commitment_ids.values(), await self.jobs.get_job_width(quote)
-        )
-        job_ids = [job.pilot_id for job in jobs[-_MAX_SCORED_JOB_COUNT:]]
-        job_results = await self.evidence.get_pilot_results(job_ids) if job_ids else []
-        snapshot = await self.market_cache.get_purchase_snapshot(commitment_ids)
-        task_file = await self.tasks.get_task_file(quote.buyer_id, quote.task_id)
-        request, schema = await self.tasks.get_request(task), self.schemas.get_schema()
         return await self.workers.run_job(
             select_model,
-            snapshot.files,
-            task_file,
-            request,
-            schema,
-            sorted(commitment_ids),
-            job_results,
+            await self.market_cache.get_context_file(),
+            await self.tasks.get_task_file(task.buyer_id, task.task_id),
+            await self.tasks.get_request(task),
+            self.schemas.get_schema(),
+            terms.mixes,
+            await self.evidence.get_pilot_results(job_ids),
         )
+
+    async def _list_job_ids(
+        self, quote: Quote, terms: DeliveryTerms, earlier: Sequence[EarlierPurchase]
+    ) -> list[str]:
+        """Return the jobs of earlier models whose segments are still included, and of the lines."""
+        width = await self.jobs.get_job_width(quote)
+        line_jobs = await self.jobs.list_finished_jobs(terms.commitment_ids, width)
+        included_jobs = self.evidence.list_training_jobs(terms.segment_ids)
+        owned_ids = {purchase.job_id for purchase in earlier}
+        job_ids = [job.pilot_id for job in included_jobs if job.pilot_id in owned_ids]
+        job_ids += [job.pilot_id for job in line_jobs if self.jobs.is_job_priced(job, quote)]
+        return list(dict.fromkeys(job_ids))[-_MAX_SCORED_JOB_COUNT:]

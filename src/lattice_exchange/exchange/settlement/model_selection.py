@@ -1,13 +1,12 @@
 """The worker's part of a delivery: build the candidate models, and keep the best."""
 
+from collections.abc import Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
 
 from lattice_exchange.datasets.schema import Schema
 from lattice_exchange.exchange.market import worker_state
-from lattice_exchange.exchange.market.worker_state import MarketFiles
-from lattice_exchange.exchange.settlement.refunds import GAIN_TOLERANCE_POINTS
 from lattice_exchange.exchange.tasks.task_validation import decode_task
 from lattice_exchange.exchange.workers.cache_files import FilePath
 from lattice_exchange.models.export import Layer
@@ -18,8 +17,10 @@ from lattice_exchange.protocol.arrays import IntArray
 from lattice_exchange.protocol.formats import decode_record
 from lattice_exchange.valuation.estimation import task_fusion
 from lattice_exchange.valuation.estimation.delivery import build_delivered_model
+from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.pilots.coordinator import PilotResult
 from lattice_exchange.valuation.pilots.models import PilotModel
+from lattice_exchange.valuation.pricing.prices import GAIN_TOLERANCE_POINTS
 
 # A job that lowers the summed validation loss by less than this may do so by chance.
 _MIN_JOB_LOSS_REDUCTION = 8.0
@@ -31,24 +32,54 @@ class SelectedModel(NamedTuple):
     source: ModelSource
     gain: float
     layers: tuple[Layer, ...]
+    job_id: str | None = None
 
 
 def select_model(
-    files: MarketFiles,
+    context_file: FilePath,
     task_file: FilePath,
     encoded_request: bytes,
     schema: Schema,
-    seller_ids: list[str],
+    mixes: Sequence[Mapping[str, SellerProfile]],
     job_results: list[PilotResult],
 ) -> SelectedModel:
-    """Return the fusion of the sellers and their best job, unless a free model is as good."""
+    """Return the best fusion of one of `mixes` and a job, unless a free model is as good."""
     fusion = worker_state.load_valuator(task_file).session.fusion
-    task, profiles = fusion.task, worker_state.load_market(files).profiles
-    sources = [task_fusion.ModelSource.from_profile(profiles[key]) for key in seller_ids]
-    candidates: list[tuple[ModelSource, task_fusion.Fusion]]
-    stored, labels = fusion.fuse_sources(sources), task.scorer.labels
-    candidates = [("surrogate", stored)]
+    task, context = fusion.task, worker_state.load_shared_object(context_file)
+    candidates = (
+        max(
+            _iterate_fusions(fusion, dict(mix), job_results),
+            key=lambda x: x[1].gain - x[1].optimism,
+        )
+        for mix in mixes
+    )
+    job_id, best = max(candidates, key=lambda item: item[1].gain)
+    source: ModelSource = "training_job" if job_id else "surrogate"
+    request = decode_record(encoded_request, TaskRequest)
+    data = decode_task(request, schema.input_width, schema.class_names)[0]
+    model = build_delivered_model(context, data, fusion, best)
+    ensemble = fusion.fuse_sources([])
+    # No quote sells a margin this small, and even a harmful seller can add it by chance.
+    if round(model.gain - max(ensemble.gain, task.free_gain), 3) <= GAIN_TOLERANCE_POINTS:
+        source, job_id = "free_alternative", None
+        model = build_delivered_model(context, data, fusion, ensemble)
+    if model.gain <= task.free_gain:
+        return SelectedModel("free_alternative", task.free_gain, task.free_model.layers)
+    return SelectedModel(source, *model, job_id)
+
+
+def _iterate_fusions(
+    fusion: task_fusion.TaskFusion,
+    profiles: Mapping[str, SellerProfile],
+    job_results: Sequence[PilotResult],
+) -> Iterator[tuple[str | None, task_fusion.Fusion]]:
+    """Yield the fusion of `profiles`, and with its job's ID each one that a job improves."""
+    sources = [task_fusion.ModelSource.from_profile(profile) for profile in profiles.values()]
+    stored, labels = fusion.fuse_sources(sources), fusion.task.scorer.labels
+    yield None, stored
     for result in job_results:
+        if not profiles.keys() >= set(result.seller_ids):
+            continue
         class_counts = np.sum([profiles[key].moments.counts for key in result.seller_ids], axis=0)
         job = task_fusion.ModelSource(
             result.pilot_id, class_counts, (PilotModel.from_result(result),)
@@ -56,19 +87,7 @@ def select_model(
         with_job = fusion.fuse_sources([*sources, job])
         loss_reduction = _compute_loss(stored, labels) - _compute_loss(with_job, labels)
         if with_job.gain > stored.gain and loss_reduction > _MIN_JOB_LOSS_REDUCTION:
-            candidates.append(("training_job", with_job))
-    source, best = max(candidates, key=lambda item: item[1].gain - item[1].optimism)
-    context = worker_state.load_shared_object(files.context)
-    request = decode_record(encoded_request, TaskRequest)
-    data = decode_task(request, schema.input_width, schema.class_names)[0]
-    model = build_delivered_model(context, data, fusion, best)
-    ensemble = fusion.fuse_sources([])
-    # No quote sells a margin this small, and even a harmful seller can add it by chance.
-    if round(model.gain - max(ensemble.gain, task.free_gain), 3) <= GAIN_TOLERANCE_POINTS:
-        source, model = "free_alternative", build_delivered_model(context, data, fusion, ensemble)
-    if model.gain <= task.free_gain:
-        return SelectedModel("free_alternative", task.free_gain, task.free_model.layers)
-    return SelectedModel(source, *model)
+            yield result.pilot_id, with_job
 
 
 def _compute_loss(fusion: task_fusion.Fusion, labels: IntArray) -> float:

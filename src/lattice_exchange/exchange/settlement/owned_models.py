@@ -1,40 +1,56 @@
-"""The models that a buyer has purchased, scored on a task of the same lineage."""
+"""The models and evidence that a buyer has purchased, valued on a task of the same lineage."""
 
 import asyncio
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
 import numpy as np
 from cachetools import LRUCache
+from msgspec.structs import replace
 
 from lattice_exchange.datasets.schema import Schema
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.market import worker_state
+from lattice_exchange.exchange.market.evidence import EvidenceStore
+from lattice_exchange.exchange.market.market_cache import MarketCache
+from lattice_exchange.exchange.market.market_snapshots import MarketSnapshot
+from lattice_exchange.exchange.market.owned_profiles import EarlierPurchase, ProfileFiles
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.settlement.lineage_migration import LineageMigration
+from lattice_exchange.exchange.settlement.purchased_evidence import (
+    find_extended_ids,
+    list_kept_evidence,
+    list_owned_evidence,
+)
 from lattice_exchange.exchange.settlement.purchases import PurchaseStore
+from lattice_exchange.exchange.tasks.lineage_registry import LineageRegistry
 from lattice_exchange.exchange.tasks.task_service import TaskService
 from lattice_exchange.exchange.tasks.task_validation import decode_task
 from lattice_exchange.exchange.workers.cache_files import FilePath
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.ledger.reader import LedgerReader
-from lattice_exchange.models.export import decode_model
+from lattice_exchange.ledger.types import Listing
+from lattice_exchange.models.export import ExportedModel, decode_model, encode_model
 from lattice_exchange.models.network import compute_softmax
-from lattice_exchange.protocol.api_quotes import Task, TaskRequest
+from lattice_exchange.protocol.api_quotes import PurchasedSeller, Task, TaskRequest
 from lattice_exchange.protocol.formats import decode_record
 from lattice_exchange.store.base import Store
-from lattice_exchange.valuation.types import EarlierPurchase
+from lattice_exchange.valuation.pricing.entitlement import Ownership
 
 _MAX_CACHED_COUNT = 65_536
 
 
 @dataclass(kw_only=True)
 class OwnedModels:
-    """Caches the gains of delivered models, so that a quote reads only the ledger's lineage."""
+    """Caches delivered purchases, so that a quote reads only its lineage."""
 
     store: Store
     ledger: LedgerReader
     schemas: SchemaRegistry
+    evidence: EvidenceStore
+    market_cache: MarketCache
     tasks: TaskService
+    lineages: LineageRegistry
     lineage_migration: LineageMigration
     workers: WorkerPool
 
@@ -43,34 +59,84 @@ class OwnedModels:
         self._delivered: LRUCache[tuple[str, str], EarlierPurchase] = LRUCache(_MAX_CACHED_COUNT)
         self._measurements: KeyedTasks[EarlierPurchase] = KeyedTasks("owned model measurement")
 
-    async def list_purchases(self, task: Task) -> tuple[EarlierPurchase, ...]:
-        """Return the settled purchases in the lineage of `task` whose gain on it is known."""
+    async def list_purchases(self, task: Task) -> list[EarlierPurchase]:
+        """Return the purchases in the lineage of `task`, and in the lineages joined to it."""
         await self.lineage_migration.wait_until_migrated()
-        lineage = await self.ledger.get_lineage(task.buyer_id, task.get_lineage_id())
-        lookups = (self.find_purchase(task, key) for key in lineage.settled_payment_ids)
-        return tuple(filter(None, await asyncio.gather(*lookups)))
+        buyer_id, lineage_id = task.buyer_id, task.get_lineage_id()
+        lineage, joined_ids = await asyncio.gather(
+            self.ledger.get_lineage(buyer_id, lineage_id),
+            self.lineages.list_joined_ids(buyer_id, lineage_id),
+        )
+        joined = await asyncio.gather(*(self.ledger.get_lineage(buyer_id, x) for x in joined_ids))
+        payment_ids = (key for item in (*joined, lineage) for key in item.settled_payment_ids)
+        return await self.find_purchases(task, payment_ids)
 
-    async def find_purchase(self, task: Task, payment_id: str) -> EarlierPurchase | None:
-        """Return a settled payment with its model's gain on `task`, or None if it has no model.
+    async def find_purchases(self, task: Task, payment_ids: Iterable[str]) -> list[EarlierPurchase]:
+        """Return those of the settled `payment_ids` that were not refunded in full."""
+        lookups = (self._find_purchase(task, payment_id) for payment_id in payment_ids)
+        return list(filter(None, await asyncio.gather(*lookups)))
 
-        Before delivery, that is the deliverable gain of its quote, if the quote was for `task`.
+    async def load_listed_ownership(
+        self,
+        purchases: Sequence[EarlierPurchase],
+        listings: Mapping[str, Listing],
+        snapshot: MarketSnapshot,
+    ) -> tuple[Ownership, list[PurchasedSeller]]:
+        """Call `load_ownership` for the current `listings`, and for what `snapshot` offers."""
+        sellers = {x.seller_id: x for item in purchases for x in item.sellers}
+        commitment_ids = {key: listings[key].commitment_id for key in sellers if key in listings}
+        offered = []
+        for seller_id, seller in sellers.items():
+            if listing := snapshot.listings.get(seller_id):
+                commitment = await self.evidence.get_commitment(listing.commitment_id)
+                segment_ids = tuple(commitment.credited_segment_ids)
+                pilot_ids = snapshot.profiles[seller_id].inputs.solo_pilot_ids
+                offered.append(replace(seller, segment_ids=segment_ids, pilot_ids=pilot_ids))
+        return await self.load_ownership(purchases, commitment_ids, offered, snapshot)
+
+    async def load_ownership(
+        self,
+        purchases: Sequence[EarlierPurchase],
+        commitment_ids: Mapping[str, str],
+        offered: Sequence[PurchasedSeller],
+        snapshot: MarketSnapshot,
+    ) -> tuple[Ownership, list[PurchasedSeller]]:
+        """Return what a price for `offered` starts from, and the evidence of its profiles.
+
+        Args:
+            commitment_ids: By seller ID. Purchased evidence outside these is not included.
         """
+        kept = [seller for purchase in purchases for seller in purchase.sellers]
+        sellers = await list_owned_evidence(self.evidence, kept, commitment_ids)
+        files = await self.market_cache.load_profile_files(sellers, snapshot)
+        sellers = [seller for seller in sellers if seller.seller_id in files]
+        gains = {x.payment_id: x.gain for x in purchases if x.gain is not None}
+        return Ownership(gains, ProfileFiles(files), find_extended_ids(sellers, offered)), sellers
+
+    async def get_model_file(self, task: Task, payment_id: str) -> bytes:
+        """Return the model of a delivered payment, with the label names of `task`."""
+        schema = await self.schemas.wait_for_schema()
+        model_file = await self._purchases.get_model_file(payment_id, schema)
+        if task.label_groups is None:
+            return model_file
+        quote = (await self._purchases.get_purchase(payment_id)).decode_quote()
+        model_groups = (await self.tasks.get_task(quote.buyer_id, quote.task_id)).label_groups
+        if model_groups is None or model_groups == task.label_groups:
+            return model_file
+        return await asyncio.to_thread(_rename_groups, model_file, model_groups, task.label_groups)
+
+    async def _find_purchase(self, task: Task, payment_id: str) -> EarlierPurchase | None:
         if (cached := self._delivered.get(key := (task.task_id, payment_id))) is not None:
             return cached
         purchase = await self._purchases.get_purchase(payment_id)
+        if not (sellers := await list_kept_evidence(self.evidence, purchase)):
+            return None
         quote = purchase.decode_quote()
-        seller_ids = tuple(line.seller_id for line in quote.lines)
         is_same_task = quote.task_id == task.task_id
-        if purchase.result is None:
-            is_expected = is_same_task and not purchase.is_failed
-            return (
-                EarlierPurchase(payment_id, seller_ids, quote.deliverable_gain)
-                if is_expected
-                else None
-            )
-        realized_gain = purchase.result.realized_gain
-        shortfall = max(quote.deliverable_gain - realized_gain, 0.0)
-        earlier = EarlierPurchase(payment_id, seller_ids, realized_gain, shortfall)
+        if (result := purchase.result) is None:
+            quoted_gain = quote.deliverable_gain if is_same_task else None
+            return EarlierPurchase(payment_id, sellers, quoted_gain, is_delivered=False)
+        earlier = EarlierPurchase(payment_id, sellers, result.realized_gain, True, result.job_id)
         # Release 0.1.0, whose quotes have no `lineage_id`, measured gains from another baseline.
         if is_same_task and quote.lineage_id is not None:
             self._delivered[key] = earlier
@@ -78,9 +144,7 @@ class OwnedModels:
 
         async def measure_purchase() -> EarlierPurchase:
             gain = await self._measure_gain(task, payment_id)
-            self._delivered[key] = measured = EarlierPurchase(
-                payment_id, seller_ids, gain, shortfall
-            )
+            self._delivered[key] = measured = earlier._replace(gain=gain)
             return measured
 
         return await asyncio.shield(self._measurements.start_task(key, measure_purchase))
@@ -88,7 +152,7 @@ class OwnedModels:
     async def _measure_gain(self, task: Task, payment_id: str) -> float:
         schema = await self.schemas.wait_for_schema()
         model_file, task_file, encoded_request = await asyncio.gather(
-            self._purchases.get_model_file(payment_id, schema),
+            self.get_model_file(task, payment_id),
             self.tasks.get_task_file(task.buyer_id, task.task_id),
             self.tasks.get_request(task),
         )
@@ -100,10 +164,22 @@ class OwnedModels:
 def measure_model_gain(
     model_file: bytes, task_file: FilePath, encoded_request: bytes, schema: Schema
 ) -> float:
-    """Score a model on a task's validation rows. The tasks of a lineage have equal labels."""
+    """Score a model with the task's labels on the task's validation rows."""
     model, task = decode_model(model_file), worker_state.load_task(task_file)
     request = decode_record(encoded_request, TaskRequest)
     data = decode_task(request, schema.input_width, schema.class_names)[0]
     features = data.validation_features[np.argsort(data.validation_labels, kind="stable")]
     probabilities = compute_softmax(model.compute_logits(features))
     return task.scorer.compute_score(probabilities) - task.baseline_score
+
+
+def _rename_groups(
+    model_file: bytes, model_groups: Mapping[str, list[str]], groups: Mapping[str, list[str]]
+) -> bytes:
+    """Give a model the names of `groups`, an equal partition. Outputs are sorted by name."""
+    model, names = decode_model(model_file), tuple(sorted(groups))
+    output_classes = [model_groups[name] for name in model.class_names]
+    order = [output_classes.index(groups[name]) for name in names]
+    *hidden_layers, (weights, biases) = model.layers
+    layers = (*hidden_layers, (weights[:, order], biases[order]))
+    return encode_model(ExportedModel(names, layers, model.feature_names))

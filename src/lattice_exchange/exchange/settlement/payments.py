@@ -217,7 +217,8 @@ class PaymentService:
 
         # The ledger checks the commitments again, and voids the payment if one was replaced.
         commitment_ids = [line.commitment_id for line in payment.lines]
-        payment = await ledger.settle_payment(payment_id, commitment_ids)
+        scope = await self.lineage_migration.resolve_scope(quote)
+        payment = await ledger.settle_payment(payment_id, commitment_ids, scope)
         if payment.status is PaymentStatus.SETTLED:
             self.deliveries.start_delivery(payment)
         else:
@@ -274,7 +275,7 @@ class PaymentService:
 
 def _build_empty_quote_error(quote: Quote) -> LatticeError:
     for seller in quote.omitted:
-        if quote.no_sale_reason == "already_purchased" and seller.payment_id is not None:
+        if seller.payment_id and quote.no_sale_reason == seller.reason == "already_purchased":
             return build_repeat_error(seller.seller_id, seller.payment_id)
     message = f"quote {quote.quote_id} sells nothing. {describe_no_sale(quote)}"
     return LatticeError(ErrorCode.INVALID_REQUEST, message)

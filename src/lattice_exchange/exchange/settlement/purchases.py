@@ -48,12 +48,14 @@ class DeliveryResult(msgspec.Struct, frozen=True):
 
     Attributes:
         free_gain: The gain beyond which `realized_gain` earns the price.
+        job_id: The training job that the model includes.
     """
 
     model_source: ModelSource
     realized_gain: float
     refunds: dict[str, int]
     free_gain: float | None = None
+    job_id: str | None = None
 
 
 class Purchase(msgspec.Struct, frozen=True):
@@ -106,16 +108,21 @@ class PurchaseStore:
 
     async def find_purchase(self, payment_id: str) -> Purchase | None:
         """Return the purchase of a payment, or None if it was purged."""
-        return await self._store.get_object(_build_key(payment_id), Purchase)
+        if (cached := self._final_purchases.get(payment_id)) is not None:
+            return cached
+        purchase = await self._store.get_object(_build_key(payment_id), Purchase)
+        if purchase is not None and purchase.is_final:
+            self._final_purchases[payment_id] = purchase
+        return purchase
+
+    async def find_quote(self, payment_id: str) -> Quote | None:
+        """Return the quote of a payment, or None if its purchase was purged."""
+        purchase = await self.find_purchase(payment_id)
+        return purchase.decode_quote() if purchase else None
 
     async def get_purchase(self, payment_id: str) -> Purchase:
         """Return the purchase of a held or settled payment. A final one never changes."""
-        if (cached := self._final_purchases.get(payment_id)) is not None:
-            return cached
-        stored = await self.find_purchase(payment_id)
-        if (purchase := _require_purchase(payment_id, stored)).is_final:
-            self._final_purchases[payment_id] = purchase
-        return purchase
+        return _require_purchase(payment_id, await self.find_purchase(payment_id))
 
     async def record_job(self, payment_id: str, job: PilotJob) -> Purchase:
         """Give the purchase its training job, unless it has one or is confirmed."""

@@ -1,12 +1,10 @@
 """The refund for gain that was priced and not delivered."""
 
 from lattice_exchange.protocol.api_quotes import Quote
-
-# Quoted gains are rounded to a tenth of a point.
-GAIN_TOLERANCE_POINTS = 0.1
+from lattice_exchange.valuation.pricing.prices import GAIN_TOLERANCE_POINTS
 
 
-def compute_refunds(quote: Quote, marginal_gain: float, prepaid_cents: int = 0) -> dict[str, int]:
+def compute_refunds(quote: Quote, marginal_gain: float) -> dict[str, int]:
     """Return the cents that each seller gives back: its amount times the undelivered share.
 
     A seller keeps its quoted reserve. Otherwise a buyer could get a model for nothing, by quoting
@@ -14,22 +12,26 @@ def compute_refunds(quote: Quote, marginal_gain: float, prepaid_cents: int = 0) 
 
     Args:
         marginal_gain: The delivered gain beyond the free alternative's.
-        prepaid_cents: What the buyer paid for purchases of the same lineage that `quote` does not
-            account for. It counts towards the reserve.
     """
     shortfall = quote.priced_gain - marginal_gain
     if shortfall <= GAIN_TOLERANCE_POINTS:
         return {}
     share = shortfall / max(quote.priced_gain, shortfall)
-    reserve_cents = sum(line.reserve_cents for line in quote.lines)
-    unpaid_share = max(1 - prepaid_cents / max(reserve_cents, 1), 0)
     return {
-        line.seller_id: min(
-            round(share * line.amount_cents),
-            line.amount_cents - round(unpaid_share * line.reserve_cents),
-        )
-        for line in quote.lines
+        x.seller_id: min(round(share * x.amount_cents), x.amount_cents - x.reserve_cents)
+        for x in quote.lines
     }
+
+
+def compute_revised_refunds(quote: Quote, revised: Quote, marginal_gain: float) -> dict[str, int]:
+    """Return the refunds of the paid `quote` that leave each seller what `revised` would earn it.
+
+    A seller never earns more than its line of `quote`.
+    """
+    refunds = compute_refunds(revised, marginal_gain)
+    earnings = {x.seller_id: x.amount_cents - refunds.get(x.seller_id, 0) for x in revised.lines}
+    excesses = {x.seller_id: x.amount_cents - earnings.get(x.seller_id, 0) for x in quote.lines}
+    return {seller_id: cents for seller_id, cents in excesses.items() if cents > 0}
 
 
 def compute_full_refunds(quote: Quote) -> dict[str, int]:

@@ -15,7 +15,7 @@ from lattice_exchange.exchange.market.evidence import EvidenceStore, PilotEntry
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.tasks.task_service import TaskService
 from lattice_exchange.exchange.training.runner import PilotJob, PilotRunner
-from lattice_exchange.protocol.api_quotes import Quote
+from lattice_exchange.protocol.api_quotes import Quote, QuoteLine
 from lattice_exchange.store.base import Fence, Store
 from lattice_exchange.store.leases import LeaseManager
 from lattice_exchange.valuation.pilots.planning import (
@@ -52,6 +52,11 @@ class TrainingJobService:
         )
         if any(len(job.commitment_ids) == len(quote.lines) for job in finished):
             return None  # Budgets only shrink, so a second job on this mix would be no better.
+        for line in quote.lines:
+            presence = self.presence.sellers.get(line.seller_id)
+            is_piloting = presence and presence.has_pilots_due and line.pilot_ids is not None
+            if is_piloting or self._has_unpriced_pilots(line, line.commitment_id):
+                return None
         candidates = [
             self.runner.build_candidate(line.seller_id, line.commitment_id, "training")
             for line in quote.lines
@@ -75,6 +80,15 @@ class TrainingJobService:
         jobs = self.evidence.list_training_jobs(commitment_ids)
         return [job for job in jobs if job.hidden_units == hidden_units]
 
+    def is_job_priced(self, job: PilotEntry, quote: Quote) -> bool:
+        """Return whether `quote` was priced with the pilots of each table that `job` ran on."""
+        return not any(
+            self._has_unpriced_pilots(line, table_id)
+            for line in quote.lines
+            for table_id in job.commitment_ids
+            if self.evidence.is_evidence_for(table_id, line.commitment_id)
+        )
+
     async def is_job_pending(self, job: PilotJob) -> bool:
         """Return whether `job` is under way, or no job has ended on all its reachable sellers."""
         plan, presences = job.plan, self.presence.sellers
@@ -94,6 +108,14 @@ class TrainingJobService:
         """Train until `job` is not pending. Return False if another job holds its mix's lease."""
         work = partial(self._train_under_lease, job)
         return await self.leases.run_exclusively(_build_lease_name(job), work, _LEASE_SECONDS)
+
+    def _has_unpriced_pilots(self, line: QuoteLine, table_id: str) -> bool:
+        """A job would deliver the gain of such pilots, at a price that does not include it."""
+        presence = self.presence.sellers.get(line.seller_id)
+        is_withheld = presence and "pilot" not in presence.heartbeat.policy.approved_purposes
+        if line.pilot_ids is None or is_withheld:
+            return False
+        return not set(self.evidence.get_solo_pilot_ids(table_id)).issubset(line.pilot_ids)
 
     async def _train_under_lease(self, job: PilotJob, fence: Fence) -> None:
         # The sellers have already paid for a job that the lease's previous holder started.

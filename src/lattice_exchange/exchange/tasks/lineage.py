@@ -1,6 +1,8 @@
 """Which of a buyer's tasks train the same model, and so share their purchases."""
 
 import hashlib
+import math
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -9,23 +11,76 @@ from lattice_exchange.protocol.api import decode_features
 from lattice_exchange.protocol.api_quotes import TaskRequest
 from lattice_exchange.protocol.arrays import FloatArray
 
+_MAX_SUMMARY_COLUMN_COUNT = 256
+# In standard errors. Independent samples of one site differ by 1.4, and a rounded export by 0.01.
+_MAX_MEAN_DISTANCE = 0.25
+
+
+class TrainingSummary(NamedTuple):
+    """Identifies a training set in any row order, and after an export that rounds its values.
+
+    Attributes:
+        shape_id: A hash of the model's kind, the partition of the classes, and the table's shape.
+        means: Those of evenly spaced feature columns.
+        standard_errors: Those of `means`.
+    """
+
+    shape_id: str
+    means: FloatArray
+    standard_errors: FloatArray
+
+    @property
+    def encoded_means(self) -> bytes:
+        """`means` as little-endian float64."""
+        return self.means.astype("<f8").tobytes()
+
+    def has_same_rows(self, encoded_means: bytes) -> bool:
+        """Compare with the `encoded_means` of a summary with the same `shape_id`."""
+        differences = self.means - np.frombuffer(encoded_means, "<f8")
+        if not (is_variable := self.standard_errors > 0).any():
+            return not differences.any()
+        distances = np.abs(differences[is_variable]) / self.standard_errors[is_variable]
+        # Rounding can move a nearly constant column by many standard errors.
+        return bool(np.quantile(distances, 0.75) <= _MAX_MEAN_DISTANCE)
+
+    def derive_new_lineage_id(self) -> str:
+        """Return the ID of the lineage that this training set starts."""
+        digest = hashlib.sha256(self.shape_id.encode() + self.encoded_means)
+        return f"lineage_{digest.hexdigest()[:32]}"
+
+
+def get_partition(label_groups: dict[str, list[str]] | None) -> list[list[str]] | None:
+    """Return the classes of each of the resolved `label_groups`, whatever the groups' names."""
+    return None if label_groups is None else sorted(label_groups.values())
+
+
+def summarize_training_set(
+    request: TaskRequest, label_groups: dict[str, list[str]] | None
+) -> TrainingSummary:
+    """Summarize a valid `request` with its resolved `label_groups`.
+
+    The names, the penalty, the metric and the validation set barely change the delivered model.
+    """
+    features = decode_features(request.train, "train")
+    partition = get_partition(label_groups)
+    content = msgspec.msgpack.encode([request.model.kind, partition, features.shape])
+    columns = features[:, :: math.ceil(features.shape[1] / _MAX_SUMMARY_COLUMN_COUNT)]
+    return TrainingSummary(
+        hashlib.sha256(content).hexdigest()[:32],
+        columns.mean(axis=0, dtype=float),
+        columns.std(axis=0, dtype=float) / math.sqrt(len(columns)),
+    )
+
 
 def derive_lineage_id(request: TaskRequest, label_groups: dict[str, list[str]] | None) -> str:
-    """Hash the model's kind, the resolved `label_groups` and the training features' signature.
-
-    The name, the penalty, the metric and the validation set barely change the delivered model.
-    """
+    """Return the lineage of a task of release 0.1.0, which stored none. Payments name this ID."""
     signature = _compute_signature(decode_features(request.train, "train"))
     content = msgspec.msgpack.encode([request.model.kind, label_groups, signature])
     return f"lineage_{hashlib.sha256(content).hexdigest()[:32]}"
 
 
 def _compute_signature(features: FloatArray) -> list[int]:
-    """Identify a table in any row order, and after an export that rounds its values.
-
-    The signature is the row count and the extreme columns of the two rows that are extreme along a
-    fixed direction. A collision has the effect of `builds_on`, which any buyer may set.
-    """
+    """Return the row count, and the extreme columns of two rows that are extreme on one axis."""
     if not (features.size and np.isfinite(features).all()):
         return []  # Task validation refuses the table.
     direction = np.cos(np.arange(features.shape[1]) ** 2)

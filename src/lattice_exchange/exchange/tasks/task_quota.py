@@ -6,6 +6,7 @@ task then costs more than it can reveal: see docs/cheating.md.
 
 import math
 import time
+from collections.abc import Awaitable, Callable
 
 import msgspec
 
@@ -13,6 +14,8 @@ from lattice_exchange.exchange.errors import RateLimitError
 from lattice_exchange.exchange.parties.buyer_stores import StoreLookup
 from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.ledger.reader import LedgerReader
+from lattice_exchange.ledger.types import Payment
+from lattice_exchange.protocol.api_quotes import Quote
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 FREE_DAY_COUNT = 3
@@ -36,7 +39,15 @@ class TaskQuota:
     Both methods raise `rate_limited` at the daily limit, and `limit_exceeded` at the total limit.
     """
 
-    def __init__(self, get_store: StoreLookup, directory: Directory, ledger: LedgerReader) -> None:
+    def __init__(
+        self,
+        get_store: StoreLookup,
+        directory: Directory,
+        ledger: LedgerReader,
+        find_quote: Callable[[str], Awaitable[Quote | None]],
+    ) -> None:
+        """`find_quote` takes a payment ID."""
+        self._find_quote = find_quote
         self._get_store = get_store
         self._directory = directory
         self._ledger = ledger
@@ -63,15 +74,21 @@ class TaskQuota:
         limit, cursor = float(FREE_DAY_COUNT * daily_count), None
         while limit < required_count:
             page = await self._ledger.list_payments(buyer_id, cursor=cursor)
-            spent_cents = sum(
-                x.amount_cents - x.refunded_cents for x in page.items if x.is_released
-            )
-            limit += (
-                TASKS_PER_PURCHASED_POINT * spent_cents / self._directory.settings.cents_per_point
-            )
+            for payment in page.items:
+                if payment.is_released and limit < required_count:
+                    limit += await self._count_earned_tasks(payment)
             if (cursor := page.next_cursor) is None:
                 break
         return math.floor(limit)
+
+    async def _count_earned_tasks(self, payment: Payment) -> float:
+        """Use the tariff of the payment's quote, or the current one if the quote shows none."""
+        if not (spent_cents := payment.amount_cents - payment.refunded_cents):
+            return 0.0
+        quote = await self._find_quote(payment.payment_id)
+        quoted_cents = quote.find_cents_per_point() if quote else None
+        cents_per_point = quoted_cents or self._directory.settings.cents_per_point
+        return TASKS_PER_PURCHASED_POINT * spent_cents / cents_per_point
 
     def _add_task(
         self, buyer_id: str, task_id: str, usage: _QuotaUsage | None, total_limit: int

@@ -13,7 +13,8 @@ from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.parties.buyer_stores import StoreLookup
 from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.exchange.tasks.file_cache import create_file_cache
-from lattice_exchange.exchange.tasks.lineage import derive_lineage_id
+from lattice_exchange.exchange.tasks.lineage import get_partition
+from lattice_exchange.exchange.tasks.lineage_registry import LineageRegistry
 from lattice_exchange.exchange.tasks.network_store import NetworkStore
 from lattice_exchange.exchange.tasks.task_jobs import decode_task_request
 from lattice_exchange.exchange.tasks.task_preparation import TaskPreparer
@@ -26,7 +27,6 @@ from lattice_exchange.exchange.tasks.task_store import (
 )
 from lattice_exchange.exchange.workers.cache_files import CacheDirectory, CacheFile
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
-from lattice_exchange.ledger.reader import LedgerReader
 from lattice_exchange.protocol.api import Page
 from lattice_exchange.protocol.api_quotes import (
     Task,
@@ -54,17 +54,19 @@ class TaskService:
         self,
         config: ExchangeConfig,
         get_store: StoreLookup,
-        ledger: LedgerReader,
+        quota: TaskQuota,
         directory: Directory,
         schemas: SchemaRegistry,
         market_cache: MarketCache,
         workers: WorkerPool,
         cache_directory: CacheDirectory,
         network_store: NetworkStore,
+        lineages: LineageRegistry,
     ) -> None:
+        self._lineages = lineages
         self._lifetime_seconds = config.task_lifetime_seconds
         self._task_store = TaskStore(get_store, config.market.hold_seconds)
-        self._quota = TaskQuota(get_store, directory, ledger)
+        self._quota = quota
         self._directory = directory
         self._schemas = schemas
         self._preparer = TaskPreparer(
@@ -128,9 +130,10 @@ class TaskService:
         self._check_validation_size(len(request.validation.labels))
         await self._quota.check_quota(buyer_id, task_id)
         label_groups = await self._resolve_label_groups(request)
-        lineage_id = await self._find_lineage_id(buyer_id, request, label_groups)
+        earlier_id = await self._find_lineage_id(buyer_id, request, label_groups)
         file, group_names = await self._preparer.prepare_task(buyer_id, request, encoded_request)
         await self._quota.charge_quota(buyer_id, task_id)
+        lineage_id = await self._lineages.register_task(buyer_id, request, label_groups, earlier_id)
         created_at = time.time()
         task = Task(
             task_id=task_id,
@@ -160,12 +163,13 @@ class TaskService:
 
     async def _find_lineage_id(
         self, buyer_id: str, request: TaskRequest, label_groups: dict[str, list[str]] | None
-    ) -> str:
+    ) -> str | None:
+        """Return the lineage of the task that `request.builds_on` names."""
         if request.builds_on is None:
-            return await asyncio.to_thread(derive_lineage_id, request, label_groups)
+            return None
         with prefix_errors("builds_on"):
             earlier_task = await self.get_task(buyer_id, request.builds_on)
-            if earlier_task.label_groups != label_groups:
+            if get_partition(earlier_task.label_groups) != get_partition(label_groups):
                 raise LatticeError(ErrorCode.INVALID_REQUEST, "that task has other label_groups")
         return earlier_task.get_lineage_id()
 

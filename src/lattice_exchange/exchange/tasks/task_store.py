@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections.abc import AsyncIterator
 from functools import partial
 
 import msgspec
@@ -53,6 +54,14 @@ class TaskStore:
         """Return a page of the buyer's tasks, newest first."""
         store = await self._get_store(buyer_id)
         return await scan_page(store, _build_history_prefix(buyer_id), Task, cursor, limit)
+
+    async def iterate_tasks(self, buyer_id: str) -> AsyncIterator[tuple[Task, bytes]]:
+        """Yield each of the buyer's tasks with its encoded `TaskRequest`, oldest first."""
+        store = await self._get_store(buyer_id)
+        async for document in store.iterate_documents(_build_history_prefix(buyer_id)):
+            task = await self.find_task(buyer_id, document.decode(Task).task_id)
+            if task and (encoded_request := await get_blob(store, _build_request_key(task))):
+                yield task, encoded_request
 
     async def get_request(self, task: Task) -> bytes:
         """Return the encoded `TaskRequest` of `task`, or raise `not_found` if it was purged."""

@@ -9,6 +9,7 @@ import numpy as np
 from lattice_exchange.models.kernels import normalize_logits
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.estimation.estimator import Estimate
+from lattice_exchange.valuation.estimation.nearest import find_later_copies
 from lattice_exchange.valuation.estimation.scores import rank_in_histograms
 from lattice_exchange.valuation.estimation.session import EstimatedMix, TaskSession
 from lattice_exchange.valuation.estimation.task_fusion import Fusion, TaskFusion
@@ -16,7 +17,11 @@ from lattice_exchange.valuation.market.market import Market
 from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.pilots.fusion import combine_terms
 from lattice_exchange.valuation.pilots.models import SellerPilots
-from lattice_exchange.valuation.pricing.entitlement import assess_entitlement
+from lattice_exchange.valuation.pricing.entitlement import (
+    NO_OWNERSHIP,
+    Ownership,
+    assess_entitlement,
+)
 from lattice_exchange.valuation.pricing.prices import (
     compute_line_amounts,
     compute_shapley_values,
@@ -24,7 +29,7 @@ from lattice_exchange.valuation.pricing.prices import (
 )
 from lattice_exchange.valuation.pricing.reserve import compute_reserve_gain
 from lattice_exchange.valuation.result_cache import CacheKey
-from lattice_exchange.valuation.types import EarlierPurchase, Tariff, ValuationLine
+from lattice_exchange.valuation.types import Tariff, ValuationLine
 
 # A smaller margin is within the rounding of the gains, and below the default reserve.
 _MIN_PRICED_GAIN = 0.2
@@ -36,6 +41,8 @@ _MAX_REPAIRABLE_LOSS = 5.0
 _MIN_COMPLEMENT_GAIN = 1.5
 # A pilot is not priced if the class shares that it predicts differ this much from its sketch's.
 _MAX_SHARE_ERROR = 0.15
+# A purchased seller's new segments and pilots are for sale once they add this many points.
+_MIN_RESALE_GAIN = 1.0
 
 
 @dataclass(frozen=True)
@@ -70,10 +77,10 @@ class OfferBuilder:
         session: TaskSession,
         market: Market,
         tariff: Tariff,
-        purchases: Sequence[EarlierPurchase] = (),
+        ownership: Ownership = NO_OWNERSHIP,
     ) -> None:
         self.session, self.market, self.tariff = session, market, tariff
-        self.entitlement = assess_entitlement(session, market, purchases)
+        self.entitlement = assess_entitlement(session, ownership)
         purchased_terms = map(session.fusion.get_terms, self.entitlement.profiles.values())
         self.base_terms = sum(purchased_terms, session.fusion.free_terms)
         self._fusions: dict[frozenset[str], Fusion] = {}
@@ -83,12 +90,34 @@ class OfferBuilder:
         groups = self.entitlement.profiles.values(), profiles
         return tuple(tuple(profile.evidence_id for profile in group) for group in groups)
 
+    def has_new_evidence(self, seller_id: str) -> bool:
+        """Return whether the market has a segment or pilot of `seller_id` that is not purchased."""
+        entitlement = self.entitlement
+        return seller_id not in entitlement.profiles or seller_id in entitlement.extended_ids
+
+    def find_ineligible_sellers(self, seller_ids: Iterable[str]) -> dict[str, str]:
+        """Return the reason for each of `seller_ids` that no offer can contain."""
+        summary, purchased_ids = self.market.summary, self.entitlement.profiles.keys()
+        named_ids = set(seller_ids)
+        ids_by_reason = {
+            "duplicate": find_later_copies(summary, named_ids | purchased_ids),
+            "public_data": summary.reference_copy_ids,
+            "already_purchased": {x for x in named_ids & purchased_ids if not self._is_resold(x)},
+        }
+        return {key: reason for reason, keys in ids_by_reason.items() for key in named_ids & keys}
+
+    def get_added_terms(self, profile: SellerProfile) -> FloatArray:
+        """Return what `profile` adds to `base_terms`, where it replaces its seller's purchase."""
+        get_terms = self.session.fusion.get_terms
+        owned = self.entitlement.profiles.get(profile.seller_id)
+        return get_terms(profile) if owned is None else get_terms(profile) - get_terms(owned)
+
     def get_proxy_gain(self, profile: SellerProfile) -> float:
         """Return the deliverable gain of `profile`, without fitting the weights of its mix."""
         fusion = self.session.fusion
         return self.session.cache.get_or_compute(
             ("fused_proxy_gain", self.build_cache_key([profile])),
-            lambda: fusion.score_terms(self.base_terms + fusion.get_terms(profile)),
+            lambda: fusion.score_terms(self.base_terms + self.get_added_terms(profile)),
         )
 
     def estimate_mix(
@@ -114,7 +143,7 @@ class OfferBuilder:
         if len(players) < 2:
             return {profile.seller_id: 1.0 for profile in players}
         fusion = self.session.fusion
-        terms = [fusion.get_terms(_get_priced_profile(profile)) for profile in players]
+        terms = [self.get_added_terms(_get_priced_profile(profile)) for profile in players]
         values = compute_shapley_values(self.base_terms, terms, partial(_score_coalition, fusion))
         rounded = {p.seller_id: round(float(v), 2) for p, v in zip(players, values, strict=True)}
         positive = {seller_id: value for seller_id, value in rounded.items() if value > 0}
@@ -169,7 +198,13 @@ class OfferBuilder:
         return Offer(lines, entry, self.fuse_sellers(profiles), margin, priced_gain)
 
     def _add_purchased(self, profiles: Iterable[SellerProfile]) -> list[SellerProfile]:
-        return [*self.entitlement.profiles.values(), *profiles]
+        return list((self.entitlement.profiles | {x.seller_id: x for x in profiles}).values())
+
+    def _is_resold(self, seller_id: str) -> bool:
+        if not self.has_new_evidence(seller_id):
+            return False
+        gain = self.fuse_sellers([self.market.profiles[seller_id]]).gain
+        return round_figure(gain - self.entitlement.unpriced_gain) >= _MIN_RESALE_GAIN
 
     def _is_worth_selling(self, profiles: Sequence[SellerProfile]) -> bool:
         return (
@@ -199,8 +234,8 @@ class OfferBuilder:
         """Return whether all of `named` beat each one alone, and clearly beat `eligible`."""
 
         def compute_proxy_gain(profiles: list[SellerProfile]) -> float:
-            fusion = self.session.fusion
-            return fusion.score_terms(sum(map(fusion.get_terms, profiles), self.base_terms))
+            terms = sum(map(self.get_added_terms, profiles), self.base_terms)
+            return self.session.fusion.score_terms(terms)
 
         def predict_gain(profiles: list[SellerProfile]) -> float:
             has_sellers = bool(self._add_purchased(profiles))

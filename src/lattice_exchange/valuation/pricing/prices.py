@@ -15,6 +15,8 @@ from lattice_exchange.valuation.types import Tariff
 _MAX_EXACT_PLAYER_COUNT = 5
 _EVALUATION_BUDGET = 96
 _MIN_ORDER_PAIR_COUNT = 2
+# Quoted gains are rounded to a tenth of a point.
+GAIN_TOLERANCE_POINTS = 0.1
 
 
 class LineAmount(NamedTuple):

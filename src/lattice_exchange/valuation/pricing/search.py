@@ -214,7 +214,7 @@ class _BeamSearch:
     ) -> None:
         """Take the largest deliverable gain that the budget pays for."""
         self._builder, self._shortlist, self._max_gain = builder, shortlist, max_gain
-        self._terms = list(map(builder.session.fusion.get_terms, shortlist))
+        self._terms = list(map(builder.get_added_terms, shortlist))
         self._sizes = np.array([profile.row_count for profile in shortlist])
         # A mix inherits the proxy's errors for its members, in proportion to their sizes.
         self._proxy_errors = np.array(

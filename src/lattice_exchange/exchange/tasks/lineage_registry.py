@@ -1,0 +1,126 @@
+"""Each buyer's training sets with their lineages, and the lineages that `builds_on` has joined.
+
+A task's `lineage_id` never changes, because quotes and payments name it. Joined lineages therefore
+keep their IDs, and quotes and payments read the purchases of all of them.
+"""
+
+import asyncio
+from collections.abc import Iterable
+
+import msgspec
+
+from lattice_exchange.exchange.keyed_tasks import KeyedTasks
+from lattice_exchange.exchange.parties.buyer_stores import StoreLookup
+from lattice_exchange.exchange.tasks.lineage import TrainingSummary, summarize_training_set
+from lattice_exchange.exchange.tasks.task_store import TaskStore
+from lattice_exchange.protocol.api_quotes import TaskRequest
+from lattice_exchange.protocol.formats import decode_record
+from lattice_exchange.store.base import Store
+
+
+class _TrainingSets(msgspec.Struct, frozen=True):
+    """The `TrainingSummary.encoded_means` and the lineage ID of each set with one `shape_id`."""
+
+    entries: tuple[tuple[bytes, str], ...] = ()
+    format_version: int = 1
+
+    def list_lineage_ids(self, summary: TrainingSummary) -> list[str]:
+        """Return the lineages of the training sets that have the rows of `summary`."""
+        return [key for means, key in self.entries if summary.has_same_rows(means)]
+
+
+class _JoinedLineages(msgspec.Struct, frozen=True):
+    """Disjoint groups of lineage IDs. They only grow, so no value of the record recurs."""
+
+    groups: tuple[tuple[str, ...], ...] = ()
+    format_version: int = 1
+
+    def find_group(self, lineage_id: str) -> tuple[str, ...]:
+        """Return `lineage_id` and the lineages that are joined to it."""
+        return next((group for group in self.groups if lineage_id in group), (lineage_id,))
+
+    def join_lineages(self, lineage_ids: Iterable[str]) -> "_JoinedLineages":
+        """Return the record with the groups of `lineage_ids` merged."""
+        merged = {key for lineage_id in lineage_ids for key in self.find_group(lineage_id)}
+        groups = [*filter(merged.isdisjoint, self.groups), tuple(sorted(merged))]
+        return _JoinedLineages(tuple(sorted(group for group in groups if len(group) > 1)))
+
+
+class LineageRegistry:
+    """A buyer without a record gets one at its first use, from its tasks of earlier releases."""
+
+    def __init__(self, store: Store, get_buyer_store: StoreLookup, tasks: TaskStore) -> None:
+        self._store = store
+        self._get_buyer_store = get_buyer_store
+        self._tasks = tasks
+        self._migrations: KeyedTasks[_JoinedLineages] = KeyedTasks("register stored tasks")
+
+    async def register_task(
+        self,
+        buyer_id: str,
+        request: TaskRequest,
+        label_groups: dict[str, list[str]] | None,
+        earlier_lineage_id: str | None,
+    ) -> str:
+        """Return the lineage of a valid new task, after joining it to `earlier_lineage_id`."""
+        joined = await self._get_joined_lineages(buyer_id)
+        lineage_ids = await self._add_training_set(
+            buyer_id, request, label_groups, earlier_lineage_id
+        )
+        if joined.join_lineages(lineage_ids) != joined:
+            await self._store.update_object(
+                _build_joins_key(buyer_id),
+                _JoinedLineages,
+                lambda stored: (stored or joined).join_lineages(lineage_ids),
+            )
+        return lineage_ids[0]
+
+    async def list_joined_ids(self, buyer_id: str, lineage_id: str) -> tuple[str, ...]:
+        """Return the other lineages whose purchases `lineage_id` shares. It needs no primary."""
+        group = (await self._get_joined_lineages(buyer_id)).find_group(lineage_id)
+        return tuple(key for key in group if key != lineage_id)
+
+    async def close(self) -> None:
+        """Cancel the unfinished migrations."""
+        await self._migrations.close()
+
+    async def _get_joined_lineages(self, buyer_id: str) -> _JoinedLineages:
+        if document := await self._store.get_monotonic(_build_joins_key(buyer_id)):
+            return document.decode(_JoinedLineages)
+        migration = self._migrations.start_task(buyer_id, self._register_stored_tasks, buyer_id)
+        return await asyncio.shield(migration)
+
+    async def _register_stored_tasks(self, buyer_id: str) -> _JoinedLineages:
+        joined = _JoinedLineages()
+        async for task, encoded_request in self._tasks.iterate_tasks(buyer_id):
+            request = decode_record(encoded_request, TaskRequest)
+            joined = joined.join_lineages(
+                await self._add_training_set(buyer_id, request, task.label_groups, task.lineage_id)
+            )
+        return await self._store.update_object(
+            _build_joins_key(buyer_id), _JoinedLineages, lambda stored: stored or joined
+        )
+
+    async def _add_training_set(
+        self,
+        buyer_id: str,
+        request: TaskRequest,
+        label_groups: dict[str, list[str]] | None,
+        lineage_id: str | None,
+    ) -> list[str]:
+        """Store the training set if it is new. Return any `lineage_id`, then the set's lineages."""
+        summary = await asyncio.to_thread(summarize_training_set, request, label_groups)
+        entry = (summary.encoded_means, lineage_id or summary.derive_new_lineage_id())
+
+        def add_entry(stored: _TrainingSets | None) -> _TrainingSets:
+            sets = stored or _TrainingSets()
+            return sets if sets.list_lineage_ids(summary) else _TrainingSets((*sets.entries, entry))
+
+        store = await self._get_buyer_store(buyer_id)
+        key = f"training-sets/{buyer_id}/{summary.shape_id}"
+        sets = await store.update_object(key, _TrainingSets, add_entry)
+        return [*filter(None, [lineage_id]), *sets.list_lineage_ids(summary)]
+
+
+def _build_joins_key(buyer_id: str) -> str:
+    return f"joined-lineages/{buyer_id}"

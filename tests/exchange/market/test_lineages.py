@@ -1,0 +1,87 @@
+"""Which tasks share their purchases, and the tasks that those purchases earn."""
+
+import pytest
+from msgspec.structs import replace
+
+from lattice_exchange.exchange.tasks import task_quota
+from lattice_exchange.protocol.api_operator import PartyUpdate, Quota, SettingsUpdate
+from lattice_exchange.protocol.errors import LatticeError
+from tests.exchange.market import purchase_harness
+from tests.exchange.market.harness import BUYER_ID, run_with_market
+from tests.exchange.market.purchase_harness import FIRST_ID, SECOND_ID, THIRD_ID, add_sellers
+
+configure_market = purchase_harness.configure_market
+
+
+@run_with_market()
+async def test_builds_on_joins_both_lineages_with_their_purchases_and_open_quotes(market):
+    await add_sellers(market, 3)
+    buyer = market.buyer
+    old_task, task = [await buyer.create_task(train_seed) for train_seed in (3, 4)]
+    repeat = await buyer.request_quote(task, FIRST_ID)
+    overlapping = await buyer.request_quote(task, FIRST_ID, SECOND_ID)
+    await buyer.purchase_sellers(old_task, FIRST_ID)
+
+    joining_task = await buyer.create_task(4, builds_on=old_task.task_id)
+    await buyer.purchase_sellers(joining_task, THIRD_ID)
+
+    with pytest.raises(LatticeError, match="already_purchased"):
+        await buyer.hold_payment(repeat)
+    assert (await buyer.purchase_quote(overlapping))[1].keys() == {SECOND_ID}
+    for item in (old_task, task, joining_task, await buyer.create_task(4, name="again")):
+        quote = await buyer.request_quote(item, FIRST_ID, SECOND_ID, THIRD_ID)
+        assert quote.omitted_counts == {"already_purchased": 3}
+
+
+@run_with_market()
+async def test_names_of_label_groups_do_not_split_a_lineage(market):
+    await add_sellers(market, 1)
+    buyer = market.buyer
+    # `Malignant` sorts before `benign`, so the tasks' models have their outputs in another order.
+    task, renamed = [
+        await buyer.create_task(label_groups={name: [0, 1, 2], "benign": ["*"]})
+        for name in ("malignant", "Malignant")
+    ]
+    delivery, _ = await buyer.purchase_sellers(task, FIRST_ID)
+
+    quote = await buyer.request_quote(renamed, FIRST_ID)
+
+    assert quote.no_sale_reason == "already_purchased"
+    assert quote.free_alternative.payment_id == delivery.payment_id
+    assert quote.free_gain == pytest.approx(delivery.realized_gain, abs=0.11)
+
+
+@run_with_market()
+async def test_stored_tasks_with_one_training_set_and_two_lineages_are_joined(market):
+    await add_sellers(market, 1)
+    buyer, node = market.buyer, market.nodes[0]
+    task, split_task = [await buyer.create_task(name=name) for name in ("first", "second")]
+    await buyer.purchase_sellers(task, FIRST_ID)
+    # Release 0.2.0 stored such tasks, and neither of the registry's records.
+    split_task = replace(split_task, lineage_id="lineage_split")
+    await node.store.put_object(f"task/{BUYER_ID}/{split_task.task_id}", split_task)
+    keys = [x.key async for x in node.store.iterate_documents("training-sets/")]
+    await node.store.write_documents([], [*keys, f"joined-lineages/{BUYER_ID}"])
+    node.tasks._cached_tasks.clear()
+
+    quote = await buyer.request_quote(split_task, FIRST_ID)
+
+    assert (quote.lineage_id, quote.no_sale_reason) == ("lineage_split", "already_purchased")
+
+
+@pytest.mark.parametrize("cents_per_point", [1_000, 100_000])
+@run_with_market()
+async def test_tariff_change_keeps_the_number_of_earned_tasks(market, monkeypatch, cents_per_point):
+    monkeypatch.setattr(task_quota, "_WINDOW_SECONDS", 0.0)
+    await add_sellers(market, 1)
+    buyer, node = market.buyer, market.nodes[0]
+    _, credits = await buyer.purchase_sellers(await buyer.create_task(), FIRST_ID)
+    await node.directory.update_party(BUYER_ID, PartyUpdate(quota=Quota(tasks_per_day=1)))
+
+    await node.directory.update_settings(SettingsUpdate(cents_per_point=cents_per_point))
+
+    expected_count = 3 + 5 * credits[FIRST_ID] // 10_000
+    for index in range(1, expected_count):
+        await node.tasks._quota.charge_quota(BUYER_ID, f"task-{index}")
+    with pytest.raises(LatticeError, match=f"allowance of {expected_count} tasks"):
+        await node.tasks._quota.check_quota(BUYER_ID, "another")
