@@ -34,6 +34,10 @@ def test_counts_and_budgets_are_preserved(paths, expectations):
 
 def test_stored_and_erased_records_are_not_added_again(paths):
     for path, erased_count in zip(paths.exports, (2, 1, 0), strict=True):
+        report = run_seller_command(paths, "add", path)  # It stores the spellings of the IDs.
+        counts = [report[f"{name}_count"] for name in ("record", "linked", "erased")]
+        assert counts == [0, 0, erased_count]
+
         result = run_lattice(
             "seller", "add", path, "--config", paths.changed_seller_config, "--json", check=False
         )
