@@ -27,6 +27,7 @@ from lattice_exchange.protocol.api_operator import SettingsUpdate
 from lattice_exchange.protocol.api_payments import Delivery, Payment
 from lattice_exchange.protocol.api_routes import GET_READINESS
 from lattice_exchange.protocol.signatures import SignedDocument
+from testing.cli import call_lattice
 from testing.virtual_time import VirtualTimeLoop
 
 API_URLS = ["https://localhost:1", "https://localhost:2", "https://localhost:3"]
@@ -312,3 +313,51 @@ def test_invalid_argument_is_refused_before_any_request(network, send_request, p
 def test_invalid_connection_arguments_are_refused(arguments):
     with pytest.raises(InputError, match=next(iter(arguments))):
         Client(**{"api_urls": API_URLS, "api_key": "key"} | arguments)
+
+
+def build_proxy_page(status):
+    return decode_failure(API_URLS[0], status, b"<h1>Refused</h1>", "")
+
+
+@pytest.mark.parametrize("status", [302, 400, 403, 404, 408, 413, 429])
+def test_page_of_a_proxy_does_not_resolve_a_lost_response(network, status):
+    client = network.create_client(build_proxy_page(502), build_proxy_page(status))
+
+    with pytest.raises(OutcomeUnknownError):
+        client.settle_quote(SIGNED_QUOTE, "key")
+
+
+def test_operator_change_with_lost_responses_has_an_unknown_outcome(network):
+    operator = network.create_client({"version": 7}, RESPONSE_LOST, client_type=OperatorClient)
+
+    with pytest.raises(OutcomeUnknownError, match="may have applied"):
+        operator.update_party("b", status="revoked")
+
+
+def test_call_fails_over_from_a_url_whose_proxy_has_no_route(network):
+    assert network.create_client(build_proxy_page(404), ACCOUNT).get_account().available_cents == 5
+
+
+def test_urls_that_all_lead_to_another_server_are_refused_without_waiting(network):
+    with pytest.raises(InputError, match="answered HTTP 404"):
+        network.create_client(build_proxy_page(404)).settle_quote(SIGNED_QUOTE, "key")
+
+    assert (len(network.requests), network.monotonic()) == (len(API_URLS), 0)
+
+
+@pytest.mark.parametrize(
+    ("outcome", "expected_status"),
+    [(RESPONSE_LOST, 4), (build_refusal(402, "insufficient_funds"), 1)],
+)
+def test_exit_status_tells_an_unknown_outcome_from_a_refusal(
+    network, monkeypatch, outcome, expected_status
+):
+    monkeypatch.setenv("LATTICE_API_URLS", API_URLS[0])
+    monkeypatch.setenv("LATTICE_API_KEY", "key")
+    network.outcomes = [outcome]
+
+    result = call_lattice(
+        "operator", "withdraw", "b", "--amount-cents", 5, "--idempotency-key", "wire-1"
+    )
+
+    assert result.returncode == expected_status

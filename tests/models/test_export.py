@@ -44,6 +44,9 @@ def rewrite_archive(model_file, save=np.savez, **changes):
         (("nevus", "melanoma"), ["nevus", "melanoma"]),
         (("nevus", "melanoma", "keratosis"), ["nevus", "melanoma", "keratosis"]),
         (("2", "10", "1"), [2, 10, 1]),
+        (("-1", "0"), [-1, 0]),
+        (("2_3", "0_1"), ["2_3", "0_1"]),
+        (("True", "False"), [True, False]),
     ],
 )
 def test_estimator_reproduces_the_network(tmp_path, hidden_units, class_names, labels):

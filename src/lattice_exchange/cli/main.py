@@ -46,7 +46,10 @@ def build_app(invoked_group_name: str | None) -> typer.Typer:
 
 
 def main() -> None:
-    """Run the command in `sys.argv`. Exits with 1 after a refusal and 2 after a usage error."""
+    """Run the command in `sys.argv`.
+
+    Exits with 1 after a refusal, 2 after a usage error, and 4 if the command may have applied.
+    """
     group_name = sys.argv[1] if len(sys.argv) > 1 else None
     if group_name == "seller":
         # On a busy machine, BLAS threads make the small products of `add` many times slower.
@@ -55,7 +58,7 @@ def main() -> None:
         build_app(group_name)(prog_name="lattice")
     except LatticeError as error:
         print_error(error, as_json="--json" in sys.argv)
-        sys.exit(1)
+        sys.exit(4 if error.code is ErrorCode.OUTCOME_UNKNOWN else 1)
     except OSError as error:
         if error.filename is None:
             raise

@@ -12,7 +12,7 @@ import asyncio
 import math
 import uuid
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import lru_cache
 
 from lattice_exchange.client.connections import ConnectionPool
@@ -217,7 +217,12 @@ class _Call:
                 self._dispatcher.quote_limiter.record_refusal(_limit_retry_after(failure))
                 await self._acquire_quote_slot()
             else:
-                is_untrusted = all(x.is_certificate_error for x in self._round_failures.values())
+                failures = self._round_failures.values()
+                if all(x.is_proxy_refusal for x in failures) and not self._is_ambiguous:
+                    # No URL leads to the exchange, so the caller has to correct them.
+                    self._last_failure = replace(failure, code=ErrorCode.INVALID_REQUEST)
+                    raise self._build_error()
+                is_untrusted = all(x.is_certificate_error for x in failures)
                 if is_untrusted or get_loop_time() + delay_seconds > self._retry_deadline:
                     raise self._build_error()
                 await asyncio.sleep(delay_seconds)

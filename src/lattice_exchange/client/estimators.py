@@ -18,7 +18,7 @@ def load_estimator(source: bytes | str | Path) -> Any:
 
     It takes arrays in the schema's order, and data frames with their feature columns in any order.
     Its `classes_` are sorted, as scikit-learn's metrics expect. They are integers if every class
-    name is an integer, and the names otherwise.
+    name is an integer, booleans for `True` and `False`, and the names otherwise.
     """
     from lattice_exchange.client.fitted_estimators import build_estimator
 

@@ -31,7 +31,13 @@ _INCONCLUSIVE_CODES = (
     ErrorCode.UNAUTHENTICATED,
     ErrorCode.FORBIDDEN,
     ErrorCode.INTERNAL_ERROR,
+    ErrorCode.BODY_TOO_LARGE,
+    ErrorCode.LIMIT_EXCEEDED,
+    ErrorCode.UNSUPPORTED_VERSION,
 )
+_PROXY_CODES_BY_STATUS = {413: ErrorCode.BODY_TOO_LARGE, 429: ErrorCode.RATE_LIMITED}
+# With these, as with a server error, a proxy may have forwarded the request.
+_PROXY_TIMEOUT_STATUSES = (408, 499)
 _FUND_MOVING_ROUTES = (
     api_routes.CREATE_PAYMENT,
     api_routes.RECORD_DEPOSIT,
@@ -71,6 +77,7 @@ class Failure:
     Attributes:
         is_ambiguous: The node may have acted on the request.
         is_silent: No HTTP response arrived.
+        is_proxy_refusal: A server other than the exchange refused the request, as with HTTP 404.
     """
 
     code: ErrorCode
@@ -79,6 +86,7 @@ class Failure:
     is_silent: bool = False
     retry_after_seconds: float = 0.0
     is_certificate_error: bool = False
+    is_proxy_refusal: bool = False
     seller_id: str | None = None
     payment_id: str | None = None
     queue_seconds: float | None = None
@@ -119,16 +127,18 @@ def decode_response(route: Route[ResponseT], content: bytes) -> ResponseT:
 
 def decode_failure(api_url: str, status: int, content: bytes, retry_after: str) -> Failure:
     """Describe an error response, whose `Retry-After` header is `retry_after`."""
-    is_server_error = status >= 500
+    is_ambiguous, is_proxy_refusal = status >= 500 or status in _PROXY_TIMEOUT_STATUSES, False
     try:
         error = msgspec.json.decode(content, type=ErrorResponse)
-    except msgspec.DecodeError:  # A proxy answered instead of the exchange.
-        code = ErrorCode.UNAVAILABLE if is_server_error else ErrorCode.INVALID_REQUEST
+    except (msgspec.DecodeError, UnicodeDecodeError):  # A proxy answered instead of the exchange.
+        code = _PROXY_CODES_BY_STATUS.get(status, ErrorCode.UNAVAILABLE)
         error = ErrorResponse(code, f"{api_url} answered HTTP {status}")
+        is_proxy_refusal = code is ErrorCode.UNAVAILABLE and not is_ambiguous
     return Failure(
         error.code,
         error.message,
-        is_ambiguous=is_server_error,
+        is_ambiguous=is_ambiguous,
+        is_proxy_refusal=is_proxy_refusal,
         retry_after_seconds=float(retry_after) if retry_after.isdecimal() else 0.0,
         seller_id=error.seller_id,
         payment_id=error.payment_id,
@@ -137,10 +147,13 @@ def decode_failure(api_url: str, status: int, content: bytes, retry_after: str) 
 
 def build_final_error(route: Route[Any], failure: Failure, is_ambiguous: bool) -> LatticeError:
     """Return the error of a call that ends with `failure`. `is_ambiguous` covers all attempts."""
-    if is_ambiguous and route in _FUND_MOVING_ROUTES and failure.code in _INCONCLUSIVE_CODES:
-        return OutcomeUnknownError(
-            ErrorCode.OUTCOME_UNKNOWN, f"{failure.message}; retry with the same idempotency_key"
+    if is_ambiguous and route.may_apply_on_failure and failure.code in _INCONCLUSIVE_CODES:
+        advice = (
+            "retry with the same idempotency_key"
+            if route in _FUND_MOVING_ROUTES
+            else "the change may have applied, so read its target before repeating it"
         )
+        return OutcomeUnknownError(ErrorCode.OUTCOME_UNKNOWN, f"{failure.message}; {advice}")
     return build_error(failure.code, failure.message, failure.seller_id, failure.payment_id)
 
 
