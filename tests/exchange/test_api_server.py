@@ -9,7 +9,7 @@ import pytest
 from lattice_exchange.exchange.http import connection, listener
 from lattice_exchange.exchange.http.deadlines import cancel_abandoned_valuations
 from lattice_exchange.exchange.http.server import ApiServer
-from lattice_exchange.protocol.api import TIMEOUT_HEADER
+from lattice_exchange.protocol.api import TIMEOUT_HEADER, Identity
 from lattice_exchange.protocol.api_routes import CREATE_PAYMENT, CREATE_QUOTE, GET_ACCOUNT
 from lattice_exchange.protocol.certificates import CertificateAuthority
 from testing.waiting import DEFAULT_TIMEOUT_SECONDS
@@ -33,7 +33,7 @@ class RunningServer:
         self.writers = []
 
     async def run_app(self, scope, receive, send):
-        scope["user"] = "buyer"
+        scope["user"] = Identity("buyer", f"buyer-{scope['client'][1]}")
         await receive()
         if scope["method"] == "POST":
             self.events.put_nowait("started")

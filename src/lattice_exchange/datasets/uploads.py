@@ -5,10 +5,13 @@ from dataclasses import replace
 from functools import cache
 from typing import Any, TypeAlias
 
+import numpy as np
+
 from lattice_exchange.datasets.feature_order import align_features
-from lattice_exchange.datasets.reader import read_table
-from lattice_exchange.datasets.table import ColumnNames, Table
-from lattice_exchange.protocol.api import Dataset, SchemaInfo, encode_dataset
+from lattice_exchange.datasets.limits import MAX_LOADED_VALUE_COUNT, require_at_most
+from lattice_exchange.datasets.reader import read_table, stream_table
+from lattice_exchange.datasets.table import ColumnNames
+from lattice_exchange.protocol.api import MAX_ROW_COUNT, Dataset, SchemaInfo, encode_dataset
 from lattice_exchange.protocol.errors import prefix_errors
 
 DataSource: TypeAlias = Any
@@ -22,28 +25,39 @@ def read_task_datasets(
     label_column: str | None = None,
     group_column: str | None = None,
     excluded_columns: Iterable[str] = (),
+    max_value_count: int = MAX_LOADED_VALUE_COUNT,
 ) -> tuple[Dataset, Dataset]:
     """Read a task's two tables. Only `validation` needs `group_column`, and keeps its groups.
 
-    `get_schema` is called at most once, and only if a table names its features.
+    `get_schema` is called at most once, and only if a table names its features. Both tables
+    together may have `max_value_count` feature values.
     """
     get_cached_schema = cache(get_schema)
+    value_count = 0
 
-    def read_aligned_table(source: DataSource, columns: ColumnNames) -> Table:
-        table = read_table(source, columns=columns)
-        if not table.feature_names:
-            return table
-        schema = get_cached_schema()
-        return align_features(table, schema.input_width, schema.feature_names)
+    def read_dataset(source: DataSource, columns: ColumnNames, *, has_groups: bool) -> Dataset:
+        """Check the limits after each block, because a small file can decode to a huge table."""
+        nonlocal value_count
+        features, labels, groups = [], [], []
+        for block in stream_table(source, columns=columns):
+            labels += block.labels.astype(str).tolist()
+            value_count += block.features.size
+            require_at_most("the row count", len(labels), MAX_ROW_COUNT)
+            require_at_most("the task's feature value count so far", value_count, max_value_count)
+            if block.feature_names:
+                schema = get_cached_schema()
+                block = align_features(block, schema.input_width, schema.feature_names)
+            features.append(block.features)
+            if has_groups and block.groups is not None:
+                groups += block.groups.astype(str).tolist()
+        return encode_dataset(np.concatenate(features), labels, groups or None)
 
     columns = ColumnNames(label_column, group_column, excluded=_list_names(excluded_columns))
     with prefix_errors("train"):
         train_columns = replace(columns, optional_roles=("group",))
-        table = read_aligned_table(train, train_columns)
-        train_dataset = encode_dataset(table.features, table.labels)
+        train_dataset = read_dataset(train, train_columns, has_groups=False)
     with prefix_errors("validation"):
-        table = read_aligned_table(validation, columns)
-        return train_dataset, encode_dataset(table.features, table.labels, table.groups)
+        return train_dataset, read_dataset(validation, columns, has_groups=True)
 
 
 def read_reference_dataset(

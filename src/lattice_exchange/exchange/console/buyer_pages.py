@@ -74,10 +74,9 @@ async def show_task_form(page: PageContext) -> Response[str]:
     return await _render_task_form(page)
 
 
-@post("/tasks")
+@post("/tasks", opt={"route": api_routes.CREATE_TASK})
 async def create_task(page: PageContext) -> Response[Any]:
     """Create a task from the uploaded files."""
-    page.require_access(api_routes.CREATE_TASK)
     try:
         task = await _submit_task(page)
     except LatticeError as error:
@@ -261,9 +260,10 @@ async def _submit_task(page: PageContext) -> Task:
     files = await _read_upload(page, "train"), await _read_upload(page, "validation")
     schema = await page.call_api(api_routes.GET_SCHEMA)
     excluded_columns = str(page.form.get("excluded_columns", "")).split(",")
+    max_bytes = page.call.services.config.max_upload_bytes
     async with admit_buyer_request(page.call) as buyer_id:
         train, validation = await page.call.services.workers.run_for_buyer(
-            buyer_id, None, parse_uploads, *files, schema, excluded_columns
+            buyer_id, None, parse_uploads, *files, schema, excluded_columns, max_bytes
         )
     request = page.convert_form(
         TaskRequest, model=model, train=train, validation=validation, label_groups=label_groups

@@ -3,10 +3,11 @@
 import hmac
 from http import HTTPStatus
 from typing import Any, TypeVar, cast
-from urllib.parse import urlencode
+from urllib.parse import parse_qsl, urlencode
 
 from litestar import Request, Response
 from litestar.datastructures import FormMultiDict
+from litestar.enums import RequestEncodingType
 from litestar.response import Redirect
 
 from lattice_exchange.exchange.console import sessions
@@ -14,7 +15,9 @@ from lattice_exchange.exchange.console.forms import StructT, convert_fields
 from lattice_exchange.exchange.console.rendering import RESPONSE_HEADERS, render_template
 from lattice_exchange.exchange.http.app import ENDPOINTS
 from lattice_exchange.exchange.http.endpoints import ApiCall
+from lattice_exchange.exchange.http.requests import MAX_JSON_BODY_BYTES
 from lattice_exchange.exchange.http.responses import get_http_status
+from lattice_exchange.protocol.api_quotes import MAX_CANDIDATE_COUNT
 from lattice_exchange.protocol.api_routes import Route
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
@@ -25,6 +28,8 @@ CONSOLE_PATH = "/console"
 # Browsers accept a cookie with this prefix only over TLS, and only for the host that set it.
 SESSION_COOKIE_NAME = "__Host-lattice-session"
 PAGE_SIZE = 25
+# The quote form has one field for each selected seller.
+_MAX_FIELD_COUNT = MAX_CANDIDATE_COUNT + 100
 
 _HANDLERS = {endpoint.route: endpoint.handler for endpoint in ENDPOINTS}
 
@@ -107,11 +112,41 @@ class PageContext:
 async def read_verified_form(request: AnyRequest, session_token: str) -> FormMultiDict:
     """Return the fields, or raise `forbidden` unless a page of the session submitted them."""
     require_same_origin(request)
-    form = await request.form()
+    form = await read_form_fields(request)
     expected_token = sessions.derive_csrf_token(session_token)
     if not hmac.compare_digest(str(form.get("csrf_token", "")).encode(), expected_token.encode()):
         raise LatticeError(ErrorCode.FORBIDDEN, "csrf_token is invalid; reload the page")
     return form
+
+
+async def read_form_fields(request: AnyRequest) -> FormMultiDict:
+    """Return the fields of a form whose text, without its files, fits `MAX_JSON_BODY_BYTES`."""
+    if request.content_type[0] == RequestEncodingType.MULTI_PART:
+        form = await request.form()
+        _require_form_size(sum(len(x) for _, x in form.multi_items() if isinstance(x, str)))
+        return form
+    # Litestar would parse any number of fields, and keep the last 1,024 forms in memory.
+    body = bytearray()
+    async for chunk in request.stream():
+        body += chunk
+        _require_form_size(len(body))
+    try:
+        return FormMultiDict(
+            parse_qsl(
+                body.decode(errors="replace"),
+                keep_blank_values=True,
+                max_num_fields=_MAX_FIELD_COUNT,
+            )
+        )
+    except ValueError:
+        message = f"the form has over {_MAX_FIELD_COUNT:,} fields"
+        raise LatticeError(ErrorCode.LIMIT_EXCEEDED, message) from None
+
+
+def _require_form_size(byte_count: int) -> None:
+    if byte_count > MAX_JSON_BODY_BYTES:
+        message = f"the text of the form exceeds {MAX_JSON_BODY_BYTES:,} bytes"
+        raise LatticeError(ErrorCode.BODY_TOO_LARGE, message)
 
 
 def require_same_origin(request: AnyRequest) -> None:

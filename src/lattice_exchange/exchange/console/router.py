@@ -22,6 +22,7 @@ from lattice_exchange.exchange.console.context import (
     AnyRequest,
     PageContext,
     build_redirect,
+    read_form_fields,
     read_verified_form,
     require_same_origin,
 )
@@ -30,6 +31,7 @@ from lattice_exchange.exchange.http.endpoints import ApiCall, Cursor
 from lattice_exchange.exchange.http.responses import build_error_response
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
+_MAX_PUBLIC_FORM_BYTES = 4_096
 _STYLESHEET = (resources.files(__package__) / "templates" / "console.css").read_bytes()
 
 
@@ -60,6 +62,9 @@ async def open_page(request: AnyRequest, call: ApiCall) -> PageContext:
     api_key = await sessions.get_api_key(call.services.store, token)
     identity = await call.services.directory.authenticate_key(api_key)
     page = request.state.page = PageContext(request, ApiCall(call.services, identity), token)
+    request.scope["user"] = identity
+    if route := request.route_handler.opt.get("route"):
+        page.require_access(route)
     if request.method == "POST":
         await page.read_form()
     return page
@@ -96,11 +101,11 @@ async def show_sign_in() -> Response[str]:
     return render_template("sign_in.html", error=None)
 
 
-@post("/sign-in")
+@post("/sign-in", request_max_body_size=_MAX_PUBLIC_FORM_BYTES)
 async def sign_in(request: AnyRequest, call: ApiCall) -> Response[Any]:
     """Start a session for the submitted API key."""
     require_same_origin(request)
-    api_key = str((await request.form()).get("api_key", "")).strip()
+    api_key = str((await read_form_fields(request)).get("api_key", "")).strip()
     try:
         await call.services.directory.authenticate_key(api_key)
     except LatticeError as error:
@@ -109,7 +114,7 @@ async def sign_in(request: AnyRequest, call: ApiCall) -> Response[Any]:
     return _redirect_with_cookie("", token, sessions.SESSION_LIFETIME_SECONDS)
 
 
-@post("/sign-out")
+@post("/sign-out", request_max_body_size=_MAX_PUBLIC_FORM_BYTES)
 async def sign_out(request: AnyRequest, call: ApiCall) -> Redirect:
     """End the session. Its party is not authenticated, because it may be suspended."""
     token = request.cookies.get(SESSION_COOKIE_NAME, "")

@@ -8,7 +8,11 @@ from lattice_exchange.protocol.api import Dataset, SchemaInfo
 
 
 def parse_uploads(
-    train_content: bytes, validation_content: bytes, schema: SchemaInfo, excluded_columns: list[str]
+    train_content: bytes,
+    validation_content: bytes,
+    schema: SchemaInfo,
+    excluded_columns: list[str],
+    max_feature_bytes: int,
 ) -> tuple[Dataset, Dataset]:
     """Read a task's two files. Formats are recognized by content, so their names are not used."""
     with tempfile.TemporaryDirectory() as directory:
@@ -16,5 +20,9 @@ def parse_uploads(
         train_path.write_bytes(train_content)
         validation_path.write_bytes(validation_content)
         return read_task_datasets(
-            train_path, validation_path, lambda: schema, excluded_columns=excluded_columns
+            train_path,
+            validation_path,
+            lambda: schema,
+            excluded_columns=excluded_columns,
+            max_value_count=max_feature_bytes // 4,
         )

@@ -29,6 +29,7 @@ from lattice_exchange.exchange.http.middleware import (
     UploadBudget,
     record_latency,
     refuse_stalled_bodies,
+    release_large_headers,
 )
 from lattice_exchange.exchange.http.quote_stream import serve_quote_streams
 from lattice_exchange.exchange.http.requests import (
@@ -90,7 +91,7 @@ def create_app(
     )
     admission = ValuationAdmission(services.directory, services.workers)
     guarded_app = shed_excess_valuations(
-        cancel_abandoned_valuations(refuse_stalled_bodies(app)), admission
+        cancel_abandoned_valuations(refuse_stalled_bodies(release_large_headers(app))), admission
     )
     return serve_quote_streams(record_latency(guarded_app, services.metrics), services, admission)
 

@@ -1,12 +1,15 @@
 """One HTTP connection, with limits on the time and the size of a request's headers."""
 
 import asyncio
+from typing import cast
 
 from uvicorn.config import Config
 from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol
 from uvicorn.protocols.websockets.websockets_sansio_impl import WebSocketsSansIOProtocol
 from uvicorn.server import ServerState
 from websockets.frames import Frame
+
+from lattice_exchange.protocol.api import Identity
 
 HEADER_TIMEOUT_SECONDS = 10.0
 MAX_HEADER_BYTES = 64 * 2**10
@@ -42,6 +45,11 @@ class HttpConnection(HttpToolsProtocol):
     def is_authenticated(self) -> bool:
         """Whether any request on this connection had a valid API key."""
         return self._was_authenticated or (self.cycle is not None and "user" in self.cycle.scope)
+
+    @property
+    def identity(self) -> Identity | None:
+        """The party that sent the latest HTTP request, if it is authenticated."""
+        return cast(Identity | None, self.cycle and self.cycle.scope.get("user"))
 
     def handle_websocket_upgrade(self) -> None:
         self._was_authenticated = True  # The application closes a WebSocket without a valid key.

@@ -1,13 +1,14 @@
 """Accepts the API's connections, and keeps their number within a limit.
 
-At the limit, a new connection evicts the oldest unauthenticated one, or else an idle one. Refusing
-it instead would let silent connections lock every client out.
+At the limit, a new connection evicts the oldest unauthenticated one, or else an idle one, or else
+one of a party that holds more than its share. Refusing it instead would lock every client out.
 """
 
 import asyncio
 import resource
 import socket
 import ssl
+from collections import Counter
 from collections.abc import Callable
 from contextlib import suppress
 
@@ -17,6 +18,8 @@ _ACCEPT_BATCH_SIZE = 32
 _ACCEPT_RETRY_SECONDS = 0.1
 # Each eviction sorts all connections, so it frees this share of the limit at once.
 _EVICTED_SHARE = 1 / 16
+# A party's running requests are safe from eviction up to this share of the limit.
+_PROTECTED_PARTY_SHARE = 1 / 8
 
 
 class LimitedListener:
@@ -62,9 +65,21 @@ class LimitedListener:
     def _evict_connections(self) -> None:
         candidates = [x for x in self._tasks if not (x.is_authenticated and x.is_serving)]
         candidates.sort(key=lambda connection: (connection.is_authenticated, connection.is_serving))
+        candidates = candidates or self._list_excess_connections()
         for connection in candidates[: 1 + int(_EVICTED_SHARE * self._max_connection_count)]:
             # Deferred: a task that is cancelled before its start would not close its socket.
             asyncio.get_running_loop().call_soon(self._tasks.pop(connection).cancel)
+
+    def _list_excess_connections(self) -> list[HttpConnection]:
+        """Return the connections of each buyer or seller beyond its protected share."""
+        counts: Counter[str] = Counter()
+        excess_connections = []
+        for connection in self._tasks:
+            if (identity := connection.identity) and identity.role != "operator":
+                counts[identity.party_id] += 1
+                if counts[identity.party_id] > _PROTECTED_PARTY_SHARE * self._max_connection_count:
+                    excess_connections.append(connection)
+        return excess_connections
 
     async def _run_connection(self, connection: HttpConnection, client: socket.socket) -> None:
         with suppress(OSError):
