@@ -2,17 +2,27 @@
 
 import numpy as np
 from scipy.linalg import eigh, qr
-from scipy.optimize import minimize
+from scipy.optimize import OptimizeResult, minimize
 
 from lattice_exchange.models.compilation import Indices, Matrix, Vector, compile_kernel, pack_floats
 from lattice_exchange.models.kernels import add_combinations, add_inner_products, normalize_logits
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 # Exact whitening costs the cube of the width: a minute at 6,144 (journal/interfaces.md).
 _MAX_EXACTLY_WHITENED_WIDTH = 1_024
 _WHITENED_DIRECTION_COUNT = 256
+_MAX_WHITENED_ITERATION_COUNT = 500
 # A block of rows stays in the second-level cache between its logits and its gradient.
 _BLOCK_VALUE_COUNT, _MIN_BLOCK_ROW_COUNT = 2**16, 16
+# scikit-learn's default `tol`, on the largest gradient of the mean loss.
+_GRADIENT_TOLERANCE = 1e-4
+_MAX_ACCEPTED_GRADIENT = 10 * _GRADIENT_TOLERANCE
+# With less loss for each parameter the rows are nearly separable, and only the penalty selects the
+# weights. With less penalty for each row, the tolerance is met before it does.
+_MIN_LOSS_PER_PARAMETER, _MIN_PENALTY_PER_ROW = 3.0, _GRADIENT_TOLERANCE / 2
+# Weights that move the logits by less would vanish beside the float32 biases.
+_MIN_LOGIT_DEVIATION = 1e-3
 
 
 def append_bias_column(features: FloatArray) -> FloatArray:
@@ -94,9 +104,84 @@ class LogisticTrainer:
         self._variances, self._axes = _find_principal_axes(self._features)
 
     def fit_weights(self, l2_penalty: float, row_weights: FloatArray | None = None) -> FloatArray:
-        """Minimize the summed cross-entropy plus `l2_penalty / 2` times the squared weights."""
+        """Minimize the summed cross-entropy plus `l2_penalty / 2` times the squared weights.
+
+        A penalty so strong that it only scales the weights is lowered, to keep them resolvable.
+
+        Raises:
+            LatticeError: `numerical_failure` if the fit does not converge.
+        """
+        row_count = len(self._labels)
+        penalty = get_effective_penalty(l2_penalty, len(self._class_counts))
+        penalty = min(penalty, self._compute_max_penalty(row_weights))
+        weights, result = self._fit_whitened(penalty, row_weights)
+        has_converged = result.nit < _MAX_WHITENED_ITERATION_COUNT and np.isfinite(result.fun)
+        is_determined = (
+            penalty >= _MIN_PENALTY_PER_ROW * row_count
+            or result.fun * row_count >= _MIN_LOSS_PER_PARAMETER * weights.size
+        )
+        if not (has_converged and is_determined):
+            unwhitened_weights, result = self._fit_unwhitened(penalty, row_weights)
+            if np.abs(result.jac).max() <= _MAX_ACCEPTED_GRADIENT:
+                weights = unwhitened_weights
+            elif not has_converged:
+                raise LatticeError(
+                    ErrorCode.NUMERICAL_FAILURE,
+                    f"logistic regression does not converge on train with {l2_penalty=:g}",
+                )
+        weights[:, -1] -= weights[:, :-1] @ self._center
+        return weights
+
+    def _compute_max_penalty(self, row_weights: FloatArray | None) -> float:
+        """Under a strong penalty, the weights are the gradient at zero divided by the penalty."""
+        zeros = np.zeros((len(self._class_counts), self._features.shape[1] + 1))
+        gradient = compute_summed_loss(zeros, self._features, self._labels, row_weights)[1]
+        deviation = float(np.std(gradient[:, :-1] @ self._features.T, dtype=float))
+        return max(deviation / _MIN_LOGIT_DEVIATION, 1.0)
+
+    def _compute_penalized_loss(
+        self, weights: FloatArray, penalty: float, row_weights: FloatArray | None
+    ) -> tuple[float, FloatArray]:
+        loss, gradient = compute_summed_loss(weights, self._features, self._labels, row_weights)
+        gradient[:, :-1] += penalty * weights[:, :-1]
+        return loss + penalty / 2 * float(np.sum(weights[:, :-1] ** 2, dtype=float)), gradient
+
+    def _fit_unwhitened(
+        self, penalty: float, row_weights: FloatArray | None
+    ) -> tuple[FloatArray, OptimizeResult]:
+        """Run L-BFGS in scikit-learn's coordinates, from its start and to its tolerance.
+
+        Where many models meet the tolerance, the solver's path selects one. A whitened path gives
+        directions of small variance large weights, and so a far worse model.
+        """
         (row_count, width), class_count = self._features.shape, len(self._class_counts)
-        penalty = get_effective_penalty(l2_penalty, class_count)
+        # scikit-learn fits two classes by one logit.
+        outputs = np.array([[-0.5], [0.5]]) if class_count == 2 else np.eye(class_count)
+
+        def build_weights(parameters: FloatArray) -> FloatArray:
+            weights: FloatArray = outputs @ parameters.reshape(-1, width + 1)
+            weights[:, -1] += weights[:, :-1] @ self._center
+            return weights
+
+        def compute_objective(parameters: FloatArray) -> tuple[float, FloatArray]:
+            weights = build_weights(parameters)
+            loss, gradient = self._compute_penalized_loss(weights, penalty, row_weights)
+            gradient[:, :-1] += gradient[:, -1:] * self._center
+            return loss / row_count, (outputs.T @ gradient).ravel() / row_count
+
+        result = minimize(
+            compute_objective,
+            np.zeros(outputs.shape[1] * (width + 1)),
+            jac=True,
+            method="L-BFGS-B",
+            options={"maxiter": 2_000, "maxls": 50, "gtol": _GRADIENT_TOLERANCE, "ftol": 0},
+        )
+        return pack_floats(build_weights(result.x)), result
+
+    def _fit_whitened(
+        self, penalty: float, row_weights: FloatArray | None
+    ) -> tuple[FloatArray, OptimizeResult]:
+        (row_count, width), class_count = self._features.shape, len(self._class_counts)
         curvatures = np.maximum(self._variances, 1e-6 * max(self._variances[-1], 1))
         scales = pack_floats((curvatures + class_count * penalty / row_count) ** -0.5)
         # These even out the classes' curvature.
@@ -109,9 +194,7 @@ class LogisticTrainer:
 
         def compute_objective(coordinates: FloatArray) -> tuple[float, FloatArray]:
             weights = precondition(coordinates)
-            loss, gradient = compute_summed_loss(weights, self._features, self._labels, row_weights)
-            loss += penalty / 2 * np.sum(weights[:, :-1] ** 2, dtype=float)
-            gradient[:, :-1] += penalty * weights[:, :-1]
+            loss, gradient = self._compute_penalized_loss(weights, penalty, row_weights)
             return loss / row_count, precondition(gradient).ravel() / row_count
 
         is_whitened = len(self._axes) == width
@@ -121,11 +204,13 @@ class LogisticTrainer:
             jac=True,
             method="L-BFGS-B",
             # Where a direction is not whitened, a small gradient can still be far from the optimum.
-            options={"maxiter": 500, "gtol": 1e-4 if is_whitened else 1e-5, "ftol": 1e-7},
+            options={
+                "maxiter": _MAX_WHITENED_ITERATION_COUNT,
+                "gtol": 1e-4 if is_whitened else 1e-5,
+                "ftol": 1e-7,
+            },
         )
-        weights = precondition(result.x)
-        weights[:, -1] -= weights[:, :-1] @ self._center
-        return weights
+        return precondition(result.x), result
 
 
 def _find_principal_axes(rows: FloatArray) -> tuple[FloatArray, FloatArray]:

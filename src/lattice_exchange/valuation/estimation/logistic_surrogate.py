@@ -43,6 +43,8 @@ _DAMPING = np.float32(0.02)
 _PRIOR_ROW_COUNT = 0.5
 # Below this, relative to the second moment, the penalty's diagonal suffices as a preconditioner.
 _MAX_WEAK_PENALTY = 1e-2
+# A stronger one only scales the weights, until they vanish beside the float32 biases.
+_MAX_STRONG_PENALTY = 100.0
 _REGRESSION_ROWS_PER_COLUMN = 8
 
 
@@ -93,7 +95,10 @@ class LogisticSurrogate:
         scale = 1 / float(class_masses @ class_weights)
         row_shares, penalty = scale * class_weights, scale * self._task.train.penalty
         table = PooledTable.from_mix(mix, buyer.table, groups, row_shares)
-        eigenbasis = _diagonalize_penalty(penalty, _average_second_moments(mix, buyer.table))
+        second_moment = _average_second_moments(mix, buyer.table)
+        strength = (penalty.diagonal() / second_moment.diagonal())[:-1].min()
+        penalty /= max(strength / _MAX_STRONG_PENALTY, 1)
+        eigenbasis = _diagonalize_penalty(penalty, second_moment)
         step = get_quantization_step(len(penalty) - 1)
         return _minimize_loss(
             weights, class_masses * row_shares, *eigenbasis, penalty, *table, step

@@ -1,0 +1,74 @@
+"""The baseline and the predicted gain match scikit-learn's over the whole range of `l2_penalty`."""
+
+import numpy as np
+import pytest
+from sklearn.linear_model import LogisticRegression
+from sklearn.metrics import roc_auc_score
+
+from lattice_exchange.datasets.transform import fit_transform, quantize_rows
+from lattice_exchange.models.logistic import append_bias_column, train_logistic
+from lattice_exchange.protocol.specs import ModelSpec
+from lattice_exchange.simulation.evidence import build_simulated_market, simulate_evidence
+from lattice_exchange.valuation.statistics.context import build_context
+from lattice_exchange.valuation.tasks.task import prepare_task
+from lattice_exchange.valuation.types import Tariff, TaskData, ValuationRequest
+from lattice_exchange.valuation.valuator import Valuator
+
+
+def draw_rows(row_count, width, class_count, seed):
+    """Return correlated features of unit variance, like an encoder's."""
+    random = np.random.default_rng(0)
+    mixing = random.normal(size=(width, width)) / np.arange(4, width + 4)[:, None]
+    random = np.random.default_rng(seed)
+    labels = random.integers(class_count, size=row_count)
+    factors = random.normal(size=(row_count, width)) + 2.5 * np.eye(width)[labels]
+    return (factors @ mixing / np.linalg.norm(mixing, axis=0)).astype(np.float32), labels
+
+
+def fit_estimator(features, labels, l2_penalty):
+    return LogisticRegression(C=1 / l2_penalty, max_iter=5_000).fit(features.astype(float), labels)
+
+
+@pytest.mark.parametrize("l2_penalty", [1e-12, 1e-4, 1e-2, 1.0, 1e3, 1e12])
+@pytest.mark.parametrize(
+    ("row_count", "width", "class_count"),
+    [(100, 64, 2), (150, 128, 5), (3_000, 32, 5), (300, 768, 4), (200, 1_100, 3)],
+)
+def test_accuracy_matches_scikit_learn(row_count, width, class_count, l2_penalty):
+    train = draw_rows(row_count, width, class_count, 1)
+    features, labels = draw_rows(4_000, width, class_count, 2)
+
+    weights = train_logistic(*train, class_count, l2_penalty=l2_penalty)
+
+    accuracy = np.mean((append_bias_column(features) @ weights.T).argmax(axis=1) == labels)
+    expected_accuracy = fit_estimator(*train, l2_penalty).score(features, labels)
+    assert accuracy == pytest.approx(expected_accuracy, abs=0.01)
+
+
+@pytest.mark.parametrize("l2_penalty", [1e6, 1e9, 1e12])
+def test_strong_penalty_keeps_the_order_of_the_rows(l2_penalty):
+    reference, train, validation, seller = (
+        draw_rows(row_count, 16, 3, seed)
+        for seed, row_count in enumerate((900, 100, 2_000, 6_000), 1)
+    )
+    context = build_context(fit_transform(*reference), *reference, 3)
+    table = quantize_rows(context.transform.project_rows(seller[0])), seller[1]
+    evidence = simulate_evidence(context, "seller", table, np.random.default_rng(0))
+    task = TaskData(*train, *validation, ModelSpec(l2_penalty=l2_penalty), "auroc")
+
+    valuation = Valuator(prepare_task(context, task)).value_request(
+        build_simulated_market(context, {"seller": evidence}),
+        ValuationRequest(("seller",)),
+        Tariff(),
+    )
+
+    def measure_auroc(*tables):
+        features, labels = map(np.concatenate, zip(*tables, strict=True))
+        center, deviations = train[0].mean(axis=0, dtype=float), train[0].std(axis=0)
+        estimator = fit_estimator((features - center) / deviations, labels, l2_penalty)
+        probabilities = estimator.predict_proba((validation[0] - center) / deviations)
+        return 100 * roc_auc_score(validation[1], probabilities, multi_class="ovr")
+
+    assert valuation.baseline_score == pytest.approx(measure_auroc(train), abs=1)
+    expected_gain = measure_auroc(train, seller) - measure_auroc(train)
+    assert valuation.predicted_gain == pytest.approx(expected_gain, abs=3)
