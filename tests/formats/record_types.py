@@ -5,7 +5,7 @@ from fnmatch import fnmatch
 from lattice_exchange.audit.segment import SegmentVersion
 from lattice_exchange.audit.sketch import Sketch
 from lattice_exchange.datasets.schema import Schema
-from lattice_exchange.exchange.audits import challenges, reports
+from lattice_exchange.exchange.audits import challenges, outcome, reports
 from lattice_exchange.exchange.enrollment import checkpoints, listings
 from lattice_exchange.exchange.enrollment.enrollment import Enrollment
 from lattice_exchange.exchange.gateway import consent, liveness, presence, rosters
@@ -15,6 +15,7 @@ from lattice_exchange.exchange.quotes import valuation_jobs
 from lattice_exchange.exchange.settlement import lineage_migration
 from lattice_exchange.exchange.settlement.purchases import Purchase, PurchasedModel
 from lattice_exchange.exchange.tasks import lineage_registry, task_quota
+from lattice_exchange.exchange.training import reservations
 from lattice_exchange.ledger import types as ledger_types
 from lattice_exchange.ledger.idempotency import Outcome
 from lattice_exchange.protocol.api import Dataset
@@ -26,6 +27,7 @@ from lattice_exchange.valuation.pilots.coordinator import PilotResult
 
 # None marks a document whose value is empty.
 DOCUMENT_TYPES = {
+    "audit/outcome/*": outcome._StoredVerdict,
     "audit/pending/*": challenges.PendingAudit,
     "audit/report/*": reports._StoredReport,
     "audit/review/*": reports._StoredReport,
@@ -56,6 +58,7 @@ DOCUMENT_TYPES = {
     "market/prior-sample": market_cache._PriorSample,
     "migration/lineages": lineage_migration._MigrationCheckpoint,
     "node/*": NodeStatus,
+    "pilot/reservation/*": reservations._Reservation,
     "presence/heartbeat/*": liveness._NodeHeartbeat,
     "presence/roster/*": rosters.Roster,
     "presence/seller/*": presence.Presence,

@@ -62,7 +62,7 @@ from lattice_exchange.exchange.tasks.network_store import NetworkStore
 from lattice_exchange.exchange.tasks.task_quota import TaskQuota
 from lattice_exchange.exchange.tasks.task_service import TaskService
 from lattice_exchange.exchange.tasks.task_store import TaskStore
-from lattice_exchange.exchange.training import solo_pilots
+from lattice_exchange.exchange.training import reservations, solo_pilots
 from lattice_exchange.exchange.training.runner import PilotRunner
 from lattice_exchange.exchange.training.solo_pilots import SoloPilotScheduler
 from lattice_exchange.exchange.worker_setup import initialize_worker
@@ -405,10 +405,15 @@ class ExchangeNode:
         await run_periodically(sweep_payments, SWEEP_INTERVAL_SECONDS)
 
     async def run_maintenance(self, _: Fence) -> None:
-        """Reconcile suspensions and purge every store's expired documents, until cancelled."""
+        """Reconcile suspensions, end reservations and purge expired documents, until cancelled."""
+
+        async def release_reservations() -> None:
+            await reservations.release_reservations(self.store, self.ledger, self.router)
+
         reconcile = self.suspensions.reconcile_suspensions
         await asyncio.gather(
             run_periodically(reconcile, suspensions.RECONCILE_INTERVAL_SECONDS),
+            run_periodically(release_reservations, reservations.RELEASE_INTERVAL_SECONDS),
             *map(_run_purges, [self.store, *self.buyer_stores.values()]),
         )
 

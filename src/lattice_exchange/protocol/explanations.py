@@ -5,12 +5,13 @@ from lattice_exchange.protocol.formatting import format_cents
 
 _VOID_CAUSES = {
     "audit_failed": "{party} failed its possession audit",
-    "audit_timeout": "{party} did not answer its possession audit in time",
+    "audit_timeout": "{party} did not answer its audit in time",
     "outcome_audit_failed": "{party} did not reproduce its pilot in an outcome audit",
     "commitment_replaced": "{party} no longer lists the quoted commitment",
     "purchase_refunded": "{party} refunded an earlier purchase that the quote builds on",
     "account_suspended": "{party} is suspended",
     "buyer_not_approved": "{party} no longer approves this buyer",
+    "purpose_not_approved": "{party} no longer approves the sale of its pilots",
     "hold_expired": "The hold expired before the audits ended",
 }
 

@@ -143,6 +143,15 @@ class Checkpoint(Message, frozen=True):
     answered_round_count: Count = 0
     decision_count: Count = 0
 
+    @property
+    def largest_value(self) -> float:
+        """The largest of its counts and divergences."""
+        values: list[float] = [self.counter, self.manifest_sequence]
+        values += [self.answered_round_count, self.decision_count]
+        for entry in self.spending:
+            values += [entry.release_count, *entry.divergences]
+        return max(values)
+
 
 class SegmentReference(Part, frozen=True):
     """One version of a segment. The enrolled version has its `segment_id` as `version_id`."""

@@ -21,6 +21,10 @@ MAX_INPUT_MAP_BYTES = 2 * 257 * 256
 MAX_RESIDUAL_SCALE = 1e3
 MAX_MAGNITUDE = 1e6  # Of a model parameter, a learning rate or a weight decay.
 PARAMETER_DTYPE = "<f4"
+# A seller frees a reservation that the exchange has neither used nor closed after this time.
+RESERVATION_SECONDS = 86_400.0
+# Starts the `pilot_id` of an outcome audit.
+OUTCOME_PILOT_PREFIX = "outcome-"
 
 Coefficient = Annotated[float, Meta(ge=0, le=MAX_MAGNITUDE)]
 MeanWeight = Annotated[float, Meta(ge=0, le=1)]

@@ -566,15 +566,13 @@ async def test_withheld_approval_voids_an_audited_payment_until_it_is_given(mark
         void_reasons.append(payment.void_reason)
 
     # The third payment reuses the second one's pilot.
-    assert void_reasons == ["outcome_audit_failed", None, None]
+    assert void_reasons == ["purpose_not_approved", None, None]
     assert await reports.count_failures(market.nodes[0].store, seller.seller_id) == 0
 
 
 @pytest.mark.parametrize("has_stored_shortfall", [True, False])
 @run_with_market(outcome_audit_share=1.0)
-async def test_seller_without_budget_is_judged_only_by_a_stored_pilot(
-    market, monkeypatch, has_stored_shortfall
-):
+async def test_reported_empty_budget_waives_no_audit(market, monkeypatch, has_stored_shortfall):
     seller, task_id = await market.add_listed_seller(), await create_task(market, 1 - LABELS)
     seller.logistic_step = 30 * build_step(market, 1 - LABELS)
     await wait_for_solo_pilots(market, seller)
@@ -587,7 +585,7 @@ async def test_seller_without_budget_is_judged_only_by_a_stored_pilot(
 
     payment = await market.pay_quote([seller], task_id=task_id, **RELIES_ON_PILOTS)
 
-    assert payment.void_reason == ("outcome_audit_failed" if has_stored_shortfall else None)
+    assert payment.void_reason == "outcome_audit_failed"
     assert len(seller.opened_sessions) == 2 + has_stored_shortfall
 
 

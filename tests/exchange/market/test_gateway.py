@@ -13,6 +13,7 @@ from lattice_exchange.exchange.background import run_in_background
 from lattice_exchange.exchange.gateway import token_bucket
 from lattice_exchange.exchange.gateway.relay_messages import AuditRequest, AuditVerdict
 from lattice_exchange.exchange.gateway.token_bucket import TokenBucket
+from lattice_exchange.privacy.accounting import ORDERS
 from lattice_exchange.protocol import certificates
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.api_operator import AdmissionRequest, PartyUpdate
@@ -192,7 +193,7 @@ async def test_suspension_at_one_node_disconnects_the_seller_from_another(market
 async def test_checkpoint_never_moves_backwards_at_any_node(market):
     seller = await market.add_seller(node_index=0)
     older = messages.Checkpoint(1, 1, ())
-    newer = messages.Checkpoint(2, 1, (messages.Spending(1, "pilot", (0.5,)),))
+    newer = messages.Checkpoint(2, 1, (messages.Spending(1, "pilot", (0.5,) * len(ORDERS)),))
     assert await seller.send_request(newer, messages.Checkpoint) == newer
 
     await seller.connect_to_gateway(node_index=1)

@@ -16,6 +16,11 @@ from lattice_exchange.audit.errors import INVALID_PROOF_CODES, check_length
 from lattice_exchange.audit.parameters import SEED_SIZE
 from lattice_exchange.audit.possession import PossessionChallenge, verify_possession
 from lattice_exchange.audit.segment import SegmentVersion
+from lattice_exchange.exchange.audits.locks import (
+    AUDIT_FAILED_REASON,
+    delist_if_locked,
+    delist_seller,
+)
 from lattice_exchange.exchange.audits.reports import build_report_puts, create_audit_id
 from lattice_exchange.exchange.background import Clock
 from lattice_exchange.exchange.gateway.outages import OutageTracker
@@ -34,8 +39,6 @@ from lattice_exchange.protocol.api_operator import AuditReport
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.seller_channel import RefusedError
 from lattice_exchange.store.base import Put, Store
-
-AUDIT_FAILED_REASON = "audit_failed"
 
 
 class PendingAudit(msgspec.Struct, frozen=True):
@@ -150,13 +153,13 @@ class Challenger:
         )
 
     async def record_verdict(self, audit: StoredAudit, failure: str | None) -> None:
-        """Store the report. A failure delists the commitment, and draws a seed for a successor."""
+        """Store the report. A failure delists the seller, and draws a seed for a successor."""
         seller_id, challenge = audit.seller_id, audit.pending.challenge
         payment_ids: set[str] = set()
         if failure is not None:
             payment_ids |= await self._find_held_payment_ids(audit.commitment_id)
             # Delisting comes first: after a crash here, the stored seed is sent again.
-            await self.ledger.delist_commitment(seller_id, audit.commitment_id, AUDIT_FAILED_REASON)
+            await delist_seller(self.ledger, seller_id, AUDIT_FAILED_REASON)
             payment_ids |= await self._find_held_payment_ids(audit.commitment_id)
         report = AuditReport(
             audit_id=challenge.audit_id,
@@ -175,6 +178,8 @@ class Challenger:
             puts, deletes = [*puts, Put(key, msgspec.msgpack.encode(successor_audit))], []
         await self.store.write_documents(puts, deletes, expected_revisions={key: audit.revision})
         self._verdict_counter.labels(report.kind, report.outcome).inc()
+        if failure is not None:
+            await delist_if_locked(self.config, self.store, self.ledger, seller_id)
 
     async def _find_pending(self, seller_id: str) -> PendingAudit | None:
         """Only a seller that has a pending audit needs the primary for its greeting."""

@@ -3,14 +3,22 @@
 Proofs tie a sketch to a table, but nothing ties a pilot's updates to it. A seller whose solo pilots
 were better than its table cannot repeat them at will, so a random share of the payments that rely
 on pilots must see them reproduced. A commitment's audit pilot is stored, and later audits reuse it.
+
+Several nodes may audit one payment at once. The first verdict that is stored binds all of them.
 """
 
 import asyncio
 import random
 import time
-from dataclasses import dataclass, replace
-from enum import Enum
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import dataclass
+from enum import StrEnum, auto
 
+import msgspec
+
+from lattice_exchange.exchange.audits.locks import OUTCOME_AUDIT_FAILED_REASON, delist_if_locked
+from lattice_exchange.exchange.audits.outcome_pilots import MissingPilot, OutcomePilots
 from lattice_exchange.exchange.audits.reports import build_report_puts, derive_audit_id
 from lattice_exchange.exchange.background import Clock
 from lattice_exchange.exchange.gateway.presence import PresenceView
@@ -19,45 +27,68 @@ from lattice_exchange.exchange.market.evidence import EvidenceStore
 from lattice_exchange.exchange.market.market_cache import MarketCache
 from lattice_exchange.exchange.market_config import MarketConfig
 from lattice_exchange.exchange.tasks.task_service import TaskService
-from lattice_exchange.exchange.training.runner import (
-    PilotJob,
-    PilotRunner,
-)
+from lattice_exchange.exchange.training.runner import PilotRunner
 from lattice_exchange.exchange.workers.cache_files import FilePath
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.types import Payment
 from lattice_exchange.protocol.api_operator import AuditReport
 from lattice_exchange.protocol.api_quotes import Quote, QuoteLine
-from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.specs import ModelKind
-from lattice_exchange.store.base import Store
-from lattice_exchange.valuation.pilots.coordinator import PilotPlan, PilotResult
+from lattice_exchange.store.base import Put, Store
+from lattice_exchange.valuation.pilots.coordinator import PilotResult
 from lattice_exchange.valuation.pilots.models import select_best_result
-from lattice_exchange.valuation.pilots.planning import PilotCandidate, plan_outcome_pilot
-from lattice_exchange.valuation.pilots.shortfall import (
-    has_operator_shortfall,
-    has_shortfall,
-    is_informative,
-)
-
-OUTCOME_AUDIT_FAILED_REASON = "outcome_audit_failed"
+from lattice_exchange.valuation.pilots.shortfall import has_operator_shortfall, has_shortfall
 
 _MIN_GAIN_AT_RISK = 0.5
 _UNAUDITED_TABLE_FACTOR = 3.0
 _HIGH_PRICE_POINTS = 10.0
 _MAX_AUDITED_LINE_COUNT = 4
+# An honest seller that has erased more of a class cannot repeat its earlier pilots on that class.
+_MAX_ERASED_SHARE = 1 / 3
+# Beyond the end of the payment's hold.
+_VERDICT_RETENTION_SECONDS = 7 * 86_400
 
 _random = random.SystemRandom()
 
 
-class _Verdict(Enum):
-    """The reason in a report. Sellers read it, so it has no figure from the buyer's task."""
+class _Verdict(StrEnum):
+    PASSED = auto()
+    NOT_REQUIRED = auto()
+    UNANSWERED = auto()
+    NOT_APPROVED = auto()
+    DECLINED = auto()
+    SHORTFALL = auto()
+    CONFIRMED_SHORTFALL = auto()
 
-    PASSED = ""
-    ABSENT = "the seller did not take part in the pilot"
-    SHORTFALL = "the pilot fell clearly short of the solo pilot on the buyer's task"
-    CONFIRMED_SHORTFALL = "the pilot fell clearly short of the solo pilot on the operator's task"
+
+class _StoredVerdict(msgspec.Struct, frozen=True):
+    verdict: _Verdict
+    format_version: int = 1
+
+
+_VERDICTS_WITHOUT_PILOT = {
+    MissingPilot.TOO_SMALL: _Verdict.NOT_REQUIRED,
+    MissingPilot.UNANSWERED: _Verdict.UNANSWERED,
+    MissingPilot.NOT_APPROVED: _Verdict.NOT_APPROVED,
+    MissingPilot.DECLINED: _Verdict.DECLINED,
+}
+# The other verdicts get no report. Sellers read these, so none has a figure from the buyer's task.
+_REPORT_REASONS = {
+    _Verdict.PASSED: "",
+    _Verdict.DECLINED: "the seller refused the pilot, or reported too little budget for it",
+    _Verdict.SHORTFALL: "the pilot fell clearly short of the solo pilot on the buyer's task",
+    _Verdict.CONFIRMED_SHORTFALL: (
+        "the pilot fell clearly short of the solo pilot on the operator's task"
+    ),
+}
+_VOID_REASONS = {
+    _Verdict.UNANSWERED: "audit_timeout",
+    _Verdict.NOT_APPROVED: "purpose_not_approved",
+    _Verdict.DECLINED: OUTCOME_AUDIT_FAILED_REASON,
+    _Verdict.SHORTFALL: OUTCOME_AUDIT_FAILED_REASON,
+    _Verdict.CONFIRMED_SHORTFALL: OUTCOME_AUDIT_FAILED_REASON,
+}
 
 
 @dataclass(kw_only=True)
@@ -75,9 +106,12 @@ class OutcomeAuditor:
     runner: PilotRunner
     clock: Clock = time.time
 
+    def __post_init__(self) -> None:
+        self._pilots = OutcomePilots(self.config, self.evidence, self.presence, self.runner)
+
     def draw_selection(self, quote: Quote) -> bool:
         """Decide at random whether to audit `quote`: more often for high prices and new tables."""
-        if quote.paid_gain - quote.surrogate_gain < _MIN_GAIN_AT_RISK:
+        if not _relies_on_pilots(quote):
             return False
         probability = self.config.outcome_audit_share
         probability *= max(1.0, quote.priced_gain / _HIGH_PRICE_POINTS)
@@ -85,110 +119,112 @@ class OutcomeAuditor:
             probability *= _UNAUDITED_TABLE_FACTOR
         return _random.random() < probability
 
-    async def audit_purchase(self, payment: Payment, quote: Quote) -> str | None:
-        """Audit the largest lines. Return the ID of a seller that fails, or None."""
-        task = await self.tasks.get_task(quote.buyer_id, quote.task_id)
+    async def select_lines(self, quote: Quote, *, is_drawn: bool) -> list[QuoteLine]:
+        """Return the largest lines if `is_drawn`, and those of sellers that owe an audit."""
+        if not _relies_on_pilots(quote):
+            return []
         await self.evidence.refresh_index()
-        lines = sorted(quote.lines, key=lambda line: -line.amount_cents)[:_MAX_AUDITED_LINE_COUNT]
+        lines = sorted(quote.lines, key=lambda line: -line.amount_cents)
+        drawn_count = _MAX_AUDITED_LINE_COUNT if is_drawn else 0
+        return [
+            line
+            for index, line in enumerate(lines)
+            if index < drawn_count or self.evidence.list_due_audits(line.seller_id)
+        ]
+
+    async def audit_lines(
+        self, payment: Payment, quote: Quote, lines: Sequence[QuoteLine]
+    ) -> tuple[str, str] | None:
+        """Return the void reason and the seller ID of a line that does not pass, or None."""
+        task = await self.tasks.get_task(quote.buyer_id, quote.task_id)
         verdicts = await asyncio.gather(
             *(self._audit_line(payment, quote, line, task.model.kind) for line in lines)
         )
-        results = zip(lines, verdicts, strict=True)
-        return next((line.seller_id for line, x in results if x is not _Verdict.PASSED), None)
+        for line, verdict in zip(lines, verdicts, strict=True):
+            if verdict in _VOID_REASONS:
+                return _VOID_REASONS[verdict], line.seller_id
+        return None
 
     async def _audit_line(
         self, payment: Payment, quote: Quote, line: QuoteLine, kind: ModelKind
     ) -> _Verdict:
+        key = f"audit/outcome/{payment.payment_id}/{line.seller_id}"
+        while (stored := await self.store.get_object(key, _StoredVerdict)) is None:
+            verdict = await self._reach_verdict(quote, line, kind)
+            expires_at = self.clock() + self.config.hold_seconds + _VERDICT_RETENTION_SECONDS
+            put = Put(key, msgspec.msgpack.encode(_StoredVerdict(verdict)), expires_at)
+            await self.store.write_documents(
+                [put, *self._build_report_puts(payment, line, verdict)],
+                expected_revisions={key: None},
+            )
+        if stored.verdict is _Verdict.CONFIRMED_SHORTFALL:
+            await delist_if_locked(self.config, self.store, self.ledger, line.seller_id)
+        return stored.verdict
+
+    async def _reach_verdict(self, quote: Quote, line: QuoteLine, kind: ModelKind) -> _Verdict:
         solo_ids = self.evidence.get_solo_pilot_ids(line.commitment_id)
         results = await self.evidence.get_pilot_results(solo_ids)
         if (solo := select_best_result(results, is_mlp=kind == "mlp")) is None:
-            return _Verdict.PASSED  # No pilot was priced.
-        if (presence := self.presence.sellers.get(line.seller_id)) is None:
-            # The payment stays held, and the sweep resumes it.
-            raise LatticeError(ErrorCode.UNAVAILABLE, f"seller {line.seller_id} is offline")
-        is_approved = "pilot" in presence.heartbeat.policy.approved_purposes
-        candidate = self.runner.build_candidate(line.seller_id, line.commitment_id, "pilot")
-        if not is_approved:
-            candidate = replace(candidate, remaining_rho=presence.heartbeat.budget.fresh_pilot_rho)
-        plan, is_affordable = await asyncio.to_thread(_plan_pilot, candidate, solo)
-        result = await self._get_pilot(plan, may_start=is_approved and is_affordable)
-        if result is None and not is_affordable:
-            return _Verdict.PASSED
-        verdict = _Verdict.ABSENT
-        if result is not None:
-            context_file = await self.market_cache.get_context_file()
-            task_file = await self.tasks.get_task_file(quote.buyer_id, quote.task_id)
-            verdict = await self.workers.run_urgent(
-                _compare_pilots, context_file, task_file, result, solo
-            )
-        await self._record_verdict(payment, line, verdict)
+            return _Verdict.NOT_REQUIRED  # No pilot was priced.
+        result = await self._pilots.get_pilot(line, solo)
+        if isinstance(result, MissingPilot):
+            return _VERDICTS_WITHOUT_PILOT[result]
+        verdict = await self.workers.run_urgent(
+            _compare_pilots,
+            await self.market_cache.get_context_file(),
+            await self.tasks.get_task_file(quote.buyer_id, quote.task_id),
+            result,
+            solo,
+            await self._find_depleted_classes(line.commitment_id),
+        )
+        await self._pilots.record_state(line, solo, is_due=False)
         return verdict
 
-    async def _get_pilot(self, plan: PilotPlan, *, may_start: bool) -> PilotResult | None:
-        """Return a stored or new pilot that ran to its end; None if the seller finishes none.
+    async def _find_depleted_classes(self, commitment_id: str) -> list[int]:
+        """Return the classes of which the seller has erased more than `_MAX_ERASED_SHARE`."""
+        tested_counts: Counter[int] = Counter()
+        erased_counts: Counter[int] = Counter()
+        for version in await self.evidence.get_versions(commitment_id):
+            header = version.header
+            tested_counts.update(dict(zip(header.class_ids, header.tested_counts, strict=True)))
+            erased_counts.update(dict(zip(header.class_ids, version.erased_counts, strict=True)))
+        return [
+            x for x, count in erased_counts.items() if count > _MAX_ERASED_SHARE * tested_counts[x]
+        ]
 
-        An outage can end a pilot early. Its under-trained model is no evidence against the seller.
-        """
-        truncated_ids: set[str] = set()
-        while (attempt := self.runner.choose_attempt(plan, truncated_ids)) is not None:
-            is_new = self.evidence.get_pilot_entry(attempt.pilot_id) is None
-            if is_new and not may_start:
-                break
-            if is_new:
-                job = await self.runner.submit_job(PilotJob("outcome", attempt))
-                await self.runner.run_job(job)
-            (result,) = await self.evidence.get_pilot_results([attempt.pilot_id])
-            if result.is_complete:
-                return result
-            if is_new:
-                break
-            truncated_ids.add(attempt.pilot_id)
-        return None
-
-    async def _record_verdict(self, payment: Payment, line: QuoteLine, verdict: _Verdict) -> None:
-        """Log the result. A buyer chose its task, so only the operator's task marks a seller."""
-        commitment = await self.evidence.get_commitment(line.commitment_id)
-        # An honest seller that has erased much of a class cannot repeat its earlier pilots.
-        is_marked = verdict is _Verdict.CONFIRMED_SHORTFALL and not commitment.erased_counts
+    def _build_report_puts(self, payment: Payment, line: QuoteLine, verdict: _Verdict) -> list[Put]:
+        """A buyer chose its task, so only the operator's task marks a seller."""
+        if verdict not in _REPORT_REASONS:
+            return []
         report = AuditReport(
             audit_id=derive_audit_id(payment.created_at, f"{payment.payment_id}/{line.seller_id}"),
             seller_id=line.seller_id,
             commitment_id=line.commitment_id,
             kind="outcome",
             outcome="passed" if verdict is _Verdict.PASSED else "failed",
-            reason=verdict.value,
+            reason=_REPORT_REASONS[verdict],
             created_at=self.clock(),
             payment_id=payment.payment_id,
         )
-        await self.store.put_many(build_report_puts(report, counts_against_seller=is_marked))
-        if not is_marked:
-            return
-        # A reissue, an erasure or an append during the audit keeps the contradicted pilot.
-        listing = (await self.ledger.get_catalogue()).listings.get(line.seller_id)
-        await self.evidence.refresh_index()
-        if listing and self.evidence.is_evidence_for(line.commitment_id, listing.commitment_id):
-            await self.ledger.delist_commitment(
-                line.seller_id, listing.commitment_id, OUTCOME_AUDIT_FAILED_REASON
-            )
+        is_marked = verdict is _Verdict.CONFIRMED_SHORTFALL
+        return build_report_puts(report, counts_against_seller=is_marked)
 
 
-def _plan_pilot(candidate: PilotCandidate, solo: PilotResult) -> tuple[PilotPlan, bool]:
-    """Return a plan, and whether the seller's budget pays for an informative one.
-
-    Even without any budget, the plan has the ID under which an earlier pilot was stored.
-    """
-    if (plan := plan_outcome_pilot(candidate, solo)) is None:
-        return _plan_pilot(replace(candidate, remaining_rho=1.0), solo)[0], False
-    return plan, is_informative(plan)
+def _relies_on_pilots(quote: Quote) -> bool:
+    return quote.paid_gain - quote.surrogate_gain >= _MIN_GAIN_AT_RISK
 
 
 def _compare_pilots(
-    context_file: FilePath, task_file: FilePath, audit: PilotResult, solo: PilotResult
+    context_file: FilePath,
+    task_file: FilePath,
+    audit: PilotResult,
+    solo: PilotResult,
+    depleted_class_ids: Sequence[int],
 ) -> _Verdict:
     task = worker_state.load_task(task_file)
     rows = task.restore_validation_rows()
     if not has_shortfall(task.scorer, rows, audit, solo, task.merge_classes):
         return _Verdict.PASSED
     context = worker_state.load_shared_object(context_file)
-    is_confirmed = has_operator_shortfall(context, audit, solo)
+    is_confirmed = has_operator_shortfall(context, audit, solo, depleted_class_ids)
     return _Verdict.CONFIRMED_SHORTFALL if is_confirmed else _Verdict.SHORTFALL

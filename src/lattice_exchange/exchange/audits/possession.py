@@ -9,10 +9,8 @@ import random
 import time
 from dataclasses import dataclass
 
-from lattice_exchange.exchange.audits.challenges import (
-    AUDIT_FAILED_REASON,
-    Challenger,
-)
+from lattice_exchange.exchange.audits.challenges import Challenger
+from lattice_exchange.exchange.audits.locks import AUDIT_FAILED_REASON
 from lattice_exchange.exchange.gateway.consent_feed import ConsentFeed
 from lattice_exchange.exchange.gateway.relay_messages import (
     AuditOutcome,
@@ -158,9 +156,10 @@ class PossessionAuditor:
             return "replaced" if error.cause == RefusalCode.SUPERSEDED else "unresponsive"
         finally:
             progress.is_waiting_for_seller = False
-        failure = await self.challenger.find_failure(audit, answer)
-        await self.challenger.record_verdict(audit, failure)
-        session.set_audit_overdue(False)
+        async with session.listing_lock:
+            failure = await self.challenger.find_failure(audit, answer)
+            await self.challenger.record_verdict(audit, failure)
+            session.set_audit_overdue(False)
         if failure is not None:
             return "failed"
         if audit.is_fresh:  # An older seed may predate the holds.

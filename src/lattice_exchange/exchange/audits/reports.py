@@ -3,7 +3,7 @@
 import hashlib
 import secrets
 import time
-from collections import Counter
+from collections import defaultdict
 
 import msgspec
 
@@ -47,19 +47,28 @@ def build_report_puts(report: AuditReport, *, counts_against_seller: bool = True
     operator_copy = msgspec.msgpack.encode(_StoredReport(report))
     puts = [Put(seller_key, seller_copy), Put(_FAILURE_PREFIX + report.audit_id, operator_copy)]
     if counts_against_seller:
-        puts.append(Put(_build_counted_prefix(report.seller_id) + report.audit_id, b""))
+        puts.append(
+            Put(_build_counted_prefix(report.seller_id) + report.audit_id, report.kind.encode())
+        )
     return puts
 
 
 async def count_failures(store: Store, seller_id: str) -> int:
     """Return the number of audits that `seller_id` has failed after the latest reinstated one."""
-    return len(await store.scan_documents(_build_counted_prefix(seller_id)))
+    return len(await list_failure_kinds(store, seller_id))
 
 
-async def count_failures_by_seller(store: Store) -> Counter[str]:
-    """Return the result of `count_failures` for all sellers, in one scan."""
-    keys = [document.key async for document in store.iterate_documents(_COUNTED_PREFIX)]
-    return Counter(key.split("/")[-2] for key in keys)
+async def list_failure_kinds(store: Store, seller_id: str) -> list[str]:
+    """Return the kind of each audit in `count_failures`; empty for a failure of release 0.2.0."""
+    return [x.value.decode() for x in await store.scan_documents(_build_counted_prefix(seller_id))]
+
+
+async def list_failure_kinds_by_seller(store: Store) -> defaultdict[str, list[str]]:
+    """Return the result of `list_failure_kinds` for all sellers, in one scan."""
+    kinds = defaultdict(list)
+    async for document in store.iterate_documents(_COUNTED_PREFIX):
+        kinds[document.key.split("/")[-2]].append(document.value.decode())
+    return kinds
 
 
 async def list_seller_reports(

@@ -6,8 +6,15 @@ its disk from a backup does not give it back any budget.
 
 import msgspec
 
-from lattice_exchange.protocol.seller_messages import Checkpoint
+from lattice_exchange.privacy.accounting import ORDERS
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.seller_messages import MAX_ADOPTED_VALUE, Checkpoint
 from lattice_exchange.store.base import Store
+
+# A seller must be able to adopt whatever a stolen key has stored, and to count on from it. Above
+# `_MAX_FREE_VALUE`, a value therefore rises too slowly ever to reach `MAX_ADOPTED_VALUE`.
+_MAX_FREE_VALUE = 2**40
+_MAX_INCREMENT = 2**10
 
 
 class _StoredCheckpoint(msgspec.Struct, frozen=True):
@@ -18,19 +25,36 @@ class _StoredCheckpoint(msgspec.Struct, frozen=True):
 async def get_checkpoint(store: Store, seller_id: str) -> Checkpoint | None:
     """Return the checkpoint with the highest counter that `seller_id` has sent."""
     document = await store.get_monotonic(_build_key(seller_id))
-    return None if document is None else document.decode(_StoredCheckpoint).checkpoint
+    return None if document is None else _find_adoptable(document.decode(_StoredCheckpoint))
 
 
 async def advance_checkpoint(store: Store, seller_id: str, checkpoint: Checkpoint) -> Checkpoint:
     """Store `checkpoint` if its counter exceeds the stored one, and return what is then stored."""
 
     def choose_newer(stored: _StoredCheckpoint | None) -> _StoredCheckpoint:
-        if stored is not None and stored.checkpoint.counter >= checkpoint.counter:
-            return stored
+        previous = None if stored is None else _find_adoptable(stored)
+        if previous is not None and previous.counter >= checkpoint.counter:
+            return _StoredCheckpoint(previous)
+        max_value = max(previous.largest_value if previous else 0, _MAX_FREE_VALUE) + _MAX_INCREMENT
+        if not _is_valid(checkpoint, max_value):
+            raise LatticeError(
+                ErrorCode.INVALID_REQUEST,
+                f"expected {len(ORDERS)} divergences an entry, and values up to {max_value=}",
+            )
         return _StoredCheckpoint(checkpoint)
 
     stored = await store.update_object(_build_key(seller_id), _StoredCheckpoint, choose_newer)
     return stored.checkpoint
+
+
+def _find_adoptable(stored: _StoredCheckpoint) -> Checkpoint | None:
+    """Release 0.2.0 also stored checkpoints that a seller refuses."""
+    return stored.checkpoint if _is_valid(stored.checkpoint, MAX_ADOPTED_VALUE) else None
+
+
+def _is_valid(checkpoint: Checkpoint, max_value: float) -> bool:
+    has_all_orders = all(len(entry.divergences) == len(ORDERS) for entry in checkpoint.spending)
+    return has_all_orders and checkpoint.largest_value <= max_value
 
 
 def _build_key(seller_id: str) -> str:

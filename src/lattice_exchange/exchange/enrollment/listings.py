@@ -15,7 +15,7 @@ from lattice_exchange.audit.errors import INVALID_PROOF_CODES
 from lattice_exchange.audit.segment import SegmentVersion
 from lattice_exchange.audit.segment_list import check_segment_list
 from lattice_exchange.exchange.audits import reports
-from lattice_exchange.exchange.audits.outcome import OUTCOME_AUDIT_FAILED_REASON
+from lattice_exchange.exchange.audits.locks import delist_if_locked, is_locked
 from lattice_exchange.exchange.background import Clock
 from lattice_exchange.exchange.market import market_jobs
 from lattice_exchange.exchange.market.evidence import CommitmentEntry, EvidenceStore
@@ -106,10 +106,11 @@ class ListingService:
             # A concurrent request has changed the listing, and the reply reports its result.
             if error.code is not ErrorCode.COMMITMENT_REPLACED:
                 raise
+        await delist_if_locked(self.config, self.store, self.ledger, seller_id)
 
     async def _check_relisting(self, delisted: Listing) -> None:
-        failure_count = await reports.count_failures(self.store, delisted.seller_id)
-        if failure_count >= get_max_failure_count(self.config, delisted):
+        failure_kinds = await reports.list_failure_kinds(self.store, delisted.seller_id)
+        if is_locked(self.config, failure_kinds, delisted):
             raise RefusedError(RefusalCode.NOT_APPROVED)
 
     async def _build_commitment(self, seller_id: str, segments: Segments) -> CommitmentEntry:
@@ -160,15 +161,6 @@ class ListingService:
             return _UpdateUsage(usage.reset_at, usage.byte_count + byte_count)
 
         await self.store.update_object(f"update-usage/{seller_id}", _UpdateUsage, add_bytes)
-
-
-def get_max_failure_count(config: MarketConfig, listing: Listing | None) -> int:
-    """Return the number of failed audits at which a delisted seller needs an operator's review.
-
-    A relisted segment keeps its pilots, so one outcome audit that contradicts them is enough.
-    """
-    is_contradicted = listing and listing.delisting_reason == OUTCOME_AUDIT_FAILED_REASON
-    return 1 if is_contradicted else config.max_failure_count
 
 
 def _verify_update(previous: SegmentVersion, encoded_update: bytes) -> SegmentVersion:

@@ -64,8 +64,9 @@ class SellerRequestHandler:
             case messages.SegmentUpdate():
                 await self.listings.accept_update(seller_id, request.update)
             case messages.PublishListing():
-                state = await self.listings.publish_listing(seller_id, request)
-                await self.challenger.refresh_overdue_flag(session)
+                async with session.listing_lock:
+                    state = await self.listings.publish_listing(seller_id, request)
+                    await self.challenger.refresh_overdue_flag(session)
                 return state
             case _:
                 raise RefusedError(messages.RefusalCode.INVALID_REQUEST)

@@ -7,9 +7,9 @@ from typing import Literal
 
 import msgspec
 
-from lattice_exchange.exchange.audits.reports import count_failures_by_seller
+from lattice_exchange.exchange.audits.locks import is_locked
+from lattice_exchange.exchange.audits.reports import list_failure_kinds_by_seller
 from lattice_exchange.exchange.enrollment.enrollment import Enrollment, get_enrollments
-from lattice_exchange.exchange.enrollment.listings import get_max_failure_count
 from lattice_exchange.exchange.gateway.presence import Presence, PresenceView
 from lattice_exchange.exchange.market.evidence import EvidenceStore
 from lattice_exchange.exchange.market_config import MarketConfig
@@ -40,7 +40,7 @@ class SellerStatusReader:
         listings = dict((await self.ledger.get_catalogue()).listings)
         await asyncio.gather(self.evidence.refresh_index(), self.directory.refresh_state())
         enrollments = await get_enrollments(self.store, seller_ids)
-        failure_counts = await count_failures_by_seller(self.store)
+        failure_kinds = await list_failure_kinds_by_seller(self.store)
         for seller_id in enrollments.keys() - listings.keys():
             if enrollments[seller_id].status == "passed" and (
                 listing := await self.ledger.get_listing(seller_id)
@@ -52,15 +52,16 @@ class SellerStatusReader:
                 listings.get(key),
                 enrollments.get(key),
                 presences.get(key),
-                failure_counts[key],
+                failure_kinds[key],
             )
             for key in seller_ids
         ]
 
     def _describe_lockout(
-        self, listing: Listing | None, enrollment: Enrollment | None, failure_count: int
+        self, listing: Listing | None, enrollment: Enrollment | None, failure_kinds: list[str]
     ) -> str | None:
-        if failure_count >= get_max_failure_count(self.config, listing):
+        if is_locked(self.config, failure_kinds, listing):
+            failure_count = len(failure_kinds)
             return f"locked out by failed audits ({failure_count}) until the operator reinstates it"
         if enrollment is not None and enrollment.manifest_count >= self.config.max_manifest_count:
             return f"locked out by the limit max_manifest_count={self.config.max_manifest_count}"
@@ -72,10 +73,10 @@ class SellerStatusReader:
         listing: Listing | None,
         enrollment: Enrollment | None,
         presence: Presence | None,
-        failure_count: int,
+        failure_kinds: list[str],
     ) -> SellerStatus:
         state, reason = _classify_state(listing, enrollment, presence)
-        if lockout := self._describe_lockout(listing, enrollment, failure_count):
+        if lockout := self._describe_lockout(listing, enrollment, failure_kinds):
             state, reason = ("listed" if state == "listed" else "locked"), lockout
         party = self.directory.get_party(seller_id)
         is_paused = party is not None and party.paused

@@ -1,5 +1,6 @@
 """One seller's connection to this node."""
 
+import asyncio
 import time
 from collections.abc import Iterable
 from contextlib import suppress
@@ -78,6 +79,7 @@ class SellerSession:
             after a heartbeat does.
         session_number: That of the seller's `Hello`, or None before it.
         overlap_seconds: Time for which another process of the seller has also been connected.
+        listing_lock: Orders the verdict on an audit answer before a later change of the listing.
         tasks: Work that ends with the connection.
     """
 
@@ -104,6 +106,7 @@ class SellerSession:
         self.is_disconnected = self.is_closed = False
         self._encoded_heartbeat = b""
         self._request_tokens = TokenBucket(_REQUESTS_PER_SECOND, _MAX_REQUEST_BURST)
+        self.listing_lock = asyncio.Lock()
         self.tasks: KeyedTasks[None] = KeyedTasks(f"seller {seller_id}")
 
     def adopt_presence(

@@ -63,8 +63,8 @@ async def list_sellers(
     """List the sellers that have a current commitment, in order of their IDs."""
     listings = (await call.services.ledger.get_catalogue()).listings
     await call.services.evidence.refresh_index()
-    await call.services.selector.refresh_presence()
     page = slice_page(sorted(listings), str, cursor, limit)
+    await call.services.selector.prepare_reasons(page.items)
     buyer_id = call.identity.party_id if call.identity.role == "buyer" else None
     entries = [_describe_listing(call.services, listings[key], buyer_id) for key in page.items]
     return Page(entries, page.next_cursor)

@@ -88,7 +88,23 @@ class ReissueEntry(msgspec.Struct, frozen=True, tag="reissue"):
     format_version: int = 1
 
 
-_Entry = SketchEntry | PilotEntry | CommitmentEntry | ReissueEntry
+class OutcomeAuditEntry(msgspec.Struct, frozen=True, tag="outcome_audit"):
+    """Whether a seller owes the repetition of a solo pilot. The pilot's latest entry applies.
+
+    Attributes:
+        table_id: That of the audited commitment.
+        declined_rho: The pilot budget that the seller reported when it declined, if it did.
+    """
+
+    seller_id: str
+    solo_pilot_id: str
+    table_id: str
+    is_due: bool
+    declined_rho: float | None = None
+    format_version: int = 1
+
+
+_Entry = SketchEntry | PilotEntry | CommitmentEntry | ReissueEntry | OutcomeAuditEntry
 
 
 class EvidenceStore:
@@ -110,6 +126,8 @@ class EvidenceStore:
         # By kind and first segment ID: (pilot ID, table ID).
         self._table_pilots: defaultdict[tuple[str, str], list[tuple[str, str]]] = defaultdict(list)
         self._training_jobs: list[PilotEntry] = []
+        # By seller ID and solo pilot ID.
+        self._due_audits: dict[str, dict[str, OutcomeAuditEntry]] = {}
         self._log = LogFollower(store, LOG_PREFIX, self._index_records)
         self._appends: Batcher[_Entry, None] = Batcher(
             self._append_record, max_batch_size=_MAX_RECORD_ENTRY_COUNT
@@ -162,6 +180,10 @@ class EvidenceStore:
     def has_outcome_pilot(self, commitment_id: str) -> bool:
         """Return whether segments of `commitment_id` have completed an outcome audit's pilot."""
         return bool(self._list_pilot_ids("outcome", commitment_id))
+
+    def list_due_audits(self, seller_id: str) -> list[OutcomeAuditEntry]:
+        """Return the outcome audits of `seller_id` that have begun and have not been scored."""
+        return list(self._due_audits.get(seller_id, {}).values())
 
     async def get_commitment(self, commitment_id: str) -> CommitmentEntry:
         """Return the segments of a commitment that is or was listed."""
@@ -255,6 +277,10 @@ class EvidenceStore:
         )
         await self._appends.submit_request(entry)
 
+    async def record_outcome_audit(self, entry: OutcomeAuditEntry) -> None:
+        """Store `entry`, unless it changes nothing."""
+        await self._appends.submit_request(entry)
+
     def _collect_segment_ids(self, commitment_ids: Iterable[str]) -> set[str]:
         return {key for item in commitment_ids for key in self.get_segment_ids(item)}
 
@@ -277,9 +303,12 @@ class EvidenceStore:
         """Claim the next record number for the new `entries`, backing off from other nodes."""
         delays = iterate_backoff_delays(*_BACKOFF_SECONDS)
         await self.refresh_index()
-        while new_entries := [x for x in dict.fromkeys(entries) if not self._is_indexed(x)]:
+        unstored = dict.fromkeys(entries)
+        while new_entries := [x for x in unstored if not self._is_indexed(x)]:
             key = _build_log_key(self.version + 1)
-            if not await self._store.put_if_absent(key, msgspec.msgpack.encode(new_entries)):
+            if await self._store.put_if_absent(key, msgspec.msgpack.encode(new_entries)):
+                unstored.clear()  # Of two entries about one audit, only the later is indexed.
+            else:
                 await asyncio.sleep(next(delays))
             await self.refresh_index()
         return [None] * len(entries)
@@ -293,6 +322,9 @@ class EvidenceStore:
     def _is_indexed(self, entry: _Entry) -> bool:
         if isinstance(entry, PilotEntry):
             return entry.pilot_id in self._pilots
+        if isinstance(entry, OutcomeAuditEntry):
+            due_entry = self._due_audits.get(entry.seller_id, {}).get(entry.solo_pilot_id)
+            return due_entry == (entry if entry.is_due else None)
         return entry.commitment_id in self._commitments
 
     def _index_entry(self, entry: _Entry) -> None:
@@ -309,6 +341,10 @@ class EvidenceStore:
                 self._index_commitment(entry)
             case PilotEntry():
                 self._index_pilot(entry)
+            case OutcomeAuditEntry(is_due=True):
+                self._due_audits.setdefault(entry.seller_id, {})[entry.solo_pilot_id] = entry
+            case OutcomeAuditEntry():
+                self._due_audits.get(entry.seller_id, {}).pop(entry.solo_pilot_id, None)
 
     def _index_commitment(self, entry: CommitmentEntry) -> None:
         self._commitments[entry.commitment_id] = entry

@@ -110,6 +110,13 @@ class SellerSelector:
             raise LatticeError(ErrorCode.UNAVAILABLE, "the node is building its market cache")
         self._presence_feed.require_known(snapshot.profiles)
 
+    async def prepare_reasons(self, seller_ids: Sequence[str]) -> None:
+        """Make `get_unavailable_reason` true for these listed sellers, or raise `unavailable`."""
+        if seller_ids and self._market_cache.snapshot is None:
+            await self._market_cache.refresh_snapshot()
+        await self.refresh_presence()
+        self._presence_feed.require_known(seller_ids)
+
     async def refresh_presence(self) -> None:
         """Bring `get_unavailable_reason` up to date with the sellers' connections."""
         await self._presence_feed.catch_up()

@@ -88,7 +88,7 @@ class DeliveryService:
         if is_undecided and (job := await self.jobs.plan_job(payment_id, purchase.decode_quote())):
             purchase = await self._purchases.record_job(payment_id, job)
         if purchase.job is not None:
-            await self.runner.reserve_budgets(purchase.job)
+            await self.runner.reserve_budgets(purchase.job, payment_id)
         return purchase
 
     async def cancel_job(self, payment_id: str) -> None:

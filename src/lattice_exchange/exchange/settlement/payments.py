@@ -12,8 +12,8 @@ from typing import NamedTuple
 
 from prometheus_client import Counter
 
-from lattice_exchange.exchange.audits.challenges import AUDIT_FAILED_REASON
-from lattice_exchange.exchange.audits.outcome import OUTCOME_AUDIT_FAILED_REASON, OutcomeAuditor
+from lattice_exchange.exchange.audits.locks import AUDIT_FAILED_REASON
+from lattice_exchange.exchange.audits.outcome import OutcomeAuditor
 from lattice_exchange.exchange.audits.possession import PossessionAuditor
 from lattice_exchange.exchange.errors import RateLimitError
 from lattice_exchange.exchange.gateway.presence_feed import PresenceFeed
@@ -226,14 +226,17 @@ class PaymentService:
         return payment
 
     async def _audit_outcome(self, payment: Payment, purchase: Purchase) -> _VoidCause | None:
-        """Return a cause if the purchase was drawn for an outcome audit and fails it."""
-        if purchase.is_confirmed or not purchase.needs_outcome_audit:
+        """Return a cause if the purchase needs an outcome audit and does not pass it."""
+        if purchase.is_confirmed:
+            return None
+        auditor, quote = self.outcome_auditor, purchase.decode_quote()
+        if not (lines := await auditor.select_lines(quote, is_drawn=purchase.needs_outcome_audit)):
             return None
         # The audit spends the sellers' privacy, so it runs only for a payment that can settle.
         if cause := await self._check_parties(payment):
             return cause
-        seller_id = await self.outcome_auditor.audit_purchase(payment, purchase.decode_quote())
-        return None if seller_id is None else _VoidCause(OUTCOME_AUDIT_FAILED_REASON, seller_id)
+        failure = await auditor.audit_lines(payment, quote, lines)
+        return None if failure is None else _VoidCause(*failure)
 
     async def _check_parties(self, payment: Payment) -> _VoidCause | None:
         """Return a cause if a party is inactive, or a clinic has withdrawn its approval."""

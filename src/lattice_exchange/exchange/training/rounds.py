@@ -21,6 +21,14 @@ from lattice_exchange.valuation.pilots.coordinator import Participant, PilotPlan
 _MIN_GRACE_SECONDS = 10.0
 _GRACE_FACTOR = 4.0
 _CLOSE_TIMEOUT_SECONDS = 2.0
+# An erasure, a retirement, or a restore of either side ends a seller's sessions.
+_LOST_SESSION_REFUSALS = frozenset(
+    {
+        messages.RefusalCode.UNKNOWN_PILOT,
+        messages.RefusalCode.UNKNOWN_COMMITMENT,
+        messages.RefusalCode.CONFLICT,
+    }
+)
 
 
 class Federation:
@@ -51,6 +59,10 @@ class Federation:
     def can_reach_quorum(self) -> bool:
         """Return whether enough participants have not refused."""
         return len(self._plan.participants) - len(self.refusals) >= self._plan.quorum
+
+    def has_lost_session(self) -> bool:
+        """Return whether a seller has refused only because it cannot continue under this ID."""
+        return not _LOST_SESSION_REFUSALS.isdisjoint(self.refusals.values())
 
     async def reserve_budgets(self) -> None:
         """Have each participant that can be reached reserve the pilot's whole privacy cost."""
@@ -90,15 +102,10 @@ class Federation:
 
     async def close_sessions(self) -> None:
         """Let the participants that can be reached delete their state for this pilot."""
-        request = CloseTraining(self._plan.pilot_id)
-
-        async def try_close(participant: Participant) -> None:
-            with suppress(SellerUnresponsiveError, RefusedError):
-                await self._router.request_seller(
-                    participant.seller_id, request, messages.Acknowledgement, _CLOSE_TIMEOUT_SECONDS
-                )
-
-        await asyncio.gather(*map(try_close, self._plan.participants))
+        plan = self._plan
+        await asyncio.gather(
+            *(close_session(self._router, x.seller_id, plan.pilot_id) for x in plan.participants)
+        )
 
     async def _request_update(
         self, participant: Participant, request: RoundRequest
@@ -153,3 +160,15 @@ class Federation:
         )
         self._latest_round_indices[participant.seller_id] = opened.next_round_index - 1
         return opened.next_round_index - 1
+
+
+async def close_session(router: SellerRouter, seller_id: str, pilot_id: str) -> bool:
+    """Ask a seller to end its session of `pilot_id`, and return whether it has answered."""
+    try:
+        with suppress(RefusedError):
+            await router.request_seller(
+                seller_id, CloseTraining(pilot_id), messages.Acknowledgement, _CLOSE_TIMEOUT_SECONDS
+            )
+    except SellerUnresponsiveError:
+        return False
+    return True

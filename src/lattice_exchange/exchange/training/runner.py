@@ -8,7 +8,7 @@ from its stored update at no further privacy cost.
 import asyncio
 from collections.abc import Container
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 
 import msgspec
@@ -16,10 +16,13 @@ import structlog
 
 from lattice_exchange.exchange.gateway.presence import PresenceView
 from lattice_exchange.exchange.gateway.router import SellerRouter
+from lattice_exchange.exchange.gateway.session import SellerUnresponsiveError
 from lattice_exchange.exchange.market.evidence import EvidenceStore, PilotEntry, PilotKind
 from lattice_exchange.exchange.market.market_cache import MarketCache
 from lattice_exchange.exchange.market_config import MarketConfig
 from lattice_exchange.exchange.training.initialization import initialize_pilot
+from lattice_exchange.exchange.training.pilot_credit import credit_pilot
+from lattice_exchange.exchange.training.reservations import record_reservation
 from lattice_exchange.exchange.training.rounds import Federation
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
@@ -45,12 +48,17 @@ _logger = structlog.get_logger()
 
 
 class PilotJob(msgspec.Struct, frozen=True):
-    """A plan that has been committed to. Its participants name their tables' original IDs."""
+    """A plan that has been committed to. Its participants name their tables' original IDs.
+
+    Attributes:
+        remainder: For a solo pilot, see `credit_pilot`.
+    """
 
     kind: PilotKind
     plan: pilots.PilotPlan
     buyer_id: str | None = None
     format_version: int = 1
+    remainder: PilotCandidate | None = None
 
     @property
     def key(self) -> str:
@@ -76,12 +84,21 @@ class PilotRunner:
         self, seller_id: str, commitment_id: str, purpose: TrainingPurpose
     ) -> PilotCandidate:
         """Describe a commitment to the planner. It has no budget if offline or not approved."""
-        table_id = self.evidence.get_table_id(commitment_id)
-        row_count = self.evidence.get_row_count(commitment_id)
+        candidate = self.build_reported_candidate(seller_id, commitment_id, purpose)
         presence = self.presence.sellers.get(seller_id)
         if presence is None or purpose not in presence.heartbeat.policy.approved_purposes:
+            return replace(candidate, remaining_rho=0.0)
+        return candidate
+
+    def build_reported_candidate(
+        self, seller_id: str, commitment_id: str, purpose: TrainingPurpose
+    ) -> PilotCandidate:
+        """Describe a commitment with the budget of the seller's newest heartbeat, if it has one."""
+        table_id = self.evidence.get_table_id(commitment_id)
+        row_count = self.evidence.get_row_count(commitment_id)
+        if (consent := self.presence.consents.get(seller_id)) is None:
             return PilotCandidate(seller_id, table_id, row_count, remaining_rho=0.0)
-        budget = presence.heartbeat.budget
+        budget = consent.heartbeat.budget
         rho, row_weight = {
             "pilot": (budget.fresh_pilot_rho, budget.pilot_row_weight),
             "training": (budget.fresh_training_rho, budget.training_row_weight),
@@ -118,13 +135,15 @@ class PilotRunner:
 
     async def list_jobs(self, kind: PilotKind, seller_id: str | None = None) -> list[PilotJob]:
         """Return the stored jobs of `kind`. Solo pilots are listed for one `seller_id`."""
-        prefix = _build_job_prefix(kind, seller_id)
-        return [
-            document.decode(PilotJob) async for document in self.store.iterate_documents(prefix)
-        ]
+        return await self._scan_jobs(_build_job_prefix(kind, seller_id))
 
-    async def reserve_budgets(self, job: PilotJob) -> None:
+    async def list_attempts(self, plan: pilots.PilotPlan) -> list[PilotJob]:
+        """Return the stored attempts at the outcome pilot `plan`."""
+        return await self._scan_jobs(PilotJob("outcome", plan).key)
+
+    async def reserve_budgets(self, job: PilotJob, payment_id: str) -> None:
         """Have the participants reserve the privacy cost of `job`, which need not be submitted."""
+        await record_reservation(self.store, payment_id, job.plan)
         await self._build_federation(job).reserve_budgets()
 
     async def count_completed_rounds(self, job: PilotJob) -> int:
@@ -138,7 +157,11 @@ class PilotRunner:
         await self._build_federation(job).close_sessions()
 
     async def run_job(self, job: PilotJob) -> PilotEntry:
-        """Run a stored job, or wait while another node does, and return its evidence entry."""
+        """Run a stored job, or wait while another node does, and return its evidence entry.
+
+        Raises:
+            SellerUnresponsiveError: The seller of an outcome pilot is silent. The job stays stored.
+        """
         pilot_id = job.plan.pilot_id
         while True:
             try:
@@ -151,6 +174,9 @@ class PilotRunner:
             except StoreError as error:
                 _logger.warning("pilot_interrupted", pilot_id=pilot_id, error=str(error))
             await asyncio.sleep(_RETRY_DELAY_SECONDS)
+
+    async def _scan_jobs(self, prefix: str) -> list[PilotJob]:
+        return [item.decode(PilotJob) async for item in self.store.iterate_documents(prefix)]
 
     def _build_federation(self, job: PilotJob) -> Federation:
         return Federation(self.router, job.plan, job.buyer_id, self.config.round_timeout_seconds)
@@ -176,7 +202,20 @@ class PilotRunner:
                 state = await self._run_rounds(job, federation, fence)
             finally:
                 await federation.cancel_requests()
-            await evidence.record_pilot(job.kind, pilots.finish_pilot(plan, state), fence)
+            result = pilots.finish_pilot(plan, state)
+            if job.kind == "solo" and result.checkpoints:
+                sketch = await evidence.get_sketch(plan.participants[0].commitment_id)
+                round_count = min(state.round_index, plan.round_count)
+                result = await asyncio.to_thread(
+                    credit_pilot, result, round_count, sketch, job.remainder
+                )
+            elif job.kind == "outcome" and not result.is_complete:
+                if not federation.refusals:
+                    await store.put_object(_build_state_key(plan.pilot_id), state, fence=fence)
+                    raise SellerUnresponsiveError(f"no update for round {state.round_index}")
+                is_interrupted = federation.has_lost_session()
+                result = msgspec.structs.replace(result, is_interrupted=is_interrupted)
+            await evidence.record_pilot(job.kind, result, fence)
             _logger.info(
                 "pilot_ended",
                 pilot_id=plan.pilot_id,

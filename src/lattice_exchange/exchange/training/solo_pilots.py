@@ -11,6 +11,7 @@ from lattice_exchange.exchange.gateway.session import SellerSession
 from lattice_exchange.exchange.market.evidence import EvidenceStore
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.market_config import MarketConfig
+from lattice_exchange.exchange.training.pilot_credit import subtract_costs
 from lattice_exchange.exchange.training.runner import PilotJob, PilotRunner
 from lattice_exchange.exchange.training.slots import limit_hold_time
 from lattice_exchange.ledger.service import Ledger
@@ -64,10 +65,12 @@ class SoloPilotScheduler:
         candidate = self.runner.build_candidate(session.seller_id, commitment_id, "pilot")
         architecture = build_architecture(schema.transform, schema.class_count)
         # All plans are stored before the first is charged, because each is sized by the budget.
-        for plan in await asyncio.to_thread(plan_solo_pilots, candidate, architecture):
+        plans = await asyncio.to_thread(plan_solo_pilots, candidate, architecture)
+        remainder = subtract_costs(candidate, plans)
+        for plan in plans:
             attempt = self.runner.choose_attempt(plan)
             if attempt and self._is_pilot_due(commitment_id, plan.architecture.hidden_units):
-                await self.runner.submit_job(PilotJob("solo", attempt))
+                await self.runner.submit_job(PilotJob("solo", attempt, remainder=remainder))
         await self._run_stored_jobs(session.seller_id)
         session.update_presence(piloted_commitment_id=commitment_id)
 

@@ -128,8 +128,21 @@ async def _join_through(
         async with _connect_to_gateway(
             config, state, url, create_client_context(config.tls)
         ) as channel:
-            await start_session(state, channel)
+            await _fetch_schema(state, channel)
     return config
+
+
+async def _fetch_schema(state: SellerState, channel: Channel) -> None:
+    try:
+        await start_session(state, channel)
+    except RefusedError as error:
+        if error.code is not RefusalCode.UNAUTHENTICATED:
+            raise
+        raise LatticeError(
+            ErrorCode.UNAUTHENTICATED,
+            "the token was accepted, but the node's certificate does not reach the gateway; exempt "
+            "the gateway from any TLS inspection, and run `lattice seller join` again",
+        ) from None
 
 
 @asynccontextmanager

@@ -13,6 +13,8 @@ from lattice_exchange.protocol.seller_messages import Acknowledgement, RefusalCo
 from lattice_exchange.protocol.training_messages import (
     MAX_EXPECTED_BATCH_SIZE,
     MAX_STEP_COUNT,
+    OUTCOME_PILOT_PREFIX,
+    RESERVATION_SECONDS,
     CloseTraining,
     OpenTraining,
     TrainingOpened,
@@ -27,9 +29,6 @@ from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import Reservation, TrainingSession
 from lattice_exchange.seller.state.segments import find_listed_table
 from lattice_exchange.seller.state.sessions import close_session
-
-# An exchange that cannot reach the node when it cancels a job leaves its reservation behind.
-_RESERVATION_SECONDS = 86_400.0
 
 
 class TrainingService:
@@ -85,7 +84,7 @@ class TrainingService:
         return Acknowledgement()
 
     def close_expired_sessions(self) -> None:
-        """End the sessions that have not started within `_RESERVATION_SECONDS`."""
+        """End the sessions that have not started within `RESERVATION_SECONDS`."""
         for reservation in self._state.get_all(Reservation):
             if reservation.expires_at <= time.time():
                 self.close_session(CloseTraining(reservation.pilot_id))
@@ -159,8 +158,11 @@ class TrainingService:
         return session
 
     def _check_policy(self, request: OpenTraining) -> None:
-        policy = self._state.get_settings().policy
-        if policy.paused:
+        settings = self._state.get_settings()
+        policy = settings.policy
+        # Held payments settle during the clinic's own pause, so it answers their audits.
+        is_audit = request.purpose == "pilot" and request.pilot_id.startswith(OUTCOME_PILOT_PREFIX)
+        if settings.pause_reason is not None or (policy.paused and not is_audit):
             raise RefusedError(RefusalCode.PAUSED)
         is_buyer_approved = (
             policy.approved_buyer_ids is None
@@ -185,7 +187,7 @@ class TrainingService:
         if not 0 < (rho := get_rho(cost, budget.order)) <= division.max_rho:
             raise RefusedError(RefusalCode.BUDGET_EXCEEDED)
         batch_ids, shares = tuple(division.cost_shares), tuple(division.cost_shares.values())
-        expires_at = time.time() + _RESERVATION_SECONDS
+        expires_at = time.time() + RESERVATION_SECONDS
         self._state.put_document(
             Reservation(request.pilot_id, batch_ids, request.purpose, cost, expires_at, shares),
             request.pilot_id,

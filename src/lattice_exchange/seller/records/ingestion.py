@@ -40,6 +40,7 @@ from lattice_exchange.seller.records.recovery import commit_index, open_store_fo
 from lattice_exchange.seller.records.segment_store import find_segment_rows
 from lattice_exchange.seller.records.source_file import SourceFile, read_records
 from lattice_exchange.seller.records.undo import ChangeRecorder
+from lattice_exchange.seller.records.unit_counts import recount_units
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import LIVE_STATES, Batch, LostSpending
@@ -127,7 +128,7 @@ def check_file(
 def ingest_file(
     state: SellerState, source: SourceFile, options: IngestionOptions = _DEFAULT_OPTIONS
 ) -> FileReport:
-    """Store what `source` adds or corrects. It costs no privacy budget.
+    """Store what `source` adds or corrects. Only `recount_units` costs privacy budget.
 
     Raises:
         LatticeError: The file is invalid, has nothing new, or exceeds a limit. Nothing changes.
@@ -225,6 +226,8 @@ class _Ingestion:
                         raise LatticeError(ErrorCode.UNAVAILABLE, "a `commit` ran meanwhile; retry")
                     stored.max_records_per_patient = changed.max_records_per_patient
                     state.put_document(stored, stored.batch_id)
+            if self.report.linked_count:
+                recount_units(state, self._index.metadata)
             if batch.record_count:
                 state.put_document(batch, batch.batch_id)
                 self.report.batch_id = batch.batch_id

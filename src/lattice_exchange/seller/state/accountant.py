@@ -16,7 +16,12 @@ from lattice_exchange.privacy.cost_division import CostDivision
 from lattice_exchange.privacy.sketch_budget import ANSWER_DELTA, COUNT_DELTA
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.message_types import Purpose
-from lattice_exchange.protocol.seller_messages import MAX_BATCH_COUNT, Checkpoint, Spending
+from lattice_exchange.protocol.seller_messages import (
+    MAX_ADOPTED_VALUE,
+    MAX_BATCH_COUNT,
+    Checkpoint,
+    Spending,
+)
 from lattice_exchange.protocol.training_messages import Budget
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import (
@@ -30,8 +35,6 @@ from lattice_exchange.seller.state.documents import (
 from lattice_exchange.seller.state.segments import abandon_enrollment, cancel_commit
 from lattice_exchange.seller.state.sessions import close_sessions
 
-# Far enough below the protocol's limit that a stored checkpoint always decodes.
-_MAX_ADOPTED_VALUE = 2**48
 EMPTY_CHECKPOINT = Checkpoint(counter=0, manifest_sequence=0, spending=())
 RESTORE_PAUSE_REASON = (
     "the data directory is older than an erasure, a retirement or a change of policy; "
@@ -148,8 +151,8 @@ class Accountant:
                 ErrorCode.INVALID_REQUEST, f"a checkpoint entry must have {len(ORDERS)} divergences"
             )
         # The node counts on from an adopted value, and the exchange returns those counts too.
-        max_value = max(_MAX_ADOPTED_VALUE, _find_largest_value(self.get_checkpoint()))
-        if _find_largest_value(other) > max_value:
+        max_value = max(MAX_ADOPTED_VALUE, self.get_checkpoint().largest_value)
+        if other.largest_value > max_value:
             raise LatticeError(
                 ErrorCode.INVALID_REQUEST, f"a checkpoint's values must be at most {max_value}"
             )
@@ -285,11 +288,3 @@ class Accountant:
 
 def _assign_batch(spending: Iterable[Spending], batch_id: int) -> list[Spending]:
     return [replace(entry, batch_id=batch_id) for entry in spending]
-
-
-def _find_largest_value(checkpoint: Checkpoint) -> float:
-    values: list[float] = [checkpoint.counter, checkpoint.manifest_sequence]
-    values += [checkpoint.answered_round_count, checkpoint.decision_count]
-    for entry in checkpoint.spending:
-        values += [entry.release_count, *entry.divergences]
-    return max(values)

@@ -134,8 +134,13 @@ class PilotResult(msgspec.Struct, frozen=True):
     Attributes:
         weights: Each seller's share of the updates.
         checkpoints: Ends with the pilot's model. Empty if the pilot ended before it had one.
-        row_count: The weighted rows of the sellers that ran. 0 in results of release 0.1.0.
+        row_count: The weighted rows of the sellers that ran, or a solo pilot's audited rows. 0 in
+            results of release 0.1.0.
         has_all_rounds: False in results of release 0.1.0, so use `is_complete`.
+        credited_size: The effective size that a solo pilot's audited sketch implies. None in other
+            pilots, and in results of release 0.2.0 and earlier.
+        is_auditable: By the exchange's own record, the seller can afford an outcome audit of it.
+        is_interrupted: It is an outcome pilot whose session the seller no longer had.
     """
 
     pilot_id: str
@@ -149,6 +154,14 @@ class PilotResult(msgspec.Struct, frozen=True):
     row_count: int = 0
     has_all_rounds: bool = False
     format_version: int = PILOT_FORMAT_VERSION
+    credited_size: float | None = None
+    is_auditable: bool = False
+    is_interrupted: bool = False
+
+    @property
+    def priced_size(self) -> float:
+        """The effective size that valuations read. The result must have a checkpoint."""
+        return self.credited_size or self.checkpoints[-1].effective_size
 
     @property
     def is_complete(self) -> bool:

@@ -41,8 +41,7 @@ class PilotModel(FullWidthModel):
     @classmethod
     def from_result(cls, result: PilotResult) -> Self:
         """Decode `result`, which must have a checkpoint."""
-        checkpoint = result.checkpoints[-1]
-        parameters = decode_parameters(checkpoint.parameters)
+        parameters = decode_parameters(result.checkpoints[-1].parameters)
         architecture = msgspec.structs.replace(result.architecture, residual_width=0)
         return cls(
             architecture=architecture,
@@ -50,7 +49,7 @@ class PilotModel(FullWidthModel):
             residual_weights=get_residual_weights(parameters, result.architecture).copy(),
             pilot_id=result.pilot_id,
             row_count=result.row_count,
-            effective_row_count=checkpoint.effective_size,
+            effective_row_count=result.priced_size,
             label_counts=result.label_counts,
         )
 
@@ -73,7 +72,7 @@ def select_best_result(results: Iterable[PilotResult], *, is_mlp: bool) -> Pilot
     """Return the pilot of one kind with the most rows and least noise; None if none has a model."""
     return max(
         (x for x in results if x.checkpoints and bool(x.architecture.hidden_units) == is_mlp),
-        key=lambda result: result.checkpoints[-1].effective_size * (result.row_count + 1),
+        key=lambda result: result.priced_size * (result.row_count + 1),
         default=None,
     )
 

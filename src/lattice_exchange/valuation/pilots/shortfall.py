@@ -1,7 +1,7 @@
 """The test of an outcome audit: whether a smaller, fresh pilot reproduces a seller's solo pilot."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 import numpy as np
 
@@ -40,17 +40,20 @@ def has_shortfall(
     audit: PilotResult,
     solo: PilotResult,
     merge_classes: ClassMerger = np.asarray,
+    ignored_class_ids: Sequence[int] = (),
 ) -> bool:
     """Return whether `audit` scores lower than `solo` by more than its size and chance explain.
 
     Args:
         inputs: The rows of `scorer`.
         merge_classes: Maps the probabilities of the schema's classes to those of `scorer`.
+        ignored_class_ids: The classes of `scorer` on whose rows the two count as equal.
     """
     audit_size = audit.checkpoints[-1].effective_size
     if not _is_large_enough(audit_size, audit.architecture):
         return False  # A repeated attempt has less budget than `is_informative` was asked about.
     losses = compute_row_losses(scorer, inputs, audit, solo, merge_classes)
+    losses[np.isin(scorer.labels, ignored_class_ids)] = 0
     shortfall = float(losses @ scorer.row_weights)
     standard_error = float(np.linalg.norm((losses - shortfall) * scorer.row_weights))
     standard_error *= math.sqrt(max(len(losses) / _MAX_ROW_COUNT, 1.0))
@@ -59,12 +62,17 @@ def has_shortfall(
     return shortfall > allowance + _STANDARD_ERROR_COUNT * standard_error
 
 
-def has_operator_shortfall(context: MarketContext, audit: PilotResult, solo: PilotResult) -> bool:
+def has_operator_shortfall(
+    context: MarketContext,
+    audit: PilotResult,
+    solo: PilotResult,
+    ignored_class_ids: Sequence[int] = (),
+) -> bool:
     """Return `has_shortfall` on the reference set, which no buyer can craft."""
     order = np.argsort(context.reference_labels, kind="stable")
     scorer = Scorer.from_sorted_labels(context.reference_labels[order], "balanced_accuracy")
     inputs = context.build_input_rows(context.reference_features[order])
-    return has_shortfall(scorer, inputs, audit, solo)
+    return has_shortfall(scorer, inputs, audit, solo, ignored_class_ids=ignored_class_ids)
 
 
 def compute_row_losses(

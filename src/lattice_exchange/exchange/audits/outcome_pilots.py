@@ -1,0 +1,145 @@
+"""The pilot of an outcome audit: whether a seller must run it, and what came of it.
+
+A seller that is absent loses nothing: the pilot stays stored, and a later audit resumes it. It also
+escapes nothing: each of its payments is audited until one has a verdict.
+"""
+
+import asyncio
+import itertools
+from dataclasses import dataclass, replace
+from enum import Enum, auto
+
+import msgspec
+
+from lattice_exchange.exchange.gateway.presence import PresenceView
+from lattice_exchange.exchange.gateway.session import SellerUnresponsiveError
+from lattice_exchange.exchange.market.evidence import EvidenceStore, OutcomeAuditEntry
+from lattice_exchange.exchange.market_config import MarketConfig
+from lattice_exchange.exchange.training.runner import PilotJob, PilotRunner
+from lattice_exchange.protocol.api_quotes import QuoteLine
+from lattice_exchange.valuation.pilots.coordinator import PilotPlan, PilotResult
+from lattice_exchange.valuation.pilots.planning import PilotCandidate, plan_outcome_pilot
+from lattice_exchange.valuation.pilots.shortfall import is_informative
+
+# Of one payment. After a restore of the exchange, the seller refuses the IDs that the store lost.
+_MAX_INTERRUPTED_ATTEMPT_COUNT = 8
+_PRESENCE_POLL_SECONDS = 0.5
+
+
+class MissingPilot(Enum):
+    """Why an audit has no pilot to score."""
+
+    TOO_SMALL = auto()  # By the exchange's own record too, the seller cannot afford one.
+    NOT_APPROVED = auto()
+    DECLINED = auto()
+    UNANSWERED = auto()
+
+
+@dataclass(frozen=True)
+class OutcomePilots:
+    """Finds or runs the pilot that repeats a solo pilot."""
+
+    config: MarketConfig
+    evidence: EvidenceStore
+    presence: PresenceView
+    runner: PilotRunner
+
+    async def get_pilot(self, line: QuoteLine, solo: PilotResult) -> PilotResult | MissingPilot:
+        """Return a stored or new pilot that ran to its end, or why there is none.
+
+        A truncated pilot's under-trained model is no evidence against the seller.
+        """
+        for _ in range(_MAX_INTERRUPTED_ATTEMPT_COUNT):
+            result = await self._run_attempt(line, solo)
+            if isinstance(result, MissingPilot) or result.is_complete:
+                return result
+            if not result.is_interrupted:
+                return await self._record_refusal(line, solo)
+        return MissingPilot.UNANSWERED
+
+    async def record_state(
+        self, line: QuoteLine, solo: PilotResult, *, is_due: bool, declined_rho: float | None = None
+    ) -> None:
+        """Let every node know whether the seller still owes the repetition of `solo`."""
+        table_id = self.evidence.get_table_id(line.commitment_id)
+        await self.evidence.record_outcome_audit(
+            OutcomeAuditEntry(line.seller_id, solo.pilot_id, table_id, is_due, declined_rho)
+        )
+
+    async def _run_attempt(self, line: QuoteLine, solo: PilotResult) -> PilotResult | MissingPilot:
+        candidate = self._build_candidate(line)
+        plan, is_affordable = await asyncio.to_thread(_plan_pilot, candidate, solo)
+        # A running pilot has already lowered the budget. Its job is deleted only after its entry
+        # is stored, so these two reads find one or the other.
+        started_ids = {job.plan.pilot_id for job in await self.runner.list_attempts(plan)}
+        await self.evidence.refresh_index()
+        attempt = await self._find_attempt(plan)
+        if isinstance(attempt, PilotResult):
+            return attempt
+        if not is_affordable and attempt.pilot_id not in started_ids:
+            due_ids = {x.solo_pilot_id for x in self.evidence.list_due_audits(line.seller_id)}
+            if not solo.is_auditable and solo.pilot_id not in due_ids:
+                return MissingPilot.TOO_SMALL
+            return await self._record_refusal(line, solo)
+        await self.record_state(line, solo, is_due=True)
+        if not self._are_pilots_approved(line):
+            return MissingPilot.NOT_APPROVED
+        try:
+            job = await self.runner.submit_job(PilotJob("outcome", attempt))
+            await self._run_while_present(job, line.seller_id)
+        except SellerUnresponsiveError:
+            return MissingPilot.UNANSWERED
+        (result,) = await self.evidence.get_pilot_results([attempt.pilot_id])
+        return result
+
+    async def _find_attempt(self, plan: PilotPlan) -> PilotResult | PilotPlan:
+        """Return the first complete attempt at `plan`, or else `plan` with an unused ID."""
+        attempt, indices = plan, itertools.count(1)
+        while (entry := self.evidence.get_pilot_entry(attempt.pilot_id)) is not None:
+            if entry.has_checkpoints:
+                (result,) = await self.evidence.get_pilot_results([attempt.pilot_id])
+                if result.is_complete:
+                    return result
+            attempt = msgspec.structs.replace(plan, pilot_id=f"{plan.pilot_id}.{next(indices)}")
+        return attempt
+
+    async def _run_while_present(self, job: PilotJob, seller_id: str) -> None:
+        """Run or await `job`, and give up after `audit_timeout_seconds` without the seller."""
+        run, absent_seconds = asyncio.create_task(self.runner.run_job(job)), 0.0
+        try:
+            while absent_seconds < self.config.audit_timeout_seconds:
+                await asyncio.wait([run], timeout=_PRESENCE_POLL_SECONDS)
+                if run.done():
+                    run.result()
+                    return
+                presence = self.presence.sellers.get(seller_id)
+                is_present = presence is not None and presence.is_responsive
+                absent_seconds = 0.0 if is_present else absent_seconds + _PRESENCE_POLL_SECONDS
+            raise SellerUnresponsiveError(f"{seller_id} is not connected")
+        finally:
+            run.cancel()
+            await asyncio.gather(run, return_exceptions=True)
+
+    async def _record_refusal(self, line: QuoteLine, solo: PilotResult) -> MissingPilot:
+        if not self._are_pilots_approved(line):
+            await self.record_state(line, solo, is_due=True)
+            return MissingPilot.NOT_APPROVED
+        declined_rho = self._build_candidate(line).remaining_rho
+        await self.record_state(line, solo, is_due=True, declined_rho=declined_rho)
+        return MissingPilot.DECLINED
+
+    def _build_candidate(self, line: QuoteLine) -> PilotCandidate:
+        return self.runner.build_reported_candidate(line.seller_id, line.commitment_id, "pilot")
+
+    def _are_pilots_approved(self, line: QuoteLine) -> bool:
+        return "pilot" in self.presence.get_policy(line.seller_id).approved_purposes
+
+
+def _plan_pilot(candidate: PilotCandidate, solo: PilotResult) -> tuple[PilotPlan, bool]:
+    """Return a plan, and whether the seller's budget pays for an informative one.
+
+    Even without any budget, the plan has the ID under which an earlier pilot was stored.
+    """
+    if (plan := plan_outcome_pilot(candidate, solo)) is None:
+        return _plan_pilot(replace(candidate, remaining_rho=1.0), solo)[0], False
+    return plan, is_informative(plan)

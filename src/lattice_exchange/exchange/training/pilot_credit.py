@@ -1,0 +1,73 @@
+"""What the exchange credits a solo pilot with.
+
+A plan must fit the budget and the number of patients that the seller reports, and neither is
+proven. Prices therefore read the size that the audited sketch implies, and not that of the plan.
+"""
+
+from dataclasses import replace
+
+import msgspec
+
+from lattice_exchange.audit.release import ListingSketch
+from lattice_exchange.privacy.accounting import DEFAULT_EPSILON
+from lattice_exchange.privacy.budget import SHARES, PrivacyBudget
+from lattice_exchange.privacy.sketch_budget import MAX_SKETCH_SHARE, get_published_rho
+from lattice_exchange.valuation.pilots.coordinator import PilotPlan, PilotResult, compute_round_size
+from lattice_exchange.valuation.pilots.planning import (
+    PilotCandidate,
+    plan_outcome_pilot,
+    plan_solo_pilots,
+)
+from lattice_exchange.valuation.pilots.shortfall import is_informative
+
+# The credited size is below the noisy one that chose the sketch's rho, which may be one step lower.
+_RHO_STEP_FACTOR = 2.1
+# An audit of the other kind of model, or an interrupted one, may have come first.
+_AUDIT_BUDGET_MARGIN = 0.75
+
+
+def credit_pilot(
+    result: PilotResult, round_count: int, sketch: ListingSketch, remainder: PilotCandidate | None
+) -> PilotResult:
+    """Return the solo pilot `result` with its credited sizes, and whether it must be auditable.
+
+    Args:
+        round_count: The rounds of training that it has completed.
+        remainder: The seller's budget after this generation of pilots, as the exchange planned it.
+    """
+    row_count = sketch.credited_row_count
+    sketch_rho = max(segment.header.rho for segment in sketch.segments)
+    budget_share = min(1.0, _RHO_STEP_FACTOR * sketch_rho / get_published_rho(row_count))
+    default_rho = SHARES["pilot"] * PrivacyBudget(DEFAULT_EPSILON).total_rho
+    audited = PilotCandidate("", "", row_count, budget_share * default_rho)
+    linear = msgspec.structs.replace(result.architecture, hidden_units=0)
+    sizes = [
+        round_count * compute_round_size(plan, list(plan.participants))
+        for plan in plan_solo_pilots(audited, linear)
+        if plan.architecture == result.architecture
+    ]
+    remainders = [] if remainder is None else [remainder]
+    if len(sketch.segments) == 1:
+        # A clinic that could pay for this sketch had at least this budget, whatever it reports.
+        # With k records a patient, it has k times fewer units and k**2 times that budget.
+        min_rho = sketch_rho * SHARES["pilot"] / (MAX_SKETCH_SHARE * SHARES["sketch"])
+        least = replace(audited, remaining_rho=min_rho)
+        remainders.append(subtract_costs(least, plan_solo_pilots(least, linear)))
+    return msgspec.structs.replace(
+        result,
+        row_count=row_count,
+        credited_size=max(sizes, default=1.0),
+        is_auditable=any(_can_afford_audit(candidate, result) for candidate in remainders),
+    )
+
+
+def subtract_costs(candidate: PilotCandidate, plans: list[PilotPlan]) -> PilotCandidate:
+    """Return `candidate` after it has paid for its solo `plans`."""
+    cost = sum(plan.participants[0].rho for plan in plans)
+    return replace(candidate, remaining_rho=candidate.remaining_rho - cost)
+
+
+def _can_afford_audit(candidate: PilotCandidate, solo: PilotResult) -> bool:
+    remaining_rho = _AUDIT_BUDGET_MARGIN * candidate.remaining_rho
+    plan = plan_outcome_pilot(replace(candidate, remaining_rho=remaining_rho), solo)
+    return plan is not None and is_informative(plan)

@@ -1,0 +1,256 @@
+"""Nothing that a seller reports waives an audit, and an honest seller's absence fails none."""
+
+import asyncio
+from unittest.mock import AsyncMock
+
+import pytest
+from msgspec.structs import replace
+
+from lattice_exchange.exchange.gateway.relay_messages import AuditRequest
+from lattice_exchange.exchange.training import reservations
+from lattice_exchange.protocol import seller_messages as messages
+from lattice_exchange.protocol.seller_channel import RefusedError
+from lattice_exchange.protocol.seller_messages import PossessionChallenge, Refusal, RefusalCode
+from lattice_exchange.protocol.training_messages import CloseTraining, OpenTraining, TrainingRound
+from lattice_exchange.valuation.pilots import planning, shortfall
+from tests.exchange.market import harness
+from tests.exchange.market.harness import reply_with, run_with_market, wait_until
+from tests.exchange.market.test_delivery import (
+    NEEDS_A_JOB,
+    RELIES_ON_PILOTS,
+    TRAINING_ONLY,
+    build_step,
+    create_task,
+    wait_for_solo_pilots,
+)
+from tests.exchange.market.test_listings import list_failures, publish_erasure
+
+EMPTY_BUDGET = replace(harness.BUDGET, pilot_rho=0.0, fresh_pilot_rho=0.0)
+
+
+@pytest.fixture(autouse=True)
+def allow_jobs_and_audits_on_small_tables(monkeypatch):
+    monkeypatch.setattr(planning, "_MIN_JOB_SIZE_RATIO", 0.0)
+    monkeypatch.setattr(shortfall, "_MIN_EFFECTIVE_SIZE", 0)
+
+
+async def add_piloted_seller(market, *, is_honest=True):
+    """Return a seller with solo pilots, and the fields of a quote that relies on them."""
+    seller, task_id = await market.add_listed_seller(), await create_task(market)
+    seller.logistic_step = 30 * build_step(market)
+    await wait_for_solo_pilots(market, seller)
+    seller.logistic_step *= 1 if is_honest else -1
+    return seller, RELIES_ON_PILOTS | {"task_id": task_id}
+
+
+async def wait_for_audit_round(seller, round_index=0):
+    await wait_until(
+        lambda: any(
+            request.pilot_id.startswith("outcome") and request.round_index == round_index
+            for request in seller.list_requests(TrainingRound)
+        )
+    )
+
+
+@run_with_market(node_count=2, outcome_audit_share=1.0)
+async def test_empty_budget_during_an_audit_lets_no_node_settle(market, monkeypatch):
+    seller, quote_fields = await add_piloted_seller(market, is_honest=False)
+    rounds_allowed = seller.block_requests(TrainingRound)
+    for node in market.nodes:
+        node.payments.sweep_payments = AsyncMock()
+    payment = await market.hold_payment([seller], node_index=0, **quote_fields)
+    await wait_for_audit_round(seller)
+    monkeypatch.setattr(harness, "BUDGET", EMPTY_BUDGET)
+    other = market.nodes[1]
+    await wait_until(
+        lambda: other.presence.sellers[seller.seller_id].heartbeat.budget == EMPTY_BUDGET
+    )
+    other.runner.run_job = AsyncMock(wraps=other.runner.run_job)
+
+    other.payments.start_settlement(payment)
+    await wait_until(lambda: other.runner.run_job.called or not other.payments._settlements)
+    rounds_allowed.set()
+
+    assert (await market.wait_for_payment(payment)).void_reason == "outcome_audit_failed"
+    assert (await market.get_status(seller)).state == "locked"
+
+
+@run_with_market(outcome_audit_share=1.0)
+async def test_seller_that_declined_an_audit_is_audited_at_its_next_payment(market):
+    seller, quote_fields = await add_piloted_seller(market, is_honest=False)
+    seller.overrides[OpenTraining] = reply_with(Refusal(RefusalCode.BUDGET_EXCEEDED))
+    await market.pay_quote([seller], **quote_fields)
+    market.configure_nodes(outcome_audit_share=0.0)
+    seller.overrides = {}
+
+    payment = await market.pay_quote([seller], **quote_fields)
+
+    assert payment.void_reason == "outcome_audit_failed"
+    assert (await market.get_status(seller)).state == "locked"
+
+
+@run_with_market(outcome_audit_share=1.0)
+async def test_crash_during_an_audit_leaves_no_mark_and_the_pilot_resumes(market):
+    seller, quote_fields = await add_piloted_seller(market)
+
+    async def stall_sixth_round(request):
+        if request.round_index == 5:
+            await asyncio.Future()
+
+    seller.overrides[TrainingRound] = stall_sixth_round
+    payment = await market.hold_payment([seller], **quote_fields)
+    await wait_for_audit_round(seller, round_index=5)
+    await seller.close_connection()
+    market.configure_nodes(audit_timeout_seconds=1.0)
+    interrupted = await market.wait_for_payment(payment)
+    market.configure_nodes(**harness.MARKET_SETTINGS)
+    seller.overrides = {}
+    await seller.connect_to_gateway()
+    resumed = await market.pay_quote([seller], **quote_fields)
+
+    assert (interrupted.void_reason, resumed.status) == ("audit_timeout", "settled")
+    assert await list_failures(market) == []
+    assert len(seller.opened_sessions) == 3
+
+
+@run_with_market(outcome_audit_share=1.0)
+async def test_sessions_that_a_restore_has_closed_use_up_no_audit(market):
+    seller, quote_fields = await add_piloted_seller(market)
+    seller.overrides[OpenTraining] = reply_with(Refusal(RefusalCode.UNKNOWN_PILOT))
+    refused = await market.pay_quote([seller], **quote_fields)
+
+    async def refuse_once(_):
+        seller.overrides = {}
+        return Refusal(RefusalCode.UNKNOWN_PILOT)
+
+    seller.overrides[OpenTraining] = refuse_once
+    repeated = await market.pay_quote([seller], **quote_fields)
+
+    assert (refused.void_reason, repeated.status) == ("audit_timeout", "settled")
+    assert await list_failures(market) == []
+
+
+@run_with_market(outcome_audit_share=1.0)
+async def test_retirement_during_a_failing_audit_does_not_prevent_the_lock(market):
+    seller, quote_fields = await add_piloted_seller(market, is_honest=False)
+    segments, rounds_allowed = seller.segments, seller.block_requests(TrainingRound)
+    payment = await market.hold_payment([seller], **quote_fields)
+    await wait_for_audit_round(seller)
+
+    await seller.publish_segments([])
+    rounds_allowed.set()
+    await market.wait_for_payment(payment)
+
+    with pytest.raises(RefusedError, match="not_approved"):
+        await seller.publish_segments(segments)
+    assert (await market.get_status(seller)).state == "locked"
+
+
+@pytest.mark.parametrize(("erased_count", "expected_state"), [(9, "locked"), (100, "listed")])
+@run_with_market(outcome_audit_share=1.0)
+async def test_only_a_large_erasure_excuses_a_shortfall(market, erased_count, expected_state):
+    seller, quote_fields = await add_piloted_seller(market, is_honest=False)
+    (segment,) = seller.segments
+    seller.segments = [await asyncio.to_thread(segment.erase_rows, [], (erased_count,) * 2)]
+    await publish_erasure(seller)
+
+    payment = await market.pay_quote([seller], **quote_fields)
+
+    assert payment.void_reason == "outcome_audit_failed"
+    assert (await market.get_status(seller)).state == expected_state
+
+
+@run_with_market()
+async def test_reissue_before_each_invalid_proof_does_not_prevent_the_lock(market):
+    seller = await market.add_listed_seller()
+
+    async def reissue_and_fail(_):
+        await seller.publish_segments(seller.segments)
+        return messages.PossessionAnswer((b"invalid",))
+
+    async def is_locked():
+        return (await market.get_status(seller)).state == "locked"
+
+    seller.overrides[PossessionChallenge] = reissue_and_fail
+    await market.pay_quote([seller])
+    assert (await market.get_status(seller)).state == "delisted"
+
+    seller.commitment_id = None
+    await seller.publish_segments(seller.segments)
+
+    await wait_until(is_locked)
+
+
+@run_with_market()
+async def test_failed_self_check_is_not_recorded_as_a_retirement(market):
+    seller, retirements = await market.add_listed_seller(), []
+
+    async def refuse_and_retire(_):
+        retirements.append(asyncio.create_task(seller.publish_segments([])))
+        return Refusal(RefusalCode.SELF_CHECK_FAILED)
+
+    seller.overrides[PossessionChallenge] = refuse_and_retire
+    payment = await market.pay_quote([seller])
+    await asyncio.gather(*retirements)
+
+    status = await market.get_status(seller)
+    assert (payment.void_reason, status.reason) == ("audit_failed", "audit_failed")
+
+
+@run_with_market()
+async def test_seller_that_skips_its_greeting_stays_overdue(market):
+    seller, node = await market.add_listed_seller(), market.nodes[0]
+    seller.block_requests(PossessionChallenge)
+    audit = await node.challenger.store_seed(seller.seller_id, seller.commitment_id, "random")
+    node.challenger.clock = lambda: audit.pending.due_at + 1
+    node.outages.measure_recovery = lambda *_: float("inf")
+    await seller.close_connection()
+    await market.wait_for_reason(seller, "offline")
+    seller.send_request = AsyncMock()
+
+    await seller.connect_to_gateway()
+
+    assert (await wait_until(lambda: node.presence.sellers.get(seller.seller_id))).is_audit_overdue
+
+
+@run_with_market()
+async def test_audit_under_another_sellers_commitment_id_does_not_decide_its_payment(market):
+    honest, other = await market.add_listed_seller(), await market.add_listed_seller()
+    auditor = market.nodes[0].possession_auditor
+    requests = [AuditRequest(x.seller_id, honest.commitment_id, 1) for x in (other, honest)]
+
+    outcomes = await asyncio.gather(*map(auditor.audit_for_payment, requests))
+
+    assert outcomes == ["replaced", "passed"]
+
+
+@run_with_market()
+async def test_void_frees_the_budget_of_a_seller_that_was_offline(market):
+    seller, node = await market.add_listed_seller(policy=TRAINING_ONLY), market.nodes[0]
+    seller.block_requests(PossessionChallenge)
+    payment = await market.hold_payment([seller], task_id=await create_task(market), **NEEDS_A_JOB)
+    (pilot_id,) = await wait_until(lambda: seller.opened_sessions)
+    await seller.close_connection()
+    await node.payments.void_payment(payment.payment_id, "audit_timeout")
+    await reservations.release_reservations(node.store, node.ledger, node.router)
+
+    await seller.connect_to_gateway()
+
+    assert (await wait_until(lambda: seller.list_requests(CloseTraining)))[0].pilot_id == pilot_id
+
+
+@pytest.mark.parametrize(
+    "checkpoint",
+    [
+        messages.Checkpoint(2**53, 0, ()),
+        messages.Checkpoint(1, 0, (messages.Spending(1, "pilot", (1.0,)),)),
+    ],
+)
+@run_with_market()
+async def test_checkpoint_that_the_clinic_could_not_adopt_is_not_stored(market, checkpoint):
+    seller = await market.add_seller()
+
+    with pytest.raises(RefusedError, match="invalid_request"):
+        await seller.send_request(checkpoint, messages.Checkpoint)
+
+    assert (await seller.send_request(messages.Hello(), messages.Welcome)).checkpoint is None

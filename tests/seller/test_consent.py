@@ -1,0 +1,71 @@
+"""What a clinic's node reports about its policy and size, and which audits it answers."""
+
+import numpy as np
+import pytest
+
+from lattice_exchange.protocol import seller_messages as messages
+from lattice_exchange.protocol.seller_channel import decode_frame
+from lattice_exchange.protocol.seller_messages import RefusalCode
+from lattice_exchange.protocol.training_messages import TrainingUpdate
+from testing.waiting import wait_until
+from tests.seller.harness import LABELS, add_selection, build_open_request, build_round_request
+
+AUDIT_ID = "outcome-1"
+
+
+def list_heartbeats(frames):
+    received = [messages.decode_message(decode_frame(frame).body) for frame in frames]
+    return [message for message in received if isinstance(message, messages.Heartbeat)]
+
+
+def test_policy_reaches_the_exchange_although_a_charge_is_unconfirmed(node, gateway, commitment_id):
+    gateway.send_request(build_open_request(commitment_id))
+    gateway.stores_checkpoints = False
+    assert gateway.send_request(build_round_request(0)) == RefusalCode.UNAVAILABLE
+
+    with node.open_clinic() as clinic:
+        clinic.update_policy(approved_buyer_ids=["b1"])
+        assert gateway.audit_possession() is True
+        assert gateway.heartbeat.policy.approved_buyer_ids == ("b1",)
+
+        clinic.update_policy(approved_buyer_ids=["b2"])
+        gateway.wait_for_heartbeat(lambda heartbeat: heartbeat.policy.approved_buyer_ids == ("b2",))
+
+
+def test_sequence_number_rises_with_each_change_across_restarts(node, gateway):
+    node.start()
+    for buyer_id in ("b1", "b2"):
+        with node.open_clinic() as clinic:
+            clinic.update_policy(approved_buyer_ids=[buyer_id])
+        gateway.wait_for_heartbeat(lambda x, key=buyer_id: x.policy.approved_buyer_ids == (key,))
+        node.restart()
+
+    numbers = [item.sequence_number for item in dict.fromkeys(list_heartbeats(gateway.frames))]
+    assert numbers == sorted(set(numbers))
+
+
+def test_paused_clinic_answers_only_audits_and_a_restored_one_nothing(node, gateway, commitment_id):
+    node.back_up_disk()
+    with node.open_clinic() as clinic:
+        clinic.update_policy(paused=True)
+
+    assert gateway.send_request(build_open_request(commitment_id)) == RefusalCode.PAUSED
+    gateway.send_request(build_open_request(commitment_id, AUDIT_ID))
+    assert isinstance(gateway.send_request(build_round_request(0, AUDIT_ID)), TrainingUpdate)
+
+    node.restore_disk(keeps_checkpoint_file=True)
+    wait_until(lambda: gateway.channel is None, "the connection has closed")
+    node.start()
+    request = build_open_request(commitment_id, "outcome-2")
+    assert gateway.send_request(request) == RefusalCode.PAUSED
+
+
+def test_linking_patients_lowers_the_reported_unit_count(node, gateway, commitment_id):
+    indices = np.arange(len(LABELS))
+
+    with node.open_clinic() as clinic:
+        add_selection(clinic.state, indices, patient_id=indices // 2)
+
+    opened = gateway.send_request(build_open_request(commitment_id, AUDIT_ID))
+    assert opened.row_count == pytest.approx(len(LABELS) / 2, abs=500)  # 7 deviations of the noise.
+    gateway.wait_for_heartbeat(lambda heartbeat: heartbeat.budget.unit_count == opened.row_count)
