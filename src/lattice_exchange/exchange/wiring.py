@@ -32,6 +32,7 @@ from lattice_exchange.exchange.market import evidence
 from lattice_exchange.exchange.market.evidence import EvidenceStore
 from lattice_exchange.exchange.market.market_cache import MarketCache
 from lattice_exchange.exchange.market.market_snapshots import SnapshotBuilder
+from lattice_exchange.exchange.market.pilot_offers import PilotOffers
 from lattice_exchange.exchange.market.profile_cache import ProfileCache
 from lattice_exchange.exchange.market.schemas import SCHEMA_KEY, SchemaRegistry
 from lattice_exchange.exchange.metrics import NodeMetrics
@@ -125,6 +126,7 @@ class ExchangeNode:
                 self.peer_cache,
                 Path(config.data_directory) / "profiles",
             ),
+            PilotOffers(self.evidence, self.presence),
         )
         self.selector = SellerSelector(
             self.ledger, self.directory, self.presence_feed, self.market_cache

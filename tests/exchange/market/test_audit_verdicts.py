@@ -14,13 +14,16 @@ from lattice_exchange.protocol.seller_messages import PossessionChallenge, Refus
 from lattice_exchange.protocol.training_messages import CloseTraining, OpenTraining, TrainingRound
 from lattice_exchange.valuation.pilots import planning, shortfall
 from tests.exchange.market import harness
-from tests.exchange.market.harness import reply_with, run_with_market, wait_until
+from tests.exchange.market.harness import BUYER_ID, reply_with, run_with_market, wait_until
 from tests.exchange.market.test_delivery import (
+    JOB_LABELS,
     NEEDS_A_JOB,
     RELIES_ON_PILOTS,
     TRAINING_ONLY,
     build_step,
     create_task,
+    wait_for_delivery,
+    wait_for_heartbeat,
     wait_for_solo_pilots,
 )
 from tests.exchange.market.test_listings import list_failures, publish_erasure
@@ -87,6 +90,67 @@ async def test_seller_that_declined_an_audit_is_audited_at_its_next_payment(mark
 
     assert payment.void_reason == "outcome_audit_failed"
     assert (await market.get_status(seller)).state == "locked"
+
+
+async def count_offered_pilots(market, seller):
+    await wait_for_heartbeat(market, seller)
+    selection = await market.nodes[0].selector.select_sellers(BUYER_ID, [seller.seller_id])
+    return len(selection.snapshot.profiles[seller.seller_id].inputs.solo_pilot_ids)
+
+
+@run_with_market(outcome_audit_share=0.0)
+async def test_pilots_are_not_sold_without_approval(market):
+    seller, quote_fields = await add_piloted_seller(market)
+    assert await count_offered_pilots(market, seller) == 2
+
+    seller.policy = harness.NO_PILOTS
+
+    assert await count_offered_pilots(market, seller) == 0
+    assert (await market.pay_quote([seller], **quote_fields)).void_reason == "purpose_not_approved"
+
+
+@run_with_market()
+async def test_finished_job_is_not_delivered_without_approval(market):
+    seller, sources = await market.add_listed_seller(policy=TRAINING_ONLY), []
+    seller.logistic_step = build_step(market, JOB_LABELS)
+    task_id = await create_task(market, JOB_LABELS)
+
+    for policy in (TRAINING_ONLY, harness.NO_PILOTS):
+        seller.policy = policy
+        await wait_for_heartbeat(market, seller)
+        payment = await market.pay_quote([seller], task_id=task_id, **NEEDS_A_JOB)
+        sources.append((await wait_for_delivery(market, payment))[0].model_source)
+
+    assert [source == "training_job" for source in sources] == [True, False]
+
+
+@run_with_market(outcome_audit_share=1.0)
+async def test_pilots_are_not_sold_while_the_seller_cannot_repeat_them(market, monkeypatch):
+    seller, quote_fields = await add_piloted_seller(market)
+    with monkeypatch.context() as patches:
+        patches.setattr(harness, "BUDGET", EMPTY_BUDGET)
+        await wait_for_heartbeat(market, seller)
+        await market.pay_quote([seller], **quote_fields)
+        assert await count_offered_pilots(market, seller) == 0
+
+    await wait_for_heartbeat(market, seller)
+    await market.nodes[0].market_cache.refresh_snapshot()
+    assert await count_offered_pilots(market, seller) == 2
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="a seller that repeats a forged pilot passes"
+)
+@run_with_market(outcome_audit_share=1.0)
+async def test_pilot_that_no_table_produced_fails_its_audit(market):
+    seller, task_id = await market.add_listed_seller(), await create_task(market, JOB_LABELS)
+    # The seller's table has other labels than those that its updates have learned.
+    seller.logistic_step = 30 * build_step(market, JOB_LABELS)
+    await wait_for_solo_pilots(market, seller)
+
+    payment = await market.pay_quote([seller], task_id=task_id, **RELIES_ON_PILOTS)
+
+    assert payment.void_reason == "outcome_audit_failed"
 
 
 @run_with_market(outcome_audit_share=1.0)

@@ -565,8 +565,7 @@ async def test_withheld_approval_voids_an_audited_payment_until_it_is_given(mark
         payment = await market.pay_quote([seller], task_id=task_id, **RELIES_ON_PILOTS)
         void_reasons.append(payment.void_reason)
 
-    # The third payment reuses the second one's pilot.
-    assert void_reasons == ["purpose_not_approved", None, None]
+    assert void_reasons == ["purpose_not_approved", None, "purpose_not_approved"]
     assert await reports.count_failures(market.nodes[0].store, seller.seller_id) == 0
 
 

@@ -119,6 +119,13 @@ class OutcomeAuditor:
             probability *= _UNAUDITED_TABLE_FACTOR
         return _random.random() < probability
 
+    async def list_sold_pilot_ids(self, line: QuoteLine) -> Sequence[str]:
+        """Return the solo pilots of `line`. A line of release 0.2.0 names none, and sells all."""
+        if line.pilot_ids is not None:
+            return line.pilot_ids
+        await self.evidence.refresh_index()
+        return self.evidence.get_solo_pilot_ids(line.commitment_id)
+
     async def select_lines(self, quote: Quote, *, is_drawn: bool) -> list[QuoteLine]:
         """Return the largest lines if `is_drawn`, and those of sellers that owe an audit."""
         if not _relies_on_pilots(quote):
@@ -162,8 +169,7 @@ class OutcomeAuditor:
         return stored.verdict
 
     async def _reach_verdict(self, quote: Quote, line: QuoteLine, kind: ModelKind) -> _Verdict:
-        solo_ids = self.evidence.get_solo_pilot_ids(line.commitment_id)
-        results = await self.evidence.get_pilot_results(solo_ids)
+        results = await self.evidence.get_pilot_results(await self.list_sold_pilot_ids(line))
         if (solo := select_best_result(results, is_mlp=kind == "mlp")) is None:
             return _Verdict.NOT_REQUIRED  # No pilot was priced.
         result = await self._pilots.get_pilot(line, solo)

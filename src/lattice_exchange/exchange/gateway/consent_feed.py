@@ -39,7 +39,9 @@ class ConsentFeed:
         async def store_queued() -> None:
             while queued_ids:
                 consent = self._view.consents[seller_id := queued_ids.pop()]
-                await self.store_consent(seller_id)
+                announced = self._announced.get(seller_id)
+                if announced is None or not consent.is_repetition_of(announced):
+                    await self.store_consent(seller_id)
                 if self._view.consents[seller_id] is consent:
                     unstored_ids.discard(seller_id)
 
@@ -56,8 +58,7 @@ class ConsentFeed:
             return self._view.consents[seller_id]
 
         async with self._write_locks[seller_id]:
-            consent, announced = self._view.consents.get(seller_id), self._announced.get(seller_id)
-            if consent is None or (announced and consent.is_repetition_of(announced)):
+            if self._view.consents.get(seller_id) == self._announced.get(seller_id):
                 return
             stored = await self._store.update_object(
                 _KEY_PREFIX + seller_id, Consent, choose_newest

@@ -166,10 +166,15 @@ class PresenceView:
         presence = self.sellers.get(seller_id)
         return presence is not None and presence.heartbeat.policy.approved_buyer_ids is not None
 
+    def find_heartbeat(self, seller_id: str) -> Heartbeat | None:
+        """Return the seller's newest heartbeat, restricted by the policy of any second node."""
+        report = self.sellers.get(seller_id) or self.consents.get(seller_id)
+        return None if report is None else report.heartbeat
+
     def get_policy(self, seller_id: str) -> Policy:
         """Return what the seller permits, even while offline. An unknown policy is `DENY_ALL`."""
-        report = self.sellers.get(seller_id) or self.consents.get(seller_id)
-        return DENY_ALL if report is None else report.heartbeat.policy
+        heartbeat = self.find_heartbeat(seller_id)
+        return DENY_ALL if heartbeat is None else heartbeat.policy
 
     def has_declined_buyer(self, seller_id: str, buyer_id: str) -> bool:
         """Return whether the result of `get_policy` excludes `buyer_id`."""

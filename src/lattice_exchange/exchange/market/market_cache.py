@@ -21,6 +21,7 @@ from lattice_exchange.exchange.market.market_snapshots import (
     MarketSnapshot,
     SnapshotBuilder,
 )
+from lattice_exchange.exchange.market.pilot_offers import PilotOffers
 from lattice_exchange.exchange.market.profile_cache import (
     CachedProfile,
     LazyPrior,
@@ -64,6 +65,7 @@ class MarketCache:
         schemas: SchemaRegistry,
         builder: SnapshotBuilder,
         profile_cache: ProfileCache,
+        pilot_offers: PilotOffers,
     ) -> None:
         self._store = store
         self._ledger = ledger
@@ -73,6 +75,7 @@ class MarketCache:
         self._workers = builder.workers
         self._directory = builder.directory
         self._profile_cache = profile_cache
+        self._pilot_offers = pilot_offers
         self._context_file: CacheFile | None = None
         self._context_lock = asyncio.Lock()
         self._prior: LazyPrior | None = None
@@ -82,8 +85,9 @@ class MarketCache:
             _MAX_PURCHASED_PROFILE_COUNT
         )
         self._listings: Mapping[str, Listing] = {}
+        self._are_pilots_withheld: dict[str, bool] = {}  # In each of `_profiles`.
         self._piloted_segment_count = 0
-        self._source_versions: tuple[int, int] | None = None
+        self._source_versions: tuple[int, int, set[str]] | None = None
         self._retry_at = math.inf
         self._shared_rebuild = CoalescedCall(self._rebuild_snapshot)
         self.snapshot: MarketSnapshot | None = None
@@ -105,8 +109,14 @@ class MarketCache:
     def is_up_to_date(self, listing: Listing) -> bool:
         """Return whether the snapshot has all known evidence about the commitment of `listing`."""
         profile = self.snapshot.find_profile(listing) if self.snapshot else None
-        pilot_ids = self._evidence.get_solo_pilot_ids(listing.commitment_id)
+        is_withheld = self._pilot_offers.are_pilots_withheld(listing)
+        pilot_ids = () if is_withheld else self._evidence.get_solo_pilot_ids(listing.commitment_id)
         return profile is not None and profile.inputs.solo_pilot_ids == pilot_ids
+
+    def has_withheld_pilots(self, listing: Listing, profile: CachedProfile) -> bool:
+        """Return whether `profile` was built with pilots that are no longer on sale."""
+        has_pilots = bool(profile.inputs.solo_pilot_ids)
+        return has_pilots and self._pilot_offers.are_pilots_withheld(listing)
 
     async def load_profile_files(
         self, sellers: Sequence[PurchasedSeller], snapshot: MarketSnapshot
@@ -152,11 +162,14 @@ class MarketCache:
 
     async def _rebuild_snapshot(self) -> MarketSnapshot:
         catalogue = await self._ledger.get_catalogue()
-        versions = (catalogue.version, await self._evidence.refresh_index())
+        evidence_version = await self._evidence.refresh_index()
+        withheld = filter(self._pilot_offers.are_pilots_withheld, catalogue.listings.values())
+        withheld_ids = {listing.seller_id for listing in withheld}
+        versions = (catalogue.version, evidence_version, withheld_ids)
         is_outdated = versions != self._source_versions or self._retry_at <= time.monotonic()
         if self.snapshot is None or is_outdated:
             prior = await self._update_prior(catalogue)
-            await self._update_profiles(catalogue.listings, prior)
+            await self._update_profiles(catalogue.listings, prior, withheld_ids)
             snapshot = await self._builder.build_snapshot(
                 self.snapshot, await prior.get_prior(), dict(self._profiles)
             )
@@ -195,11 +208,17 @@ class MarketCache:
 
         return LazyPrior(sample_id, get_prior)
 
-    async def _update_profiles(self, listings: Mapping[str, Listing], prior: LazyPrior) -> None:
+    async def _update_profiles(
+        self, listings: Mapping[str, Listing], prior: LazyPrior, withheld_ids: set[str]
+    ) -> None:
         """Keep each profile as it is built, so that a store outage loses no finished work."""
 
         async def update_profile(listing: Listing, is_urgent: bool) -> None:
-            profile = await self._profile_cache.load_profile(listing, prior, is_urgent=is_urgent)
+            pilot_ids = () if listing.seller_id in withheld_ids else None
+            profile = await self._profile_cache.load_profile(
+                listing, prior, is_urgent=is_urgent, pilot_ids=pilot_ids
+            )
+            self._are_pilots_withheld[listing.seller_id] = listing.seller_id in withheld_ids
             self._remove_profile(listing.seller_id)
             self._profiles[listing.seller_id] = profile
             if profile.file:
@@ -208,7 +227,7 @@ class MarketCache:
         for seller_id in self._profiles.keys() - listings.keys():
             self._remove_profile(seller_id)
         piloted_ids = self._evidence.piloted_segment_ids[self._piloted_segment_count :]
-        outdated = self._list_outdated(listings, prior, set(piloted_ids))
+        outdated = self._list_outdated(listings, prior, set(piloted_ids), withheld_ids)
         is_urgent = len(outdated) <= MAX_URGENT_CHANGE_COUNT
         updates = [update_profile(listing, is_urgent) for listing in outdated]
         for outcome in await asyncio.gather(*updates, return_exceptions=True):
@@ -218,7 +237,11 @@ class MarketCache:
         self._piloted_segment_count += len(piloted_ids)
 
     def _list_outdated(
-        self, listings: Mapping[str, Listing], prior: LazyPrior, piloted_ids: set[str]
+        self,
+        listings: Mapping[str, Listing],
+        prior: LazyPrior,
+        piloted_ids: set[str],
+        withheld_ids: set[str],
     ) -> list[Listing]:
         now, get_segment_ids = time.monotonic(), self._evidence.get_segment_ids
         return [
@@ -227,6 +250,7 @@ class MarketCache:
             if self._listings.get(seller_id) is not listing
             or (cached := self._profiles[seller_id]).retry_at <= now
             or cached.inputs.prior_sample_id != prior.sample_id
+            or self._are_pilots_withheld[seller_id] != (seller_id in withheld_ids)
             or (piloted_ids and not piloted_ids.isdisjoint(get_segment_ids(listing.commitment_id)))
         ]
 

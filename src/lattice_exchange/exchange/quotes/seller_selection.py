@@ -143,7 +143,7 @@ class SellerSelector:
         ):
             return reason
         profile = snapshot.find_profile(listing) if snapshot else None
-        if profile is None:
+        if profile is None or self._market_cache.has_withheld_pilots(listing, profile):
             return _EVIDENCE_PENDING
         return None if profile.file else "evidence_invalid"
 

@@ -181,8 +181,11 @@ class PaymentService:
     async def _void_if_declined(self, payment: Payment) -> None:
         """Void a payment that is waiting for an audit, if a seller's known policy excludes it."""
         view = self.presence_feed.view
-        known_ids = [x.seller_id for x in payment.lines if x.seller_id in view.consents]
-        is_declined = any(view.has_declined_buyer(x, payment.buyer_id) for x in known_ids)
+        seller_ids = [line.seller_id for line in payment.lines]
+        if not all(seller_id in view.consents for seller_id in seller_ids):
+            return  # After an upgrade, a seller may only not have connected yet.
+        is_declined = any(view.has_declined_buyer(x, payment.buyer_id) for x in seller_ids)
+        is_declined = is_declined or await self._check_purposes(payment) is not None
         if is_declined and (cause := await self._check_parties(payment)):
             await self.void_payment(payment.payment_id, *cause)
 
@@ -252,6 +255,19 @@ class PaymentService:
         for seller_id in seller_ids:
             if self.presence_feed.view.has_declined_buyer(seller_id, payment.buyer_id):
                 return _VoidCause("buyer_not_approved", seller_id)
+        return await self._check_purposes(payment)
+
+    async def _check_purposes(self, payment: Payment) -> _VoidCause | None:
+        """Return a cause if the quote sells the pilots of a clinic that does not approve them."""
+        get_policy = self.presence_feed.view.get_policy
+        seller_ids = (line.seller_id for line in payment.lines)
+        if withheld_ids := {
+            x for x in seller_ids if "pilot" not in get_policy(x).approved_purposes
+        }:
+            quote = (await self._purchases.get_purchase(payment.payment_id)).decode_quote()
+            for line in (item for item in quote.lines if item.seller_id in withheld_ids):
+                if await self.outcome_auditor.list_sold_pilot_ids(line):
+                    return _VoidCause("purpose_not_approved", line.seller_id)
         return None
 
     async def _audit_possession(self, payment: Payment) -> _VoidCause | None:

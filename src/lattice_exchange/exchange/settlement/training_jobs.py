@@ -81,9 +81,12 @@ class TrainingJobService:
         return [job for job in jobs if job.hidden_units == hidden_units]
 
     def is_job_priced(self, job: PilotEntry, quote: Quote) -> bool:
-        """Return whether `quote` was priced with the pilots of each table that `job` ran on."""
+        """Return whether `quote` was priced with the pilots of each table that `job` ran on.
+
+        No quote includes the job of a seller that has withdrawn its approval of training.
+        """
         return not any(
-            self._has_unpriced_pilots(line, table_id)
+            self._has_unpriced_pilots(line, table_id) or self._has_declined_training(line)
             for line in quote.lines
             for table_id in job.commitment_ids
             if self.evidence.is_evidence_for(table_id, line.commitment_id)
@@ -108,6 +111,10 @@ class TrainingJobService:
         """Train until `job` is not pending. Return False if another job holds its mix's lease."""
         work = partial(self._train_under_lease, job)
         return await self.leases.run_exclusively(_build_lease_name(job), work, _LEASE_SECONDS)
+
+    def _has_declined_training(self, line: QuoteLine) -> bool:
+        heartbeat = self.presence.find_heartbeat(line.seller_id)
+        return heartbeat is not None and "training" not in heartbeat.policy.approved_purposes
 
     def _has_unpriced_pilots(self, line: QuoteLine, table_id: str) -> bool:
         """A job would deliver the gain of such pilots, at a price that does not include it."""

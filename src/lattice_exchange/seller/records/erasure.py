@@ -30,6 +30,7 @@ from lattice_exchange.seller.records.record_store import RecordStore
 from lattice_exchange.seller.records.recovery import commit_index, open_store_for_writing
 from lattice_exchange.seller.records.segment_store import find_segment_rows
 from lattice_exchange.seller.records.source_file import SourceFile, read_records
+from lattice_exchange.seller.records.unit_counts import recount_units
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import LIVE_STATES, Batch
@@ -280,6 +281,8 @@ def _commit_erasure(
             batch.max_records_per_patient = None
             state.put_document(batch, batch.batch_id)
         withdraw_batches(state, withdrawn_ids)
+        if (reverted["kind"] == undo.ChangeKind.ROW_PATIENT).any():
+            recount_units(state, index.metadata)
         for batch_id in removed_ids:
             state.delete_document(Batch, batch_id)
 

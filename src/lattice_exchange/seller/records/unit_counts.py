@@ -1,4 +1,4 @@
-"""Counts the listed privacy units again, after a file has assigned stored records to patients.
+"""Counts the listed privacy units again, after stored records have changed their patients.
 
 Training samples one record of each unit and divides by the noisy number of units, from which the
 exchange also plans. With an outdated number, a pilot would fall short of its plan.
@@ -16,13 +16,13 @@ from lattice_exchange.seller.state.documents import LIVE_STATES
 from lattice_exchange.seller.state.sessions import close_sessions
 from lattice_exchange.seller.state.sketch_costs import compute_size_cost
 
-# Only a clear decrease replaces a count, and ends the sessions that were planned with it.
-_MIN_RETAINED_SHARE = 0.9
+# Only a clear change replaces a count, and ends the sessions that were planned with it.
+_MAX_IGNORED_SHARE = 0.1
 _NOISE_MARGIN = 4 * ROW_COUNT_VARIANCE**0.5
 
 
 def recount_units(state: SellerState, metadata: Entries) -> None:
-    """Lower `Segment.unit_counts` to new noisy counts, which each batch's pilot budget pays for.
+    """Set `Segment.unit_counts` to new noisy counts, which each batch's pilot budget pays for.
 
     Call this in the transaction that commits `metadata`.
     """
@@ -37,7 +37,7 @@ def recount_units(state: SellerState, metadata: Entries) -> None:
             row_indices = np.flatnonzero(is_present & (metadata["budget_batch_id"] == batch_id))
             (noise,) = sample_discrete_gaussian(ROW_COUNT_VARIANCE, 1).tolist()
             count = max(UnitSampler(row_indices, metadata).unit_count + noise, 1)
-            if count + _NOISE_MARGIN < _MIN_RETAINED_SHARE * old_count:
+            if abs(count - old_count) > _MAX_IGNORED_SHARE * old_count + _NOISE_MARGIN:
                 segment.unit_counts[batch_id] = count
                 close_sessions(state, {batch_id})
         state.put_document(segment, segment.sequence_number)
