@@ -68,11 +68,18 @@ async def run_on_change(
 
 @asynccontextmanager
 async def run_in_background(*coroutines: Coroutine[Any, Any, object]) -> AsyncIterator[None]:
-    """Run `coroutines` while the context is open, and cancel them on exit."""
+    """Run `coroutines` while the context is open, log their errors, and cancel them on exit."""
     tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
+    for task in tasks:
+        task.add_done_callback(_log_failure)
     try:
         yield
     finally:
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
+
+
+def _log_failure(task: asyncio.Task[object]) -> None:
+    if not task.cancelled() and (error := task.exception()):
+        _logger.error("background_task_failed", exc_info=error)

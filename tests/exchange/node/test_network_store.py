@@ -8,7 +8,7 @@ import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from lattice_exchange.exchange.tasks.network_store import NetworkStore
-from lattice_exchange.exchange.workers.cache_files import CacheDirectory
+from lattice_exchange.exchange.workers.cache_files import CacheDirectory, save_object
 from lattice_exchange.protocol.signatures import DocumentSigner
 from lattice_exchange.store.base import MAX_VALUE_BYTES
 from lattice_exchange.store.blobs import get_blob, put_blob
@@ -19,7 +19,7 @@ from lattice_exchange.store.config import SqliteConfig, open_store
 def test_only_an_unaltered_file_is_fetched(tmp_path, change):
     directory = CacheDirectory(tmp_path / "cache")
     source, destination = directory.allocate_file("task"), directory.allocate_file("task")
-    Path(source).write_bytes(b"original" + bytes(MAX_VALUE_BYTES))
+    save_object(b"original" + bytes(MAX_VALUE_BYTES), source)
     signer, other_signer = (DocumentSigner(Ed25519PrivateKey.generate()) for _ in range(2))
 
     async def publish_and_fetch():

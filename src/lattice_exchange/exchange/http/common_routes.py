@@ -21,6 +21,7 @@ from lattice_exchange.protocol.api import (
     SigningKeyInfo,
 )
 from lattice_exchange.protocol.api_payments import Account, StatementEntry
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 
 @implement_route(api_routes.GET_HEALTH)
@@ -35,6 +36,8 @@ async def get_readiness(call: ApiCall) -> Health:
     await call.services.directory.require_majority()
     if await call.services.schemas.find_schema():
         call.services.selector.require_readiness()
+    if call.services.market_cache.has_lost_files:
+        raise LatticeError(ErrorCode.UNAVAILABLE, "the node is rebuilding lost cache files")
     return Health(call.services.config.node_id, __version__)
 
 

@@ -55,6 +55,7 @@ class MarketCache:
 
     Attributes:
         snapshot: The latest version, or None until the first `refresh_snapshot` has finished.
+        has_lost_files: Whether `snapshot` is known to lack files, which are not rebuilt yet.
     """
 
     def __init__(
@@ -91,6 +92,7 @@ class MarketCache:
         self._retry_at = math.inf
         self._shared_rebuild = CoalescedCall(self._rebuild_snapshot)
         self.snapshot: MarketSnapshot | None = None
+        self.has_lost_files = False
 
     async def refresh_snapshot(self) -> MarketSnapshot:
         """Return a snapshot with all listings and evidence committed before this call."""
@@ -99,7 +101,7 @@ class MarketCache:
     async def get_context_file(self) -> CacheFile:
         """Return the file of the market's context, building it on first use."""
         async with self._context_lock:
-            if self._context_file is None:
+            if self._context_file is None or not self._context_file.exists():
                 reference = await self._schemas.get_reference_set()
                 schema, file = self._schemas.get_schema(), self._directory.allocate_file("context")
                 await self._workers.run_job(market_jobs.write_context, schema, reference, file)
@@ -143,7 +145,7 @@ class MarketCache:
     ) -> CachedProfile:
         seller_id, prior = seller.seller_id, snapshot.prior
         key = (seller.commitment_id, seller.segment_ids, seller.pilot_ids, prior.sample_id)
-        if (cached := self._purchased_profiles.get(key)) is not None:
+        if (cached := self._purchased_profiles.get(key)) and not cached.needs_rebuild():
             return cached
         listing = snapshot.listings.get(seller_id) or await self._ledger.get_listing(seller_id)
         if listing is None:
@@ -167,14 +169,17 @@ class MarketCache:
         withheld_ids = {listing.seller_id for listing in withheld}
         versions = (catalogue.version, evidence_version, withheld_ids)
         is_outdated = versions != self._source_versions or self._retry_at <= time.monotonic()
-        if self.snapshot is None or is_outdated:
+        self.has_lost_files = self.snapshot is not None and not (
+            self.snapshot.has_all_files() and self.snapshot.prior.has_all_files()
+        )
+        if self.snapshot is None or is_outdated or self.has_lost_files:
             prior = await self._update_prior(catalogue)
             await self._update_profiles(catalogue.listings, prior, withheld_ids)
             snapshot = await self._builder.build_snapshot(
                 self.snapshot, await prior.get_prior(), dict(self._profiles)
             )
             self.snapshot = snapshot.replace_listings(catalogue.listings)
-            self._source_versions = versions
+            self._source_versions, self.has_lost_files = versions, False
             self._retry_at = min((p.retry_at for p in self._profiles.values()), default=math.inf)
             self._profile_cache.delete_unused_files()
             self._profile_cache.peers.announce_cache()
@@ -196,7 +201,7 @@ class MarketCache:
         async def get_prior() -> Prior:
             nonlocal prior
             async with lock:
-                if prior is None:
+                if prior is None or not prior.has_all_files():
                     sketches = await asyncio.gather(*map(self._evidence.get_sketch, commitment_ids))
                     context, file = (
                         await self.get_context_file(),
@@ -243,12 +248,12 @@ class MarketCache:
         piloted_ids: set[str],
         withheld_ids: set[str],
     ) -> list[Listing]:
-        now, get_segment_ids = time.monotonic(), self._evidence.get_segment_ids
+        get_segment_ids = self._evidence.get_segment_ids
         return [
             listing
             for seller_id, listing in listings.items()
             if self._listings.get(seller_id) is not listing
-            or (cached := self._profiles[seller_id]).retry_at <= now
+            or (cached := self._profiles[seller_id]).needs_rebuild()
             or cached.inputs.prior_sample_id != prior.sample_id
             or self._are_pilots_withheld[seller_id] != (seller_id in withheld_ids)
             or (piloted_ids and not piloted_ids.isdisjoint(get_segment_ids(listing.commitment_id)))

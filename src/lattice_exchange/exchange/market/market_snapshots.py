@@ -48,6 +48,12 @@ class MarketSnapshot:
         """Return the next version, with the same files."""
         return replace(self, version=self.version + 1, listings=listings)
 
+    def has_all_files(self) -> bool:
+        """Return False if a file of the sellers was deleted, for example because it was damaged."""
+        files = [self.files.market, *(block.file for block in self.blocks)]
+        files += [profile.file for profile in self.profiles.values() if profile.file]
+        return all(map(os.path.exists, files))
+
     def find_profile(self, listing: Listing) -> CachedProfile | None:
         """Return the profile of the commitment of `listing`, or None if it has another one."""
         cached = self.listings.get(listing.seller_id)
@@ -72,7 +78,7 @@ class SnapshotBuilder:
         old_profiles = previous.profiles if previous else {}
         changed_ids = {key for key, item in profiles.items() if old_profiles.get(key) is not item}
         changed_ids |= old_profiles.keys() - profiles.keys()
-        if previous and not changed_ids and previous.prior == prior:
+        if previous and not changed_ids and previous.prior == prior and previous.has_all_files():
             return previous
         files = {seller_id: item.file for seller_id, item in profiles.items() if item.file}
         is_urgent = len(changed_ids) <= MAX_URGENT_CHANGE_COUNT
@@ -127,7 +133,9 @@ class SnapshotBuilder:
         kept_blocks = [
             block
             for block in blocks
-            if len(block.seller_ids) == BLOCK_SIZE and changed_ids.isdisjoint(block.seller_ids)
+            if len(block.seller_ids) == BLOCK_SIZE
+            and changed_ids.isdisjoint(block.seller_ids)
+            and block.file.exists()
         ]
         other_ids = sorted(set(files).difference(*(block.seller_ids for block in kept_blocks)))
         return kept_blocks, [

@@ -27,6 +27,7 @@ from lattice_exchange.exchange.workers.cache_files import (
     CacheFile,
     PersistentCacheDirectory,
     is_content_intact,
+    read_verified_content,
 )
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.ledger.types import Listing
@@ -59,6 +60,10 @@ class Prior(NamedTuple):
     sample_id: str
     context_file: CacheFile
     file: CacheFile
+
+    def has_all_files(self) -> bool:
+        """Return False if a file was deleted."""
+        return self.context_file.exists() and self.file.exists()
 
 
 class LazyPrior(NamedTuple):
@@ -109,6 +114,10 @@ class CachedProfile:
     file: CacheFile | None
     class_indices: tuple[int, ...]
     retry_at: float = math.inf
+
+    def needs_rebuild(self) -> bool:
+        """Return whether the file is lost, or a failed build is due again."""
+        return not self.file.exists() if self.file else self.retry_at <= time.monotonic()
 
 
 class ProfileCache:
@@ -165,7 +174,7 @@ class ProfileCache:
         profile = self._shared[query.inputs] = await self._build_once(query, prior)
         if profile.file is not None:
             with suppress(OSError):
-                content = await asyncio.to_thread(Path(profile.file).read_bytes)
+                content = await asyncio.to_thread(read_verified_content, profile.file)
                 return msgspec.msgpack.encode(
                     _ProfileCopy(profile.class_indices, memoryview(content))
                 )
@@ -182,7 +191,7 @@ class ProfileCache:
 
     def _find_loaded(self, inputs: ProfileInputs) -> CachedProfile | None:
         profile = self._loaded.get(inputs)
-        return profile if profile and time.monotonic() < profile.retry_at else None
+        return profile if profile and not profile.needs_rebuild() else None
 
     async def _find_copy(self, query: _ProfileQuery) -> CachedProfile | None:
         name = _hash_value(query.inputs)

@@ -58,8 +58,13 @@ def load_task(task_file: FilePath) -> PreparedTask:
     return cast(PreparedTask, load_object(task_file))
 
 
-@lru_cache(maxsize=AFFINITY_CACHE_SIZE)
 def load_valuator(task_file: FilePath) -> Valuator:
     """Return the task's valuator. The scheduler mirrors this cache to route jobs to it."""
+    os.stat(task_file)  # A worker deletes the file if it may have shared wrong results under it.
+    return _create_valuator(task_file)
+
+
+@lru_cache(maxsize=AFFINITY_CACHE_SIZE)
+def _create_valuator(task_file: FilePath) -> Valuator:
     cache = _shared_cache and TaskResultCache(_shared_cache, os.fspath(task_file))
     return Valuator(load_task(task_file), cache)

@@ -7,7 +7,7 @@ from collections.abc import Callable
 import msgspec
 from msgspec.structs import replace
 
-from lattice_exchange.exchange.errors import RateLimitError
+from lattice_exchange.exchange.errors import RateLimitError, WorkerCrashError
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.quotes.quote_service import QuoteService, validate_quote_request
 from lattice_exchange.protocol.api import ErrorResponse
@@ -19,6 +19,7 @@ from lattice_exchange.store.leases import LeaseManager
 _JOB_PREFIX = "valuation/job/"
 PENDING_PREFIX = "valuation/pending/"
 _RETENTION_SECONDS = 86_400.0
+_MAX_CRASH_COUNT = 4
 _TRANSIENT_CODES = (ErrorCode.UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN, ErrorCode.RATE_LIMITED)
 
 
@@ -27,6 +28,7 @@ class _JobRecord(msgspec.Struct, frozen=True):
     request: ValuationJobRequest
     job: ValuationJob
     format_version: int = 1
+    crash_count: int = 0
 
 
 class ValuationJobService:
@@ -97,7 +99,16 @@ class ValuationJobService:
             record = await self._store.get_object(_JOB_PREFIX + name, _JobRecord)
             if record is None or record.job.status != "pending":
                 return
-            finished = msgspec.msgpack.encode(replace(record, job=await self._run_job(record)))
+            try:
+                job = await self._run_job(record)
+            except WorkerCrashError as error:
+                record = replace(record, crash_count=record.crash_count + 1)
+                if record.crash_count < _MAX_CRASH_COUNT:
+                    await self._store.put_object(_JOB_PREFIX + name, record, fence=fence)
+                    raise
+                message = f"{error.message}, in each of {record.crash_count} attempts"
+                job = replace(record.job, status="failed", error=ErrorResponse(error.code, message))
+            finished = msgspec.msgpack.encode(replace(record, job=job))
             put = Put(_JOB_PREFIX + name, finished, time.time() + _RETENTION_SECONDS)
             await self._store.write_documents([put], [PENDING_PREFIX + name], fence=fence)
 

@@ -13,7 +13,11 @@ from pathlib import Path
 import msgspec
 
 from lattice_exchange.exchange.parties.buyer_stores import StoreLookup
-from lattice_exchange.exchange.workers.cache_files import CacheFile, compute_code_fingerprint
+from lattice_exchange.exchange.workers.cache_files import (
+    CacheFile,
+    compute_code_fingerprint,
+    read_verified_content,
+)
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.formats import decode_record
 from lattice_exchange.protocol.signatures import DocumentSigner, SignedDocument, verify_document
@@ -47,8 +51,11 @@ class NetworkStore:
         self._prefix = f"prepared/{compute_code_fingerprint()}/"
 
     async def publish_file(self, buyer_id: str, key: str, file: CacheFile) -> None:
-        """Offer `file` to the other nodes, unless it is too large or the store is unavailable."""
-        content = await asyncio.to_thread(Path(file).read_bytes)
+        """Offer `file` to the other nodes, if it is intact, not too large and the store answers."""
+        try:
+            content = await asyncio.to_thread(read_verified_content, file)
+        except OSError:
+            return
         if len(content) > _MAX_CONTENT_BYTES:
             return
         digest = self._build_digest(key, content)

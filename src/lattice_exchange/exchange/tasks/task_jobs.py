@@ -2,7 +2,6 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass
-from pathlib import Path
 
 import msgspec
 
@@ -29,7 +28,7 @@ class TaskUpload:
 
     def decode_request(self) -> tuple[TaskData, list[str]]:
         """Return the task's data and its subgroup names."""
-        request = decode_task_request(Path(self.request_file).read_bytes())
+        request = decode_task_request(load_object(self.request_file))
         return decode_task(request, self.input_width, self.class_names)
 
 

@@ -4,7 +4,7 @@ import asyncio
 import hashlib
 from collections.abc import MutableMapping
 from dataclasses import dataclass
-from pathlib import Path
+from pickle import PickleBuffer
 
 import msgspec
 
@@ -13,7 +13,7 @@ from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.tasks.file_cache import create_file_cache
 from lattice_exchange.exchange.tasks.network_store import NetworkStore
 from lattice_exchange.exchange.tasks.task_jobs import TaskUpload, fit_model, write_task
-from lattice_exchange.exchange.workers.cache_files import CacheDirectory, CacheFile
+from lattice_exchange.exchange.workers.cache_files import CacheDirectory, CacheFile, save_object
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.protocol.api_quotes import TaskRequest
 from lattice_exchange.valuation.tasks.free_alternative import TaskFit, list_task_fits
@@ -44,7 +44,7 @@ class TaskPreparer:
         request_file, task_file, networks_file = map(
             self.cache_directory.allocate_file, ("request", "task", "networks")
         )
-        await asyncio.to_thread(Path(request_file).write_bytes, encoded_request)
+        await asyncio.to_thread(save_object, PickleBuffer(encoded_request), request_file)
         schema = self.schemas.get_schema()
         upload = TaskUpload(request_file, context_file, schema.input_width, schema.class_names)
         key = await asyncio.to_thread(_derive_training_key, buyer_id, request)
@@ -71,6 +71,8 @@ class TaskPreparer:
         return task_file, group_names
 
     async def _find_networks(self, buyer_id: str, key: str) -> CacheFile | None:
+        if key in self._networks_files and not self._networks_files[key].exists():
+            del self._networks_files[key]
         if key not in self._networks_files:
             file = self.cache_directory.allocate_file("networks")
             if await self.published_files.fetch_file(buyer_id, key, file):

@@ -175,7 +175,7 @@ class TaskService:
 
     async def _load_prepared_task(self, buyer_id: str, task_id: str) -> CachedTask:
         key = build_task_key(buyer_id, task_id)
-        if (cached := self._cached_tasks.get(key)) is None:
+        if (cached := self._cached_tasks.get(key)) is None or not cached.file.exists():
             preparation = self._preparations.start_task(key, self._restore_task, buyer_id, task_id)
             return await asyncio.shield(preparation)
         # Any node may have retained or recreated the task. A stale expiry would shorten a quote.

@@ -3,15 +3,21 @@
 A file holds a pickle whose array buffers are stored out of band, so that loading maps them into
 memory and all workers share the pages. The directories are private to the node: only what a node of
 this exchange wrote, with the same code, is unpickled.
+
+A file is verified when it is mapped, and again whenever its mapping may have changed. A damaged
+file is deleted, and its owner rebuilds any file that is missing.
 """
 
 import hashlib
 import mmap
+import os
+import resource
 import shutil
 import struct
 import uuid
 import weakref
 import zlib
+from contextlib import suppress
 from functools import cache
 from pathlib import Path
 from typing import Any
@@ -22,6 +28,13 @@ import lattice_exchange
 from lattice_exchange.exchange.workers.aligned_pickles import decode_content, encode_chunks
 
 _CHECKSUM = struct.Struct("<I")
+
+_Signature = tuple[int, int] | None
+# This process's mappings, each with its path and the signature at its latest verification.
+_mappings: weakref.WeakKeyDictionary[mmap.mmap, tuple[str, _Signature]] = (
+    weakref.WeakKeyDictionary()
+)
+_verified_fault_count = 0
 
 
 class CacheFile:
@@ -40,6 +53,10 @@ class CacheFile:
         self._finalizer.detach()
         if not is_retained:
             self._finalizer = weakref.finalize(self, self._path.unlink, missing_ok=True)
+
+    def exists(self) -> bool:
+        """Return whether the file was written, and has not been deleted since."""
+        return os.path.exists(self._path)
 
     def __fspath__(self) -> str:
         return str(self._path)
@@ -62,6 +79,7 @@ class CacheDirectory:
 
     def allocate_file(self, kind: str) -> CacheFile:
         """Return a new path, never used before, whose name starts with `kind`."""
+        self._path.mkdir(mode=0o700, parents=True, exist_ok=True)
         return CacheFile(self._path / f"{kind}-{uuid.uuid4().hex}")
 
 
@@ -78,6 +96,7 @@ class PersistentCacheDirectory:
 
     def allocate_file(self, key: str) -> CacheFile:
         """Return a new path for the content that `key` determines."""
+        self._path.mkdir(mode=0o700, parents=True, exist_ok=True)
         return CacheFile(self._path / f"{compute_code_fingerprint()}-{key}-{uuid.uuid4().hex}")
 
     def claim_file(self, key: str) -> CacheFile | None:
@@ -123,8 +142,64 @@ def is_content_intact(content: bytes | memoryview) -> bool:
     return bool(body) and trailer == _CHECKSUM.pack(zlib.crc32(body))
 
 
+def read_verified_content(path: FilePath) -> bytes:
+    """Return the content of `path`, or raise `OSError` if it is missing or damaged."""
+    content = Path(path).read_bytes()
+    _require_intact_content(content, path)
+    return content
+
+
 def load_object(path: FilePath) -> Any:
-    """Load the value in `path`. Its contiguous arrays are read-only views of the mapped file."""
+    """Load the value in `path`. Its contiguous arrays are read-only views of the mapped file.
+
+    Raises:
+        OSError: The file is missing or damaged.
+    """
+    signature = _read_signature(path)
     with open(path, "rb") as file:
-        view = memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))[: -_CHECKSUM.size]
-    return decode_content(view)
+        if not file.read(1):  # An empty file cannot be mapped.
+            _require_intact_content(b"", path)
+        mapping = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+    _require_intact_content(memoryview(mapping), path)
+    _mappings[mapping] = os.fspath(path), signature
+    return decode_content(memoryview(mapping)[: -_CHECKSUM.size])
+
+
+def verify_mappings() -> bool:
+    """Return whether all values from `load_object` are still intact.
+
+    A mapping changes if its file is written, or if a page is read from the disk again. After
+    damage, all mapped files are deleted, because shared results are keyed by their paths.
+    """
+    global _verified_fault_count
+    fault_count = resource.getrusage(resource.RUSAGE_SELF).ru_majflt
+    has_read_disk, _verified_fault_count = fault_count != _verified_fault_count, fault_count
+    for mapping, (path, verified_signature) in list(_mappings.items()):
+        if (signature := _read_signature(path)) == verified_signature and not has_read_disk:
+            continue
+        # Reading beyond the end of a truncated file would kill the process.
+        if mapping.size() != len(mapping) or not is_content_intact(memoryview(mapping)):
+            for other_path, _ in list(_mappings.values()):
+                _delete_file(other_path)
+            return False
+        _mappings[mapping] = path, signature
+    return True
+
+
+def _read_signature(path: FilePath) -> _Signature:
+    try:
+        status = os.stat(path)
+    except OSError:
+        return None
+    return status.st_size, status.st_ctime_ns
+
+
+def _require_intact_content(content: bytes | memoryview, path: FilePath) -> None:
+    if not is_content_intact(content):
+        _delete_file(path)
+        raise OSError(f"the cache file {os.fspath(path)} is damaged")
+
+
+def _delete_file(path: FilePath) -> None:
+    with suppress(OSError):
+        os.unlink(path)

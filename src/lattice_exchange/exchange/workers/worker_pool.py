@@ -28,6 +28,7 @@ from lattice_exchange.exchange.workers.worker_process import (
     WorkerFactory,
     WorkerProcess,
     WorkerSetup,
+    WorkerUnusableError,
 )
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
@@ -37,6 +38,7 @@ ResultT = TypeVar("ResultT")
 # With more workers than cores, the node's event loop must not wait for a core.
 _NICE_INCREMENT = 5
 _MAX_ATTEMPT_COUNT = 3
+_RESTART_DELAY_SECONDS = 1.0
 # An admitted valuation is refused after this many times `max_queue_seconds`. Without the margin,
 # many would be refused late, and their retries would wait as long again.
 _SHEDDING_FACTOR = 4
@@ -185,6 +187,8 @@ class WorkerPool:
             async with lease as worker:
                 started_at = time.monotonic()
                 outcome = await worker.call_function(function, arguments)
+        except WorkerUnusableError:
+            raise LatticeError(ErrorCode.UNAVAILABLE, "a worker had to be replaced") from None
         except WorkerExitedError:
             raise WorkerCrashError(f"a worker exited while running {function.__name__}") from None
         self._metrics.record_job(
@@ -245,6 +249,9 @@ class WorkerPool:
                 self._metrics.worker_restarts.inc()
                 self._scheduler.clear_worker_cache(worker_index)
                 self._dispatch_jobs()
+            except Exception:  # For example, no file descriptor is free.
+                _logger.exception("worker_start_failed", worker_index=worker_index)
+                await asyncio.sleep(_RESTART_DELAY_SECONDS)
 
     async def _wait_for_job(self, worker_index: int) -> Job[_Call]:
         assignment: asyncio.Future[Job[_Call]] = asyncio.get_running_loop().create_future()
@@ -257,11 +264,12 @@ class WorkerPool:
 
     async def _execute_job(self, worker: WorkerProcess, job: Job[_Call]) -> None:
         call = job.payload
-        call.attempt_count += 1
         started_at = time.monotonic()
         try:
             outcome = await worker.call_function(call.function, call.arguments)
-        except WorkerExitedError:
+        except WorkerExitedError as error:
+            if not isinstance(error, WorkerUnusableError):
+                call.attempt_count += 1
             self._retry_job(job)
             raise
         except Exception:

@@ -17,6 +17,7 @@ from typing import Any, Self
 
 import psutil
 
+from lattice_exchange.exchange.workers.cache_files import verify_mappings
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 _CALL_TIMEOUT_SECONDS = 600.0
@@ -26,6 +27,10 @@ _READ_BUFFER_BYTES = 2**22
 
 class WorkerExitedError(Exception):
     """The worker process exited or timed out before it answered."""
+
+
+class WorkerUnusableError(WorkerExitedError):
+    """The worker had exited before the call, or has mapped a damaged file. No call is at fault."""
 
 
 def _skip_setup(*_descriptors: int) -> None:
@@ -62,13 +67,18 @@ class WorkerProcess:
     async def call_function(self, function: Callable[..., Any], arguments: tuple[Any, ...]) -> Any:
         """Return `function(*arguments)`, or the `LatticeError` that it raised."""
         request = pickle.dumps((function, arguments), protocol=pickle.HIGHEST_PROTOCOL)
+        if self._reader.at_eof():
+            raise WorkerUnusableError
         try:
             async with asyncio.timeout(_CALL_TIMEOUT_SECONDS):
                 self._writer.writelines([_LENGTH_PREFIX.pack(len(request)), request])
                 prefix = await self._reader.readexactly(_LENGTH_PREFIX.size)
-                return pickle.loads(await self._reader.readexactly(*_LENGTH_PREFIX.unpack(prefix)))
+                response = await self._reader.readexactly(*_LENGTH_PREFIX.unpack(prefix))
         except (asyncio.IncompleteReadError, OSError, RuntimeError) as error:
             raise WorkerExitedError from error
+        if not response:
+            raise WorkerUnusableError
+        return pickle.loads(response)
 
     def stop(self) -> None:
         """Kill the process. Its parent reaps it."""
@@ -91,11 +101,18 @@ WorkerFactory = Callable[[], Awaitable[WorkerProcess]]
 
 
 def serve_calls(connection: socket.socket) -> None:
-    """Answer the node's calls until it closes `connection`."""
+    """Answer the node's calls until it closes `connection`. An empty response reports damage."""
     with suppress(ConnectionError), connection.makefile("rb") as stream:
         while prefix := stream.read(_LENGTH_PREFIX.size):
-            response = _execute_request(stream.read(*_LENGTH_PREFIX.unpack(prefix)))
+            response = _execute_verified_request(stream.read(*_LENGTH_PREFIX.unpack(prefix)))
             connection.sendall(_LENGTH_PREFIX.pack(len(response)) + response)
+
+
+def _execute_verified_request(request: bytes) -> bytes:
+    if not verify_mappings():
+        return b""
+    response = _execute_request(request)
+    return response if verify_mappings() else b""
 
 
 def _execute_request(request: bytes) -> bytes:
