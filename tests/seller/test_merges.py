@@ -18,6 +18,8 @@ from tests.seller.harness import (
     create_state,
     erase_selection,
     read_stored_bytes,
+    sample_records,
+    write_selection,
 )
 from tests.seller.test_identity import list_budget_ids, list_stored_indices, release_counts
 from tests.seller.write_format_2_directories import (
@@ -220,3 +222,29 @@ def test_undo_withholds_a_patient_who_was_trained_on_as_two(state):
 
     assert list_budget_ids(state) == [NO_BUDGET, NO_BUDGET, 1]
     assert "each of 1 patients" in report.warnings[0]
+
+
+def test_image_of_another_patient_in_a_new_file_links_neither(state):
+    add_selection(state, [0, 1], patients=["A", "A"])
+    indices = np.array([0, *range(3, 40)])
+    patients = ["B", "B", *map(str, indices[2:])]
+    with pytest.raises(LatticeError, match="two patients share the image"):
+        add_selection(state, indices, patients=patients)
+
+    add_selection(state, indices, {"merges_patients": False}, patients=patients)
+
+    assert erase_selection(state, patient_ids=["A"]).erased_count == 2
+
+
+def test_no_bfloat16_copy_escapes_an_erasure(state):
+    features, labels = sample_records(20_000, seed=2)
+    features = features + 3
+    add_selection(state, [], features=features, labels=labels)
+    mantissas, exponents = np.frexp(features)
+    rounded = np.ldexp(np.rint(mantissas * 256) / 256, exponents)
+
+    report = erase_selection(
+        state, sources=[write_selection(state, [], features=rounded, labels=labels)]
+    )
+
+    assert (report.unmatched_count, report.remaining_count) == (0, 0)

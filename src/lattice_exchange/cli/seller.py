@@ -1,6 +1,7 @@
 """`lattice seller`: run a clinic's node and decide what it releases."""
 
 import asyncio
+import sqlite3
 import sys
 from collections.abc import Iterable, Iterator
 from contextlib import closing, contextmanager, redirect_stdout, suppress
@@ -29,6 +30,7 @@ from lattice_exchange.seller.records.commit_plan import CommitPlan, require_comp
 from lattice_exchange.seller.records.erasure import ErasureRequest, erase_records
 from lattice_exchange.seller.records.ingestion import IngestionOptions
 from lattice_exchange.seller.records.source_file import SourceFile
+from lattice_exchange.seller.state.accountant import RESTORE_PAUSE_REASON
 from lattice_exchange.seller.state.segments import find_quotable_id
 
 app = typer.Typer(help="Run a clinic's node and decide what it releases.", no_args_is_help=True)
@@ -431,8 +433,25 @@ def show_statement(
 
 @contextmanager
 def _open_clinic(config_file: Path) -> Iterator[Clinic]:
-    with closing(Clinic(load_config(config_file))) as clinic:
-        yield clinic
+    """Yield the clinic, and report a storage failure after a decision as `outcome_unknown`."""
+    has_decided = False
+    try:
+        with closing(Clinic(load_config(config_file))) as clinic:
+            decision_count = clinic.state.get_settings().decision_count
+            try:
+                yield clinic
+            finally:
+                has_decided = clinic.state.get_settings().decision_count != decision_count
+    except (OSError, sqlite3.OperationalError, LatticeError) as error:
+        if not has_decided or (
+            isinstance(error, LatticeError) and error.code is not ErrorCode.INVALID_FILE
+        ):
+            raise
+        raise LatticeError(
+            ErrorCode.OUTCOME_UNKNOWN,
+            f"the change may already be in force, but a later write failed: {error}. Free disk "
+            "space, and repeat the command",
+        ) from None
 
 
 def _require_exclusive_options(context: typer.Context, *names: str) -> None:
@@ -501,6 +520,8 @@ def _print_plan(plan: CommitPlan) -> None:
 
 def _update_policy(config_file: Path, as_json: bool, **changes: object) -> None:
     with _open_clinic(config_file) as clinic:
+        if changes.get("paused") is False and clinic.has_detected_restore:
+            raise LatticeError(ErrorCode.INVALID_REQUEST, f"still paused: {RESTORE_PAUSE_REASON}")
         clinic.update_policy(**changes)
         _print_report(clinic.get_status(), as_json)
 

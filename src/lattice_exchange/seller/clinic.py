@@ -74,13 +74,22 @@ class BatchBudget(msgspec.Struct, frozen=True):
 
 
 class Clinic:
-    """A handle on a node's data directory."""
+    """A handle on a node's data directory.
+
+    Attributes:
+        has_detected_restore: Whether opening it found lost decisions, and paused the node.
+    """
 
     def __init__(self, config: SellerConfig) -> None:
         self.config = config
         self.state = SellerState(Path(config.data_directory))
         self._checkpoint_file = CheckpointFile(config, self.state)
+        earlier_reason = self.state.get_settings().pause_reason
         self._checkpoint_file.synchronize_state()
+        self.has_detected_restore = self.state.get_settings().pause_reason not in (
+            None,
+            earlier_reason,
+        )
         recover_store(self.state)
 
     def close(self) -> None:

@@ -15,7 +15,7 @@ from lattice_exchange.protocol.files import write_private_file
 from lattice_exchange.protocol.message_types import Message
 from lattice_exchange.protocol.seller_channel import Channel, FrameKind
 from lattice_exchange.protocol.seller_handshake import build_handshake_headers
-from lattice_exchange.protocol.seller_messages import MAX_FRAME_BYTES, Heartbeat
+from lattice_exchange.protocol.seller_messages import MAX_FRAME_BYTES, Heartbeat, Join
 from lattice_exchange.seller.config import SellerConfig
 from lattice_exchange.seller.node.keepalive import MonitoredConnection
 from lattice_exchange.seller.state.database import SellerState
@@ -71,6 +71,8 @@ class Outbox(Channel):
             name: _describe_bytes(value) if isinstance(value, bytes) else value
             for name, value in msgspec.structs.asdict(message).items()
         }
+        if isinstance(message, Join):  # After a failed attempt, the token is still valid.
+            fields["token"] = _describe_bytes(message.token.encode())
         self._state.append_sent_message(
             SentMessage(
                 time.time(), self.gateway_url, type(message).__name__, len(body), digest, fields

@@ -71,7 +71,7 @@ class Engine:
         if (scope := plan.scope) is None or not plan.is_due:
             return None
         self.random_bytes.bind_request(sequence_number, scope)
-        unit_counts = {key: max(1, size.unit_count) for key, size in plan.sizes.items()}
+        unit_counts = plan.unit_counts
         labels = self.store.select_labels(scope.source_batch_ids, scope.budget_batch_ids)
         labels[find_segment_rows(self.store, *LIVE_STATES)] = NO_LABEL
         try:

@@ -56,6 +56,13 @@ class EnrollmentPlan:
         return max(0, sum(size.record_count for size in self.sizes.values()))
 
     @property
+    def unit_counts(self) -> dict[int, int]:
+        """The noisy units in `sizes`, made positive without raising their sum."""
+        counts = {key: max(1, size.unit_count) for key, size in self.sizes.items()}
+        share = sum(size.unit_count for size in self.sizes.values()) / max(1, sum(counts.values()))
+        return {key: max(1, round(share * count)) for key, count in counts.items()}
+
+    @property
     def is_due(self) -> bool:
         """Whether to enroll now."""
         return self.scope is not None and self.noisy_count >= self.required_count

@@ -281,11 +281,13 @@ class _Ingestion:
         patient_links.separate_owners(index, patients, self._batches)
         separate_units, old_patients = index.metadata["patient"].copy(), index.patients.copy()
         units = patient_links.link_patients(index, patients, matches)
+        is_corrected = old_patients["unit"] != index.patients["unit"][: len(old_patients)]
+        corrected_ids = old_patients["patient"][is_corrected]
         if self._options.merges_patients is None:
             patient_links.require_few_unions(index, separate_units, matches.row_indices)
+            patient_links.require_reexport(patients, matches, corrected_ids)
         self._merge_budgets(old_units)
-        is_corrected = old_patients["unit"] != index.patients["unit"][: len(old_patients)]
-        return units, old_patients["patient"][is_corrected]
+        return units, corrected_ids
 
     def _merge_budgets(self, old_units: Keys) -> None:
         metadata = self._index.metadata

@@ -25,6 +25,8 @@ from lattice_exchange.seller.state.documents import Batch
 # Misfiled records and duplicate charts unite few pairs. IDs that lost a digit unite many.
 _MAX_UNION_COUNT = 3
 _MAX_UNION_SHARE = 0.01
+# With a smaller share of known records, none of them under its own patient, a file is no re-export.
+_MIN_REEXPORTED_SHARE = 0.1
 
 
 def link_patients(index: RecordIndex, patients: Keys, matches: Matches) -> Keys:
@@ -110,6 +112,22 @@ def require_few_unions(index: RecordIndex, old_units: Keys, row_indices: IntArra
             "patients, as after IDs lose digits or with a wrong --patient-column. Correct the "
             "file, or `erase --batch` a wrong earlier one. Otherwise pass --merge-patients if they "
             "are one patient, or --keep-patients to leave stored records with their patients",
+        )
+
+
+def require_reexport(patients: Keys, matches: Matches, corrected_ids: Keys) -> None:
+    """Refuse a correction whose only evidence may be an image that two patients share."""
+    is_corrected = np.isin(matches.patients, corrected_ids)
+    is_reexport = (
+        matches.is_known.mean() >= _MIN_REEXPORTED_SHARE or (matches.patients == patients).any()
+    )
+    if is_corrected.any() and not is_reexport:
+        raise LatticeError(
+            ErrorCode.INVALID_REQUEST,
+            f"{is_corrected.sum()} rows of an otherwise new file, first data row "
+            f"{is_corrected.argmax() + 1}, are stored under another patient ID: pass "
+            "--merge-patients if that ID was corrected, or --keep-patients if two patients share "
+            "the image",
         )
 
 

@@ -100,7 +100,9 @@ def read_records(
             label_bytes += labels.astype(np.int8).tobytes()
         row_bytes += projection.quantize_features(block.features).tobytes()
         identity_bytes += _identify_records(block, hashers[0], key).tobytes()
-        if tokens := [hasher.compute_tokens(block.features) for hasher in hashers[1:]]:
+        if tokens := [
+            hasher.compute_tokens(block.features, covers_bfloat16=True) for hasher in hashers[1:]
+        ]:
             token_bytes += np.stack(tokens, axis=1).tobytes()
         if block.patients is not None:
             id_hashers.setdefault("patient", IdHasher(index, "patient", key)).add_ids(
@@ -126,5 +128,5 @@ def read_records(
 def _identify_records(block: Table, hasher: TokenHasher, key: bytes) -> Entries:
     identities = np.zeros(len(block.features), IDENTITY_DTYPE)
     identities["fingerprint"] = fingerprint_records(block.features, key)
-    identities["tokens"] = hasher.compute_tokens(block.features)
+    identities["tokens"] = hasher.compute_tokens(block.features, covers_bfloat16=True)
     return identities

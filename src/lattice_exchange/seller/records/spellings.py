@@ -63,11 +63,13 @@ class IdHasher:
         distinct_ids, inverse = np.unique(identifiers, return_inverse=True)
         texts = [_format_id(identifier) for identifier in distinct_ids.tolist()]
         is_present = np.array([text != missing_text for text in texts], bool)
-        normalized = fingerprint_ids(distinct_ids, self._key)
+        exact = fingerprint_texts(texts, self._key)
+        is_integer = distinct_ids.dtype.kind == "i"  # An integer has one spelling.
+        normalized = exact.copy() if is_integer else fingerprint_ids(distinct_ids, self._key)
         if (misread_keys := self.find_misread_keys(texts)).any():
             is_misread = (misread_keys != 0) & ~self._is_migrated(normalized)
             normalized[is_misread] = misread_keys[is_misread]
-        self._exact += (fingerprint_texts(texts, self._key) * is_present)[inverse].tobytes()
+        self._exact += (exact * is_present)[inverse].tobytes()
         self._normalized += (normalized * is_present)[inverse].tobytes()
         for text in filter(has_mixed_case, texts):
             if (first := self._mixed_case_ids.setdefault(text.lower(), text)) != text:
@@ -117,10 +119,14 @@ def has_exact_ids(index: RecordIndex, role: IdRole) -> bool:
 
 def find_keys(index: RecordIndex, role: IdRole, ids: SpelledIds) -> Keys:
     """Return the key of each of `ids`, or 0 if the node knows only another spelling of it."""
-    entries = index.get_spellings(role)
-    spelled = entries[entries["exact"] != ANY_SPELLING]
-    defaults = ids.normalized * (find_first_indices(ids.normalized, spelled["normalized"]) < 0)
-    return look_up(ids.exact, spelled["exact"], spelled["key"], defaults)
+    entries = index.spellings
+    is_spelled = (entries["is_record_id"] == (role == "record_id")) & (
+        entries["exact"] != ANY_SPELLING
+    )
+    defaults = ids.normalized * (
+        find_first_indices(ids.normalized, entries["normalized"][is_spelled]) < 0
+    )
+    return look_up(ids.exact, entries["exact"][is_spelled], entries["key"][is_spelled], defaults)
 
 
 def assign_keys(
@@ -142,6 +148,19 @@ def assign_keys(
     Raises:
         LatticeError: A spelling is ambiguous.
     """
+    index.spellings = np.concatenate(
+        [index.spellings, _build_spellings(index, role, ids, is_exact, stored_keys)]
+    )
+    return find_keys(index, role, ids)
+
+
+def _build_spellings(
+    index: RecordIndex,
+    role: IdRole,
+    ids: SpelledIds,
+    is_exact: bool | None,
+    stored_keys: Keys | None,
+) -> Entries:
     known = index.get_spellings(role)
     is_new = (ids.exact != 0) & (find_first_indices(ids.exact, known["exact"]) < 0)
     is_new &= ~np.isin(ids.normalized, known["normalized"][known["exact"] == ANY_SPELLING])
@@ -164,8 +183,7 @@ def assign_keys(
     if is_exact:
         new["key"][is_ambiguous] = new["exact"][is_ambiguous] ^ _DISTINCT_KEY_MASK
         new["is_distinct"] = is_ambiguous & (stored_keys is not None)
-    index.spellings = np.concatenate([index.spellings, new])
-    return find_keys(index, role, ids)
+    return new
 
 
 def normalize_patient_keys(index: RecordIndex, keys: Keys) -> Keys:

@@ -24,6 +24,7 @@ _MIN_SCALING_ROW_COUNT = 8
 _MAX_SCALING_COUNT = 8
 _MAX_SCALE_RATIO = 8
 _MAX_OFFSET_DEVIATIONS = 2
+_MAX_ROUNDED_OFFSET = 4
 _BLOCK_ROW_COUNT = 1024
 
 
@@ -76,6 +77,10 @@ class TokenHasher:
         width, count = len(self._offsets), TOKEN_COUNT * _PROJECTIONS_PER_TOKEN
         is_narrow = width < _MIN_USUAL_WIDTH
         resolution = _NARROW_CELLS_PER_DEVIATION if is_narrow else _CELLS_PER_DEVIATION
+        # In these columns, bfloat16 keeps distinct records in distinct cells.
+        self._is_roundable = (np.abs(self._offsets) <= _MAX_ROUNDED_OFFSET * self._scales) & (
+            not is_narrow
+        )
         uniforms = _derive_words(key, b"projections", (width + 1, count)) / 2.0**64
         self._projections = (uniforms - 0.5) * (np.sqrt(12) * resolution)
         self._shifts = _derive_words(key, b"shifts", (count,)) / 2.0**64
@@ -85,25 +90,54 @@ class TokenHasher:
             algorithms.AES(_derive_words(key, b"cipher", (4,)).tobytes()), modes.ECB()
         )
 
-    def compute_tokens(self, features: FloatArray) -> Keys:
-        """Return odd values of shape (row_count, `TOKEN_COUNT`)."""
-        starts = range(0, len(features), _BLOCK_ROW_COUNT)
-        return np.concatenate(
-            [self._hash_block(features[start : start + _BLOCK_ROW_COUNT]) for start in starts]
-        )
+    def compute_tokens(self, features: FloatArray, *, covers_bfloat16: bool = False) -> Keys:
+        """Return odd values of shape (row_count, `TOKEN_COUNT`).
 
-    def _hash_block(self, features: FloatArray) -> Keys:
+        Args:
+            covers_bfloat16: Take the last token from the features rounded to bfloat16, so that
+                such a copy always shares it. Format 2 did not, and its tokens still match.
+        """
+        blocks = []
+        for start in range(0, len(features), _BLOCK_ROW_COUNT):
+            block = features[start : start + _BLOCK_ROW_COUNT]
+            last = (
+                np.where(self._is_roundable, round_to_bfloat16(block), block)
+                if covers_bfloat16
+                else block
+            )
+            blocks.append(
+                np.hstack(
+                    [
+                        self._hash_block(block, 0, TOKEN_COUNT - 1),
+                        self._hash_block(last, TOKEN_COUNT - 1, TOKEN_COUNT),
+                    ]
+                )
+            )
+        return np.concatenate(blocks)
+
+    def _hash_block(self, features: FloatArray, start_token: int, stop_token: int) -> Keys:
+        span = slice(start_token * _PROJECTIONS_PER_TOKEN, stop_token * _PROJECTIONS_PER_TOKEN)
         centered = (features - self._offsets) / self._scales
         norms = np.maximum(np.linalg.norm(centered, axis=1, keepdims=True), np.finfo(float).tiny)
         # The direction and the logarithm of the norm both change by the relative rounding error.
-        coordinates = np.hstack([centered / norms, np.log(norms)]) @ self._projections
-        cells = np.floor(coordinates + self._shifts).astype(np.int64).view(np.uint64)
-        cells = cells.reshape(len(features), TOKEN_COUNT, _PROJECTIONS_PER_TOKEN)
-        digests = np.einsum("itp,twp->itw", cells, self._coefficients).astype("<u8")
+        coordinates = np.hstack([centered / norms, np.log(norms)]) @ self._projections[:, span]
+        cells = np.floor(coordinates + self._shifts[span]).astype(np.int64).view(np.uint64)
+        cells = cells.reshape(len(features), -1, _PROJECTIONS_PER_TOKEN)
+        digests = np.einsum(
+            "itp,twp->itw", cells, self._coefficients[start_token:stop_token]
+        ).astype("<u8")
         # Lattice reduction could invert the linear digests. Half of each encrypted one is one-way.
         encrypted = np.frombuffer(self._cipher.encryptor().update(digests.tobytes()), "<u8")
-        tokens: Keys = encrypted[::2].reshape(-1, TOKEN_COUNT) | np.uint64(1)
+        tokens: Keys = encrypted[::2].reshape(len(features), -1) | np.uint64(1)
         return tokens
+
+
+def round_to_bfloat16(features: FloatArray) -> NDArray[np.float32]:
+    """Return the nearest finite bfloat16 values, with ties to even."""
+    words = features.astype(np.float32).view(np.uint32)
+    words = (words + np.uint32(0x7FFF) + (words >> 16 & 1)) & np.uint32(0xFFFF0000)
+    rounded: NDArray[np.float32] = np.nan_to_num(words.view(np.float32))
+    return rounded
 
 
 def _derive_words(key: bytes, purpose: bytes, shape: tuple[int, ...]) -> Keys:

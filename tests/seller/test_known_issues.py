@@ -1,0 +1,91 @@
+"""Erasures that still reach too much or too little. Each test asserts the right behavior."""
+
+import numpy as np
+import pytest
+
+from tests.exchange.market.harness import run_with_market
+from tests.seller.harness import add_new_records, add_selection, build_open_request, erase_selection
+from tests.seller.test_migration import open_migrated_state
+
+
+def expect_failure(reason, *, strict=True):
+    return pytest.mark.xfail(raises=AssertionError, strict=strict, reason=reason)
+
+
+@expect_failure("in a re-export, an image that two patients share is taken for an ID correction")
+def test_shared_image_in_a_reexport_does_not_unite_its_patients(state):
+    add_selection(state, [0, 2], patients=list("AC"))
+    add_selection(state, [0, 3, 2], patients=list("BBC"))
+
+    assert erase_selection(state, patient_ids=["A"]).erased_count == 1
+
+
+@expect_failure("earlier formats kept no spelling, so both IDs are one until a file shows them")
+def test_erasure_right_after_an_upgrade_spares_another_spelling(tmp_path):
+    with open_migrated_state(tmp_path / "data", [[(0, "007", True), (1, "7", True)]]) as state:
+        assert erase_selection(state, patient_ids=["7"]).erased_count == 1
+
+
+@expect_failure("format 1 did not record whether a patient or only their records were erased")
+def test_upgrade_completes_an_erasure_of_format_1(tmp_path):
+    first, second = [(0, "", True)], [(0, "erased", False), (1, "erased", False), (2, "B", True)]
+
+    with open_migrated_state(tmp_path / "data", [first, second]) as state:
+        assert erase_selection(state, patient_ids=["erased"], is_dry_run=True).erased_count == 0
+
+
+@expect_failure("nothing outside the machine has seen the erasure")
+def test_restored_machine_notices_a_lost_offline_erasure(node, gateway, commitment_id):
+    node.back_up_disk()
+    node.kill()
+    with node.open_clinic() as clinic:
+        erase_selection(clinic.state, [7])
+
+    node.restore_disk(keeps_checkpoint_file=False)
+    node.start()
+
+    assert gateway.wait_for_heartbeat(lambda heartbeat: True).policy.paused
+
+
+@expect_failure("no noisy size counts the patients who returned from an erased batch")
+def test_unit_count_includes_the_patients_of_an_erased_batch_who_returned(node, gateway):
+    node.start(initial_data_file=None)
+    gateway.wait_for_heartbeat(lambda heartbeat: True)
+    with node.open_clinic() as clinic:
+        for row_count in (2_000, 3_000):
+            add_new_records(clinic.state, row_count, seed=row_count, patients=np.arange(row_count))
+        clinic.request_commit()
+        table_id = gateway.enroll_node()
+        erase_selection(clinic.state, batch_ids=[1])
+
+    assert gateway.send_request(build_open_request(table_id)).row_count == pytest.approx(
+        3_000, abs=500
+    )
+
+
+@expect_failure("under 129 erased rows rarely cross the noisy threshold", strict=False)
+def test_small_class_loses_its_weight_when_it_is_erased(node, gateway):
+    node.start(initial_data_file=None)
+    gateway.wait_for_heartbeat(lambda heartbeat: True)
+    with node.open_clinic() as clinic:
+        add_selection(clinic.state, np.arange(3_000), labels=(np.arange(3_000) < 110).astype(int))
+        clinic.request_commit()
+        gateway.enroll_node()
+        credited_counts = gateway.list_credited_counts()
+
+        erase_selection(clinic.state, np.arange(110))
+        clinic.wait_for_listing(300)
+
+    assert gateway.list_credited_counts() < credited_counts
+
+
+@expect_failure("the prior is refitted only when the market grows")
+@run_with_market()
+async def test_withdrawn_sketch_leaves_the_market_prior(market):
+    seller, _ = [await market.add_listed_seller() for _ in range(2)]
+    cache = market.nodes[0].market_cache
+    sample_id = (await cache.refresh_snapshot()).prior.sample_id
+
+    await seller.publish_segments(())
+
+    assert (await cache.refresh_snapshot()).prior.sample_id != sample_id

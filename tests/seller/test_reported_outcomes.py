@@ -1,0 +1,75 @@
+"""What a clinic's commands report after a restore or a full disk, and what its node counts."""
+
+import errno
+import shutil
+from contextlib import closing
+from unittest.mock import Mock
+
+import pytest
+
+from lattice_exchange.cli import seller as commands
+from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.protocol.seller_messages import Join
+from lattice_exchange.seller.config import write_config
+from lattice_exchange.seller.node.outbox import Outbox
+from lattice_exchange.seller.records.engine import Engine
+from lattice_exchange.seller.state import checkpoint_file
+from lattice_exchange.seller.state.documents import NoisySize
+from testing.cli import run_lattice, run_lattice_json
+from tests.seller.harness import add_selection
+
+
+@pytest.fixture
+def config_file(node):
+    write_config(node.config_file, node.config)
+    with node.open_clinic():
+        return node.config_file
+
+
+def test_resume_that_detects_a_restore_leaves_the_node_paused(node, config_file):
+    shutil.copytree(node.data_directory, node.directory / "backup")
+    with node.open_clinic() as clinic:
+        clinic.set_ceiling(3)
+    node.restore_disk()
+
+    process = run_lattice("seller", "resume", "--config", config_file, check=False)
+
+    assert (process.returncode, "still paused" in process.stderr) == (1, True)
+    assert run_lattice_json("seller", "status", "--config", config_file)["paused"]
+    assert not run_lattice_json("seller", "resume", "--config", config_file)["paused"]
+
+
+def test_pause_that_applied_on_a_full_disk_is_not_reported_as_refused(config_file, monkeypatch):
+    error = OSError(errno.ENOSPC, "No space left on device")
+    monkeypatch.setattr(checkpoint_file, "write_private_file", Mock(side_effect=error))
+
+    with pytest.raises(LatticeError, match=r"outcome_unknown.*in force"):
+        commands.pause_node(config=config_file)
+
+    assert run_lattice_json("seller", "status", "--config", config_file)["paused"]
+
+
+def test_log_of_sent_messages_omits_the_join_token(node, state):
+    outbox = Outbox(Mock(response=None), node.config, state, node.config.gateway_urls[0])
+
+    outbox._log_message(Join("one-time-token", b""))
+
+    (entry,) = state.list_sent_messages()
+    assert "one-time-token" not in str(entry)
+
+
+def test_negative_noisy_sizes_do_not_inflate_the_unit_count(state):
+    noisy_counts = [120, -60, 80, -100]
+    for index in range(len(noisy_counts)):
+        add_selection(state, [index])
+    for batch_id, count in enumerate(noisy_counts, 1):
+        batch = state.get_batch(batch_id)
+        batch.noisy_size = NoisySize(count, count)
+        state.put_document(batch, batch_id)
+    engine = Engine(state.directory)
+
+    with closing(engine.state):
+        engine.commit_batches()
+        result = engine.commit_records("s0", 1, duplicate_allowance=1.25)
+
+    assert result.unit_counts == {1: 24, 2: 1, 3: 16, 4: 1}
