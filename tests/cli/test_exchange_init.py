@@ -1,11 +1,17 @@
 """A second `lattice exchange init` renews a node's certificates, and changes nothing else."""
 
+from datetime import timedelta
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from lattice_exchange.exchange.config import load_config
+from lattice_exchange.exchange.metrics import NodeMetrics
+from lattice_exchange.exchange.node_registry import NodeRegistry
 from lattice_exchange.exchange.provisioning import MarketKeys
+from lattice_exchange.protocol.certificates import create_signing_request, get_expiry_time
+from lattice_exchange.store.config import load_store_config
 from testing.cli import call_lattice
 
 
@@ -59,7 +65,7 @@ def read_files(directory):
 
 
 @pytest.mark.parametrize("node_id", ["node-0", "node-1"])
-@pytest.mark.parametrize("pattern", ["*", "ca.pem", "signing.key", "operator-api-key"])
+@pytest.mark.parametrize("pattern", ["*", "ca.key", "signing.key", "operator-api-key"])
 def test_absent_market_key_is_not_generated_again(initialize_node, tmp_path, node_id, pattern):
     for path in (tmp_path / "keys").glob(pattern):
         path.unlink()
@@ -91,3 +97,35 @@ def test_added_node_gets_the_buyer_stores_and_market_settings(initialize_node, t
 
     assert load_config(added_file).buyer_stores == load_config(first_file).buyer_stores
     assert load_config(added_file).market.hold_seconds == 5
+
+
+@pytest.mark.usefixtures("initialize_node")
+def test_replica_renewal_keeps_the_stores_settings_and_needs_its_authority(tmp_path):
+    arguments = ("replica", "provision", "--directory", tmp_path / "store", "db0", "db1", "db3")
+    store_file = tmp_path / "store" / "client" / "store.toml"
+    store_file.write_text(store_file.read_text().replace("only = false", "only = true"))
+
+    assert call_lattice(*arguments).returncode == 0
+    config = load_store_config(store_file)
+    assert (config.primary_only, config.addresses[2]) == (True, "db3:27017")
+
+    (tmp_path / "store" / "authority").rename(tmp_path / "offline-authority")
+    expected_files = read_files(tmp_path)
+    assert "is absent" in call_lattice(*arguments).stderr
+    assert read_files(tmp_path) == expected_files
+
+
+@pytest.mark.usefixtures("initialize_node")
+def test_node_watches_the_expiry_of_a_buyer_stores_certificate(tmp_path):
+    store = load_store_config(tmp_path / "store" / "client" / "store.toml")
+    authority = MarketKeys.load_or_create(tmp_path / "keys").authority
+    request = create_signing_request(tmp_path / "key.pem")
+    certificate_file = Path(store.tls.certificate_file)
+    certificate_file.write_text(authority.sign_seller_request(request, "s", timedelta(days=1)))
+    config = load_config(tmp_path / "nodes" / "node-0" / "config.toml")
+    metrics = NodeMetrics()
+
+    NodeRegistry(replace(config, buyer_stores={"east": store}), None, None, metrics)
+
+    expiry_time = metrics.registry.get_sample_value("lattice_certificate_expiry_timestamp_seconds")
+    assert expiry_time == get_expiry_time(certificate_file)

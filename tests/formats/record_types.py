@@ -10,7 +10,7 @@ from lattice_exchange.exchange.enrollment import checkpoints, listings
 from lattice_exchange.exchange.enrollment.enrollment import Enrollment
 from lattice_exchange.exchange.gateway import consent, liveness, presence, rosters
 from lattice_exchange.exchange.market import evidence, market_cache
-from lattice_exchange.exchange.parties import directory
+from lattice_exchange.exchange.parties import directory, transfer_log
 from lattice_exchange.exchange.quotes import valuation_jobs
 from lattice_exchange.exchange.settlement import lineage_migration
 from lattice_exchange.exchange.settlement.purchases import Purchase, PurchasedModel
@@ -37,6 +37,7 @@ DOCUMENT_TYPES = {
     "directory/log/*": directory._LogEntry,
     "feed/*": base._Feed,
     "directory/logged/*": None,
+    "directory/transfer-cursor": transfer_log._TransferCursor,
     "enrollment/*": Enrollment,
     "evidence/log/*": list[evidence._Entry],
     "evidence/pilot/*": PilotResult,

@@ -197,3 +197,12 @@ async def test_restore_creates_no_store_in_the_working_directory(stores, tmp_pat
 
     assert not (tmp_path / "relative.sqlite3").exists()
     assert "must be absolute" in result.stderr
+
+
+async def test_backup_writes_through_a_symbolic_link(stores, tmp_path):
+    (link := tmp_path / "latest").symlink_to(tmp_path / "backup")
+
+    await write_backup(stores[0], link)
+
+    assert link.is_symlink()
+    assert (tmp_path / "backup").exists()

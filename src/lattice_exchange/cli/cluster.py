@@ -66,7 +66,11 @@ def start_cluster(
     cluster = LocalCluster(market_directory, state_directory, options)
     with show_progress("Enrolling sellers") as update_progress:
         statuses = cluster.start(update_progress)
-    unlisted = {status.seller_id: status.reason for status in statuses if status.state != "listed"}
+    unlisted = {
+        status.seller_id: status.connection_problem or status.reason
+        for status in statuses
+        if status.state != "listed" or status.connection_problem
+    }
     summary = {
         "state_file": cluster.state_directory / STATE_FILE_NAME,
         "api_urls": cluster.state.api_urls,

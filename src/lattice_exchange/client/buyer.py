@@ -327,7 +327,7 @@ class Client(AccountHolderClient):
         """Wait for delivery, then write the model to `path`. Read it with `load_estimator`."""
         delivery = self.wait_for_delivery(payment)
         content = self._transport.call_route(api_routes.GET_MODEL, payment_id=delivery.payment_id)
-        write_private_file(Path(path), content)
+        write_private_file(Path(path).resolve(), content)
         return delivery
 
     def fetch_estimator(self, payment: Payment | str) -> Any:

@@ -19,7 +19,7 @@ from lattice_exchange.store.config import MongoConfig, StoreConfig
 
 CONFIG_FILE_NAME = "config.toml"
 # Each node has a copy of these.
-_SHARED_KEY_FILE_NAMES = ("ca.pem", "ca.key", "signing.key")
+_SHARED_KEY_FILE_NAMES = ("ca.key", "signing.key")
 _SHARED_SETTING_NAMES = (
     "buyer_stores",
     "market",

@@ -39,6 +39,7 @@ from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.exchange.parties import directory
 from lattice_exchange.exchange.parties.buyer_stores import BuyerStores
 from lattice_exchange.exchange.parties.directory import Directory
+from lattice_exchange.exchange.parties.transfer_log import reconcile_transfer_log
 from lattice_exchange.exchange.quotes.quote_service import QuoteService
 from lattice_exchange.exchange.quotes.quote_store import QuoteStore
 from lattice_exchange.exchange.quotes.seller_selection import SellerSelector
@@ -407,15 +408,19 @@ class ExchangeNode:
         await run_periodically(sweep_payments, SWEEP_INTERVAL_SECONDS)
 
     async def run_maintenance(self, _: Fence) -> None:
-        """Reconcile suspensions, end reservations and purge expired documents, until cancelled."""
+        """Complete the operator's changes, end reservations and purge, until cancelled."""
 
         async def release_reservations() -> None:
             await reservations.release_reservations(self.store, self.ledger, self.router)
+
+        async def log_transfers() -> None:
+            await reconcile_transfer_log(self.store, self.directory)
 
         reconcile = self.suspensions.reconcile_suspensions
         await asyncio.gather(
             run_periodically(reconcile, suspensions.RECONCILE_INTERVAL_SECONDS),
             run_periodically(release_reservations, reservations.RELEASE_INTERVAL_SECONDS),
+            run_periodically(log_transfers, suspensions.RECONCILE_INTERVAL_SECONDS),
             *map(_run_purges, [self.store, *self.buyer_stores.values()]),
         )
 

@@ -5,6 +5,7 @@ the SHA-256 hash of everything before it. It does not depend on the engine. The 
 buyer store follow those of the ledger's store, with the store's name in their keys.
 """
 
+import asyncio
 import hashlib
 import os
 import re
@@ -66,7 +67,7 @@ async def write_backup(
     Raises:
         LatticeError: `path` exists, and the new backup is inconsistent or is not its successor.
     """
-    digest = hashlib.sha256(_HEADER)
+    path, digest = await asyncio.to_thread(path.resolve), hashlib.sha256(_HEADER)
     with tempfile.TemporaryDirectory(dir=path.parent, prefix=f".{path.name}.") as directory:
         partial_path = Path(directory) / path.name
         with os.fdopen(os.open(partial_path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:

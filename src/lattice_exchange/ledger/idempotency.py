@@ -1,9 +1,18 @@
 """The stored outcome of a request that carries an idempotency key."""
 
+from collections.abc import Mapping
+
 import msgspec
 
+from lattice_exchange.ledger import keys
 from lattice_exchange.ledger.state import LedgerState
-from lattice_exchange.ledger.types import Transfer
+from lattice_exchange.ledger.types import (
+    Payment,
+    Transfer,
+    build_buyer_account_id,
+    derive_payment_id,
+)
+from lattice_exchange.ledger.validation import validate_text
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 
@@ -50,3 +59,26 @@ def record_refusal(state: LedgerState, key: str, request: str, refusal: LatticeE
         refusal_payment_id=refusal.payment_id,
     )
     state.put_row(key, outcome)
+
+
+class RefusePayment(msgspec.Struct, frozen=True):
+    """Store a refusal that preceded the ledger's rules, if a repeat could otherwise move funds."""
+
+    buyer_id: str
+    idempotency_key: str
+    quote_id: str
+    refusal: LatticeError
+
+    def __post_init__(self) -> None:
+        validate_text(buyer_id=self.buyer_id, idempotency_key=self.idempotency_key)
+
+    def list_required_keys(self, rows: Mapping[str, bytes | None]) -> list[str]:
+        return [
+            keys.build_idempotency_key(build_buyer_account_id(self.buyer_id), self.idempotency_key),
+            keys.PAYMENT_PREFIX + derive_payment_id(self.quote_id),
+        ]
+
+    def apply_to_state(self, state: LedgerState) -> None:
+        outcome_key, payment_key = self.list_required_keys({})
+        if not (state.get_row(outcome_key, Outcome) or state.get_row(payment_key, Payment)):
+            record_refusal(state, outcome_key, self.quote_id, self.refusal)

@@ -33,6 +33,8 @@ from lattice_exchange.ledger.validation import MAX_LINE_COUNT, validate_integer,
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.formats import decode_record
 
+EXPIRY_VOID_REASON = "hold_expired"
+
 
 class HoldPayment(msgspec.Struct, frozen=True):
     """Move the price of a quote into escrow, unless that quote already has a payment."""
@@ -163,7 +165,7 @@ class _PaymentCommand(msgspec.Struct, frozen=True):
 
 
 class SettlePayment(_PaymentCommand, frozen=True):
-    """Pay the sellers from escrow, or void the payment if a party is no longer eligible."""
+    """Pay the sellers from escrow, or void the payment if it expired or a party is ineligible."""
 
     audited_commitment_ids: frozenset[str]
     scope: PurchaseScope | None = None
@@ -185,6 +187,8 @@ class SettlePayment(_PaymentCommand, frozen=True):
             require_active_account(state.get_account(buyer_account_id))
         except LatticeError as refusal:
             return _void_payment(state, payment, refusal.code.value, refusal.seller_id)
+        if state.now >= payment.expires_at:
+            return _void_payment(state, payment, EXPIRY_VOID_REASON, None)
         _require_unpaused(state)
         self._require_audits(payment)
         postings = [Posting(buyer_account_id, held_cents=-payment.amount_cents)] + [

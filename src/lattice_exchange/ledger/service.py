@@ -13,8 +13,10 @@ from lattice_exchange.ledger.account_rules import (
 )
 from lattice_exchange.ledger.catalogue import CatalogueReader
 from lattice_exchange.ledger.committer import MAX_BATCH_SIZE, Committer
+from lattice_exchange.ledger.idempotency import RefusePayment
 from lattice_exchange.ledger.listing_rules import DelistCommitment, PublishCommitment
 from lattice_exchange.ledger.payment_rules import (
+    EXPIRY_VOID_REASON,
     AssignLineage,
     HoldPayment,
     ReleaseCredits,
@@ -32,9 +34,8 @@ from lattice_exchange.ledger.types import (
     PurchaseScope,
     Transfer,
 )
+from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.store.base import Store
-
-EXPIRY_VOID_REASON = "hold_expired"
 
 
 class Ledger(LedgerReader):
@@ -142,6 +143,13 @@ class Ledger(LedgerReader):
     ) -> Payment:
         """Return the escrow to the buyer. A payment that is already final is returned as it is."""
         return await self._committer.submit_command(VoidPayment(payment_id, str(reason), seller_id))
+
+    async def refuse_payment(
+        self, buyer_id: str, idempotency_key: str, quote_id: str, refusal: LatticeError
+    ) -> None:
+        """Make `refusal` final for an unused `idempotency_key`, unless the quote has a payment."""
+        command = RefusePayment(buyer_id, idempotency_key, quote_id, refusal)
+        await self._committer.submit_command(command)
 
     async def void_expired_payments(self) -> list[Payment]:
         """Void the held payments past `expires_at`, and return them. Needs no lease."""

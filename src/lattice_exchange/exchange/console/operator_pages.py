@@ -62,6 +62,8 @@ async def update_settings(page: PageContext) -> Redirect:
             data=update,
             directory_version=page.convert_form(_DirectoryForm).directory_version,
         )
+    # The node of an earlier submission may have failed before it changed the ledger.
+    await page.call.services.suspensions.apply_settlement_pause()
     return build_redirect()
 
 

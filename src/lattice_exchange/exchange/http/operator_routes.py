@@ -24,7 +24,8 @@ from lattice_exchange.exchange.parties.accounts import (
     describe_line,
 )
 from lattice_exchange.exchange.parties.api_keys import encode_secret
-from lattice_exchange.exchange.parties.directory import hash_request
+from lattice_exchange.exchange.parties.directory import build_action_put, hash_request
+from lattice_exchange.exchange.parties.transfer_log import log_transfer
 from lattice_exchange.ledger.types import Transfer
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import Page, SchemaInfo
@@ -53,9 +54,10 @@ Precondition = Annotated[
 @implement_route(api_routes.PUBLISH_SCHEMA)
 async def publish_schema(call: ApiCall, data: Upload[SchemaRequest]) -> SchemaInfo:
     """Fit the public transform on a reference set, and publish the market's schema."""
-    schema = describe_schema(await call.services.schemas.publish_schema(data))
-    await call.services.directory.log_action("publish_schema", schema.schema_hash)
-    return schema
+    schema = await call.services.schemas.publish_schema(
+        data, lambda fitted: [build_action_put("publish_schema", fitted.hash)]
+    )
+    return describe_schema(schema)
 
 
 @implement_route(api_routes.GET_DIRECTORY_VERSION)
@@ -165,10 +167,7 @@ async def update_settings(
         data, directory_version, hash_request(request_id, data)
     )
     if data.settlement_paused is not None:
-        directory = call.services.directory
-        await call.services.ledger.set_settlement_paused(
-            directory.settings.settlement_paused, version=directory.version
-        )
+        await call.services.suspensions.apply_settlement_pause()
         return settings
     return replace(settings, settlement_paused=(await call.services.ledger.get_head()).is_paused)
 
@@ -212,14 +211,8 @@ async def _record_transfer(
     transfer = await submit(
         build_account_id(party), request.amount_cents, idempotency_key=request.idempotency_key
     )
-    await call.services.directory.log_action(
-        f"record_{transfer.kind}",
-        party.party_id,
-        once_key=f"journal-{transfer.receipt.journal_sequence}",
-        amount_cents=request.amount_cents,
-        idempotency_key=request.idempotency_key,
-        journal_sequence=transfer.receipt.journal_sequence,
-    )
+    sequence = transfer.receipt.journal_sequence
+    await log_transfer(call.services.directory, transfer.kind, request, sequence)
     return describe_account(party, transfer.account)
 
 

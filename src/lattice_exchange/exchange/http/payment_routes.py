@@ -1,5 +1,6 @@
 """HTTP handlers for payments and deliveries."""
 
+import time
 from typing import Any
 
 from lattice_exchange.exchange.http.endpoints import (
@@ -9,6 +10,8 @@ from lattice_exchange.exchange.http.endpoints import (
     WaitSeconds,
     implement_route,
 )
+from lattice_exchange.exchange.http.requests import TypedRequest, decode_json_body, get_api_key
+from lattice_exchange.exchange.http.services import ApiServices
 from lattice_exchange.ledger import types as ledger_types
 from lattice_exchange.protocol import api_routes
 from lattice_exchange.protocol.api import Page
@@ -19,9 +22,10 @@ from lattice_exchange.protocol.api_payments import (
     PaymentRequest,
     Receipt,
 )
+from lattice_exchange.protocol.api_quotes import Quote
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.explanations import describe_void
-from lattice_exchange.protocol.signatures import DocumentSigner
+from lattice_exchange.protocol.signatures import DocumentSigner, verify_document
 
 
 @implement_route(api_routes.CREATE_PAYMENT)
@@ -74,6 +78,24 @@ async def get_model(call: ApiCall, payment_id: str) -> bytes:
 
 
 ENDPOINTS = [create_payment, get_payment, list_payments, get_delivery, get_model]
+
+
+async def record_forbidden_payment(
+    request: TypedRequest, services: ApiServices, refusal: LatticeError
+) -> None:
+    """Store a suspended buyer's refusal, so that no delayed copy pays after a reactivation."""
+    party = services.directory.find_key_owner(get_api_key(request.scope) or "")
+    if party is None or party.role != "buyer":
+        return
+    try:
+        data = decode_json_body(await request.body(), PaymentRequest)
+        quote = verify_document(data.quote, Quote, services.signer.public_key)
+    except LatticeError:
+        return  # No copy of this request can succeed.
+    if quote.buyer_id == party.party_id and time.time() < quote.expires_at:
+        await services.ledger.refuse_payment(
+            party.party_id, data.idempotency_key, quote.quote_id, refusal
+        )
 
 
 def describe_payment(payment: ledger_types.Payment, signer: DocumentSigner) -> Payment:

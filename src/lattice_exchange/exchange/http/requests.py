@@ -1,6 +1,7 @@
-"""Authentication and decoding. A request is authenticated before its body is read."""
+"""Authentication and decoding. A request is authenticated before and after its body is read."""
 
 from collections.abc import Callable, Collection
+from functools import partial
 from typing import Any, TypeVar
 
 import msgspec
@@ -29,12 +30,22 @@ class TypedRequest(Request[Any, Any, Any]):
 
     async def json(self) -> Any:
         """Decode a JSON body."""
-        return decode_json_body(await self.body(), self.route_handler.opt["route"].request_type)
+        body_type = self.route_handler.opt["route"].request_type
+        return decode_json_body(await self._read_authorized_body(), body_type)
 
     async def msgpack(self) -> Any:
         """Decode a MessagePack body."""
         body_type = self.route_handler.opt["route"].request_type
-        return _decode_body(await self.body(), body_type, msgspec.msgpack.decode, "MessagePack")
+        return _decode_body(
+            await self._read_authorized_body(), body_type, msgspec.msgpack.decode, "MessagePack"
+        )
+
+    async def _read_authorized_body(self) -> bytes:
+        """A key can be replaced, suspended or revoked while the body is in transit."""
+        body = await self.body()
+        if (authorize_caller := self.state.get("authorize_caller")) is not None:
+            await authorize_caller()
+        return body
 
 
 def decode_json_body(content: bytes, body_type: type[BodyT]) -> BodyT:
@@ -79,7 +90,8 @@ async def authorize_request(
         raise LatticeError(
             ErrorCode.UNAUTHENTICATED, "expected the header 'Authorization: Bearer <api_key>'"
         )
-    connection.scope["user"] = await authorize_key(api_key, directory, roles)
+    connection.state.authorize_caller = partial(authorize_key, api_key, directory, roles)
+    connection.scope["user"] = await connection.state.authorize_caller()
 
 
 async def authorize_key(api_key: str, directory: Directory, roles: Collection[Role]) -> Identity:

@@ -1,6 +1,7 @@
 """The market's schema and public reference set, which are published once and never change."""
 
 import asyncio
+from collections.abc import Callable
 
 import msgspec
 import numpy as np
@@ -11,7 +12,7 @@ from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.protocol.api import Dataset, SchemaInfo
 from lattice_exchange.protocol.api_operator import SchemaRequest
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.store.base import Store
+from lattice_exchange.store.base import Put, Store
 from lattice_exchange.store.blobs import get_blob, put_blob
 
 SCHEMA_KEY = "schema/current"
@@ -50,13 +51,19 @@ class SchemaRegistry:
             await asyncio.sleep(_POLL_INTERVAL_SECONDS)
         return self._schema
 
-    async def publish_schema(self, request: SchemaRequest) -> Schema:
-        """Fit and store the schema, or raise `idempotency_conflict` if another one exists."""
+    async def publish_schema(
+        self, request: SchemaRequest, build_puts: Callable[[Schema], list[Put]] = lambda _: []
+    ) -> Schema:
+        """Fit and store the schema, or raise `idempotency_conflict` if another one exists.
+
+        The write that stores it also stores the result of `build_puts`.
+        """
         schema = await self._workers.run_job(fit_schema, request)
         if await self.find_schema() is None:
             reference = msgspec.msgpack.encode(request.reference)
             await put_blob(self._store, _build_reference_key(schema), reference)
-            await self._store.put_if_absent(SCHEMA_KEY, msgspec.msgpack.encode(schema))
+            puts = [Put(SCHEMA_KEY, msgspec.msgpack.encode(schema)), *build_puts(schema)]
+            await self._store.write_documents(puts, expected_revisions={SCHEMA_KEY: None})
         published = await self.require_schema()
         # Release 0.1.0 fitted the same schema without column scales.
         if published not in (schema, msgspec.structs.replace(schema, column_scale_bytes=b"")):

@@ -1,4 +1,4 @@
-"""Copies each party's status from the directory to the ledger, which stops its money moving.
+"""Copies each party's status, and the pause of settlement, from the directory to the ledger.
 
 The two writes are not atomic. The operator's request makes both, and `reconcile_suspensions`
 completes a request whose node failed between them.
@@ -46,11 +46,20 @@ class SuspensionService:
                 )
             )
 
+    async def apply_settlement_pause(self) -> None:
+        """Give the ledger the directory's `settlement_paused`, unless it has a later version."""
+        await self.ledger.set_settlement_paused(
+            self.directory.settings.settlement_paused, version=self.directory.version
+        )
+
     async def reconcile_suspensions(self) -> None:
-        """Apply the status of each party whose account disagrees with the directory."""
+        """Apply the pause, and each party's status, if the ledger disagrees with the directory."""
+        head = await self.ledger.get_head()
         accounts = await self.ledger.list_accounts()
         suspended_ids = {account.account_id for account in accounts if account.is_suspended}
         await self.directory.refresh_state()
+        if head.is_paused != self.directory.settings.settlement_paused:
+            await self.apply_settlement_pause()
         for party in self.directory.list_parties():
             if (party.status != "active") != (build_account_id(party) in suspended_ids):
                 await self.apply_party_status(party.party_id)

@@ -29,7 +29,7 @@ from lattice_exchange.simulation.cluster.state import (
     ClusterState,
     ProcessRecord,
     ProcessRole,
-    read_state,
+    read_own_state,
 )
 from lattice_exchange.simulation.market_directory import MarketDirectory
 from lattice_exchange.store.config import SqliteConfig, StoreConfig
@@ -83,7 +83,7 @@ def _load_or_create_state(
             operator_api_key=keys.operator_api_key,
             replica_count=options.replica_count or DEFAULT_REPLICA_COUNT,
         )
-    state = read_state(state_directory)
+    state = read_own_state(state_directory)
     if options.replica_count not in (None, state.replica_count):
         raise LatticeError(
             ErrorCode.INVALID_REQUEST,

@@ -23,6 +23,7 @@ from lattice_exchange.simulation.cluster.readiness import ProgressCallback
 from lattice_exchange.simulation.cluster.state import (
     ClusterState,
     ProcessRecord,
+    read_own_state,
     read_state,
     write_state,
 )
@@ -168,7 +169,7 @@ class LocalCluster:
 
 def stop_cluster(state_directory: Path) -> None:
     """Stop every process that `cluster.json` in `state_directory` lists."""
-    read_state(state_directory)  # Refuses another directory before a lock file is created in it.
+    read_own_state(state_directory)  # Refuses another directory before it gets a lock file.
     with FileLock(state_directory / LOCK_FILE_NAME):
         _stop_all_processes(read_state(state_directory))
 

@@ -9,6 +9,7 @@ from pathlib import Path
 from lattice_exchange.client import OperatorClient, UnavailableError
 from lattice_exchange.protocol.api_operator import SellerStatus
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.seller_handshake import REFUSAL_MESSAGES, ConnectionRefusal
 from lattice_exchange.simulation.cluster import processes
 from lattice_exchange.simulation.cluster.options import ClusterOptions
 from lattice_exchange.simulation.cluster.state import ClusterState, ProcessRecord
@@ -118,6 +119,8 @@ def _wait_at_node(
 
 
 def _is_seller_ready(status: SellerStatus, options: ClusterOptions) -> bool:
+    if status.connection_problem == REFUSAL_MESSAGES[ConnectionRefusal.KEY_REPLACED]:
+        return True  # It cannot connect until the clinic joins again.
     if status.state != "listed":
         return status.state in ("rejected", "delisted", "locked")
     has_pending_pilots = options.wait_for_pilots and status.pending_pilot_count > 0

@@ -66,6 +66,19 @@ def read_state(state_directory: Path) -> ClusterState:
         raise LatticeError(ErrorCode.INVALID_FILE, f"{state_file}: {error}") from None
 
 
+def read_own_state(state_directory: Path) -> ClusterState:
+    """Like `read_state`, but refuse a copy, whose paths and processes are the original's."""
+    state = read_state(state_directory)
+    original_directory = Path(state.ca_file).resolve().parents[1]
+    if Path(state.ca_file).resolve() != (state_directory / "keys" / "ca.pem").resolve():
+        raise LatticeError(
+            ErrorCode.INVALID_REQUEST,
+            f"{state_directory} was copied or moved from {original_directory}, and its "
+            "configuration files still name that path; use it there",
+        )
+    return state
+
+
 def write_state(state_directory: Path, state: ClusterState) -> None:
     """Atomically replace `cluster.json` in `state_directory`."""
     content = msgspec.json.format(msgspec.json.encode(state))

@@ -7,11 +7,13 @@ from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 
 import msgspec
+from cryptography import x509
 
 from lattice_exchange.protocol.certificates import (
     LOOPBACK_HOSTS,
     CertificateAuthority,
     get_tls_files,
+    load_or_create_key,
 )
 from lattice_exchange.protocol.config_files import read_config_file
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
@@ -71,6 +73,7 @@ def provision_replica_set(
             ErrorCode.INVALID_REQUEST, f"expected {REPLICA_COUNT} distinct replicas: {addresses}"
         )
     directory = directory.absolute()
+    _require_same_authority(directory)
     authority = CertificateAuthority.load_or_create(directory / "authority")
     config_files = tuple(_get_config_path(directory, index) for index in range(REPLICA_COUNT))
     for index, config_file in enumerate(config_files):
@@ -81,6 +84,9 @@ def provision_replica_set(
     data_directories = [Path(load_replica_config(path).data_directory) for path in config_files]
     store_config = MongoConfig(addresses, client_tls)
     store_config_file = directory / "client" / "store.toml"
+    if store_config_file.exists():
+        existing = read_config_file(store_config_file, MongoConfig)
+        store_config = msgspec.structs.replace(existing, addresses=addresses, tls=client_tls)
     write_private_file(store_config_file, msgspec.toml.encode(store_config))
     return ReplicaSetFiles(config_files, tuple(data_directories), store_config, store_config_file)
 
@@ -112,6 +118,19 @@ async def force_recovery(config: ReplicaConfig, timeout_seconds: float = 120.0) 
 
 def _get_config_path(directory: Path, index: int) -> Path:
     return directory / f"replica-{index}" / "replica.toml"
+
+
+def _require_same_authority(directory: Path) -> None:
+    """Keep a renewal from giving existing members a new authority, which their peers refuse."""
+    key_file = directory / "authority" / "ca.key"
+    for root_file in (*directory.glob("replica-*/tls/ca.pem"), *directory.glob("client/ca.pem")):
+        public_key = x509.load_pem_x509_certificate(root_file.read_bytes()).public_key()
+        if not key_file.exists() or load_or_create_key(key_file).public_key() != public_key:
+            raise LatticeError(
+                ErrorCode.INVALID_FILE,
+                f"{key_file} is absent or is not the key of {root_file}; copy the replica set's "
+                f"authority to {key_file.parent}. Nothing was changed",
+            )
 
 
 def _write_replica_config(path: Path, fields: Mapping[str, object]) -> None:
