@@ -2,7 +2,8 @@
 
 Each is stored once, never changes, and is then announced in a numbered log, so one scan past the
 last known record tells a node what is new. Sketches are keyed by segment. A pilot names the table
-ID of the segments that it trained on, and is evidence for each commitment that has all of them.
+ID of the segments that it trained on, and is evidence for each commitment that has all of them
+and has erased at most `MAX_ERASED_SHARE` of their rows since.
 """
 
 import asyncio
@@ -30,6 +31,7 @@ from lattice_exchange.valuation.pilots.coordinator import PilotResult
 PilotKind = Literal["solo", "joint", "outcome", "training_job"]
 
 LOG_PREFIX = "evidence/log/"
+MAX_ERASED_SHARE = 0.2
 _MAX_RECORD_ENTRY_COUNT = 256
 _BACKOFF_SECONDS = (0.02, 1.0)
 
@@ -43,7 +45,12 @@ class SketchEntry(msgspec.Struct, frozen=True, tag="sketch"):
 
 
 class PilotEntry(msgspec.Struct, frozen=True, tag="pilot"):
-    """A pilot that has ended. One without checkpoints is not evidence, and is not run again."""
+    """A pilot that has ended. One without checkpoints is not evidence, and is not run again.
+
+    Attributes:
+        listed_commitment_id: The commitment for which a solo pilot was planned. None stands for the
+            enrolled versions of its segments.
+    """
 
     pilot_id: str
     kind: PilotKind
@@ -51,6 +58,7 @@ class PilotEntry(msgspec.Struct, frozen=True, tag="pilot"):
     hidden_units: int
     has_checkpoints: bool
     format_version: int = 1
+    listed_commitment_id: str | None = None
 
 
 class CommitmentEntry(msgspec.Struct, frozen=True, tag="commitment"):
@@ -160,6 +168,28 @@ class EvidenceStore:
         commitment = self.find_commitment(commitment_id)
         return commitment.row_count if commitment else 0
 
+    def compute_erased_share(self, earlier_id: str, commitment_id: str) -> float:
+        """Return the share of the rows of `earlier_id` that `commitment_id` has erased since."""
+        earlier, later = map(self._estimate_erased_rows, (earlier_id, commitment_id))
+        segment_ids = self.get_segment_ids(earlier_id)
+        erased_count = sum(later.get(key, 0) - earlier.get(key, 0) for key in segment_ids)
+        return erased_count / max(self.get_row_count(earlier_id), 1)
+
+    def is_pilot_outdated(self, pilot_id: str, commitment_id: str) -> bool:
+        """Return whether `commitment_id` has erased too many of the rows of an ended pilot."""
+        if (entry := self._pilots.get(pilot_id)) is None or not entry.commitment_ids:
+            return False
+        earlier_id = entry.listed_commitment_id or entry.commitment_ids[0]
+        return self.compute_erased_share(earlier_id, commitment_id) > MAX_ERASED_SHARE
+
+    def is_sketch_outdated(self, commitment_id: str) -> bool:
+        """Return whether erased rows weigh too much in the sketch of `commitment_id`."""
+        erased_weight = sum(
+            erased_count * max(0, 1 - erased_count / self.get_row_count(segment_id))
+            for segment_id, erased_count in self._estimate_erased_rows(commitment_id).items()
+        )
+        return erased_weight > MAX_ERASED_SHARE * self.get_row_count(commitment_id)
+
     def get_pilot_entry(self, pilot_id: str) -> PilotEntry | None:
         """Return the log entry of `pilot_id`, or None if that pilot has not ended."""
         return self._pilots.get(pilot_id)
@@ -263,7 +293,13 @@ class EvidenceStore:
         """Store the segments of a commitment, before it is listed."""
         await self._appends.submit_request(commitment)
 
-    async def record_pilot(self, kind: PilotKind, result: PilotResult, fence: Fence) -> None:
+    async def record_pilot(
+        self,
+        kind: PilotKind,
+        result: PilotResult,
+        fence: Fence,
+        listed_commitment_id: str | None = None,
+    ) -> None:
         """Store `result`, unless its pilot already has one."""
         key = _build_result_key(result.pilot_id)
         if not await self._store.put_if_absent(key, msgspec.msgpack.encode(result), fence=fence):
@@ -274,12 +310,23 @@ class EvidenceStore:
             result.commitment_ids,
             result.architecture.hidden_units,
             has_checkpoints=bool(result.checkpoints),
+            listed_commitment_id=listed_commitment_id,
         )
         await self._appends.submit_request(entry)
 
     async def record_outcome_audit(self, entry: OutcomeAuditEntry) -> None:
         """Store `entry`, unless it changes nothing."""
         await self._appends.submit_request(entry)
+
+    def _estimate_erased_rows(self, commitment_id: str) -> dict[str, float]:
+        """Divide the erased credited rows among the segments, by their erased counts."""
+        commitment = self.find_commitment(commitment_id)
+        if commitment is None or not commitment.erased_counts:
+            return {}
+        counts = {key: sum(class_counts) for key, class_counts in commitment.erased_counts}
+        enrolled_count = sum(map(self.get_row_count, commitment.credited_segment_ids))
+        factor = (enrolled_count - commitment.row_count) / sum(counts.values())
+        return {key: factor * count for key, count in counts.items()}
 
     def _collect_segment_ids(self, commitment_ids: Iterable[str]) -> set[str]:
         return {key for item in commitment_ids for key in self.get_segment_ids(item)}
@@ -294,6 +341,7 @@ class EvidenceStore:
             for pilot_id, table_id in self._table_pilots.get((kind, segment_id), ())
             if self.is_evidence_for(table_id, commitment_id)
             and copied_ids.isdisjoint(self.get_segment_ids(table_id))
+            and not self.is_pilot_outdated(pilot_id, commitment_id)
         )
 
     async def _find_blob(self, *key_parts: str) -> bytes | None:

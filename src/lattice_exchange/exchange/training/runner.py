@@ -6,7 +6,6 @@ from its stored update at no further privacy cost.
 """
 
 import asyncio
-from collections.abc import Container
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import partial
@@ -14,10 +13,16 @@ from functools import partial
 import msgspec
 import structlog
 
+from lattice_exchange.audit.release import ListingSketch
 from lattice_exchange.exchange.gateway.presence import PresenceView
 from lattice_exchange.exchange.gateway.router import SellerRouter
 from lattice_exchange.exchange.gateway.session import SellerUnresponsiveError
-from lattice_exchange.exchange.market.evidence import EvidenceStore, PilotEntry, PilotKind
+from lattice_exchange.exchange.market.evidence import (
+    MAX_ERASED_SHARE,
+    EvidenceStore,
+    PilotEntry,
+    PilotKind,
+)
 from lattice_exchange.exchange.market.market_cache import MarketCache
 from lattice_exchange.exchange.market_config import MarketConfig
 from lattice_exchange.exchange.training.initialization import initialize_pilot
@@ -52,6 +57,7 @@ class PilotJob(msgspec.Struct, frozen=True):
 
     Attributes:
         remainder: For a solo pilot, see `credit_pilot`.
+        listed_commitment_id: For a solo pilot, see `PilotEntry`.
     """
 
     kind: PilotKind
@@ -59,6 +65,7 @@ class PilotJob(msgspec.Struct, frozen=True):
     buyer_id: str | None = None
     format_version: int = 1
     remainder: PilotCandidate | None = None
+    listed_commitment_id: str | None = None
 
     @property
     def key(self) -> str:
@@ -107,16 +114,16 @@ class PilotRunner:
         row_count = min(row_count, budget.unit_count or row_count)
         return PilotCandidate(seller_id, table_id, row_count, rho, budget.order, row_weight)
 
-    def choose_attempt(
-        self, plan: pilots.PilotPlan, rejected_ids: Container[str] = ()
-    ) -> pilots.PilotPlan | None:
-        """Give `plan` a new ID after incomplete or rejected attempts; None after too many."""
+    def choose_attempt(self, plan: pilots.PilotPlan, commitment_id: str) -> pilots.PilotPlan | None:
+        """Give `plan` a new ID after incomplete or outdated attempts; None after too many."""
         for attempt_index in range(_MAX_PILOT_ATTEMPT_COUNT):
             pilot_id = f"{plan.pilot_id}.{attempt_index}" if attempt_index else plan.pilot_id
             entry = self.evidence.get_pilot_entry(pilot_id)
             is_complete = entry is not None and len(entry.commitment_ids) == len(plan.participants)
             if entry is None or (
-                is_complete and entry.has_checkpoints and pilot_id not in rejected_ids
+                is_complete
+                and entry.has_checkpoints
+                and not self.evidence.is_pilot_outdated(pilot_id, commitment_id)
             ):
                 return msgspec.structs.replace(plan, pilot_id=pilot_id)
         return None
@@ -181,13 +188,22 @@ class PilotRunner:
     def _build_federation(self, job: PilotJob) -> Federation:
         return Federation(self.router, job.plan, job.buyer_id, self.config.round_timeout_seconds)
 
+    async def _get_sketch(self, job: PilotJob) -> ListingSketch:
+        """A small erasure is ignored, so that a later generation never has the smaller size."""
+        table_id = job.plan.participants[0].commitment_id
+        listed_id = job.listed_commitment_id or table_id
+        is_small = self.evidence.compute_erased_share(table_id, listed_id) <= MAX_ERASED_SHARE
+        return await self.evidence.get_sketch(table_id if is_small else listed_id)
+
     async def _initialize_plan(self, job: PilotJob) -> pilots.PilotPlan:
         plan, sketch, earlier_results = job.plan, None, []
         if job.kind == "solo":
-            pilot_ids = self.evidence.get_solo_pilot_ids(plan.participants[0].commitment_id)
+            pilot_ids = self.evidence.get_solo_pilot_ids(
+                job.listed_commitment_id or plan.participants[0].commitment_id
+            )
             earlier_results = await self.evidence.get_pilot_results(pilot_ids)
         if len(plan.participants) == 1:
-            sketch = await self.evidence.get_sketch(plan.participants[0].commitment_id)
+            sketch = await self._get_sketch(job)
         context_file = await self.market_cache.get_context_file()
         return await self.workers.run_job(
             initialize_pilot, context_file, plan, sketch, earlier_results
@@ -204,7 +220,7 @@ class PilotRunner:
                 await federation.cancel_requests()
             result = pilots.finish_pilot(plan, state)
             if job.kind == "solo" and result.checkpoints:
-                sketch = await evidence.get_sketch(plan.participants[0].commitment_id)
+                sketch = await self._get_sketch(job)
                 round_count = min(state.round_index, plan.round_count)
                 result = await asyncio.to_thread(
                     credit_pilot, result, round_count, sketch, job.remainder
@@ -215,7 +231,7 @@ class PilotRunner:
                     raise SellerUnresponsiveError(f"no update for round {state.round_index}")
                 is_interrupted = federation.has_lost_session()
                 result = msgspec.structs.replace(result, is_interrupted=is_interrupted)
-            await evidence.record_pilot(job.kind, result, fence)
+            await evidence.record_pilot(job.kind, result, fence, job.listed_commitment_id)
             _logger.info(
                 "pilot_ended",
                 pilot_id=plan.pilot_id,

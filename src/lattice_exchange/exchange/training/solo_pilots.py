@@ -1,6 +1,6 @@
-"""Runs a listing's solo pilots when it starts and after each append.
+"""Runs a listing's solo pilots when it starts, and after each append or large erasure.
 
-They run at the node that holds the seller's connection. Erasures and smaller appends start none.
+They run at the node that holds the seller's connection. Smaller changes start none.
 """
 
 import asyncio
@@ -68,9 +68,13 @@ class SoloPilotScheduler:
         plans = await asyncio.to_thread(plan_solo_pilots, candidate, architecture)
         remainder = subtract_costs(candidate, plans)
         for plan in plans:
-            attempt = self.runner.choose_attempt(plan)
+            attempt = self.runner.choose_attempt(plan, commitment_id)
             if attempt and self._is_pilot_due(commitment_id, plan.architecture.hidden_units):
-                await self.runner.submit_job(PilotJob("solo", attempt, remainder=remainder))
+                await self.runner.submit_job(
+                    PilotJob(
+                        "solo", attempt, remainder=remainder, listed_commitment_id=commitment_id
+                    )
+                )
         await self._run_stored_jobs(session.seller_id)
         session.update_presence(piloted_commitment_id=commitment_id)
 

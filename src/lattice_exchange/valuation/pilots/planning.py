@@ -124,8 +124,10 @@ def plan_solo_pilots(candidate: PilotCandidate, linear: Architecture) -> list[Pi
 
 def plan_outcome_pilot(candidate: PilotCandidate, solo: PilotResult) -> PilotPlan | None:
     """Plan a smaller repetition of `solo`; None if it is not affordable."""
+    # A solo pilot that replaces an outdated one of the same table has a suffix.
+    _, separator, suffix = solo.pilot_id.partition(".")
     return _plan_training(
-        f"outcome/{solo.commitment_ids[0]}",
+        f"outcome/{solo.commitment_ids[0]}{separator}{suffix}",
         "pilot",
         solo.architecture,
         [candidate],

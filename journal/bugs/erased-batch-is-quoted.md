@@ -1,0 +1,19 @@
+# An erased batch was still quoted
+
+**Found by.** An independent model tester of the estimates.
+
+**Symptom.** After `erase --batch`, a clinic was quoted +9.6 points, and paid, for a true -15.5.
+
+**Cause.** A pilot was evidence for every commitment with its segments, whatever had been erased from them, and only
+growth started new pilots.
+
+**Fix.** A pilot records the commitment that it was planned for, and stops counting once over a fifth of those rows
+are erased. New pilots then start from the sketch. A seller with an equally outdated sketch and no pilot is omitted.
+The same case now gives -14.6 (-17.4 to -11.7). It is not enough where the erased and the remaining rows share one
+segment and contradict each other: the estimate calibrates pilots against the sketch, and gave +2.3 for a table
+whose remaining labels are all inverted.
+
+**Test.** `tests/system/test_erased_evidence.py`.
+
+**Cost.** A large erasure costs one generation of pilots, from the remaining pilot budget, so they are noisier. A
+clinic that approves no pilots is not quoted after it. A pilot's log entry has one more field.
