@@ -12,6 +12,10 @@ made two records copies.
 the table rows are also near. For an erased record, which has no row, the token must single out one record of the file or
 come with the same patient. The conversion separates stored records that share a fingerprint but are not near.
 
+The first version verified only 16 records for each token. With a column that is rarely set but then large, it missed 662 of
+12,000 rounded copies, where 0.2.0 had dropped 785 distinct records. Such a column is now scaled by its range, and the further
+records of a token are matched by their table rows.
+
 Taking the scaling from the public transform was rejected, because the exchange could then make distinct records merge. The
 transform can now only keep a rounded copy from being recognized, and never an exact one.
 

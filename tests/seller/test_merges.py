@@ -5,7 +5,9 @@ from contextlib import closing
 import numpy as np
 import pytest
 
+from lattice_exchange.datasets.schema import build_schema
 from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.seller.records import tokens
 from lattice_exchange.seller.records.record_index import NO_BUDGET
 from lattice_exchange.seller.records.record_store import RecordStore
 from lattice_exchange.seller.state.accountant import Accountant
@@ -101,9 +103,10 @@ def test_respelled_export_keeps_its_patients(state):
 def test_erasure_of_another_spelling_needs_the_clinics_choice(state, field):
     add_selection(state, [0], patients=["AB"], record_id=["AB"])
 
-    report = erase_selection(state, **{field: ["ab"]})
+    for _ in range(2):
+        report = erase_selection(state, **{field: ["ab"]})
+        assert (report.erased_count, report.unmatched_count) == (0, 1)
 
-    assert (report.erased_count, report.unmatched_count) == (0, 1)
     assert erase_selection(state, normalizes_ids=True, **{field: ["ab"]}).erased_count == 1
 
 
@@ -132,6 +135,23 @@ def test_first_file_in_another_unit_drops_no_later_records(state, is_undone):
         erase_selection(state, batch_ids=[1])
 
     assert add_selection(state, np.arange(3_000)).record_count == 3_000
+
+
+@pytest.mark.parametrize("has_fitted_scaling", [False, True])
+def test_records_with_a_rare_large_feature_are_distinct_and_recognized(
+    tmp_path, monkeypatch, has_fitted_scaling
+):
+    indices = np.arange(3_000)
+    features = np.column_stack([FEATURES[:, 1:], 5_000 * (indices % 20 == 0)]).astype(np.float32)
+    if not has_fitted_scaling:  # As if the file's first block lacked such records.
+        monkeypatch.setattr(
+            tokens, "fit_token_scaling", lambda _: np.array([[0.0] * 16, [1.0] * 16])
+        )
+    with closing(create_state(tmp_path / "data", build_schema(features, LABELS))) as state:
+        assert add_selection(state, indices, features=features).record_count == 3_000
+
+        source = write_selection(state, indices[::2], features=features[::2].round(5))
+        assert erase_selection(state, sources=[source]).erased_count == 1_500
 
 
 def test_moved_record_is_not_erased_with_its_former_patient(state):

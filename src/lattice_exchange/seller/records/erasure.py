@@ -152,9 +152,13 @@ def _find_named_keys(
     if role == "patient" and not normalizes_ids:
         _require_confirmed_patients(index, texts, ids.normalized)
     keys = spellings.assign_keys(index, role, ids, is_exact=not normalizes_ids)
-    unmatched_count = len(np.setdiff1d(keys, index.list_id_keys(role)))
+    entries, is_matched = index.get_spellings(role), np.isin(keys, index.list_id_keys(role))
+    if not normalizes_ids:  # A misspelling stays unmatched although an earlier erasure stored it.
+        is_matched &= (keys == ids.normalized) | np.isin(
+            keys, entries["key"][entries["is_distinct"]]
+        )
+    unmatched_count = len(np.unique(keys[~is_matched]))
     if normalizes_ids:
-        entries = index.get_spellings(role)
         keys = np.append(keys, entries["key"][np.isin(entries["normalized"], ids.normalized)])
     return np.union1d(keys, misread_keys[misread_keys != 0]), unmatched_count
 

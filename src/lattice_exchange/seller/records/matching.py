@@ -21,6 +21,7 @@ from lattice_exchange.seller.records.record_index import (
     combine_keys,
     find_first_indices,
     look_up,
+    rank_within_groups,
 )
 from lattice_exchange.seller.records.record_store import Rows
 from lattice_exchange.seller.records.source_file import FileRecords
@@ -80,12 +81,14 @@ def match_records(
         if (is_open := (entry_indices < 0) & (queries != 0)).any() and len(keys):
             entry_indices[is_open] = find_first_indices(queries[is_open], keys)
 
-    _match_tokens(entry_indices, identities["tokens"], records, known, stored_rows)
+    has_common_token = _match_tokens(
+        entry_indices, identities["tokens"], records, known, stored_rows
+    )
     has_known_tokens = entry_indices >= 0
     match_remaining(identities["fingerprint"], known["fingerprint"])
     for tokens in records.other_tokens:
-        _match_tokens(entry_indices, tokens, records, known, stored_rows)
-    _match_table_rows(entry_indices, records.rows, known, stored_rows)
+        has_common_token |= _match_tokens(entry_indices, tokens, records, known, stored_rows)
+    _match_table_rows(entry_indices, records.rows, known, stored_rows, has_common_token)
     has_known_features = entry_indices >= 0
     if ids := records.ids.get("record_id"):
         stored_keys = None if is_erasure else _find_latest_ids(known, entry_indices, "record_id")
@@ -200,8 +203,13 @@ def _find_verified_indices(
 
 def _match_tokens(
     entry_indices: IntArray, tokens: Keys, records: FileRecords, known: Entries, stored_rows: Rows
-) -> None:
-    """Match the remaining rows by `tokens`, and then by those among their patient's records."""
+) -> BoolArray:
+    """Match the remaining rows by `tokens`, and then by those among their patient's records.
+
+    Returns:
+        Which entries have a queried token that too many share to verify them all.
+    """
+    has_common_token = np.zeros(len(known), bool)
     patients = records.identities["patient"]
     for column in range(TOKEN_COUNT if len(known) else 0):
         queries, keys = tokens[:, column], known["tokens"][:, column]
@@ -209,11 +217,16 @@ def _match_tokens(
         indices = np.flatnonzero(entry_indices < 0)
         indices = indices[find_first_indices(queries[indices], keys) >= 0]
         entry_indices[indices] = _find_verified_indices(queries, keys, indices, verify_pairs)
-        if len(
-            indices := indices[(entry_indices[indices] < 0) & (patients[indices] != NO_PATIENT)]
-        ):
+        if not len(indices := indices[entry_indices[indices] < 0]):
+            continue
+        candidates = np.flatnonzero(find_first_indices(keys, queries[indices]) >= 0)
+        has_common_token[
+            candidates[rank_within_groups(keys[candidates]) >= _MAX_CANDIDATE_COUNT]
+        ] = True
+        if len(indices := indices[patients[indices] != NO_PATIENT]):
             queries, keys = combine_keys(queries, patients), combine_keys(keys, known["patient"])
             entry_indices[indices] = _find_verified_indices(queries, keys, indices, verify_pairs)
+    return has_common_token
 
 
 def _verify_token_matches(
@@ -274,13 +287,17 @@ def _unify_copies(records: FileRecords) -> None:
 
 
 def _match_table_rows(
-    entry_indices: IntArray, rows: Rows, known: Entries, stored_rows: Rows
+    entry_indices: IntArray,
+    rows: Rows,
+    known: Entries,
+    stored_rows: Rows,
+    has_common_token: BoolArray,
 ) -> None:
-    """Match the records of format 1, which have no tokens, within 1 in every table column."""
+    """Match records with common tokens, or none as in format 1, within 1 in every table column."""
     has_tokens = known["tokens"][:, 0] != 0
-    if has_tokens.all():
+    if has_tokens.all() and not has_common_token.any():
         return
-    is_candidate = ~np.isin(known["row_index"], known["row_index"][has_tokens])
+    is_candidate = has_common_token | ~np.isin(known["row_index"], known["row_index"][has_tokens])
     candidates = np.flatnonzero(is_candidate & (known["row_index"] >= 0))
     candidate_rows = stored_rows[known["row_index"][candidates]]
     group_count = min(_MAX_COLUMN_GROUP_COUNT, max(1, rows.shape[1] // _MIN_COLUMN_GROUP_SIZE))

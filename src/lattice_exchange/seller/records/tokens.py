@@ -44,6 +44,13 @@ def fit_token_scaling(features: FloatArray) -> NDArray[np.float64]:
     spreads = (upper - lower) / 2
     # Enlarging a nearly constant column would magnify its rounding errors.
     min_spread = np.median(spreads[spreads > 0]) if spreads.any() else 1.0
+    # A column that is rarely set, but then large, would dominate the records that have it.
+    ranges = np.ptp(np.quantile(features.astype(np.float64), [0.001, 0.999], axis=0), axis=0)
+    if ranges.any():
+        ratios = ranges / np.median(ranges[ranges > 0])
+        spreads = np.where(
+            ratios > _MAX_SCALE_RATIO, np.maximum(spreads, min_spread * ratios), spreads
+        )
     scales = np.exp2(np.rint(np.log2(np.maximum(spreads, min_spread))))
     return np.stack([np.rint(medians / scales) * scales, scales])
 
