@@ -265,3 +265,24 @@ def test_decimal_labels_are_integers():
     table = read_table(pa.table({"f0": [0.5, 1.5], "label": labels}))
 
     assert list(map(format_label, table.labels)) == ["0", "1"]
+
+
+def test_excluded_column_has_no_role():
+    frame = build_frame(2, label=0, diagnosis=["a", "b"], patient="Smith", mrn=[7, 8])
+
+    table = read_table(frame, columns=ColumnNames(excluded=("label", "Patient")))
+
+    assert (table.labels.tolist(), table.patients.tolist()) == (["a", "b"], [7, 8])
+
+
+def test_excluded_column_is_removed_from_a_frame_of_features():
+    frame = build_frame(age=50)
+    source = frame.drop(columns="label"), frame["label"]
+
+    assert_equal_rows(read_table(source, columns=ColumnNames(excluded=("age",))), frame)
+
+
+def test_quoted_id_after_a_padded_delimiter_loses_its_quotes(tmp_path):
+    table = read_text(tmp_path, 'f0, label, patient_id\n0.5, "a", "P7"\n')
+
+    assert (table.labels.tolist(), table.patients.tolist()) == (["a"], ["P7"])

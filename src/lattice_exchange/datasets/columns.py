@@ -86,6 +86,9 @@ def list_feature_indices(
 
 def _match_role(keys: Sequence[str], role: Role, columns: ColumnNames) -> list[int]:
     """Return the indices of the best names for `role`. "SubjectID" matches after "subject_id"."""
+    if getattr(columns, role) is None or role in columns.optional_roles:
+        excluded_keys = set(map(normalize_name, columns.excluded))
+        keys = ["" if key in excluded_keys else key for key in keys]
     for tier in _get_name_tiers(role, columns):
         for separator in ("_", ""):
             names = {name.replace("_", separator) for name in tier}

@@ -13,6 +13,7 @@ import pyarrow.compute as pc
 import pyarrow.csv
 
 from lattice_exchange.datasets.arrow_tables import BatchConverter
+from lattice_exchange.datasets.columns import find_role_indices
 from lattice_exchange.datasets.csv_layout import (
     DELIMITERS,
     MAX_LINE_BYTES,
@@ -40,11 +41,13 @@ def read_csv_blocks(path: Path, columns: ColumnNames) -> Iterator[RawBlock]:
     converter = BatchConverter(layout.names, columns, layout.decimal_separator)
     # Blocks are measured after transcoding to UTF-8.
     block_bytes = MAX_LINE_BYTES * (2 if encoding == "utf_16" else 1)
-    row_count = 0
+    row_count, role_indices = 0, set(find_role_indices(layout.names, columns).values())
     for block_count, batch in enumerate(_parse_batches(path, encoding, layout), 1):
         progress = (min(block_count * block_bytes, text_bytes), text_bytes)
         for start in range(0, batch.num_rows, MAX_BLOCK_ROW_COUNT):
             rows = batch.slice(start, MAX_BLOCK_ROW_COUNT)
+            for index in role_indices:
+                rows = rows.set_column(index, str(index), _remove_padded_quotes(rows[index]))
             block = converter.convert_batch(rows, progress)
             for index in converter.list_metadata_indices():
                 _require_closed_quotes(rows[index], layout, block.features.shape[1], row_count)
@@ -167,6 +170,11 @@ def _is_comment(line: str, layout: Layout) -> bool:
     cells = [cell.strip(' "') for cell in line.split(layout.delimiter)]
     # A comment such as "# rows,40" may state one number.
     return count_numbers(cells) <= line.startswith("# ")
+
+
+def _remove_padded_quotes(cells: pa.Array) -> pa.Array:
+    """Arrow recognizes a quote only as the first character of a field."""
+    return pc.replace_substring_regex(cells, r'^ +"([^"]*)" *$', r"\1")
 
 
 def _remove_empty_rows(batch: pa.RecordBatch) -> pa.RecordBatch:

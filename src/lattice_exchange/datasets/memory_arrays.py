@@ -1,7 +1,7 @@
 """Tables that a caller passes as separate arrays."""
 
 import os
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -11,6 +11,7 @@ from lattice_exchange.datasets import limits
 from lattice_exchange.datasets.columns import (
     find_feature_array,
     find_role_indices,
+    normalize_name,
 )
 from lattice_exchange.datasets.feature_order import list_feature_names, sort_feature_indices
 from lattice_exchange.datasets.table import (
@@ -23,7 +24,9 @@ from lattice_exchange.datasets.table import (
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 
-def read_array_blocks(features: Any, *category_values: Any) -> Iterator[RawBlock]:
+def read_array_blocks(
+    features: Any, *category_values: Any, excluded_names: Sequence[str] = ()
+) -> Iterator[RawBlock]:
     """Yield the rows of `features`, with one array or None for each of the first `ROLES`."""
     matrix = _convert_to_array(features, "features")
     categories = {
@@ -33,8 +36,10 @@ def read_array_blocks(features: Any, *category_values: Any) -> Iterator[RawBlock
     }
     validate_shapes(matrix.shape, {role: values.shape for role, values in categories.items()})
     names = [str(name) for name in getattr(features, "columns", ())]
-    order = sort_feature_indices(names, range(len(names)))
-    feature_names = list_feature_names(names, [1] * len(names))
+    excluded_keys = set(map(normalize_name, excluded_names))
+    indices = [i for i, name in enumerate(names) if normalize_name(name) not in excluded_keys]
+    order = sort_feature_indices(names, indices)
+    feature_names = list_feature_names([names[index] for index in order], [1] * len(order))
     row_count, step = len(matrix), limits.get_block_row_count(matrix.shape[1])
     for start in range(0, row_count, step):
         rows = slice(start, min(start + step, row_count))
@@ -50,7 +55,7 @@ def read_mapping_blocks(arrays: Mapping[Any, Any], columns: ColumnNames) -> Iter
     feature_key = keys[find_feature_array(names)]
     role_keys = {role: keys[index] for role, index in find_role_indices(names, columns).items()}
     category_values = (arrays[role_keys[role]] if role in role_keys else None for role in ROLES)
-    return read_array_blocks(arrays[feature_key], *category_values)
+    return read_array_blocks(arrays[feature_key], *category_values, excluded_names=columns.excluded)
 
 
 def _convert_to_array(values: Any, name: str) -> NDArray[Any]:

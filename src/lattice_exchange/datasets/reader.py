@@ -105,7 +105,7 @@ def _read_raw_blocks(source: object, columns: ColumnNames) -> Iterator[RawBlock]
         blocks = read_array_blocks(source.features, source.labels, *optional)
         return (replace(block, feature_names=source.feature_names) for block in blocks)
     if isinstance(source, tuple | list) and len(source) in (2, 3):
-        return read_array_blocks(*source)
+        return read_array_blocks(*source, excluded_names=columns.excluded)
     if isinstance(source, Mapping):
         return read_mapping_blocks(source, columns)
     if hasattr(source, "columns") and hasattr(source, "__arrow_c_stream__"):
