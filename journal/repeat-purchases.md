@@ -4,6 +4,8 @@
 
 A second quote for a purchased mix was charged in full for the same bytes, and a later model could be
 worse than the one that the buyer owned. These choices were made by argument, not by measurement.
+Several proved wrong, and were replaced: the [test for a resale and the refund of an overlap](bugs/purchased-seller-paid-again.md),
+and the [lineage's hash](bugs/split-lineages.md).
 
 ## What is the same purchase
 

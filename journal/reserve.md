@@ -57,6 +57,24 @@ Where the reference set is nearly separable, the operator's gain is zero, and on
 It also ignores non-linear gain, so an MLP buyer on `dermatology` still paid 10% with the free model's labels on its
 confident rows. An MLP version of the operator's task is the next thing to try.
 
+## A reserve that reads no label
+
+Every option above reads the validation labels, through the fitted weights. I also tried the margin that the seller's
+unfitted pilot implies over the free model on the validation features. These figures are from one synthetic market of
+four sellers, with 12 logistic and MLP buyers and 23 honest offers. The cheat takes its cheapest of seven crafted sets.
+
+| Share of that margin | Honest offers over 1.25 times their price | Honest total | The cheat pays, of the honest price without it |
+| --- | --- | --- | --- |
+| 0 | 0% | 1.00 | 29% |
+| 0.25 | 17% | 1.08 | 51% |
+| 0.5 | 48% | 1.37 | 95% |
+
+It failed, because honest buyers pay for it. Without labels, a confident seller from a shifted site looks as valuable
+as a good one. `test_labels_from_the_free_model_do_not_lower_the_price_of_a_point` is an expected failure.
+
+Purchased evidence is no longer [sold again](bugs/purchased-seller-paid-again.md) for another task. A cheat that buys a
+second seller on its real task thus gets the refit from the exchange, for an MLP too.
+
 ## Not built
 
 - **Noise in the delivered weights.** If it costs honest buyers n points, a buyer that pays for g keeps about

@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from lattice_exchange.exchange.tasks import task_quota
+from lattice_exchange.protocol.api import encode_dataset
 from lattice_exchange.protocol.api_operator import PartyUpdate, Quota, SettingsUpdate
 from lattice_exchange.protocol.errors import LatticeError
 from tests.exchange.market import purchase_harness
@@ -67,6 +68,22 @@ async def test_stored_tasks_with_one_training_set_and_two_lineages_are_joined(ma
     quote = await buyer.request_quote(split_task, FIRST_ID)
 
     assert (quote.lineage_id, quote.no_sale_reason) == ("lineage_split", "already_purchased")
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a row count identifies a lineage")
+@run_with_market()
+async def test_seller_is_not_sold_again_for_a_training_set_with_one_row_less(market):
+    await add_sellers(market, 1)
+    buyer, (features, labels) = market.buyer, purchase_harness.generate_table(60, seed=3)
+    task, shorter_task = [
+        await buyer.create_task(train=encode_dataset(features[start:], labels[start:]))
+        for start in (0, 1)
+    ]
+    await buyer.purchase_sellers(task, FIRST_ID)
+
+    quote = await buyer.request_quote(shorter_task, FIRST_ID)
+
+    assert quote.no_sale_reason == "already_purchased"
 
 
 @pytest.mark.parametrize("cents_per_point", [1_000, 100_000])

@@ -129,7 +129,7 @@ class TaskFusion:
             + self.ensemble.decision_offsets
         )
         freedom = free.stack.weight_freedom + free.stack.intercept_freedom
-        freedom += sum(fit.stack.weight_freedom for fit, _ in fitted)
+        freedom += fusion.compute_mix_freedom(free, [fit for fit, _ in fitted], terms, stack)
         optimism = _OPTIMISM_FACTOR * self.ensemble.row_deviation * freedom
         gain = compute_gain(self.task, logits) if selected else self.ensemble.gain
         is_distilled = selected and self.task.model.kind == "mlp"

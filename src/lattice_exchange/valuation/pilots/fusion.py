@@ -127,6 +127,22 @@ def combine_mix(
     return logits if stack is None else logits + stack.intercepts[:, None]
 
 
+def compute_mix_freedom(
+    free: FreeFit, fits: Sequence[SellerFit], terms: Sequence[FloatArray], stack: Stack | None
+) -> float:
+    """Return the effective number of weights that `combine_mix` has fitted, for each row.
+
+    A mix averages its sellers' corrections, so a seller's weights count by its share of the mean.
+    """
+    if stack is None:
+        return sum(fit.stack.weight_freedom for fit in fits)
+    precisions = np.hstack([seller_terms[:, -1:] for seller_terms in terms]) + free.class_counts
+    class_shares = (precisions * _compute_variances(free, terms)).T
+    shares = np.average(class_shares, axis=1, weights=[fit.class_counts for fit in fits])
+    freedoms = shares * [fit.stack.weight_freedom for fit in fits]
+    return stack.weight_freedom + float(freedoms @ np.abs(1 + stack.weights[1:]))
+
+
 def combine_terms(free: FreeFit, free_logits: FloatArray, summed_terms: FloatArray) -> FloatArray:
     """Return `combine_mix` without a stack, from the sum of the sellers' terms."""
     return _add_corrections(pack_floats(free_logits), pack_floats(summed_terms), free.class_counts)

@@ -1,0 +1,125 @@
+"""Whether a price follows the gain that the delivered model has on new rows."""
+
+import numpy as np
+import pytest
+
+from lattice_exchange.datasets.transform import fit_transform, quantize_rows
+from lattice_exchange.models.network import apply_layers
+from lattice_exchange.protocol.specs import ModelSpec
+from lattice_exchange.simulation.evidence import build_simulated_market, simulate_evidence
+from lattice_exchange.valuation.estimation.delivery import build_delivered_model
+from lattice_exchange.valuation.estimation.fused_layers import build_fused_layers
+from lattice_exchange.valuation.statistics.context import build_context
+from lattice_exchange.valuation.tasks.task import prepare_task
+from lattice_exchange.valuation.types import Tariff, TaskData, ValuationRequest
+from lattice_exchange.valuation.valuator import Valuator
+
+WIDTH, CLASS_COUNT = 32, 12
+
+
+def draw_rows(row_count, seed, classes=range(CLASS_COUNT)):
+    means = 0.35 * np.random.default_rng(0).normal(size=(CLASS_COUNT, WIDTH))
+    labels = np.resize(list(classes), row_count)
+    return np.random.default_rng(seed).normal(means[labels]).astype(np.float32), labels
+
+
+def draw_bimodal_rows(row_count, seed, classes=range(CLASS_COUNT)):
+    features, labels = draw_rows(row_count, seed, classes)
+    offsets = 0.6 * np.random.default_rng(1).normal(size=(CLASS_COUNT, WIDTH))
+    signs = np.random.default_rng(seed + 999).choice([-1, 1], (row_count, 1))
+    return (features + signs * offsets[labels]).astype(np.float32), labels
+
+
+REFERENCE, TRAIN, TEST = draw_rows(120, 1), draw_rows(120, 2), draw_rows(30_000, 3)
+CONTEXT = build_context(fit_transform(*REFERENCE), *REFERENCE, CLASS_COUNT)
+
+
+def build_market(tables):
+    rng, evidence = np.random.default_rng(0), {}
+    for index, (features, labels) in enumerate(tables):
+        rows = quantize_rows(CONTEXT.transform.project_rows(features))
+        evidence[f"s{index:02}"] = simulate_evidence(CONTEXT, f"s{index:02}", (rows, labels), rng)
+    return build_simulated_market(CONTEXT, evidence)
+
+
+def purchase_sellers(market, data, seller_count=1):
+    """Return the valuation, and the delivered model's margin on `TEST` over the free one."""
+    valuator = Valuator(prepare_task(CONTEXT, data))
+    request = ValuationRequest(tuple(sorted(market.profiles)[:seller_count]))
+    valuation, fusion = valuator.value_request(market, request, Tariff()), valuator.session.fusion
+
+    def measure_accuracy(lines):
+        fused = fusion.fuse_sellers(market.profiles[line.seller_id] for line in lines)
+        layers = build_delivered_model(CONTEXT, data, fusion, fused).layers
+        return 100 * np.mean(apply_layers(layers, TEST[0]).argmax(axis=0) == TEST[1])
+
+    return valuation, measure_accuracy(valuation.lines) - measure_accuracy(())
+
+
+def test_naming_more_sellers_for_a_better_model_does_not_lower_the_price():
+    market = build_market([draw_rows(1_800, 100 + index) for index in range(24)])
+    tasks = [TaskData(*TRAIN, *draw_rows(500, seed), ModelSpec()) for seed in range(10, 16)]
+
+    def measure_means(seller_count):
+        purchases = [purchase_sellers(market, data, seller_count) for data in tasks]
+        return np.mean([(valuation.priced_gain, margin) for valuation, margin in purchases], axis=0)
+
+    added_priced_gain, added_margin = measure_means(24) - measure_means(4)
+
+    assert added_priced_gain > 0.3 * added_margin > 0
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="crafted labels lower the price")
+def test_labels_from_the_free_model_do_not_lower_the_price_of_a_point():
+    market, (features, labels) = build_market([draw_rows(12_000, 100)]), draw_rows(2_500, 10)
+    honest = TaskData(*TRAIN, features, labels, ModelSpec())
+    free_logits = apply_layers(prepare_task(CONTEXT, honest).free_model.layers, features)
+    is_crafted = np.random.default_rng(0).random(len(labels)) < 0.2
+    crafted_labels = np.where(is_crafted, free_logits.argmax(axis=0), labels)
+
+    valuation, margin = purchase_sellers(
+        market, TaskData(*TRAIN, features, crafted_labels, ModelSpec())
+    )
+
+    assert valuation.price_cents >= 0.8 * margin * Tariff().cents_per_point
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the cap underpays the seller")
+def test_seller_without_some_classes_is_paid_for_most_of_the_delivered_gain():
+    market = build_market([draw_rows(12_000, 100, classes=range(9))])
+
+    valuation, margin = purchase_sellers(market, TaskData(*TRAIN, *draw_rows(500, 10), ModelSpec()))
+
+    assert valuation.price_cents >= 0.8 * margin * Tariff().cents_per_point
+
+
+# The student's loss may differ between processors.
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="the allowance is too small")
+def test_distillation_allowance_covers_the_loss_with_very_rare_classes():
+    market, test = build_market([draw_bimodal_rows(60_000, 100)]), draw_bimodal_rows(30_000, 3)
+    classes = [*range(CLASS_COUNT), *[0, 1] * 250]
+    train, validation = draw_bimodal_rows(512, 20, classes), draw_bimodal_rows(1_024, 10, classes)
+    data = TaskData(*train, *validation, ModelSpec("mlp", hidden_units=16), "balanced_accuracy")
+    fusion = Valuator(prepare_task(CONTEXT, data)).session.fusion
+    fused = fusion.fuse_sellers(market.profiles.values())
+
+    teacher_score, student_score = (
+        100 * np.mean(apply_layers(layers, test[0]).argmax(axis=0) == test[1])
+        for layers in (
+            build_fused_layers(CONTEXT.transform, fusion, fused),
+            build_delivered_model(CONTEXT, data, fusion, fused).layers,
+        )
+    )
+
+    assert teacher_score - student_score <= fused.distillation_loss + 0.2
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the screening estimate sets the cap")
+def test_seller_with_a_negative_offered_gain_is_not_sold():
+    (features, labels), rng = draw_rows(8_000, 100), np.random.default_rng(100)
+    noisy_labels = np.where(rng.random(len(labels)) < 0.6, rng.permutation(labels), labels)
+    data = TaskData(*draw_rows(480, 2), *draw_rows(2_000, 10), ModelSpec("mlp", hidden_units=256))
+
+    valuation, margin = purchase_sellers(build_market([(features, noisy_labels)]), data)
+
+    assert valuation.offered_gain >= 0, f"{valuation.priced_gain=}, {margin=}"
