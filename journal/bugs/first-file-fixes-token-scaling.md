@@ -1,6 +1,6 @@
 # The first file decided which records look alike
 
-**Found by** an independent model tester of the clinic's node.
+**Found by** an independent model tester of the clinic's node. A second one found the same merges from a missing-value code.
 
 **Symptom.** After a trial file of 20 rows, erasing one record destroyed 304, and the next export added 19 of 6,000.
 After an erased, unnormalized first file, half of the next one was dropped.

@@ -1,6 +1,7 @@
 # A sketch of erased records left the node
 
-**Found by** an independent model tester of the clinic's node. The same fault in training updates was found by reading.
+**Found by** an independent model tester of the clinic's node. The same fault in training updates was found by reading,
+and by a second model tester.
 
 **Symptom.** After `pause` during a proof, `erase` and `resume`, the node sent a sketch that included the erased records.
 

@@ -154,6 +154,25 @@ def test_records_with_a_rare_large_feature_are_distinct_and_recognized(
         assert erase_selection(state, sources=[source]).erased_count == 1_500
 
 
+def test_restarted_record_ids_are_refused_at_a_site_with_an_offset(state):
+    add_selection(state, INDICES, features=FEATURES[:200] + 2, record_id=INDICES)
+    source = write_selection(
+        state, INDICES[150:], features=FEATURES[150:200] + 2, record_id=INDICES[:50]
+    )
+
+    with pytest.raises(LatticeError, match="unrelated features"):
+        erase_selection(state, sources=[source])
+
+
+def test_patient_column_is_still_required_after_the_only_batch_is_erased(state):
+    add_selection(state, [0], patients=["A"])
+    release_counts(state, 1)
+    erase_selection(state, batch_ids=[1])
+
+    with pytest.raises(LatticeError, match="--without-patients"):
+        add_selection(state, [1])
+
+
 def test_moved_record_is_not_erased_with_its_former_patient(state):
     add_selection(state, [0, 1], patients=["P", "P"])
     add_selection(state, [0, 1], patients=["P", "Q"])

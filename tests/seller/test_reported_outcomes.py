@@ -26,11 +26,15 @@ def config_file(node):
         return node.config_file
 
 
-def test_resume_that_detects_a_restore_leaves_the_node_paused(node, config_file):
+@pytest.mark.parametrize("starts_node", [False, True])
+def test_first_command_after_a_restore_cannot_resume(node, gateway, config_file, starts_node):
     shutil.copytree(node.data_directory, node.directory / "backup")
     with node.open_clinic() as clinic:
         clinic.set_ceiling(3)
     node.restore_disk()
+    if starts_node:
+        node.start()
+        gateway.wait_for_heartbeat(lambda heartbeat: True)
 
     process = run_lattice("seller", "resume", "--config", config_file, check=False)
 

@@ -432,11 +432,17 @@ def show_statement(
 
 
 @contextmanager
-def _open_clinic(config_file: Path) -> Iterator[Clinic]:
+def _open_clinic(config_file: Path, *, is_resuming: bool = False) -> Iterator[Clinic]:
     """Yield the clinic, and report a storage failure after a decision as `outcome_unknown`."""
     has_decided = False
     try:
         with closing(Clinic(load_config(config_file))) as clinic:
+            if clinic.acknowledge_restore():
+                if is_resuming:
+                    raise LatticeError(
+                        ErrorCode.INVALID_REQUEST, f"still paused: {RESTORE_PAUSE_REASON}"
+                    )
+                _print_warnings([RESTORE_PAUSE_REASON])
             decision_count = clinic.state.get_settings().decision_count
             try:
                 yield clinic
@@ -519,9 +525,7 @@ def _print_plan(plan: CommitPlan) -> None:
 
 
 def _update_policy(config_file: Path, as_json: bool, **changes: object) -> None:
-    with _open_clinic(config_file) as clinic:
-        if changes.get("paused") is False and clinic.has_detected_restore:
-            raise LatticeError(ErrorCode.INVALID_REQUEST, f"still paused: {RESTORE_PAUSE_REASON}")
+    with _open_clinic(config_file, is_resuming=changes.get("paused") is False) as clinic:
         clinic.update_policy(**changes)
         _print_report(clinic.get_status(), as_json)
 

@@ -74,22 +74,13 @@ class BatchBudget(msgspec.Struct, frozen=True):
 
 
 class Clinic:
-    """A handle on a node's data directory.
-
-    Attributes:
-        has_detected_restore: Whether opening it found lost decisions, and paused the node.
-    """
+    """A handle on a node's data directory."""
 
     def __init__(self, config: SellerConfig) -> None:
         self.config = config
         self.state = SellerState(Path(config.data_directory))
         self._checkpoint_file = CheckpointFile(config, self.state)
-        earlier_reason = self.state.get_settings().pause_reason
         self._checkpoint_file.synchronize_state()
-        self.has_detected_restore = self.state.get_settings().pause_reason not in (
-            None,
-            earlier_reason,
-        )
         recover_store(self.state)
 
     def close(self) -> None:
@@ -146,6 +137,14 @@ class Clinic:
             )
             for batch in self.state.get_all(Batch)
         ]
+
+    def acknowledge_restore(self) -> bool:
+        """Return whether a restore has paused the node since the last call."""
+        if not self.state.get_settings().has_unreported_pause:
+            return False
+        with self.state.edit_settings() as settings:
+            settings.has_unreported_pause = False
+        return settings.pause_reason is not None
 
     def update_policy(self, **changes: object) -> None:
         """Replace the named fields of the `Policy`."""

@@ -249,7 +249,7 @@ class _Ingestion:
             )
         if (
             not has_patients
-            and latest_limit
+            and (latest_limit or self._index.metadata["patient"].any())
             and not (options.has_no_patients or self._matches.is_known.all())
         ):
             raise _build_option_error(

@@ -33,6 +33,8 @@ _MIN_COLUMN_GROUP_SIZE = 4
 # Between the table rows of two encodings of one image. Unrelated records are near 0.
 _MIN_REENCODED_COSINE = 0.5
 _COSINE_SAMPLE_SIZE = 10_000
+# A new encoding is nearer to its own stored row than to any of this many others.
+_COMPARED_ROW_COUNT = 256
 _BLOCK_ROW_COUNT = 65_536
 # Between the table rows of a record and of its rounded copy, as a share of their norm.
 _MAX_COPY_DISTANCE = 0.25
@@ -331,6 +333,13 @@ def _require_stable_record_ids(
     )
     norms = np.linalg.norm(first, axis=1) * np.linalg.norm(second, axis=1)
     is_unrelated = (first * second).sum(axis=1) < _MIN_REENCODED_COSINE * norms
+    if len(indices):  # The rows of one site or class can all have a high cosine.
+        stored_indices = known["row_index"][known["row_index"] >= 0]
+        others = stored_rows[
+            stored_indices[:: len(stored_indices) // _COMPARED_ROW_COUNT + 1]
+        ].astype(float)
+        nearest = ((others**2).sum(axis=1) - 2 * first @ others.T).min(axis=1)
+        is_unrelated |= nearest < (second * (second - 2 * first)).sum(axis=1)
     if 2 * is_unrelated.sum() > len(indices):
         raise build_file_error(
             f"data row {indices[is_unrelated][0] + 1} has the record ID of a stored record with "

@@ -199,7 +199,7 @@ class Accountant:
         with self._state.edit_settings() as settings:
             settings.decision_count = max(settings.decision_count, decision_count)
             settings.policy = replace(settings.policy, paused=True)
-            settings.pause_reason = RESTORE_PAUSE_REASON
+            settings.pause_reason, settings.has_unreported_pause = RESTORE_PAUSE_REASON, True
             # The rows of a repeated erasure are counted a second time.
             for segment in self._state.list_segments(*LIVE_STATES):
                 segment.are_erasures_paid, segment.threshold_noise = False, ()

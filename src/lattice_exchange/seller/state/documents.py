@@ -33,6 +33,7 @@ class Settings(msgspec.Struct):
         pause_reason: Why the node paused itself.
         enrollment_problem: Why the last enrollment did not lead to a listing.
         is_locked_out: The exchange has refused the last `commit` until the operator acts.
+        has_unreported_pause: No command has shown `pause_reason` to the clinic yet.
     """
 
     fingerprint_key: bytes
@@ -46,6 +47,7 @@ class Settings(msgspec.Struct):
     is_statement_requested: bool = False
     enrollment_problem: str | None = None
     is_locked_out: bool = False
+    has_unreported_pause: bool = False
 
 
 class StoreVersion(msgspec.Struct):
