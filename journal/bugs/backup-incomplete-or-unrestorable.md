@@ -9,11 +9,8 @@ was the ledger's own store, each backup verified, and each restore failed.
 twice, and the restore wrote the second copy's ledger rows as plain documents, which the store refuses.
 
 **Fix.** `backup` flushes each store's spools before its snapshot. From a buyer store's copy that has a ledger head, `restore` loads
-only tasks and quotes, so existing backups restore too. It also refuses to create a SQLite file at a relative path, which reading had
-shown to leave a node in another working directory with an empty market. Resolving the path against the configuration file was
-rejected, because that would move existing stores.
+only tasks and quotes, so existing backups restore too.
 
-**Test.** `test_backup_has_a_quote_that_is_only_in_the_spools`, `test_backup_restores_if_a_buyer_store_is_the_ledgers` and
-`test_restore_creates_no_store_in_the_working_directory`.
+**Test.** `test_backup_has_a_quote_that_is_only_in_the_spools` and `test_backup_restores_if_a_buyer_store_is_the_ledgers`.
 
 **Cost.** A restore reads the file once more, which was not timed. The format is unchanged.

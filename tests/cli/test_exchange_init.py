@@ -3,6 +3,7 @@
 from datetime import timedelta
 from pathlib import Path
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -11,6 +12,7 @@ from lattice_exchange.exchange.metrics import NodeMetrics
 from lattice_exchange.exchange.node_registry import NodeRegistry
 from lattice_exchange.exchange.provisioning import MarketKeys
 from lattice_exchange.protocol.certificates import create_signing_request, get_expiry_time
+from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.store.config import load_store_config
 from testing.cli import call_lattice
 
@@ -129,3 +131,20 @@ def test_node_watches_the_expiry_of_a_buyer_stores_certificate(tmp_path):
 
     expiry_time = metrics.registry.get_sample_value("lattice_certificate_expiry_timestamp_seconds")
     assert expiry_time == get_expiry_time(certificate_file)
+
+
+@pytest.mark.usefixtures("initialize_node")
+def test_relative_store_path_does_not_depend_on_the_working_directory(tmp_path, monkeypatch):
+    config_file, store = tmp_path / "nodes/node-0/config.toml", {"kind": "sqlite", "path": "db"}
+    settings = msgspec.toml.decode(config_file.read_text())
+    settings |= {"store": store, "buyer_stores": {"east": store}}
+    config_file.write_bytes(msgspec.toml.encode(settings))
+    monkeypatch.chdir(tmp_path)
+
+    config = load_config(config_file)
+
+    stores = (config.store, config.buyer_stores["east"], load_store_config(config_file))
+    assert {item.path for item in stores} == {str(config_file.with_name("db"))}
+    (tmp_path / "db").touch()
+    with pytest.raises(LatticeError, match="give the absolute path"):
+        load_config(config_file)

@@ -19,7 +19,6 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.base import Put, StoreError
 from lattice_exchange.store.config import open_store
 from lattice_exchange.store.sqlite import SqliteStore
-from testing.cli import call_lattice
 
 pytestmark = pytest.mark.anyio
 
@@ -185,18 +184,6 @@ async def test_buyer_store_is_not_restored_from_another_markets_backup(stores, t
 
     with pytest.raises(LatticeError, match="of another ledger"):
         await backup.restore_buyer_store(stores[1], tmp_path / "backup", "east", stores[2])
-
-
-async def test_restore_creates_no_store_in_the_working_directory(stores, tmp_path, monkeypatch):
-    await write_backup(stores[0], tmp_path / "backup")
-    (tmp_path / "store.toml").write_text('kind = "sqlite"\npath = "relative.sqlite3"')
-    monkeypatch.chdir(tmp_path)
-
-    arguments = ("ledger", "restore", "backup", "--config", "store.toml")
-    result = await asyncio.to_thread(call_lattice, *arguments)
-
-    assert not (tmp_path / "relative.sqlite3").exists()
-    assert "must be absolute" in result.stderr
 
 
 async def test_backup_writes_through_a_symbolic_link(stores, tmp_path):

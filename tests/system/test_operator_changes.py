@@ -1,10 +1,11 @@
 """An operator's change also holds against requests that are in transit, and across restarts."""
 
 import http.client
+import re
 import shutil
 import ssl
 from contextlib import closing
-from urllib.parse import urlsplit
+from urllib.parse import urlencode, urlsplit
 
 import msgspec
 import pytest
@@ -98,3 +99,33 @@ def test_start_does_not_wait_for_a_seller_whose_key_was_replaced(cluster):
 
     assert connected.quotable
     assert "lattice seller join" in readmitted.connection_problem
+
+
+def test_key_replaced_before_a_console_form_arrives_is_refused(cluster):
+    origin, context = (
+        cluster.state.api_urls[0],
+        ssl.create_default_context(cafile=cluster.state.ca_file),
+    )
+    headers = {"Origin": origin, "Content-Type": "application/x-www-form-urlencoded"}
+    connection = http.client.HTTPSConnection(urlsplit(origin).netloc, context=context)
+
+    def send_request(*arguments):
+        connection.request(*arguments, headers=headers)
+        response = connection.getresponse()
+        return response.headers, response.read().decode()
+
+    with closing(connection), cluster.create_operator_client() as operator:
+        quote = request_quote(cluster, "b0000")
+        form = f"api_key={cluster.state.buyer_api_keys['b0000']}"
+        cookie = send_request("POST", "/console/sign-in", form)[0]["Set-Cookie"]
+        headers["Cookie"] = cookie.partition(";")[0]
+        _, page = send_request("GET", f"/console/quotes/{quote.quote_id}")
+        path = re.search(r'action="([^"]*pay[^"]*)"', page)[1]
+        form = urlencode(dict(re.findall(r'type="hidden" name="(\w+)" value="([^"]*)"', page)))
+        headers |= {"Content-Length": len(form), "Expect": "100-continue"}
+        connection.request("POST", path, headers=headers)
+        assert connection.sock.recv(1024).startswith(b"HTTP/1.1 100")
+        cluster.state.buyer_api_keys["b0000"] = operator.admit_party("b0000", "buyer").api_key
+        connection.send(form.encode())
+
+        assert connection.getresponse().headers["Location"] == "/console/sign-in"

@@ -143,16 +143,8 @@ def _run_on_stores(
     main_config = load_store_config(config_file)
     buyer_configs = load_buyer_store_configs(config_file)
     for config in (main_config, *buyer_configs.values()):
-        if not isinstance(config, SqliteConfig) or Path(config.path).exists():
-            continue
-        if not may_create:
+        if isinstance(config, SqliteConfig) and not may_create and not Path(config.path).exists():
             raise LatticeError(ErrorCode.NOT_FOUND, f"the store {config.path} does not exist")
-        if not Path(config.path).is_absolute():
-            raise LatticeError(
-                ErrorCode.INVALID_REQUEST,
-                f"path={config.path!r} in {config_file} must be absolute, because a node with "
-                "another working directory would start with an empty store",
-            )
 
     async def enter_store(stack: AsyncExitStack, config: StoreConfig) -> Store:
         store = await open_store(config)

@@ -16,16 +16,22 @@ from lattice_exchange.protocol.seller_messages import Spending
 
 PURPOSES: tuple[Purpose, ...] = get_args(Purpose)
 SHARES: dict[Purpose, float] = {"sketch": 0.22, "pilot": 0.63, "training": 0.15}
+FIRST_RELEASE_SHARES: dict[Purpose, float] = {"sketch": 0.33, "pilot": 0.52, "training": 0.15}
 MIN_CEILING_EPSILON = 1.0
 MAX_CEILING_EPSILON = 50.0
 
 
 @dataclass(frozen=True)
 class PrivacyBudget:
-    """A ceiling and what has been charged against it."""
+    """A ceiling and what has been charged against it.
+
+    Attributes:
+        first_release_batch_ids: The batches that keep `FIRST_RELEASE_SHARES`.
+    """
 
     ceiling_epsilon: float
     spending: tuple[Spending, ...] = ()
+    first_release_batch_ids: frozenset[int] = frozenset()
 
     @cached_property
     def order(self) -> int:
@@ -45,13 +51,19 @@ class PrivacyBudget:
         """Return what has been charged to one batch for one purpose."""
         return self._entries.get((batch_id, purpose)) or Spending(batch_id, purpose, ZERO_CURVE)
 
+    def get_share_rho(self, batch_id: int, purpose: Purpose) -> float:
+        """Return the part of `total_rho` that one batch may spend on `purpose`."""
+        shares = FIRST_RELEASE_SHARES if batch_id in self.first_release_batch_ids else SHARES
+        return shares[purpose] * self.total_rho
+
     def compute_remaining_rho(self, batch_id: int, purpose: Purpose) -> float:
         """Return the largest rho that `charge_batches` would accept for one batch."""
         order, total_rho = self.order, self.total_rho
         purpose_rho = accounting.get_rho(self.get_spending(batch_id, purpose).divergences, order)
         # After the ceiling was lowered, another purpose may have exceeded its share.
         batch_rho = accounting.get_rho(self._sum_curves(batch_id), order)
-        return max(0.0, min(SHARES[purpose] * total_rho - purpose_rho, total_rho - batch_rho))
+        share_rho = self.get_share_rho(batch_id, purpose)
+        return max(0.0, min(share_rho - purpose_rho, total_rho - batch_rho))
 
     def compute_spent_epsilon(self, batch_id: int) -> float:
         """Return the epsilon of all releases about one batch."""

@@ -66,9 +66,25 @@ def load_buyer_store_configs(path: Path) -> dict[str, StoreConfig]:
 
 def _convert_tables(path: Path, tables: object) -> dict[str, StoreConfig]:
     try:
-        return msgspec.convert(tables, dict[str, StoreConfig])
+        configs = msgspec.convert(tables, dict[str, StoreConfig])
     except msgspec.ValidationError as error:
         raise LatticeError(ErrorCode.INVALID_FILE, f"cannot read {path}: {error}") from error
+    return {name: resolve_store_path(path, config) for name, config in configs.items()}
+
+
+def resolve_store_path(config_file: Path, config: StoreConfig) -> StoreConfig:
+    """Make a relative SQLite `path` relative to `config_file`."""
+    if not isinstance(config, SqliteConfig):
+        return config
+    path = config_file.absolute().parent / config.path
+    # Releases up to 0.2.0 used the working directory, and their ledger must not be left behind.
+    if (earlier_path := Path(config.path).resolve()).exists() and earlier_path != path.resolve():
+        raise LatticeError(
+            ErrorCode.INVALID_FILE,
+            f"path={config.path!r} in {config_file} means {path}, but the working directory has "
+            f"{earlier_path}; give the absolute path of the store",
+        )
+    return msgspec.structs.replace(config, path=str(path))
 
 
 async def open_store(config: StoreConfig) -> Store:

@@ -67,6 +67,7 @@ async def open_page(request: AnyRequest, call: ApiCall) -> PageContext:
         page.require_access(route)
     if request.method == "POST":
         await page.read_form()
+        await call.services.directory.authenticate_key(api_key)  # The form may have arrived late.
     return page
 
 

@@ -7,6 +7,7 @@ and has erased at most `MAX_ERASED_SHARE` of their rows since.
 """
 
 import asyncio
+import hashlib
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from typing import Literal
@@ -50,6 +51,7 @@ class PilotEntry(msgspec.Struct, frozen=True, tag="pilot"):
     Attributes:
         listed_commitment_id: The commitment for which a solo pilot was planned. None stands for the
             enrolled versions of its segments.
+        result_hash: Tells results apart in caches, since a restored store can repeat a `pilot_id`.
     """
 
     pilot_id: str
@@ -59,6 +61,7 @@ class PilotEntry(msgspec.Struct, frozen=True, tag="pilot"):
     has_checkpoints: bool
     format_version: int = 1
     listed_commitment_id: str | None = None
+    result_hash: str = ""
 
 
 class CommitmentEntry(msgspec.Struct, frozen=True, tag="commitment"):
@@ -311,6 +314,7 @@ class EvidenceStore:
             result.architecture.hidden_units,
             has_checkpoints=bool(result.checkpoints),
             listed_commitment_id=listed_commitment_id,
+            result_hash=hashlib.sha256(msgspec.msgpack.encode(result)).hexdigest()[:32],
         )
         await self._appends.submit_request(entry)
 

@@ -78,6 +78,7 @@ class ProfileInputs(NamedTuple):
 
     Attributes:
         content_id: A hash of the segment versions that a commitment lists. A reissue keeps it.
+        pilot_results_id: A hash of the results of `solo_pilot_ids`.
     """
 
     seller_id: str
@@ -85,6 +86,7 @@ class ProfileInputs(NamedTuple):
     solo_pilot_ids: tuple[str, ...]
     listing_sequence: int
     prior_sample_id: str
+    pilot_results_id: str = ""
 
 
 class _ProfileQuery(NamedTuple):
@@ -158,6 +160,7 @@ class ProfileCache:
             pilot_ids,
             listing.first_listing_sequence,
             prior.sample_id,
+            _hash_value(list(map(self._evidence.get_pilot_entry, pilot_ids))),
         )
         query = _ProfileQuery(inputs, listing.commitment_id, is_urgent, segment_ids)
         return (

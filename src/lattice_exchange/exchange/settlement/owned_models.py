@@ -1,6 +1,7 @@
 """The models and evidence that a buyer has purchased, valued on a task of the same lineage."""
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
@@ -58,6 +59,8 @@ class OwnedModels:
         self._purchases = PurchaseStore(self.store)
         self._delivered: LRUCache[tuple[str, str], EarlierPurchase] = LRUCache(_MAX_CACHED_COUNT)
         self._measurements: KeyedTasks[EarlierPurchase] = KeyedTasks("owned model measurement")
+        # Measurements precede all quotes in the workers' queue, so a buyer has one at a time.
+        self._measurement_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
 
     async def list_purchases(self, task: Task) -> list[EarlierPurchase]:
         """Return the purchases in the lineage of `task`, and in the lineages joined to it."""
@@ -143,7 +146,8 @@ class OwnedModels:
             return earlier
 
         async def measure_purchase() -> EarlierPurchase:
-            gain = await self._measure_gain(task, payment_id)
+            async with self._measurement_locks[task.buyer_id]:
+                gain = await self._measure_gain(task, payment_id)
             self._delivered[key] = measured = earlier._replace(gain=gain)
             return measured
 

@@ -39,6 +39,7 @@ from lattice_exchange.protocol.api_payments import PaymentRequest
 from lattice_exchange.protocol.api_quotes import Quote
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.explanations import describe_no_sale
+from lattice_exchange.protocol.seller_handshake import REFUSAL_MESSAGES, ConnectionRefusal
 from lattice_exchange.protocol.signatures import DocumentSigner, SignedDocument, verify_document
 from lattice_exchange.store.base import Fence, Store
 
@@ -190,9 +191,35 @@ class PaymentService:
             await self.void_payment(payment.payment_id, *cause)
 
     async def _run_settlement(self, payment: Payment) -> Payment:
-        payment = await self._settle_payment(payment)
+        try:
+            payment = await self._settle_payment(payment)
+        except LatticeError as error:
+            if error.code is not ErrorCode.NOT_FOUND or not await self._is_task_lost(payment):
+                raise
+            payment = await self.void_payment(payment.payment_id, "task_lost")
         self._outcome_counter.labels(payment.void_reason or payment.status).inc()
         return payment
+
+    async def _is_task_lost(self, payment: Payment) -> bool:
+        """A signed quote outlives a restore, and its task may not."""
+        tasks, task_id = self.lineage_migration.tasks, payment.task_id
+        return task_id is not None and await tasks.find_task(payment.buyer_id, task_id) is None
+
+    async def _wait_for_upgrade(self, payment: Payment, seller_id: str) -> bool:
+        """Wait while a seller of a 0.1.0 quote still runs that release. Return whether it did."""
+
+        def needs_upgrade() -> bool:
+            problem = self.presence_feed.view.describe_connection_problem(seller_id)
+            return problem == REFUSAL_MESSAGES[ConnectionRefusal.UPGRADE_REQUIRED]
+
+        if not needs_upgrade():
+            return False
+        purchase = await self._purchases.get_purchase(payment.payment_id)
+        if purchase.decode_quote().format_version != 1:
+            return False
+        while needs_upgrade() and time.time() < payment.expires_at:  # noqa: ASYNC110
+            await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+        return True
 
     async def _settle_payment(self, payment: Payment) -> Payment:
         ledger, payment_id = self.ledger, payment.payment_id
@@ -276,6 +303,8 @@ class PaymentService:
         async def audit_line(line: PaymentLine) -> _VoidCause | None:
             request = AuditRequest(line.seller_id, line.commitment_id, payment.hold_sequence)
             outcome = await self.possession_auditor.audit_for_payment(request)
+            if outcome == "unresponsive" and await self._wait_for_upgrade(payment, line.seller_id):
+                outcome = await self.possession_auditor.audit_for_payment(request)
             return (
                 None if outcome == "passed" else _VoidCause(_VOID_REASONS[outcome], line.seller_id)
             )

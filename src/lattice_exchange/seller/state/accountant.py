@@ -60,8 +60,8 @@ class Accountant:
 
     def get_budget(self) -> PrivacyBudget:
         """Return the current ceiling and spending."""
-        ceiling_epsilon = self._state.get_settings().ceiling_epsilon
-        return PrivacyBudget(ceiling_epsilon, self.get_checkpoint().spending)
+        settings, spending = self._state.get_settings(), self.get_checkpoint().spending
+        return PrivacyBudget(settings.ceiling_epsilon, spending, settings.first_release_batch_ids)
 
     def list_charged_batch_ids(self) -> set[int]:
         """Return the batches that have paid for anything."""

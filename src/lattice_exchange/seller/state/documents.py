@@ -34,6 +34,7 @@ class Settings(msgspec.Struct):
         enrollment_problem: Why the last enrollment did not lead to a listing.
         is_locked_out: The exchange has refused the last `commit` until the operator acts.
         has_unreported_pause: No command has shown `pause_reason` to the clinic yet.
+        first_release_batch_ids: Those that release 0.1.0 had sketched and left without a listing.
     """
 
     fingerprint_key: bytes
@@ -48,6 +49,7 @@ class Settings(msgspec.Struct):
     enrollment_problem: str | None = None
     is_locked_out: bool = False
     has_unreported_pause: bool = False
+    first_release_batch_ids: frozenset[int] = frozenset()
 
 
 class StoreVersion(msgspec.Struct):

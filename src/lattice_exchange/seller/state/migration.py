@@ -67,6 +67,13 @@ def convert_documents(
     for batch in decode_all("Batch", Batch):
         yield batch.batch_id, _convert_batch(batch, budget, kept_segment)
     yield "", listing
+    # They need another sketch, for which the smaller share of later releases may not suffice.
+    sketched_ids = frozenset(
+        x.batch_id for x in budget.spending if x.purpose == "sketch" and x.release_count
+    )
+    listed_ids = kept_segment.unit_counts if kept_segment and kept_segment.segment_id else {}
+    settings.first_release_batch_ids = sketched_ids.difference(listed_ids)
+    yield "", settings
     if settings.schema_hash is not None:
         yield "", StoreVersion(pending_step="migrate")
 

@@ -11,7 +11,7 @@ from functools import partial
 
 from lattice_exchange.privacy import accounting
 from lattice_exchange.privacy.accounting import ZERO_CURVE, Curve, add_curves, get_rho
-from lattice_exchange.privacy.budget import PURPOSES, SHARES, PrivacyBudget
+from lattice_exchange.privacy.budget import PURPOSES, PrivacyBudget
 from lattice_exchange.privacy.sketch_budget import ANSWER_DELTA, COUNT_DELTA, MAX_SKETCH_SHARE
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.database import SellerState
@@ -45,7 +45,7 @@ class SketchAccountant:
 
     def can_afford(self, batch_id: int, rho: float) -> bool:
         """Return whether the batch's buffered records can pay for a whole sketch with `rho`."""
-        limit, share_rho = self.unit_limits[batch_id], SHARES["sketch"] * self.budget.total_rho
+        limit, share_rho = self.unit_limits[batch_id], self.budget.get_share_rho(batch_id, "sketch")
         delta = limit * (self._batches[batch_id].buffered_delta + COUNT_DELTA + ANSWER_DELTA)
         if rho * limit**2 > MAX_SKETCH_SHARE * share_rho or delta > _RESERVED_DELTA:
             return False

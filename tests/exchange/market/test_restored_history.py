@@ -1,0 +1,97 @@
+"""Caches and payments that outlive a restore of the store, or an upgrade."""
+
+import asyncio
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
+
+from msgspec.structs import replace
+
+from lattice_exchange.exchange.market.evidence import EvidenceStore
+from lattice_exchange.exchange.settlement import owned_models
+from lattice_exchange.ledger.backup import restore_backup, write_backup
+from lattice_exchange.protocol.seller_handshake import REFUSAL_MESSAGES, ConnectionRefusal
+from lattice_exchange.protocol.seller_messages import Policy
+from lattice_exchange.store.sqlite import SqliteStore
+from tests.exchange.market.harness import BUYER_ID, run_with_market, wait_until
+from tests.exchange.market.test_market_cache import restart_cache
+
+
+@run_with_market()
+async def test_cached_profile_of_a_lost_pilot_result_is_not_reused(market):
+    node, backup_file = market.nodes[0], market.directory / "backup"
+    donor, seller = (
+        await market.add_listed_seller(policy=Policy()),
+        await market.add_listed_seller(),
+    )
+    await wait_until(lambda: len(node.evidence.get_solo_pilot_ids(donor.commitment_id)) == 2)
+    pilot_ids = node.evidence.get_solo_pilot_ids(donor.commitment_id)
+    table_id = node.evidence.get_table_id(seller.commitment_id)
+    result, other_result = (
+        replace(item, pilot_id="repeated", commitment_ids=(table_id,))
+        for item in await node.evidence.get_pilot_results(pilot_ids)
+    )
+    await node.market_cache.refresh_snapshot()
+    await write_backup(node.store, backup_file)
+    await node.evidence.record_pilot("solo", result, None)
+    await node.market_cache.refresh_snapshot()
+
+    store = await SqliteStore.open(market.directory / "restored.db")
+    try:
+        await restore_backup(store, backup_file)
+        await EvidenceStore(store).record_pilot("solo", other_result, None)
+        restarted, job_counts = await restart_cache(
+            SimpleNamespace(config=node.config, store=store)
+        )
+    finally:
+        await store.close()
+
+    assert restarted.evidence.get_solo_pilot_ids(seller.commitment_id) == (result.pilot_id,)
+    assert job_counts["write_profile"] == 1
+
+
+@run_with_market(hold_seconds=60.0)
+async def test_payment_whose_task_was_lost_is_voided(market):
+    payment = await market.pay_quote([await market.add_listed_seller()], task_id="task_lost")
+
+    assert payment.void_reason == "task_lost"
+
+
+@run_with_market(audit_timeout_seconds=0.1)
+async def test_payment_of_the_first_release_waits_for_its_sellers_upgrade(market):
+    node, seller = market.nodes[0], await market.add_listed_seller()
+    await seller.close_connection()
+    problem = REFUSAL_MESSAGES[ConnectionRefusal.UPGRADE_REQUIRED]
+    node.presence.describe_connection_problem = lambda _: problem
+
+    held = await market.hold_payment([seller], format_version=1, lineage_id=None)
+    for _ in range(2):
+        assert (await market.pay_quote([seller])).void_reason == "audit_timeout"
+    market.configure_nodes(audit_timeout_seconds=300.0)
+    await seller.connect_to_gateway()
+    problem = None
+
+    assert (await market.wait_for_payment(held)).status == "settled"
+
+
+@run_with_market()
+async def test_buyer_has_one_earlier_purchase_measured_at_a_time(market, monkeypatch):
+    models, running_ids, running_counts = market.nodes[0].owned_models, set(), []
+
+    async def measure_gain(_, payment_id):
+        running_ids.add(payment_id)
+        await asyncio.sleep(0.01)
+        running_counts.append(len(running_ids))
+        running_ids.remove(payment_id)
+        return 1.0
+
+    purchase = SimpleNamespace(
+        decode_quote=lambda: SimpleNamespace(task_id="task", lineage_id=None),
+        result=SimpleNamespace(realized_gain=2.0, job_id=None),
+    )
+    monkeypatch.setattr(owned_models, "list_kept_evidence", AsyncMock(return_value=["seller"]))
+    monkeypatch.setattr(models._purchases, "get_purchase", AsyncMock(return_value=purchase))
+    monkeypatch.setattr(models, "_measure_gain", measure_gain)
+
+    await models.find_purchases(SimpleNamespace(buyer_id=BUYER_ID, task_id="task"), "abcd")
+
+    assert running_counts == [1, 1, 1, 1]
