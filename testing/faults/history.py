@@ -13,6 +13,7 @@ import msgspec
 from lattice_exchange.protocol.api_operator import AuditReport, ClusterStatus, OperatorAction, Party
 from lattice_exchange.protocol.api_payments import Account, Delivery, Payment, StatementEntry
 from lattice_exchange.protocol.api_quotes import QuoteRequest, Task, ValuationJob
+from lattice_exchange.protocol.seller_messages import Policy
 from lattice_exchange.protocol.signatures import SignedDocument
 from testing.faults.record_log import RecordLog, iterate_records
 
@@ -41,6 +42,7 @@ CallKind = Literal[
     "issue_key",
     "use_key",
     "reissue",
+    "set_policy",
     "get_cluster_status",
 ]
 Outcome = Literal["success", "refusal", "unknown"]
@@ -60,6 +62,8 @@ class Call(msgspec.Struct, kw_only=True, omit_defaults=True):
         value: The commitment ID after a reissue, or the SHA-256 digest of a model.
         api_key: The key that the call issued or tried. Only buyers that never trade have one here.
         score: The accuracy of a downloaded model on its buyer's validation set, in percent.
+        policy: The clinic's whole policy after its command.
+        unavailable_message: That of a `seller_unavailable` error, which names the reasons.
     """
 
     kind: CallKind
@@ -83,6 +87,8 @@ class Call(msgspec.Struct, kw_only=True, omit_defaults=True):
     value: str | None = None
     api_key: str | None = None
     score: float | None = None
+    policy: Policy | None = None
+    unavailable_message: str | None = None
 
     def format_summary(self) -> str:
         """Return the fields that locate this call in the history and in the nodes' logs."""

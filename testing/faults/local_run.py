@@ -58,12 +58,19 @@ async def record_history(
         await asyncio.to_thread(injector.save_disks)
         async with workload.generate_load(), asyncio.TaskGroup() as group:
             group.create_task(asyncio.sleep(min_seconds))
-            for fault in faults:
-                while all(record.fault_id != fault.fault_id for record in records):
-                    await _wait_until_healthy(cluster, injector)
-                    await injector.inject_fault(fault)
-            await _wait_until_healthy(cluster, injector)
+            await inject_faults(cluster, injector, faults, records)
         return await workload.read_history(records)
+
+
+async def inject_faults(
+    cluster: LocalCluster, injector: Injector, faults: Iterable[Fault], records: list[FaultRecord]
+) -> None:
+    """Inject each of `faults` into a healthy cluster, until `injector` adds it to `records`."""
+    for fault in faults:
+        while all(record.fault_id != fault.fault_id for record in records):
+            await _wait_until_healthy(cluster, injector)
+            await injector.inject_fault(fault)
+    await _wait_until_healthy(cluster, injector)
 
 
 async def _wait_until_healthy(cluster: LocalCluster, injector: Injector) -> None:

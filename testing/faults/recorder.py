@@ -26,6 +26,7 @@ from lattice_exchange.protocol.api_operator import (
 from lattice_exchange.protocol.api_payments import Payment, PaymentRequest
 from lattice_exchange.protocol.api_quotes import Quote, QuoteRequest, ValuationJobRequest
 from lattice_exchange.protocol.api_routes import Route
+from lattice_exchange.protocol.seller_messages import Policy
 from lattice_exchange.protocol.signatures import SignedDocument, decode_document
 from lattice_exchange.simulation.cluster import LocalCluster
 from testing.faults.history import NOT_SENT, Call, HistoryWriter, read_clock
@@ -227,22 +228,36 @@ class Recorder:
 
     async def replace_commitment(self, seller_id: str, commands: list[list[str]]) -> Call:
         """Run the `lattice seller` `commands` of a seller on this machine, as a `reissue` call."""
-        options = ["--json", "--config", self._state.get_process(seller_id).config_file]
         last_command = [*commands[-1], "--timeout-seconds", str(REISSUE_TIMEOUT_SECONDS)]
         call = Call(kind="reissue", party_id=seller_id, subject=last_command[0])
         with self._record_call(call):
             for command in [*commands[:-1], last_command]:
-                process = await asyncio.create_subprocess_exec(
-                    *(sys.executable, "-m", "lattice_exchange", "seller", *command, *options),
-                    stdout=asyncio.subprocess.PIPE,
-                    stderr=asyncio.subprocess.DEVNULL,
-                )
-                output, _ = await process.communicate()
-        if process.returncode == 0:
+                output = await self._run_seller_command(seller_id, command)
+        if output is not None:
             call.value = msgspec.json.decode(output)["commitment_id"]
         if call.value is not None:
             call.outcome, call.code = "success", None
         return call
+
+    async def set_policy(self, seller_id: str, command: list[str], policy: Policy) -> Call:
+        """Run the `lattice seller` `command` that results in `policy`. It needs no exchange."""
+        call = Call(kind="set_policy", party_id=seller_id, subject=command[0], policy=policy)
+        with self._record_call(call):
+            if await self._run_seller_command(seller_id, command) is None:
+                raise RuntimeError(f"{command=} failed for {seller_id=}")
+        call.outcome, call.code = "success", None
+        return call
+
+    async def _run_seller_command(self, seller_id: str, command: list[str]) -> bytes | None:
+        """Return the JSON output of `command`, or None if it fails."""
+        options = ["--json", "--config", self._state.get_process(seller_id).config_file]
+        process = await asyncio.create_subprocess_exec(
+            *(sys.executable, "-m", "lattice_exchange", "seller", *command, *options),
+            stdout=asyncio.subprocess.PIPE,
+            stderr=asyncio.subprocess.DEVNULL,
+        )
+        output, _ = await process.communicate()
+        return None if process.returncode else output
 
     @contextmanager
     def _record_call(self, call: Call) -> Iterator[None]:
@@ -290,6 +305,8 @@ class Recorder:
             pass
         else:
             call.code = None if response.status == 200 else _decode_error_code(received)
+            if call.code == "seller_unavailable":
+                call.unavailable_message = msgspec.json.decode(received)["message"]
         if call.code is not None:
             call.outcome = "unknown" if call.code in UNKNOWN_CODES else "refusal"
             return None

@@ -9,6 +9,7 @@ from itertools import chain
 from testing.faults.checker import (
     access,
     commitments,
+    consent,
     deliveries,
     payments,
     quotes,
@@ -51,6 +52,7 @@ def check_history(history: History) -> list[Violation]:
             recovery.check_final_state(history, timeline),
             sellers.check_audits(history, linearization),
             sellers.check_sellers(history),
+            consent.check_consent(history, quotes_by_id),
             tables.check_table_changes(history),
         )
     )

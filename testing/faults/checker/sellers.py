@@ -35,8 +35,9 @@ def check_audits(history: History, linearization: Linearization) -> Iterator[Vio
 def check_sellers(history: History) -> Iterator[Violation]:
     """Only a cheating seller is marked, and no seller exceeds its ceiling or regains budget."""
     for report in history.failed_audits:
-        # A seller that was away fails an outcome audit, with no lasting mark.
-        if report.kind != "outcome" and report.seller_id not in history.cheating_seller_ids:
+        # A pilot's noise can fall short by chance, but absence fails no audit.
+        is_chance = report.kind == "outcome" and "buyer's task" in report.reason
+        if not is_chance and report.seller_id not in history.cheating_seller_ids:
             yield Violation("seller", f"an honest seller has {report}")
     exposed_ids = {report.seller_id for report in history.failed_audits if report.kind != "outcome"}
     spent_epsilons = defaultdict(list)
@@ -66,7 +67,5 @@ def _check_void_reason(
     if payment.void_reason == "audit_failed" and is_honest:
         yield Violation("seller", f"{payment.payment_id} was voided for a failed audit")
     is_early = payment.void_reason == "hold_expired" and end - start < HOLD_SECONDS
-    if payment.void_reason == "buyer_not_approved" or (
-        is_early and not may_have_clock_skew(history, start, end)
-    ):
+    if is_early and not may_have_clock_skew(history, start, end):
         yield Violation("refusal", f"{payment.payment_id} has a false {payment.void_reason=}")

@@ -18,6 +18,7 @@ Promise = Literal[
     "suspension",
     "api_key",
     "pause",
+    "consent",
     "action_log",
     "isolation",
     "minority",

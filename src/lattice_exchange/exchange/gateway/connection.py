@@ -25,6 +25,14 @@ _CONTROL_FRAMES_PER_SECOND = 10.0
 _MAX_CONTROL_FRAME_BURST = 1_000.0
 
 
+class FrameLimits:
+    """The rates of data frames and of control frames."""
+
+    def __init__(self) -> None:
+        self.frame_tokens = TokenBucket(_FRAMES_PER_SECOND, _MAX_FRAME_BURST)
+        self.control_tokens = TokenBucket(_CONTROL_FRAMES_PER_SECOND, _MAX_CONTROL_FRAME_BURST)
+
+
 class GatewayConnection(ServerConnection):
     """A connection of a seller, of another node, or of a client without a certificate.
 
@@ -32,6 +40,7 @@ class GatewayConnection(ServerConnection):
         has_received_data: Set when bytes arrive, since heartbeats queue behind a large upload.
         accept_repeated_message: Called with a short message that equals the previous one. If it
             returns True, the message is not queued, which saves most of its cost.
+        limits: All connections of one seller share them.
     """
 
     def __init__(self, *args: Any, **kwargs: Any) -> None:
@@ -39,8 +48,7 @@ class GatewayConnection(ServerConnection):
         self.has_received_data = False
         self.accept_repeated_message: Callable[[bytes], bool] = lambda _: False
         self._previous_message: bytes | None = None
-        self._frame_tokens = TokenBucket(_FRAMES_PER_SECOND, _MAX_FRAME_BURST)
-        self._control_tokens = TokenBucket(_CONTROL_FRAMES_PER_SECOND, _MAX_CONTROL_FRAME_BURST)
+        self.limits = FrameLimits()
 
     def get_identity(self) -> PeerIdentity | None:
         """Return the identity in the client's certificate, or None if it has none."""
@@ -59,7 +67,7 @@ class GatewayConnection(ServerConnection):
 
     async def throttle_frame(self, byte_count: int) -> None:
         """Wait until the client may send a frame of `byte_count` bytes that we did not ask for."""
-        await self._frame_tokens.wait_for_tokens(1 + byte_count / _BYTES_PER_TOKEN)
+        await self.limits.frame_tokens.wait_for_tokens(1 + byte_count / _BYTES_PER_TOKEN)
 
     def data_received(self, data: bytes) -> None:
         """Note that the client is running."""
@@ -74,7 +82,7 @@ class GatewayConnection(ServerConnection):
         elif event.opcode not in CTRL_OPCODES:
             if self._consume_repetition(event):
                 return
-        elif not self._control_tokens.try_take_token():
+        elif not self.limits.control_tokens.try_take_token():
             # The library answers pings without backpressure, even if the client never reads.
             self.transport.abort()
         super().process_event(event)
@@ -86,4 +94,4 @@ class GatewayConnection(ServerConnection):
         if message is None or message != self._previous_message:
             self._previous_message = message
             return False
-        return self._frame_tokens.try_take_token() and self.accept_repeated_message(message)
+        return self.limits.frame_tokens.try_take_token() and self.accept_repeated_message(message)

@@ -8,6 +8,7 @@ import asyncio
 import logging
 import math
 import ssl
+from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
@@ -22,7 +23,11 @@ from websockets.http11 import Request, Response
 
 from lattice_exchange.exchange.background import run_in_background, run_periodically
 from lattice_exchange.exchange.gateway import relay_messages
-from lattice_exchange.exchange.gateway.connection import ANONYMOUS_FRAME_BYTES, GatewayConnection
+from lattice_exchange.exchange.gateway.connection import (
+    ANONYMOUS_FRAME_BYTES,
+    FrameLimits,
+    GatewayConnection,
+)
 from lattice_exchange.exchange.gateway.interval_timer import IntervalTimer
 from lattice_exchange.exchange.gateway.listener import TlsAcceptor
 from lattice_exchange.exchange.gateway.liveness import NODE_TIMEOUT_FACTOR
@@ -32,6 +37,7 @@ from lattice_exchange.exchange.gateway.presence_feed import MAX_LAG_SECONDS
 from lattice_exchange.exchange.gateway.router import SellerRouter, log_handler_error
 from lattice_exchange.exchange.gateway.session import SellerSession, send_request
 from lattice_exchange.exchange.gateway.store_relay import POLL_INTERVAL_SECONDS, StoreRelayServer
+from lattice_exchange.exchange.gateway.token_bucket import TokenBucket
 from lattice_exchange.exchange.market_config import MarketConfig
 from lattice_exchange.protocol import seller_handshake as handshake
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
@@ -50,6 +56,9 @@ from lattice_exchange.store.base import Store
 
 _MONITOR_INTERVAL_SECONDS = 0.5
 
+# Of one seller, over all its connections, since each request may cost a write to the store.
+_REQUESTS_PER_SECOND = 20.0
+_MAX_REQUEST_BURST = 200.0
 _JOIN_TIMEOUT_SECONDS = 30.0
 _DISCONNECT_SILENCE_SECONDS = 60.0
 # Seconds without a write to the store, after which a gateway refuses new sellers, and then advises
@@ -102,6 +111,10 @@ class Gateway:
     def __post_init__(self) -> None:
         self._connections: dict[SellerSession, GatewayConnection] = {}
         self._displaced_sessions: dict[str, SellerSession] = {}
+        self._request_tokens: defaultdict[str, TokenBucket] = defaultdict(
+            lambda: TokenBucket(_REQUESTS_PER_SECOND, _MAX_REQUEST_BURST)
+        )
+        self._frame_limits: dict[str, FrameLimits] = {}
         self._roster_published_at = 0.0
         self._isolated_seconds = 0.0
         self._monitor_timer = IntervalTimer(self.config.presence_timeout_seconds / 2)
@@ -301,6 +314,7 @@ class Gateway:
                 await _serve_channel(channel, self._handle_join)
 
     async def _serve_seller(self, connection: GatewayConnection, seller_id: str) -> None:
+        connection.limits = self._frame_limits.setdefault(seller_id, connection.limits)
         channel = Channel(connection, throttle_frame=connection.throttle_frame)
         instance_id = connection.get_header(handshake.INSTANCE_HEADER)
         session = SellerSession(
@@ -374,7 +388,8 @@ class Gateway:
             if (routed := self.router.sessions.get(session.seller_id)) is not None:
                 self._track_second_node(routed, 0.0)
             return None
-        session.admit_request()
+        if not self._request_tokens[session.seller_id].try_take_token():
+            raise RefusedError(RefusalCode.RATE_LIMITED, retry_after_seconds=1.0)
         return await self.handle_request(session, message)
 
     async def _handle_peer_request(self, request: Message) -> Message:

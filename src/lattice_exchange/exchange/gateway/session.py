@@ -9,7 +9,6 @@ from typing import Any
 import msgspec
 
 from lattice_exchange.exchange.gateway.presence import Presence, PresenceView
-from lattice_exchange.exchange.gateway.token_bucket import TokenBucket
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.message_types import Message
@@ -33,8 +32,6 @@ GRACE_SECONDS = 15.0
 # A paused seller has not rejected the request: it accepts the same one after it resumes.
 _RETRYABLE_REFUSALS = TRANSIENT_REFUSALS | {RefusalCode.PAUSED}
 _CLOCK_TICK_SECONDS = 0.001
-_REQUESTS_PER_SECOND = 20.0
-_MAX_REQUEST_BURST = 200.0
 
 
 class SellerUnresponsiveError(LatticeError):
@@ -105,7 +102,6 @@ class SellerSession:
         self.is_audit_overdue = self.has_pending_audit = False
         self.is_disconnected = self.is_closed = False
         self._encoded_heartbeat = b""
-        self._request_tokens = TokenBucket(_REQUESTS_PER_SECOND, _MAX_REQUEST_BURST)
         self.listing_lock = asyncio.Lock()
         self.tasks: KeyedTasks[None] = KeyedTasks(f"seller {seller_id}")
 
@@ -144,11 +140,6 @@ class SellerSession:
         """Give the seller `GRACE_SECONDS`, unless it has had them since its latest heartbeat."""
         if self.is_grace_renewable:
             self.grace_seconds = GRACE_SECONDS
-
-    def admit_request(self) -> None:
-        """Take one request from the token bucket, since each may cost a write to the store."""
-        if not self._request_tokens.try_take_token():
-            raise RefusedError(RefusalCode.RATE_LIMITED, retry_after_seconds=1.0)
 
     def record_heartbeat(self, heartbeat: Heartbeat) -> None:
         """Publish the status in `heartbeat`, and mark the seller responsive."""

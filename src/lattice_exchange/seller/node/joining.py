@@ -34,8 +34,10 @@ from lattice_exchange.seller.node.diagnosis import explain_dial_failure
 from lattice_exchange.seller.node.membership import start_session
 from lattice_exchange.seller.node.outbox import REQUEST_TIMEOUT_SECONDS, open_outbox
 from lattice_exchange.seller.state.database import SellerState
+from lattice_exchange.seller.state.documents import Segment
 
 CONFIG_FILE_NAME = "seller.toml"
+_UNASSIGNED_ID = "unassigned"
 
 
 async def join_market(
@@ -83,7 +85,7 @@ def _prepare_directory(directory: Path, ca_file: Path, settings: dict[str, objec
     """Return `settings` over those of any existing file, which may be incomplete."""
     config_file = directory / CONFIG_FILE_NAME
     defaults = {
-        "seller_id": "unassigned",
+        "seller_id": _UNASSIGNED_ID,
         "data_directory": "data",  # Relative, so that the directory can be moved.
         "tls": msgspec.to_builtins(certificates.get_tls_files(Path("tls"))),
     }
@@ -114,6 +116,12 @@ async def _join_through(
     ) as channel:
         issued = await channel.send_request(
             request, IssuedCertificate, timeout_seconds=REQUEST_TIMEOUT_SECONDS
+        )
+    if config.seller_id not in (_UNASSIGNED_ID, issued.seller_id) and state.get_all(Segment):
+        raise LatticeError(
+            ErrorCode.INVALID_REQUEST,
+            f"the token is for seller {issued.seller_id}, but this directory has the segments of "
+            f"{config.seller_id}, and is unchanged; that token is now used up",
         )
     write_private_file(key_file, new_key_file.read_bytes())
     certificates.install_certificate(config.tls, issued.certificate)
