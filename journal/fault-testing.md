@@ -396,9 +396,9 @@ Open:
 - The first campaign's other kinds were not repeated on separate machines: among them a destroyed machine, full and
   old disks of replicas, packet loss, isolated nodes, and most crash points.
 
-## Open: a stale budget report
+## A stale budget report
 
 `test_node_and_seller_faults_break_no_promise` failed in one of four runs of the suite after `7f77440`: the
 exchange reported a seller's spent epsilon as 7.28 after it had reported 7.51. The seller's own accountant still
 had 7.51, so it regained no budget. It had failed over to another node, and was revoked five seconds later, so it
-never reported again. The probable cause is that an older report replaced the last one. It is not fixed.
+never reported again. The probable cause is that an older report replaced the last one. [That was the cause](bugs/older-report-replaces-newer.md).

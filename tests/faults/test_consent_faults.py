@@ -4,7 +4,7 @@ import asyncio
 from contextlib import aclosing, closing
 
 from lattice_exchange.simulation.cluster import ClusterOptions, LocalCluster
-from testing.faults.checker.consent import check_consent
+from testing.faults.checker.consent import check_consent, list_final_payments
 from testing.faults.checker.quotes import index_quotes
 from testing.faults.history import HISTORY_FILE_NAME
 from testing.faults.injector import Injector
@@ -23,11 +23,6 @@ FAULTS = [
     ("pause_node", 1),
 ]
 EXPECTED_VOID_REASONS = {None, "buyer_not_approved", "purpose_not_approved"}
-
-
-def list_final_payments(history):
-    payments = {call.payment.payment_id: call.payment for call in history.calls if call.payment}
-    return [payment for payment in payments.values() if payment.status != "held"]
 
 
 async def record_consent_history(cluster):

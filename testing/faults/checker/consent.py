@@ -38,6 +38,12 @@ def check_consent(history: History, quotes: dict[str, Quote]) -> Iterator[Violat
     yield from _check_quotes(history, versions)
 
 
+def list_final_payments(history: History) -> list[Payment]:
+    """Return each payment that a call or the final state shows as settled or voided."""
+    payments = [*filter(None, (call.payment for call in history.calls)), *history.payments]
+    return list({item.payment_id: item for item in payments if item.status != "held"}.values())
+
+
 def _list_versions(history: History) -> dict[str, list[_Version]]:
     """One clinic's commands do not overlap, and each has applied when it returns."""
     versions = defaultdict(lambda: [_Version(Policy(), -math.inf, math.inf)])
@@ -53,14 +59,18 @@ def _check_payments(
 ) -> Iterator[Violation]:
     pay_calls = sorted(history.list_calls("pay"), key=lambda call: -call.start)
     start_times = {call.subject: call.start for call in pay_calls}
-    outcomes: dict[str, tuple[Payment, float]] = {
-        x.quote_id: (x, math.inf) for x in history.payments
+    end_times = {
+        call.payment.quote_id: call.end
+        for call in sorted(history.calls, key=lambda call: -call.end)
+        if call.payment and call.payment.status != "held"
     }
-    for call in sorted(history.calls, key=lambda call: -call.end):
-        if call.payment is not None and call.payment.status != "held":
-            outcomes[call.payment.quote_id] = (call.payment, call.end)
-    for quote_id in outcomes.keys() & start_times.keys() & quotes.keys():
-        (payment, end), quote = outcomes[quote_id], quotes[quote_id]
+    payments = {payment.quote_id: payment for payment in list_final_payments(history)}
+    for quote_id in payments.keys() & start_times.keys() & quotes.keys():
+        payment, quote, end = (
+            payments[quote_id],
+            quotes[quote_id],
+            end_times.get(quote_id, math.inf),
+        )
         # A clinic's wider policy may take any time to arrive, so any earlier one explains a void.
         start = -math.inf if payment.void_reason else start_times[quote_id]
         is_explained = _build_predicate(payment.void_reason or SOLD, quote.buyer_id, quote)

@@ -3,6 +3,7 @@
 import asyncio
 from unittest.mock import AsyncMock
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -210,18 +211,39 @@ async def test_retirement_during_a_failing_audit_does_not_prevent_the_lock(marke
     assert (await market.get_status(seller)).state == "locked"
 
 
-@pytest.mark.parametrize(("erased_count", "expected_state"), [(9, "locked"), (100, "listed")])
+@pytest.mark.parametrize(("erased_share", "expected_state"), [(0.05, "locked"), (0.36, "listed")])
 @run_with_market(outcome_audit_share=1.0)
-async def test_only_a_large_erasure_excuses_a_shortfall(market, erased_count, expected_state):
-    seller, quote_fields = await add_piloted_seller(market, is_honest=False)
+async def test_only_a_large_erasure_excuses_a_class(market, erased_share, expected_state):
+    seller, quote_fields = await add_piloted_seller(market)
     (segment,) = seller.segments
-    seller.segments = [await asyncio.to_thread(segment.erase_rows, [], (erased_count,) * 2)]
+    tested_counts = np.array(segment.version.header.tested_counts)
+    is_erased = np.arange(2) == tested_counts.argmin()
+    erased_counts = tuple((erased_share * tested_counts * is_erased).astype(int).tolist())
+    seller.segments = [await asyncio.to_thread(segment.erase_rows, [], erased_counts)]
+    # The audit's pilot changes only the intercepts, and never predicts that class.
+    seller.logistic_step = np.append(np.zeros(2 * harness.DIMENSION), np.where(is_erased, -30, 30))
     await publish_erasure(seller)
 
     payment = await market.pay_quote([seller], **quote_fields)
 
     assert payment.void_reason == "outcome_audit_failed"
     assert (await market.get_status(seller)).state == expected_state
+
+
+@run_with_market(outcome_audit_share=1.0)
+async def test_pilot_after_a_large_erasure_is_not_judged_by_an_earlier_audit(market):
+    seller, task_id = await market.add_listed_seller(), await create_task(market)
+    seller.logistic_step = -30 * build_step(market)
+    await wait_for_solo_pilots(market, seller)
+    before = await market.pay_quote([seller], task_id=task_id, **RELIES_ON_PILOTS)
+    seller.logistic_step = -seller.logistic_step
+    seller.segments = [await asyncio.to_thread(seller.segments[0].erase_rows, [], (40, 40))]
+    await publish_erasure(seller)
+    await wait_for_solo_pilots(market, seller)
+
+    after = await market.pay_quote([seller], task_id=task_id, **RELIES_ON_PILOTS)
+
+    assert (before.status, after.status) == ("settled", "settled")
 
 
 @run_with_market()

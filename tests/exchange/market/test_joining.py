@@ -1,10 +1,12 @@
 """A failed `join` names its true cause, and leaves a listed node as it was."""
 
+import asyncio
 from contextlib import closing
 from pathlib import Path
 
 import pytest
 
+from lattice_exchange.protocol.certificates import CertificateAuthority
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.tls import create_anonymous_context
 from lattice_exchange.seller.config import load_config
@@ -25,6 +27,23 @@ async def test_lost_client_certificate_is_not_blamed_on_the_token(market, monkey
 
     with pytest.raises(LatticeError, match=r"token was accepted.*TLS inspection"):
         await join_clinic(market)
+
+
+@run_with_market()
+async def test_failed_join_keeps_the_trusted_authority(market):
+    config = await join_clinic(market)
+    expected_content = await asyncio.to_thread(Path(config.tls.ca_file).read_bytes)
+    other = CertificateAuthority.load_or_create(market.directory / "other")
+
+    with pytest.raises(LatticeError, match="certificate was rejected"):
+        await joining.join_market(
+            market.directory / SELLER_ID,
+            token="token",
+            ca_file=other.certificate_file,
+            gateway_urls=config.gateway_urls,
+        )
+
+    assert await asyncio.to_thread(Path(config.tls.ca_file).read_bytes) == expected_content
 
 
 @run_with_market()

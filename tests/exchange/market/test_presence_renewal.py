@@ -1,5 +1,6 @@
 """Only a seller's own message renews its presence, and each stated cause of its absence is true."""
 
+import math
 from contextlib import suppress
 
 import pytest
@@ -52,7 +53,8 @@ async def test_repeated_stalls_of_a_gateway_give_one_grace_period(market, clock,
 
 
 @run_with_market(presence_timeout_seconds=4.0)
-async def test_connecting_without_a_heartbeat_renews_nothing(market, clock):
+async def test_connecting_without_a_heartbeat_renews_nothing(market, clock, monkeypatch):
+    monkeypatch.setattr(gateway, "_REFUSAL_ISOLATION_SECONDS", math.inf)
     seller = await add_silent_seller(market)
 
     for _ in range(round(GRACE_SECONDS)):

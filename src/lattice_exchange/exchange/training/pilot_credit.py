@@ -47,7 +47,7 @@ def credit_pilot(
         if plan.architecture == result.architecture
     ]
     remainders = [] if remainder is None else [remainder]
-    if len(sketch.segments) == 1:
+    if len(sketch.segments) == 1 and not sketch.erased_counts:
         # A clinic that could pay for this sketch had at least this budget, whatever it reports.
         # With k records a patient, it has k times fewer units and k**2 times that budget.
         min_rho = sketch_rho * SHARES["pilot"] / (MAX_SKETCH_SHARE * SHARES["sketch"])

@@ -65,7 +65,7 @@ async def join_market(
     with closing(SellerState(Path(config.data_directory))) as state:
         for url in gateway_urls:
             try:
-                return await _join_through(url, stored_config, state, token, directory)
+                return await _join_through(url, stored_config, state, token, directory, ca_file)
             except (OSError, WebSocketException, RefusedError) as error:
                 if isinstance(error, RefusedError) and error.code not in TRANSIENT_REFUSALS:
                     raise _build_token_error(error.code) from None
@@ -98,12 +98,16 @@ def _prepare_directory(directory: Path, ca_file: Path, settings: dict[str, objec
     except msgspec.DecodeError as error:
         raise LatticeError(ErrorCode.INVALID_REQUEST, str(error)) from None
     require_format_version("SellerConfig", config.format_version, CONFIG_FORMAT_VERSION)
-    write_private_file(directory / config.tls.ca_file, ca_file.read_bytes())
     return config
 
 
 async def _join_through(
-    url: str, stored_config: SellerConfig, state: SellerState, token: str, directory: Path
+    url: str,
+    stored_config: SellerConfig,
+    state: SellerState,
+    token: str,
+    directory: Path,
+    ca_file: Path,
 ) -> SellerConfig:
     config = resolve_config_paths(stored_config, directory)
     # Each token gets a new key, since the old one may have been stolen. A retry reuses it.
@@ -112,7 +116,7 @@ async def _join_through(
     new_key_file = key_file.with_name(f"join-{token_hash}.pem")
     request = Join(token, certificates.create_signing_request(new_key_file))
     async with _connect_to_gateway(
-        config, state, url, create_anonymous_context(config.tls.ca_file)
+        config, state, url, create_anonymous_context(ca_file)
     ) as channel:
         issued = await channel.send_request(
             request, IssuedCertificate, timeout_seconds=REQUEST_TIMEOUT_SECONDS
@@ -123,6 +127,7 @@ async def _join_through(
             f"the token is for seller {issued.seller_id}, but this directory has the segments of "
             f"{config.seller_id}, and is unchanged; that token is now used up",
         )
+    write_private_file(Path(config.tls.ca_file), await asyncio.to_thread(ca_file.read_bytes))
     write_private_file(key_file, new_key_file.read_bytes())
     certificates.install_certificate(config.tls, issued.certificate)
     for old_key_file in set(key_file.parent.glob("join-*.pem")) - {new_key_file}:
