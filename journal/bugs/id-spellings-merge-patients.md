@@ -14,7 +14,7 @@ patient a second budget, and stored hashes cannot be converted.
 Earlier formats kept no spelling. Their erased patients stay blocked in every spelling, and their rows are unconfirmed until
 a file shows them again. `erase` refuses a mixed-case ID with unconfirmed rows. It cannot know that `ab` and `AB` were two
 patients, and refusing every such ID would block all erasures after an upgrade. IDs that earlier releases misread, as signed
-integers or as Windows-1252, are also looked up in that reading.
+integers, as Windows-1252 or with their quotes, are also looked up in that reading.
 
 **Tests.** `test_base_62_ids_are_different_patients`, `test_colliding_spellings_need_the_clinics_choice` and
 `test_ids_that_differ_in_case_are_separated_before_an_erasure`.

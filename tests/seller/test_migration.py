@@ -119,6 +119,13 @@ def test_patient_that_a_later_export_named_can_be_erased(tmp_path, first_ids):
         assert (report.erased_count, report.remaining_count) == (2, 1)
 
 
+def test_id_that_was_stored_with_its_quotes_can_be_erased(tmp_path):
+    with open_migrated_state(tmp_path / "data", [[(0, '"P7"', True), (1, "P8", True)]]) as state:
+        report = erase_selection(state, patient_ids=["P7"])
+
+        assert (report.erased_count, report.unmatched_count) == (1, 0)
+
+
 def test_erased_patient_stays_out_and_a_returning_one_gets_in(tmp_path):
     first = [(0, "erased", False), (1, "B", True), (2, "C", True), (3, "C", False)]
     second = [(3, "C", False), (4, "B", False), (5, "D", True)]

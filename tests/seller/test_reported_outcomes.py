@@ -12,11 +12,14 @@ from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.seller_messages import Join
 from lattice_exchange.seller.config import write_config
 from lattice_exchange.seller.node.outbox import Outbox
+from lattice_exchange.seller.records import recovery
 from lattice_exchange.seller.records.engine import Engine
 from lattice_exchange.seller.state import checkpoint_file
 from lattice_exchange.seller.state.documents import NoisySize
 from testing.cli import run_lattice, run_lattice_json
 from tests.seller.harness import add_selection
+
+FULL_DISK_ERROR = OSError(errno.ENOSPC, "No space left on device")
 
 
 @pytest.fixture
@@ -43,14 +46,27 @@ def test_first_command_after_a_restore_cannot_resume(node, gateway, config_file,
     assert not run_lattice_json("seller", "resume", "--config", config_file)["paused"]
 
 
-def test_pause_that_applied_on_a_full_disk_is_not_reported_as_refused(config_file, monkeypatch):
-    error = OSError(errno.ENOSPC, "No space left on device")
-    monkeypatch.setattr(checkpoint_file, "write_private_file", Mock(side_effect=error))
+def test_pause_that_applied_on_a_full_disk_succeeds(config_file, monkeypatch, capsys):
+    monkeypatch.setattr(checkpoint_file, "write_private_file", Mock(side_effect=FULL_DISK_ERROR))
+
+    commands.pause_node(config=config_file)
+
+    assert "a restore could miss it" in capsys.readouterr().err
+    assert run_lattice_json("seller", "status", "--config", config_file)["paused"]
+
+
+def test_erasure_that_a_full_disk_interrupts_is_not_reported_as_refused(
+    state, config_file, monkeypatch
+):
+    add_selection(state, [0, 1], patients=["A", "B"])
+    monkeypatch.setattr(recovery, "update_segments", Mock(side_effect=FULL_DISK_ERROR))
 
     with pytest.raises(LatticeError, match=r"outcome_unknown.*in force"):
-        commands.pause_node(config=config_file)
+        commands.app(
+            ["erase", "--patient", "A", "--config", str(config_file)], standalone_mode=False
+        )
 
-    assert run_lattice_json("seller", "status", "--config", config_file)["paused"]
+    assert run_lattice_json("seller", "status", "--config", config_file)["record_count"] == 1
 
 
 def test_log_of_sent_messages_omits_the_join_token(node, state):

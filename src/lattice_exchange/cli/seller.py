@@ -434,7 +434,7 @@ def show_statement(
 @contextmanager
 def _open_clinic(config_file: Path, *, is_resuming: bool = False) -> Iterator[Clinic]:
     """Yield the clinic, and report a storage failure after a decision as `outcome_unknown`."""
-    has_decided = False
+    has_decided = has_finished = False
     try:
         with closing(Clinic(load_config(config_file))) as clinic:
             if clinic.acknowledge_restore():
@@ -446,6 +446,7 @@ def _open_clinic(config_file: Path, *, is_resuming: bool = False) -> Iterator[Cl
             decision_count = clinic.state.get_settings().decision_count
             try:
                 yield clinic
+                has_finished = True
             finally:
                 has_decided = clinic.state.get_settings().decision_count != decision_count
     except (OSError, sqlite3.OperationalError, LatticeError) as error:
@@ -453,6 +454,9 @@ def _open_clinic(config_file: Path, *, is_resuming: bool = False) -> Iterator[Cl
             isinstance(error, LatticeError) and error.code is not ErrorCode.INVALID_FILE
         ):
             raise
+        if has_finished:  # Only the checkpoint file is behind, until the next command or release.
+            _print_warnings([f"the change is in force, but a restore could miss it: {error}"])
+            return
         raise LatticeError(
             ErrorCode.OUTCOME_UNKNOWN,
             f"the change may already be in force, but a later write failed: {error}. Free disk "

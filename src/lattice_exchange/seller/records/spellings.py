@@ -89,10 +89,12 @@ class IdHasher:
     def find_misread_keys(self, texts: list[str]) -> Keys:
         """Return the key under which format 1 or 2 stored a wrong reading of each ID, or 0."""
         keys = np.zeros(len(texts), np.uint64)
-        readings = {i: reading for i, text in enumerate(texts) if (reading := _misread_id(text))}
-        if readings and len(self._migrated_keys):
-            hashes = fingerprint_ids(np.array(list(readings.values())), self._key)
-            keys[list(readings)] = hashes * self._is_migrated(hashes)
+        if len(self._migrated_keys):
+            pairs = [(i, item) for i, text in enumerate(texts) for item in _list_misreadings(text)]
+            indices, readings = map(np.array, zip(*pairs, strict=True))
+            hashes = fingerprint_ids(readings, self._key)
+            is_stored = self._is_migrated(hashes)
+            keys[indices[is_stored]] = hashes[is_stored]
         return keys
 
     @cached_property
@@ -221,11 +223,12 @@ def _format_id(identifier: object) -> str:
     return text
 
 
-def _misread_id(text: str) -> str | None:
-    """Return `text` as UTF-8 read as Windows-1252, or as uint64 read as int64, if that differs."""
-    if text.isascii():
-        is_wrapped = len(text) in (19, 20) and text.isdecimal() and 2**63 <= int(text) < 2**64
-        return str(int(text) - 2**64) if is_wrapped else None
-    with suppress(UnicodeError):
-        return text.encode().decode("cp1252")
-    return None
+def _list_misreadings(text: str) -> list[str]:
+    """Return `text` with its CSV quotes, as uint64 read as int64, and as UTF-8 read as cp1252."""
+    readings = [f'"{text}"']
+    if not text.isascii():
+        with suppress(UnicodeError):
+            readings.append(text.encode().decode("cp1252"))
+    elif len(text) in (19, 20) and text.isdecimal() and 2**63 <= int(text) < 2**64:
+        readings.append(str(int(text) - 2**64))
+    return readings
