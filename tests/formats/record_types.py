@@ -31,6 +31,7 @@ DOCUMENT_TYPES = {
     "audit/pending/*": challenges.PendingAudit,
     "audit/report/*": reports._StoredReport,
     "audit/review/*": reports._StoredReport,
+    "audit/selection/*": outcome._Selection,
     "blob/*": blobs._Manifest,
     "consent/*": consent.Consent,
     "directory/action/*": directory._HistoryEntry,

@@ -10,14 +10,17 @@ from msgspec.structs import replace
 from lattice_exchange.exchange.gateway.relay_messages import AuditRequest
 from lattice_exchange.exchange.training import reservations
 from lattice_exchange.protocol import seller_messages as messages
+from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.protocol.seller_channel import RefusedError
 from lattice_exchange.protocol.seller_messages import PossessionChallenge, Refusal, RefusalCode
 from lattice_exchange.protocol.training_messages import CloseTraining, OpenTraining, TrainingRound
+from lattice_exchange.store.base import StoreError
 from lattice_exchange.valuation.pilots import planning, shortfall
 from tests.exchange.market import harness
 from tests.exchange.market.harness import BUYER_ID, reply_with, run_with_market, wait_until
 from tests.exchange.market.test_delivery import (
     JOB_LABELS,
+    LABELS,
     NEEDS_A_JOB,
     RELIES_ON_PILOTS,
     TRAINING_ONLY,
@@ -91,6 +94,27 @@ async def test_seller_that_declined_an_audit_is_audited_at_its_next_payment(mark
 
     assert payment.void_reason == "outcome_audit_failed"
     assert (await market.get_status(seller)).state == "locked"
+
+
+@run_with_market(outcome_audit_share=1.0)
+async def test_failure_of_an_owed_audit_outlasts_an_interrupted_void(market):
+    # With inverted labels, the shortfall is only on the buyer's task, and delists nobody.
+    seller, task_id = await market.add_listed_seller(), await create_task(market, 1 - LABELS)
+    seller.logistic_step = 30 * build_step(market, 1 - LABELS)
+    await wait_for_solo_pilots(market, seller)
+    seller.overrides[OpenTraining] = reply_with(Refusal(RefusalCode.BUDGET_EXCEEDED))
+    await market.pay_quote([seller], task_id=task_id, **RELIES_ON_PILOTS)
+    market.configure_nodes(outcome_audit_share=0.0)
+    seller.overrides, seller.logistic_step = {}, -seller.logistic_step
+
+    async def fail_once(*_):
+        del market.ledger.void_payment
+        raise StoreError(ErrorCode.UNAVAILABLE, "injected")
+
+    market.ledger.void_payment = fail_once
+    payment = await market.pay_quote([seller], task_id=task_id, **RELIES_ON_PILOTS)
+
+    assert payment.void_reason == "outcome_audit_failed"
 
 
 async def count_offered_pilots(market, seller):

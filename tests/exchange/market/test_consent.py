@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from lattice_exchange.exchange.gateway.consent import Consent
 from lattice_exchange.exchange.gateway.presence import Presence, PresenceView
+from lattice_exchange.exchange.gateway.relay_messages import AuditRequest
 from lattice_exchange.protocol import seller_messages as messages
 from tests.exchange.market.harness import BUDGET, BUYER_ID, NO_PILOTS, run_with_market, wait_until
 
@@ -111,7 +112,8 @@ async def test_excluded_buyer_cannot_settle_while_the_seller_is_offline(market):
     excluding, slow = await market.add_listed_seller(), await market.add_listed_seller()
     answer_allowed = slow.block_requests(messages.PossessionChallenge)
     payment = await market.hold_payment([excluding, slow])
-    await wait_until(lambda: market.nodes[0].store.scan_documents("audit/report/"))
+    request = AuditRequest(excluding.seller_id, excluding.commitment_id, payment.hold_sequence)
+    assert await market.nodes[0].possession_auditor.audit_for_payment(request) == "passed"
 
     await send_policy(excluding, EXCLUDING_POLICY)
     await excluding.close_connection()

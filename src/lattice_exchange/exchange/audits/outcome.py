@@ -62,6 +62,11 @@ class _Verdict(StrEnum):
     CONFIRMED_SHORTFALL = auto()
 
 
+class _Selection(msgspec.Struct, frozen=True):
+    seller_ids: list[str]
+    format_version: int = 1
+
+
 class _StoredVerdict(msgspec.Struct, frozen=True):
     verdict: _Verdict
     format_version: int = 1
@@ -126,18 +131,30 @@ class OutcomeAuditor:
         await self.evidence.refresh_index()
         return self.evidence.get_solo_pilot_ids(line.commitment_id)
 
-    async def select_lines(self, quote: Quote, *, is_drawn: bool) -> list[QuoteLine]:
-        """Return the largest lines if `is_drawn`, and those of sellers that owe an audit."""
+    async def select_lines(
+        self, payment_id: str, quote: Quote, *, is_drawn: bool
+    ) -> list[QuoteLine]:
+        """Return the largest lines if `is_drawn`, and those of sellers that owe an audit.
+
+        What a seller owes changes during a settlement, so the first selection is stored.
+        """
         if not _relies_on_pilots(quote):
             return []
         await self.evidence.refresh_index()
         lines = sorted(quote.lines, key=lambda line: -line.amount_cents)
         drawn_count = _MAX_AUDITED_LINE_COUNT if is_drawn else 0
-        return [
-            line
+        seller_ids = [
+            line.seller_id
             for index, line in enumerate(lines)
             if index < drawn_count or self.evidence.list_due_audits(line.seller_id)
         ]
+        selection = await self.store.update_object(
+            f"audit/selection/{payment_id}",
+            _Selection,
+            lambda stored: stored or _Selection(seller_ids),
+            expires_at=self._compute_expiry_time(),
+        )
+        return [line for line in lines if line.seller_id in selection.seller_ids]
 
     async def audit_lines(
         self, payment: Payment, quote: Quote, lines: Sequence[QuoteLine]
@@ -158,7 +175,7 @@ class OutcomeAuditor:
         key = f"audit/outcome/{payment.payment_id}/{line.seller_id}"
         while (stored := await self.store.get_object(key, _StoredVerdict)) is None:
             verdict = await self._reach_verdict(quote, line, kind)
-            expires_at = self.clock() + self.config.hold_seconds + _VERDICT_RETENTION_SECONDS
+            expires_at = self._compute_expiry_time()
             put = Put(key, msgspec.msgpack.encode(_StoredVerdict(verdict)), expires_at)
             await self.store.write_documents(
                 [put, *self._build_report_puts(payment, line, verdict)],
@@ -197,6 +214,9 @@ class OutcomeAuditor:
         return [
             x for x, count in erased_counts.items() if count > _MAX_ERASED_SHARE * tested_counts[x]
         ]
+
+    def _compute_expiry_time(self) -> float:
+        return self.clock() + self.config.hold_seconds + _VERDICT_RETENTION_SECONDS
 
     def _build_report_puts(self, payment: Payment, line: QuoteLine, verdict: _Verdict) -> list[Put]:
         """A buyer chose its task, so only the operator's task marks a seller."""

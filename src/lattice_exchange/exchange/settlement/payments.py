@@ -260,7 +260,8 @@ class PaymentService:
         if purchase.is_confirmed:
             return None
         auditor, quote = self.outcome_auditor, purchase.decode_quote()
-        if not (lines := await auditor.select_lines(quote, is_drawn=purchase.needs_outcome_audit)):
+        is_drawn = purchase.needs_outcome_audit
+        if not (lines := await auditor.select_lines(payment.payment_id, quote, is_drawn=is_drawn)):
             return None
         # The audit spends the sellers' privacy, so it runs only for a payment that can settle.
         if cause := await self._check_parties(payment):
