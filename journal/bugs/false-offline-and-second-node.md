@@ -14,6 +14,9 @@ timeout also ran slowly. The list of sellers skipped the checks that quotes make
 outages, and once the other gateway has noticed it too. The list waits for the first snapshot, and is `unavailable`
 while sellers may still be dialling.
 
+A tester of request histories also showed that a dead gateway with a fast clock outranked a live connection, which delayed a
+settlement by 20 s. A new connection is now dated after every known one.
+
 The false `offline` with 4,000 sellers and no fault was not reproduced or retested.
 
 **Tests.** `test_closed_connection_of_a_copy_does_not_discard_the_original`,

@@ -13,7 +13,7 @@ from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.seller_channel import RefusedError
 from lattice_exchange.protocol.seller_handshake import FAILOVER_CLOSE_CODE
 from tests.exchange.market import test_presence, test_presence_feed
-from tests.exchange.market.harness import run_with_market
+from tests.exchange.market.harness import run_with_market, wait_until
 from tests.exchange.market.test_presence import add_silent_seller, get_reason
 from tests.exchange.market.test_presence_feed import NODE_TIMEOUT_SECONDS, connect_seller
 
@@ -78,6 +78,22 @@ async def test_report_of_a_stopped_gateway_is_no_second_node(market, clock):
         await clock.delay_checks(2, timer_count=2)
 
     assert not node.router.sessions[seller.seller_id].presence.has_second_node
+
+
+@run_with_market()
+async def test_stopped_gateway_with_a_fast_clock_does_not_outrank_a_new_connection(market):
+    seller, node = await market.add_seller(), market.nodes[0]
+    await market.wait_for_reason(seller, None)
+    report = node.presence.sellers[seller.seller_id]
+    skewed = replace(
+        report, node_id="stopped", instance_id="earlier", connected_at=report.connected_at + 3_600
+    )
+    node.presence.set_report("stopped", seller.seller_id, skewed)
+
+    await seller.connect_to_gateway()
+    await wait_until(lambda: node.router.sessions[seller.seller_id].presence)
+
+    assert node.router.find_remote_presence(seller.seller_id) is None
 
 
 @run_with_market()

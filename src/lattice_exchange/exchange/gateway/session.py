@@ -132,7 +132,7 @@ class SellerSession:
         self.update_presence(
             node_id=view.node_id,
             gateway_url=view.gateway_url,
-            connected_at=time.time(),
+            connected_at=self._read_connection_time(),
             is_adopted=True,
         )
 
@@ -154,7 +154,7 @@ class SellerSession:
             seller_id=self.seller_id,
             node_id=self._presence_view.node_id,
             gateway_url=self._presence_view.gateway_url,
-            connected_at=time.time(),
+            connected_at=self._read_connection_time(),
             is_audit_overdue=self.is_audit_overdue,
             heartbeat=heartbeat,
             instance_id=self.instance_id,
@@ -207,3 +207,8 @@ class SellerSession:
         if not self.is_closed:
             self.is_closed = True
             self._presence_view.set_local(self.seller_id, None)
+
+    def _read_connection_time(self) -> float:
+        """Return the Unix time, or a later one than a gateway with a fast clock has reported."""
+        earlier = self._presence_view.list_connections(self.seller_id)
+        return max([time.time(), *(item.connected_at + _CLOCK_TICK_SECONDS for item in earlier)])
