@@ -70,6 +70,7 @@ DOCUMENT_TYPES = {
     "schema/current": Schema,
     "seller-checkpoint/*": checkpoints._StoredCheckpoint,
     "task-history/*": Task,
+    "task-lineage/*": lineage_registry._Assignment,
     "task-quota/*": task_quota._QuotaUsage,
     "task/*": Task,
     "training-sets/*": lineage_registry._TrainingSets,

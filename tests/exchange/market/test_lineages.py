@@ -70,6 +70,20 @@ async def test_stored_tasks_with_one_training_set_and_two_lineages_are_joined(ma
     assert (quote.lineage_id, quote.no_sale_reason) == ("lineage_split", "already_purchased")
 
 
+@run_with_market()
+async def test_purged_task_is_recreated_without_the_task_that_it_builds_on(market):
+    buyer = market.buyer
+    earlier = await buyer.create_task()
+    task = await buyer.create_task(4, builds_on=earlier.task_id)
+    await market.nodes[0].store.purge_expired(task.expires_at + 86_400)
+
+    recreated = await buyer.create_task(4, builds_on=earlier.task_id)
+
+    assert (recreated.task_id, recreated.lineage_id) == (task.task_id, earlier.lineage_id)
+    with pytest.raises(LatticeError, match="not_found"):
+        await buyer.create_task(5, builds_on=earlier.task_id)
+
+
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="a row count identifies a lineage")
 @run_with_market()
 async def test_seller_is_not_sold_again_for_a_training_set_with_one_row_less(market):

@@ -179,6 +179,9 @@ class SellerSelector:
             seller.seller_id for seller in omitted if seller.seller_id in catalogue.listings
         )
         skipped_ids = {*excluded_ids, *(seller.seller_id for seller in omitted)}
+        if seller_ids is None:
+            # A revoked seller cannot retire its listing, and will never be available again.
+            omitted = [seller for seller in omitted if seller.reason != "revoked"]
         available_ids = tuple(filterfalse(skipped_ids.__contains__, candidate_ids))
         return SellerSelection(snapshot, available_ids, omitted, catalogue.listings, changing_ids)
 

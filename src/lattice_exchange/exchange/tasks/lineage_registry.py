@@ -13,7 +13,7 @@ from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.parties.buyer_stores import StoreLookup
 from lattice_exchange.exchange.tasks.lineage import TrainingSummary, summarize_training_set
 from lattice_exchange.exchange.tasks.task_store import TaskStore
-from lattice_exchange.protocol.api_quotes import TaskRequest
+from lattice_exchange.protocol.api_quotes import Task, TaskRequest
 from lattice_exchange.protocol.formats import decode_record
 from lattice_exchange.store.base import Store
 
@@ -46,6 +46,13 @@ class _JoinedLineages(msgspec.Struct, frozen=True):
         return _JoinedLineages(tuple(sorted(group for group in groups if len(group) > 1)))
 
 
+class _Assignment(msgspec.Struct, frozen=True):
+    """The lineage that `builds_on` gave a task. It outlives both tasks."""
+
+    lineage_id: str
+    format_version: int = 1
+
+
 class LineageRegistry:
     """A buyer without a record gets one at its first use, from its tasks of earlier releases."""
 
@@ -75,6 +82,18 @@ class LineageRegistry:
             )
         return lineage_ids[0]
 
+    async def record_assignment(self, task: Task) -> None:
+        """Let a task with `builds_on` be created again after the task that it names is purged."""
+        store = await self._get_buyer_store(task.buyer_id)
+        assignment = _Assignment(task.get_lineage_id())
+        await store.put_object(_build_assignment_key(task.buyer_id, task.task_id), assignment)
+
+    async def find_assignment(self, buyer_id: str, task_id: str) -> str | None:
+        """Return the lineage that `record_assignment` has stored for `task_id`, or None."""
+        store = await self._get_buyer_store(buyer_id)
+        assignment = await store.get_object(_build_assignment_key(buyer_id, task_id), _Assignment)
+        return assignment.lineage_id if assignment else None
+
     async def list_joined_ids(self, buyer_id: str, lineage_id: str) -> tuple[str, ...]:
         """Return the other lineages whose purchases `lineage_id` shares. It needs no primary."""
         group = (await self._get_joined_lineages(buyer_id)).find_group(lineage_id)
@@ -94,6 +113,8 @@ class LineageRegistry:
         joined = _JoinedLineages()
         async for task, encoded_request in self._tasks.iterate_tasks(buyer_id):
             request = decode_record(encoded_request, TaskRequest)
+            if request.builds_on is not None:
+                await self.record_assignment(task)
             joined = joined.join_lineages(
                 await self._add_training_set(buyer_id, request, task.label_groups, task.lineage_id)
             )
@@ -120,6 +141,10 @@ class LineageRegistry:
         key = f"training-sets/{buyer_id}/{summary.shape_id}"
         sets = await store.update_object(key, _TrainingSets, add_entry)
         return [*filter(None, [lineage_id]), *sets.list_lineage_ids(summary)]
+
+
+def _build_assignment_key(buyer_id: str, task_id: str) -> str:
+    return f"task-lineage/{buyer_id}/{task_id}"
 
 
 def _build_joins_key(buyer_id: str) -> str:

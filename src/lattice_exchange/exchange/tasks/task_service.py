@@ -130,7 +130,7 @@ class TaskService:
         self._check_validation_size(len(request.validation.labels))
         await self._quota.check_quota(buyer_id, task_id)
         label_groups = await self._resolve_label_groups(request)
-        earlier_id = await self._find_lineage_id(buyer_id, request, label_groups)
+        earlier_id = await self._find_lineage_id(buyer_id, task_id, request, label_groups)
         file, group_names = await self._preparer.prepare_task(buyer_id, request, encoded_request)
         await self._quota.charge_quota(buyer_id, task_id)
         lineage_id = await self._lineages.register_task(buyer_id, request, label_groups, earlier_id)
@@ -152,6 +152,8 @@ class TaskService:
             positive_label=None if request.positive_label is None else str(request.positive_label),
             specificity=request.specificity,
         )
+        if request.builds_on is not None:
+            await self._lineages.record_assignment(task)
         task = await self._task_store.save_task(task, encoded_request)
         return self._cache_task(CachedTask(task, file)).task
 
@@ -162,11 +164,17 @@ class TaskService:
         return resolve_label_groups(request.label_groups, self._schemas.get_schema().class_names)
 
     async def _find_lineage_id(
-        self, buyer_id: str, request: TaskRequest, label_groups: dict[str, list[str]] | None
+        self,
+        buyer_id: str,
+        task_id: str,
+        request: TaskRequest,
+        label_groups: dict[str, list[str]] | None,
     ) -> str | None:
         """Return the lineage of the task that `request.builds_on` names."""
         if request.builds_on is None:
             return None
+        if lineage_id := await self._lineages.find_assignment(buyer_id, task_id):
+            return lineage_id
         with prefix_errors("builds_on"):
             earlier_task = await self.get_task(buyer_id, request.builds_on)
             if get_partition(earlier_task.label_groups) != get_partition(label_groups):
