@@ -3,17 +3,23 @@
 from functools import partial
 
 import numpy as np
+import pytest
 
+from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.simulation import evidence
 from lattice_exchange.simulation.generation import MarketSpec
 from lattice_exchange.simulation.ground_truth import measure_true_gain
+from lattice_exchange.simulation.sites import draw_buyer_site
 from lattice_exchange.valuation.pilots import planning
 from lattice_exchange.valuation.pilots.start import continue_plan, initialize_plan
 from lattice_exchange.valuation.statistics.segments import add_sketches
+from lattice_exchange.valuation.types import TaskData
 from testing.cheating.markets import draw_useful_records
 from testing.cheating.offers import MODELS
+from testing.cheating.populations import Population
 from testing.cheating.simulated_evidence import quantize_records, simulate_trial_evidence
 from testing.cheating.simulated_trials import SimulatedMarket
+from testing.in_process_market import InProcessMarket
 
 LISTED_ROW_COUNTS = (20_000, 27_000, 34_000, 42_500, 52_500, 65_000)
 HELD_ROW_COUNT = 80_000
@@ -68,3 +74,22 @@ def test_grown_listing_keeps_the_accuracy_and_the_price_of_a_fresh_one():
     error_ratio, price_ratio = changed / fresh
     assert error_ratio <= 1.5
     assert price_ratio >= 0.8
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="segments have more privacy noise")
+def test_grown_listing_with_a_small_margin_keeps_the_price_of_a_fresh_one():
+    population = Population("dermatology", seed=4)
+    market, rng, tasks = InProcessMarket(population.reference), population.random, []
+    table = quantize_records(market.context, population.draw_site()(HELD_ROW_COUNT // 4))
+    for _ in range(8):
+        site = draw_buyer_site(population.family, rng)
+        train, validation = site.sample_rows(500, rng), site.sample_rows(3_000, rng)
+        tasks.append(TaskData(*train, *validation, ModelSpec()))
+
+    def measure_earnings(row_counts):
+        market.add_evidence(s=simulate_listing(market.context, table, row_counts, rng))
+        return sum(market.quote_task(task).price_cents for task in tasks)
+
+    changed_cents = measure_earnings([row_count // 4 for row_count in LISTED_ROW_COUNTS])
+
+    assert changed_cents >= 0.8 * measure_earnings([HELD_ROW_COUNT // 4])

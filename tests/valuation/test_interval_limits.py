@@ -1,0 +1,128 @@
+"""Whether the 90% interval contains scikit-learn's gain for sellers and tasks that are unusual."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from lattice_exchange.protocol.specs import ModelSpec
+from lattice_exchange.simulation.sites import draw_buyer_site
+from lattice_exchange.valuation.types import TaskData
+from testing.cheating.fabrication import Records
+from testing.cheating.populations import Population
+from testing.in_process_market import (
+    GaussianClasses,
+    InProcessMarket,
+    measure_interval_miss,
+    measure_task_gain,
+)
+
+# In half-widths beyond the interval. A normal error exceeds it in 1.4% of quotes.
+MAX_MISS = 0.5
+
+draw_records = GaussianClasses().draw_records
+REFERENCE = draw_records(600, 1)
+TASK = TaskData(*draw_records(200, 2), *draw_records(3_000, 3), ModelSpec())
+
+
+def measure_seller_miss(records, task=TASK, reference=REFERENCE):
+    quote = InProcessMarket(reference).add_sellers(clinic=records).quote_task(task)
+    return measure_interval_miss(quote.gain_interval, measure_task_gain(task, [records]))
+
+
+def test_interval_holds_for_an_ordinary_seller():
+    assert measure_seller_miss(draw_records(10_000, 10)) == 0
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="evidence has only clipped rows")
+@pytest.mark.parametrize("defect", ["scaled", "outliers"])
+def test_interval_holds_for_a_seller_with_large_row_norms(defect):
+    features, labels = draw_records(10_000, 10)
+    if defect == "scaled":
+        features *= 10
+    else:
+        features[:100] = np.random.default_rng(0).normal(0, 30, features[:100].shape)
+
+    assert measure_seller_miss(Records(features, labels)) < MAX_MISS
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the allowance divides the weight")
+def test_duplicate_allowance_does_not_lower_a_sellers_weight_in_the_prediction():
+    clean, (features, labels) = draw_records(4_000, 10), draw_records(10_000, 11)
+    miscoded = Records(features, np.where(labels < 4, labels ^ 1, labels))
+    market = InProcessMarket(REFERENCE).add_sellers(clean=clean)
+    sketch, pilots = market.simulate_evidence("miscoded", miscoded)
+    sketch = replace(sketch, credited_row_count=sketch.credited_row_count // 8)
+
+    quote = market.add_evidence(miscoded=(sketch, pilots)).quote_task(TASK)
+
+    true_gain = measure_task_gain(TASK, [clean, miscoded])
+    assert measure_interval_miss(quote.gain_interval, true_gain) < MAX_MISS
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="AUROC is biased for a rare class")
+@pytest.mark.parametrize("classes", [[0], [1] + [0] * 70], ids=["absent", "rare"])
+def test_auroc_interval_holds_for_a_seller_with_few_positives(classes):
+    draw_binary_records = GaussianClasses(2, width=128, separation=0.1).draw_records
+    train, validation = (
+        draw_binary_records(row_count, seed, [1] + [0] * 49)
+        for row_count, seed in ((1_000, 2), (10_000, 3))
+    )
+
+    miss = measure_seller_miss(
+        draw_binary_records(20_000, 10, classes),
+        TaskData(*train, *validation, ModelSpec(), "auroc"),
+        reference=draw_binary_records(2_000, 1, [0, 0, 0, 1]),
+    )
+
+    assert miss < MAX_MISS
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a shift by class widens no interval")
+def test_interval_holds_for_a_seller_whose_classes_come_from_different_cameras():
+    classes = GaussianClasses(10, width=128, separation=2 / 128**0.5)
+    camera_offsets = 0.5 * np.random.default_rng(5).normal(size=(8, 128))
+
+    def draw_camera_records(row_count, seed, *, is_confounded=False):
+        features, labels = classes.draw_records(row_count, seed)
+        cameras = np.random.default_rng(seed + 99).integers(8, size=row_count)
+        features += camera_offsets[labels % 4 * 2 + cameras % 2 if is_confounded else cameras]
+        return Records(features, labels)
+
+    miss = measure_seller_miss(
+        draw_camera_records(8_000, 10, is_confounded=True),
+        TaskData(*draw_camera_records(500, 2), *draw_camera_records(3_000, 3), ModelSpec()),
+        reference=draw_camera_records(2_000, 1),
+    )
+
+    assert miss < MAX_MISS
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the MLP's gain is overestimated")
+def test_mlp_interval_holds_with_a_nearly_constant_training_feature():
+    scales = np.array([1e-4] + [1] * 31, np.float32)
+    task = replace(
+        TASK,
+        train_features=TASK.train_features * scales,
+        validation_features=TASK.validation_features * scales,
+        model=ModelSpec("mlp", 32, 5.0),
+    )
+
+    assert measure_seller_miss(draw_records(10_000, 10), task) < MAX_MISS
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="coverage varies by market")
+def test_auroc_intervals_cover_85_percent_of_one_market():
+    population = Population("teacher", seed=0)
+    sellers = {f"s{index}": population.draw_site()(20_000) for index in range(3)}
+    market, misses = InProcessMarket(population.reference).add_sellers(**sellers), []
+    for rng in map(np.random.default_rng, range(8)):
+        site = draw_buyer_site(population.family, rng)
+        train, validation = site.sample_rows(500, rng), site.sample_rows(3_000, rng)
+        task = TaskData(*train, *validation, ModelSpec(), "auroc")
+        valuator = market.create_valuator(task)
+        for seller_id, records in sellers.items():
+            interval = market.request_quote(valuator, [seller_id]).gain_interval
+            misses.append(measure_interval_miss(interval, measure_task_gain(task, [records])))
+
+    assert misses.count(0) >= 0.85 * len(misses)
