@@ -19,7 +19,9 @@ from testing.cli import run_lattice
 from testing.clusters import create_buyer_task, create_test_cluster, reissue_commitment
 from testing.waiting import wait_until
 
-ERASING, APPENDING, REISSUING, RELISTING, LATE, SPARE = (f"s{index:04d}" for index in range(6))
+ERASING, APPENDING, REISSUING, RELISTING, LATE, SPARE, PROOFLESS = (
+    f"s{index:04d}" for index in range(7)
+)
 SELLER_IDS = (ERASING, APPENDING, REISSUING, RELISTING, LATE)
 
 
@@ -87,7 +89,7 @@ def drill(request, tmp_path_factory):
     backup_file, buyer_store_file = directory / "market.backup", directory / "east/store.sqlite3"
     cluster = create_test_cluster(
         directory,
-        seller_count=6,
+        seller_count=7,
         replica_count=request.param,
         exchange_settings={
             "buyer_stores": {"east": {"kind": "sqlite", "path": str(buyer_store_file)}}
@@ -106,6 +108,7 @@ def drill(request, tmp_path_factory):
 
         for index in range(3):
             erase_row(cluster, ERASING, get_seller_path(ERASING), index)
+        erase_row(cluster, PROOFLESS, get_seller_path(PROOFLESS), 0)
         run_seller_command(cluster, APPENDING, "add", appended_file)
         run_seller_command(cluster, APPENDING, "commit")
         reissue_commitment(cluster, REISSUING)
@@ -125,6 +128,8 @@ def drill(request, tmp_path_factory):
         )
         expected_states = {key: read_node_state(cluster, key) for key in SELLER_IDS}
         assert expected_states[ERASING].references != expected_states[ERASING].published.segments
+        data_directory = Path(cluster.state.get_process(PROOFLESS).data_directory)
+        next(data_directory.rglob("update-1.bin")).unlink()  # As release 0.2.0 did.
         replace_stores(cluster, buyer_store_file.parent)
         run_lattice("ledger", "restore", backup_file, *get_config_option(cluster))
         cluster.start()
@@ -155,6 +160,14 @@ def test_clinic_relists_its_segments_after_a_restore_without_spending(drill, sel
     assert state.published.segments == expected.references
     assert len(expected.references) == (2 if seller_id == APPENDING else 1)
     assert state.spending == expected.spending
+
+
+def test_outdated_version_is_delisted_if_its_erasure_cannot_be_proven_again(drill):
+    wait_until(lambda: get_statuses(drill.cluster)[PROOFLESS].state == "delisted", "it is delisted")
+
+    status = run_seller_command(drill.cluster, PROOFLESS, "status", "--json")
+
+    assert "the exchange has lost it" in status.stdout
 
 
 def test_narrowed_approval_stands_after_a_restore(drill):
