@@ -15,6 +15,10 @@ for the immutable ones. It lists those kinds and not the deletable ones, so that
 each settled payment's quote and task. `restore --buyer-store` merges one store, because a node may have written to the empty
 replacement. It marks a sold task that no backup has, since `verify` would otherwise fail for ever.
 
+The first version of that restore took any stored document for intact. A later model tester showed that a quote or task which was open
+at the backup, and sold afterwards, came back with its expiry and was purged. So did a lost task that was uploaded again. The check now
+requires a permanent copy, the restore retains such documents before it ends, and an upload reads the marker, which costs one read.
+
 **Test.** `tests/ledger/test_backup_contents.py` and `tests/system/test_lost_buyer_store.py`.
 
 **Cost.** Replacing a backup reads both files once more, and holds the old file's retained keys in memory. `verify` holds a few fields of

@@ -1,6 +1,8 @@
 """A lost buyer store is restored alone, and the ledger keeps its later payments."""
 
 import shutil
+import sqlite3
+from contextlib import closing
 
 from lattice_exchange.simulation.market_directory import format_seller_id
 from testing.cli import call_lattice
@@ -10,22 +12,26 @@ from testing.clusters import create_buyer_task, create_test_cluster, get_balance
 def test_lost_buyer_store_is_restored_without_a_rollback_of_the_ledger(tmp_path):
     store_file, backup_file = tmp_path / "east/store.sqlite3", tmp_path / "market.backup"
     settings = {"buyer_stores": {"east": {"kind": "sqlite", "path": str(store_file)}}}
-    cluster = create_test_cluster(tmp_path, seller_count=2, exchange_settings=settings)
+    cluster = create_test_cluster(tmp_path, seller_count=3, exchange_settings=settings)
 
     def run_command(*arguments):
         config_file = cluster.state.get_process("exchange-0").config_file
         return call_lattice("ledger", *arguments, "--config", config_file)
 
-    def purchase_model(index):
+    def request_quote(index):
         task = create_buyer_task(cluster, buyer, name=f"task {index}")
-        quote = buyer.request_quote(task, [format_seller_id(index)])
+        return buyer.request_quote(task, [format_seller_id(index)])
+
+    def purchase_model(quote):
         assert buyer.wait_for_delivery(buyer.settle_quote(quote)).status == "delivered"
         return quote
 
     with cluster, cluster.create_client("b0000") as buyer:
-        saved_quote = purchase_model(0)
+        saved_quote = purchase_model(request_quote(0))
+        open_quote = request_quote(2)
         assert run_command("backup", "--output", backup_file).returncode == 0
-        later_quote = purchase_model(1)
+        purchase_model(open_quote)
+        later_quote = purchase_model(request_quote(1))
         expected_balances = get_balances(cluster)
         cluster.stop_process("exchange-0")
         shutil.rmtree(store_file.parent)
@@ -45,6 +51,11 @@ def test_lost_buyer_store_is_restored_without_a_rollback_of_the_ledger(tmp_path)
         for quote in (saved_quote, later_quote):
             assert buyer.get_quote(quote.quote_id).signed == quote.signed
         assert buyer.get_task(saved_quote.task_id).name == "task 0"
+        assert buyer.get_task(open_quote.task_id).expires_at is None
+        with closing(sqlite3.connect(store_file)) as database:
+            query = "SELECT expires_at FROM documents WHERE key LIKE 'quote/%'"
+            assert database.execute(query).fetchall() == [(None,)] * 3
         assert buyer.get_task(new_task.task_id).name == "after the loss"
         assert run_command("backup", "--output", backup_file).returncode == 0
         assert create_buyer_task(cluster, buyer, name="task 1").task_id == later_quote.task_id
+        assert buyer.get_task(later_quote.task_id).expires_at is None

@@ -4,6 +4,7 @@ import asyncio
 import sys
 from collections.abc import Awaitable, Callable, Mapping
 from contextlib import AsyncExitStack
+from functools import partial
 from pathlib import Path
 from typing import Annotated
 
@@ -108,15 +109,18 @@ def restore_store(
             raise LatticeError(
                 ErrorCode.INVALID_REQUEST, f"{config_file} lacks buyer_stores.{name}"
             )
-        await restore_buyer_store(store, backup_file, name, buyer_stores[name])
-        for lost in await repair_buyer_store(store, name, buyer_stores[name]):
-            print(
-                f"warning: {_describe_missing(lost)}; its buyer must upload it again",
-                file=sys.stderr,
-            )
+        repair_store = partial(_repair_and_report_losses, store, name, buyer_stores[name])
+        await restore_buyer_store(store, backup_file, name, buyer_stores[name], repair_store)
         return await verify_store(store)
 
     _print_report(_run_on_stores(config_file, restore_stores, may_create=True), as_json)
+
+
+async def _repair_and_report_losses(store: Store, name: str, buyer_store: Store) -> None:
+    for lost in await repair_buyer_store(store, name, buyer_store):
+        print(
+            f"warning: {_describe_missing(lost)}; its buyer must upload it again", file=sys.stderr
+        )
 
 
 async def _add_missing_documents(
@@ -131,7 +135,8 @@ async def _add_missing_documents(
 
 def _describe_missing(missing: MissingDocument) -> str:
     payment_id = missing.payment.payment_id
-    return f"{describe_store(missing.store_name)} lacks {missing.key} of payment {payment_id}"
+    store_name = describe_store(missing.store_name)
+    return f"{store_name} lacks a permanent copy of {missing.key}, which payment {payment_id} needs"
 
 
 def _run_on_stores(

@@ -12,7 +12,7 @@ import re
 import struct
 import tempfile
 import time
-from collections.abc import AsyncGenerator, AsyncIterable, Mapping
+from collections.abc import AsyncGenerator, AsyncIterable, Awaitable, Callable, Mapping
 from contextlib import aclosing
 from pathlib import Path
 from types import MappingProxyType
@@ -134,10 +134,16 @@ async def restore_backup(
     return report
 
 
-async def restore_buyer_store(store: Store, path: Path, name: str, buyer_store: Store) -> None:
+async def restore_buyer_store(
+    store: Store,
+    path: Path,
+    name: str,
+    buyer_store: Store,
+    repair_store: Callable[[], Awaitable[None]] | None = None,
+) -> None:
     """Add what `buyer_store` lacks of its copy in a backup. The ledger's `store` does not change.
 
-    Until the end, `buyer_store` has `RESTORE_MARKER_KEY`.
+    Until the last step, `repair_store`, has ended, `buyer_store` has `RESTORE_MARKER_KEY`.
     """
     report = await _verify_for_restore(path)
     entry_key = keys.build_sequence_key(keys.JOURNAL_PREFIX, report.entry_count)
@@ -154,6 +160,8 @@ async def restore_buyer_store(store: Store, path: Path, name: str, buyer_store: 
         await buyer_store.put_many(
             [_build_put(item) for item in batch if _is_restore_needed(item, stored.get(item.key))]
         )
+    if repair_store is not None:
+        await repair_store()
     await buyer_store.delete_document(RESTORE_MARKER_KEY)
 
 

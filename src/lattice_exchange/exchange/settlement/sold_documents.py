@@ -1,21 +1,20 @@
-"""Checks that the store of each settled payment's buyer has the payment's quote and task."""
+"""Checks that the store of each settled payment's buyer retains the payment's quote and task."""
 
+import asyncio
 from collections.abc import AsyncIterator, Mapping
 from typing import NamedTuple
 
 from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.exchange.settlement.purchases import PurchaseStore
-from lattice_exchange.exchange.tasks.task_store import build_task_key
+from lattice_exchange.exchange.tasks.task_store import LOST_PREFIX, TaskStore, build_task_key
 from lattice_exchange.ledger.reader import MAX_PAGE_SIZE, LedgerReader
 from lattice_exchange.ledger.types import Payment, PaymentStatus
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.base import Store
-
-# It is followed by the key of a document that no backup had. A restore has reported that loss.
-_LOST_PREFIX = "lost/"
 
 
 class MissingDocument(NamedTuple):
-    """A key that is absent from the buyer store `store_name`, which is empty for the ledger's."""
+    """A key that is absent or will expire. `store_name` is empty for the ledger's store."""
 
     store_name: str
     key: str
@@ -37,18 +36,18 @@ async def find_missing_documents(
                 if (directory.get_store_name(payment.buyer_id) or "") == name
                 for key in _list_required_keys(payment)
             }
-            keys = [*required, *(_LOST_PREFIX + key for key in required)]
+            keys = [*required, *(LOST_PREFIX + key for key in required)]
             stored = await buyer_store.get_many(keys) if keys else {}
             missing += [
                 MissingDocument(name, key, payment)
                 for key, payment in required.items()
-                if key not in stored and _LOST_PREFIX + key not in stored
+                if (stored[key].expires_at if key in stored else LOST_PREFIX + key not in stored)
             ]
     return missing
 
 
 async def repair_buyer_store(store: Store, name: str, buyer_store: Store) -> list[MissingDocument]:
-    """Copy missing sold quotes from their purchases. Record and return what remains lost."""
+    """Retain what was sold after the backup. Record and return what remains lost."""
     purchases, lost = PurchaseStore(store), []
     for missing in await find_missing_documents(store, {name: buyer_store}):
         if missing.store_name != name:
@@ -56,10 +55,25 @@ async def repair_buyer_store(store: Store, name: str, buyer_store: Store) -> lis
         purchase = await purchases.find_purchase(missing.payment.payment_id)
         if purchase is not None and missing.key == _build_quote_key(missing.payment):
             await buyer_store.put_object(missing.key, purchase.signed_quote)
-        else:
-            await buyer_store.put_document(_LOST_PREFIX + missing.key, b"")
+        elif not await _retain_task(buyer_store, missing):
+            await buyer_store.put_document(LOST_PREFIX + missing.key, b"")
             lost.append(missing)
     return lost
+
+
+async def _retain_task(buyer_store: Store, missing: MissingDocument) -> bool:
+    """Return whether `missing` is a task that `buyer_store` has, and now retains."""
+    buyer_id, task_id = missing.payment.buyer_id, missing.payment.task_id
+    if task_id is None or missing.key != build_task_key(buyer_id, task_id):
+        return False
+    tasks = TaskStore(lambda _: asyncio.sleep(0, buyer_store), purge_delay_seconds=0)
+    try:
+        await tasks.retain_task(buyer_id, task_id)
+    except LatticeError as error:
+        if error.code is not ErrorCode.NOT_FOUND:
+            raise
+        return False
+    return True
 
 
 async def _iterate_settled_payments(store: Store) -> AsyncIterator[list[Payment]]:

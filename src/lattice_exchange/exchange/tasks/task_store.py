@@ -18,6 +18,9 @@ from lattice_exchange.protocol.formats import decode_record
 from lattice_exchange.store.base import Put
 from lattice_exchange.store.blobs import get_blob, put_blob
 
+# It is followed by the key of a sold document that no backup had. A restore has reported that loss.
+LOST_PREFIX = "lost/"
+
 
 class TaskStore:
     """Every key contains the buyer's ID, so one buyer cannot name another's task.
@@ -75,9 +78,11 @@ class TaskStore:
     async def save_task(self, task: Task, encoded_request: bytes) -> Task:
         """Store `task` if it is new, is retained, or replaces an expired one. Return the winner."""
         store = await self._get_store(task.buyer_id)
+        key = build_task_key(task.buyer_id, task.task_id)
+        if task.expires_at is not None and await store.get_document(LOST_PREFIX + key):
+            task = msgspec.structs.replace(task, expires_at=None)
         purge_at = task.expires_at and task.expires_at + self._purge_delay_seconds
         await put_blob(store, _build_request_key(task), encoded_request, expires_at=purge_at)
-        key = build_task_key(task.buyer_id, task.task_id)
         value, history_key = msgspec.msgpack.encode(task), _build_history_key(task)
         while True:
             document = await store.get_document(key)
