@@ -18,6 +18,7 @@ replacement. It marks a sold task that no backup has, since `verify` would other
 The first version of that restore took any stored document for intact. A later model tester showed that a quote or task which was open
 at the backup, and sold afterwards, came back with its expiry and was purged. So did a lost task that was uploaded again. The check now
 requires a permanent copy, the restore retains such documents before it ends, and an upload reads the marker, which costs one read.
+The restore also registers every task's training set again, because an upload to the emptied store replaces that record.
 
 **Test.** `tests/ledger/test_backup_contents.py` and `tests/system/test_lost_buyer_store.py`.
 

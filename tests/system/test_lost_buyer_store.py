@@ -4,6 +4,8 @@ import shutil
 import sqlite3
 from contextlib import closing
 
+import numpy as np
+
 from lattice_exchange.simulation.market_directory import format_seller_id
 from testing.cli import call_lattice
 from testing.clusters import create_buyer_task, create_test_cluster, get_balances
@@ -36,7 +38,11 @@ def test_lost_buyer_store_is_restored_without_a_rollback_of_the_ledger(tmp_path)
         cluster.stop_process("exchange-0")
         shutil.rmtree(store_file.parent)
         cluster.start()
-        new_task = create_buyer_task(cluster, buyer, name="after the loss")
+        with np.load(cluster.market.get_buyer_path("b0000", "train")) as arrays:
+            features, labels = arrays["features"].astype(float), arrays["labels"]
+        new_task = create_buyer_task(
+            cluster, buyer, train=(-features, labels), name="after the loss"
+        )
 
         assert "was not replaced" in run_command("backup", "--output", backup_file).stderr
         verification = run_command("verify", "--json")
@@ -55,6 +61,8 @@ def test_lost_buyer_store_is_restored_without_a_rollback_of_the_ledger(tmp_path)
         with closing(sqlite3.connect(store_file)) as database:
             query = "SELECT expires_at FROM documents WHERE key LIKE 'quote/%'"
             assert database.execute(query).fetchall() == [(None,)] * 3
+        rounded_task = create_buyer_task(cluster, buyer, train=(features.round(4), labels))
+        assert rounded_task.lineage_id == saved_quote.lineage_id != new_task.lineage_id
         assert buyer.get_task(new_task.task_id).name == "after the loss"
         assert run_command("backup", "--output", backup_file).returncode == 0
         assert create_buyer_task(cluster, buyer, name="task 1").task_id == later_quote.task_id

@@ -53,7 +53,15 @@ _BATCH_DOCUMENT_COUNT = 1000
 # It is followed by a store's name, which has no space, a space, and the document's own key.
 _BUYER_STORE_PREFIX = "~buyer-store "
 # What buyers keep in their store. It tells their documents from the others in a shared store.
-_BUYER_KEY_PREFIXES = ("blob-chunk/", "blob/prepared/", "blob/task/", "lost/", "quote/", "task")
+_BUYER_KEY_PREFIXES = (
+    "blob-chunk/",
+    "blob/prepared/",
+    "blob/task/",
+    "lost/",
+    "quote/",
+    "task",
+    "training-sets/",
+)
 _NO_STORES: Mapping[str, Store] = MappingProxyType({})
 
 

@@ -27,6 +27,7 @@ _RETAINED_PREFIXES = (
     "quote/",
     "seller-checkpoint/",
     "task/",
+    "training-sets/",
 )
 
 SavedDocuments = AsyncIterable[tuple[str, Document]]

@@ -1,11 +1,11 @@
 """Checks that the store of each settled payment's buyer retains the payment's quote and task."""
 
-import asyncio
 from collections.abc import AsyncIterator, Mapping
 from typing import NamedTuple
 
 from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.exchange.settlement.purchases import PurchaseStore
+from lattice_exchange.exchange.tasks.lineage_registry import LineageRegistry
 from lattice_exchange.exchange.tasks.task_store import LOST_PREFIX, TaskStore, build_task_key
 from lattice_exchange.ledger.reader import MAX_PAGE_SIZE, LedgerReader
 from lattice_exchange.ledger.types import Payment, PaymentStatus
@@ -48,25 +48,37 @@ async def find_missing_documents(
 
 async def repair_buyer_store(store: Store, name: str, buyer_store: Store) -> list[MissingDocument]:
     """Retain what was sold after the backup. Record and return what remains lost."""
-    purchases, lost = PurchaseStore(store), []
+
+    async def get_store(_: str) -> Store:
+        return buyer_store
+
+    purchases, tasks, lost = PurchaseStore(store), TaskStore(get_store, purge_delay_seconds=0), []
     for missing in await find_missing_documents(store, {name: buyer_store}):
         if missing.store_name != name:
             continue
         purchase = await purchases.find_purchase(missing.payment.payment_id)
         if purchase is not None and missing.key == _build_quote_key(missing.payment):
             await buyer_store.put_object(missing.key, purchase.signed_quote)
-        elif not await _retain_task(buyer_store, missing):
+        elif not await _retain_task(tasks, missing):
             await buyer_store.put_document(LOST_PREFIX + missing.key, b"")
             lost.append(missing)
+    # An upload to the emptied store may have replaced the backup's record of its training sets.
+    directory, lineages = (
+        Directory(store, operator_key_hash=""),
+        LineageRegistry(store, get_store, tasks),
+    )
+    await directory.refresh_state()
+    for party in directory.list_parties():
+        if directory.get_store_name(party.party_id) == name:
+            await lineages.register_stored_tasks(party.party_id)
     return lost
 
 
-async def _retain_task(buyer_store: Store, missing: MissingDocument) -> bool:
-    """Return whether `missing` is a task that `buyer_store` has, and now retains."""
+async def _retain_task(tasks: TaskStore, missing: MissingDocument) -> bool:
+    """Return whether `missing` is a task that `tasks` has, and now retains."""
     buyer_id, task_id = missing.payment.buyer_id, missing.payment.task_id
     if task_id is None or missing.key != build_task_key(buyer_id, task_id):
         return False
-    tasks = TaskStore(lambda _: asyncio.sleep(0, buyer_store), purge_delay_seconds=0)
     try:
         await tasks.retain_task(buyer_id, task_id)
     except LatticeError as error:

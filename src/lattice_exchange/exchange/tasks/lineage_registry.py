@@ -6,6 +6,7 @@ keep their IDs, and quotes and payments read the purchases of all of them.
 
 import asyncio
 from collections.abc import Iterable
+from functools import reduce
 
 import msgspec
 
@@ -106,10 +107,11 @@ class LineageRegistry:
     async def _get_joined_lineages(self, buyer_id: str) -> _JoinedLineages:
         if document := await self._store.get_monotonic(_build_joins_key(buyer_id)):
             return document.decode(_JoinedLineages)
-        migration = self._migrations.start_task(buyer_id, self._register_stored_tasks, buyer_id)
+        migration = self._migrations.start_task(buyer_id, self.register_stored_tasks, buyer_id)
         return await asyncio.shield(migration)
 
-    async def _register_stored_tasks(self, buyer_id: str) -> _JoinedLineages:
+    async def register_stored_tasks(self, buyer_id: str) -> _JoinedLineages:
+        """Register each of the buyer's tasks, as after an upgrade or a restore of its store."""
         joined = _JoinedLineages()
         async for task, encoded_request in self._tasks.iterate_tasks(buyer_id):
             request = decode_record(encoded_request, TaskRequest)
@@ -119,7 +121,9 @@ class LineageRegistry:
                 await self._add_training_set(buyer_id, request, task.label_groups, task.lineage_id)
             )
         return await self._store.update_object(
-            _build_joins_key(buyer_id), _JoinedLineages, lambda stored: stored or joined
+            _build_joins_key(buyer_id),
+            _JoinedLineages,
+            lambda stored: reduce(_JoinedLineages.join_lineages, joined.groups, stored or joined),
         )
 
     async def _add_training_set(
