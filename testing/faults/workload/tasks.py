@@ -53,10 +53,17 @@ class TaskSupply:
                 self.unpaid_calls[buyer_id].append(call)
 
     async def create_task(self, buyer_id: str, model: ModelSpec) -> Task:
-        """Create and record a task whose training set no other task has."""
+        """Create and record a task whose training set no other task has.
+
+        Each task of the first funded buyer builds on its previous one, which gives a long lineage.
+        """
         self._task_counts[buyer_id] += 1
         task_number = self._task_counts[buyer_id]
-        task = await asyncio.to_thread(self._upload_task, buyer_id, model, task_number)
+        is_joined = (
+            buyer_id == self._context.roles.funded_buyer_ids[0] and buyer_id in self.requests
+        )
+        builds_on = self.requests[buyer_id][0].task_id if is_joined else None
+        task = await asyncio.to_thread(self._upload_task, buyer_id, model, task_number, builds_on)
         self._context.history.tasks.append(task)
         return task
 
@@ -68,16 +75,21 @@ class TaskSupply:
                 raise
         self._renewing_ids.remove(buyer_id)
 
-    def _upload_task(self, buyer_id: str, model: ModelSpec, task_number: int) -> Task:
+    def _upload_task(
+        self, buyer_id: str, model: ModelSpec, task_number: int, builds_on: str | None
+    ) -> Task:
         cluster = self._context.cluster
         with np.load(cluster.market.get_buyer_path(buyer_id, "train")) as arrays:
-            # Training sets with different row counts share no purchases.
+            # Training sets with different row counts share purchases only through `builds_on`.
             indices = np.arange(len(arrays["labels"]) + task_number) % len(arrays["labels"])
             features, labels = arrays["features"][indices], arrays["labels"][indices]
         validation_file = cluster.market.get_buyer_path(buyer_id, "validation")
         with cluster.create_client(buyer_id) as client:
             return client.create_task(
-                train=(features, labels), validation=validation_file, model=model
+                train=(features, labels),
+                validation=validation_file,
+                model=model,
+                builds_on=builds_on,
             )
 
     def _draw_requests(self, task: Task) -> list[QuoteRequest]:
