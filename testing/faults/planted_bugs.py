@@ -39,9 +39,10 @@ def acknowledge_from_one_replica() -> None:
 
 
 def omit_idempotency_check() -> None:
-    """The ledger ignores the stored outcome of a key."""
+    """The ledger ignores the stored outcome and owner of a key."""
     for module in (account_rules, payment_rules):
         patch.object(module, "find_outcome", lambda *_: None).start()
+    patch.object(account_rules.TransferFunds, "_claim_key", lambda *_: None).start()
 
 
 def skip_commitment_check() -> None:
