@@ -6,7 +6,11 @@ from pathlib import Path
 import numpy as np
 
 from lattice_exchange.seller.records.record_index import find_first_indices
-from lattice_exchange.seller.records.tokens import TokenHasher, fit_token_scaling
+from lattice_exchange.seller.records.tokens import (
+    TokenHasher,
+    add_outlier_limits,
+    fit_token_scaling,
+)
 
 SCALING_ROW_COUNT = 1_000
 ROUNDINGS = {
@@ -19,7 +23,7 @@ ROUNDINGS = {
 
 def measure_tokens(features: np.ndarray, scaling: np.ndarray) -> list[str]:
     """Return the misses of each rounding, the matched other rows and their largest distance."""
-    hasher = TokenHasher(bytes(32), scaling)
+    hasher = TokenHasher(bytes(32), add_outlier_limits(scaling))
     tokens = hasher.compute_tokens(features, covers_bfloat16=True)
     cells = [
         str(

@@ -12,7 +12,9 @@ def expect_failure(reason, *, strict=True):
     return pytest.mark.xfail(raises=AssertionError, strict=strict, reason=reason)
 
 
-@expect_failure("in a re-export, an image that two patients share is taken for an ID correction")
+@expect_failure(
+    "a patient's only image, shown under another patient, is taken for an ID correction"
+)
 def test_shared_image_in_a_reexport_does_not_unite_its_patients(state):
     add_selection(state, [0, 2], patients=list("AC"))
     add_selection(state, [0, 3, 2], patients=list("BBC"))

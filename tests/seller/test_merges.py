@@ -137,16 +137,14 @@ def test_first_file_in_another_unit_drops_no_later_records(state, is_undone):
     assert add_selection(state, np.arange(3_000)).record_count == 3_000
 
 
-@pytest.mark.parametrize("has_fitted_scaling", [False, True])
+@pytest.mark.parametrize("compresses_outliers", [False, True])
 def test_records_with_a_rare_large_feature_are_distinct_and_recognized(
-    tmp_path, monkeypatch, has_fitted_scaling
+    tmp_path, monkeypatch, compresses_outliers
 ):
     indices = np.arange(3_000)
     features = np.column_stack([FEATURES[:, 1:], 5_000 * (indices % 20 == 0)]).astype(np.float32)
-    if not has_fitted_scaling:  # As if the file's first block lacked such records.
-        monkeypatch.setattr(
-            tokens, "fit_token_scaling", lambda _: np.array([[0.0] * 16, [1.0] * 16])
-        )
+    if not compresses_outliers:  # As in format 2.
+        monkeypatch.setattr(tokens, "_compress_outliers", lambda values, _: values)
     with closing(create_state(tmp_path / "data", build_schema(features, LABELS))) as state:
         assert add_selection(state, indices, features=features).record_count == 3_000
 
@@ -171,6 +169,22 @@ def test_patient_column_is_still_required_after_the_only_batch_is_erased(state):
 
     with pytest.raises(LatticeError, match="--without-patients"):
         add_selection(state, [1])
+
+
+def test_rare_missing_value_code_merges_no_records(state):
+    features, indices = FEATURES.copy(), np.arange(3_000)
+    features[:2, 3] = -9_999
+    add_selection(state, indices, features=features, patients=indices)
+
+    assert erase_selection(state, patient_ids=["0"]).erased_count == 1
+
+
+def test_cumulative_export_with_one_image_of_an_erased_patient_is_refused(state):
+    add_selection(state, [0, 1, 2, 3], patients=list("AABC"))
+    erase_selection(state, patient_ids=["A"])
+
+    with pytest.raises(LatticeError, match="two patients share the image"):
+        add_selection(state, [2, 3, 0], patients=list("BCB"))
 
 
 def test_moved_record_is_not_erased_with_its_former_patient(state):

@@ -12,9 +12,10 @@ from lattice_exchange.seller.records.recovery import recover_store
 from lattice_exchange.seller.state.database import SellerState
 from tests.seller.crash_images import CrashRecorder, restore_image
 from tests.seller.harness import FEATURES, add_selection, erase_selection
-from tests.seller.test_identity import list_budget_ids
+from tests.seller.test_identity import list_budget_ids, list_stored_indices
 from tests.seller.write_format_2_directories import (
     BASE_62_IDS,
+    INCOMPLETE_FEATURES,
     INDICES,
     MISREAD_IDS,
     UNSCALED_FEATURES,
@@ -90,7 +91,43 @@ def test_id_that_was_misread_keeps_its_budget_and_its_erasure(open_directory):
     report = add_selection(state, [3, 4, 5], patients=patient_ids)
 
     assert (report.erased_count, list_budget_ids(state)) == (1, [1] * 5)
-    assert erase_selection(state, patient_ids=patient_ids).erased_count == 4
+    erasure = erase_selection(state, patient_ids=patient_ids)
+    assert (erasure.erased_count, erasure.unmatched_count) == (4, 0)
+
+
+def test_clinic_can_confirm_that_two_ids_were_rightly_merged(open_directory):
+    state = open_directory("merged_charts")
+    assert "--merge-patients" in erase_selection(state, patient_ids=["A1"]).warnings[0]
+    assert add_selection(state, [2, 3], patients=["M", "B"]).erased_count == 1
+
+    add_selection(state, [0, 1], {"merges_patients": True}, patients=["M", "M"])
+
+    assert list_stored_indices(state) == [3]
+
+
+def test_export_separates_records_that_share_a_missing_value_code(open_directory):
+    state = open_directory("missing_values")
+
+    report = add_selection(
+        state, np.arange(400), features=INCOMPLETE_FEATURES[:400], patients=np.arange(400)
+    )
+
+    assert (report.known_count, report.record_count, report.linked_count) == (200, 200, 0)
+    assert erase_selection(state, patient_ids=["0", "20"]).erased_count == 2
+    assert (
+        add_selection(
+            state, [400], features=INCOMPLETE_FEATURES[[400]], patients=[400]
+        ).record_count
+        == 1
+    )
+
+
+def test_erased_record_with_a_common_token_stays_blocked(open_directory):
+    state = open_directory("erased_missing_value")
+
+    report = add_selection(state, INDICES, features=INCOMPLETE_FEATURES[:200].round(4))
+
+    assert report.record_count == 0
 
 
 def test_index_that_a_full_disk_truncated_opens(open_directory):

@@ -22,6 +22,7 @@ from tests.seller.harness import (
     add_selection,
     create_state,
     erase_selection,
+    write_selection,
 )
 
 INDICES = np.arange(200)
@@ -29,6 +30,8 @@ BASE_62_IDS = np.array([f"0015eQx{digit}" for digit in string.digits + string.as
 # The last column is an area in pixels.
 UNSCALED_FEATURES = np.hstack([FEATURES[:, :-1], 20_000 + 500 * FEATURES[:, -1:]])
 UNSCALED_SCHEMA = build_schema(UNSCALED_FEATURES, LABELS)
+INCOMPLETE_FEATURES = FEATURES.copy()
+INCOMPLETE_FEATURES[::20, 3] = -9_999
 MISREAD_IDS = {str(2**63 + 1): str(1 - 2**63), "Müller": "MÃ¼ller", str(2**63 + 2): str(2 - 2**63)}
 
 
@@ -63,6 +66,20 @@ def write_misread_ids(state):
     erase_selection(state, patient_ids=[str(2 - 2**63)])
 
 
+def write_merged_charts(state):
+    add_selection(state, [0, 1], {"max_records_per_patient": 4}, patients=["A1", "A2"])
+    add_selection(state, [0, 1], patients=["M", "M"])
+
+
+def write_missing_values(state):
+    add_selection(state, INDICES, features=INCOMPLETE_FEATURES[:200], patients=INDICES)
+
+
+def write_erased_missing_value(state):
+    add_selection(state, INDICES, features=INCOMPLETE_FEATURES[:200])
+    erase_selection(state, sources=[write_selection(state, [0], features=INCOMPLETE_FEATURES[:1])])
+
+
 def write_archive(path):
     with tempfile.TemporaryDirectory() as directory, tarfile.open(path, "w:xz") as archive:
         for write_state in (
@@ -71,6 +88,9 @@ def write_archive(path):
             write_cased_ids,
             write_trial_file,
             write_misread_ids,
+            write_merged_charts,
+            write_missing_values,
+            write_erased_missing_value,
         ):
             name = f"{write_state.__name__.removeprefix('write_')}/data"
             schema = UNSCALED_SCHEMA if write_state is write_trial_file else SCHEMA

@@ -155,7 +155,7 @@ def _find_named_keys(
     entries, is_matched = index.get_spellings(role), np.isin(keys, index.list_id_keys(role))
     if not normalizes_ids:  # A misspelling stays unmatched although an earlier erasure stored it.
         is_matched &= (keys == ids.normalized) | np.isin(
-            keys, entries["key"][entries["is_distinct"]]
+            keys, entries["key"][entries["is_distinct"] | (entries["key"] == entries["normalized"])]
         )
     unmatched_count = len(np.unique(keys[~is_matched]))
     if normalizes_ids:
@@ -247,7 +247,7 @@ def _list_link_warnings(index: RecordIndex, patients: Keys, forgotten_ids: set[i
     if count := int((is_linked & (index.metadata["label"] != NO_LABEL)).sum()):
         warnings.append(
             f"{count} records stay stored under other IDs that an earlier release merged with a "
-            "named patient's: add a complete export, which erases those that it gives this patient"
+            "named patient's: add a complete export, with --merge-patients if that merge was right"
         )
     return warnings
 

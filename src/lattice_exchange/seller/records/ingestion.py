@@ -165,6 +165,8 @@ class _Ingestion:
         has_new_forms = patient_links.confirm_patients(
             self._index, identities["patient"], self._matches
         )
+        if options.merges_patients:
+            has_new_forms |= patient_links.unite_owners(self._index, identities["patient"])
         new_keys = self._index.spellings["key"][spelling_count:]
         has_new_forms |= bool(
             np.isin(self._matches.patients[self._matches.is_known], new_keys).any()
@@ -285,7 +287,7 @@ class _Ingestion:
         corrected_ids = old_patients["patient"][is_corrected]
         if self._options.merges_patients is None:
             patient_links.require_few_unions(index, separate_units, matches.row_indices)
-            patient_links.require_reexport(patients, matches, corrected_ids)
+            patient_links.require_reexport(index, self._records.identities, matches, corrected_ids)
         self._merge_budgets(old_units)
         return units, corrected_ids
 
@@ -311,8 +313,7 @@ class _Ingestion:
         first_indices = find_first_indices(keys, keys)
         is_first = first_indices == np.arange(len(keys))
         row_indices = self._matches.row_indices.copy()
-        patients = identities["patient"] if identities["patient"].any() else self._matches.patients
-        is_erased = np.isin(patients, index.list_erased_patients())
+        is_erased = np.isin(units, index.find_units(index.list_erased_patients()))
         is_erased |= row_indices == ERASED_ROW
         is_new = is_first & ~is_erased & (row_indices == DROPPED_ROW)
         batches = [*self._batches, self._batch]

@@ -11,6 +11,7 @@ from lattice_exchange.protocol.arrays import BoolArray, IntArray
 from lattice_exchange.seller.records.fingerprints import fingerprint_records
 from lattice_exchange.seller.records.record_index import (
     DROPPED_ROW,
+    ERASED_ROW,
     NO_PATIENT,
     NO_RECORD_ID,
     TOKEN_COUNT,
@@ -88,9 +89,11 @@ def match_records(
     )
     has_known_tokens = entry_indices >= 0
     match_remaining(identities["fingerprint"], known["fingerprint"])
+    is_certain = entry_indices >= 0
     for tokens in records.other_tokens:
         has_common_token |= _match_tokens(entry_indices, tokens, records, known, stored_rows)
     _match_table_rows(entry_indices, records.rows, known, stored_rows, has_common_token)
+    _separate_false_copies(entry_indices, is_certain, identities, known)
     has_known_features = entry_indices >= 0
     if ids := records.ids.get("record_id"):
         stored_keys = None if is_erasure else _find_latest_ids(known, entry_indices, "record_id")
@@ -261,8 +264,55 @@ def _verify_token_matches(
     is_shared = (positions >= 0) & (fingerprints != fingerprints[indices[positions]])
     is_identified = ~np.isin(tokens[indices], tokens[is_shared])
     is_identified |= (patients != NO_PATIENT) & (patients == known["patient"][entry_indices])
+    # If nothing shows which of them is the erased record, all stay blocked.
+    is_identified |= (
+        (row_indices == ERASED_ROW)
+        & ((patients == NO_PATIENT) | (known["patient"][entry_indices] == NO_PATIENT))
+        & ~np.isin(known["fingerprint"][entry_indices], fingerprints)
+    )
     is_same |= has_no_row & is_identified
     return is_same
+
+
+def _separate_false_copies(
+    entry_indices: IntArray, is_certain: BoolArray, identities: Entries, known: Entries
+) -> None:
+    """Split each known record that, under a coarser scaling, matches several of the file's.
+
+    Args:
+        is_certain: Whether a row matched exactly, or under the file's own scaling.
+    """
+    if not (~is_certain & (entry_indices >= 0)).any():
+        return
+    rows = np.flatnonzero(entry_indices >= 0)
+    groups, fingerprints = (
+        known["fingerprint"][entry_indices[rows]],
+        identities["fingerprint"][rows],
+    )
+    rows = rows[
+        np.isin(groups, groups[fingerprints != fingerprints[find_first_indices(groups, groups)]])
+    ]
+    rows = rows[np.argsort(~is_certain[rows], kind="stable")]
+    shown, entries, is_certain = identities[rows], known[entry_indices[rows]], is_certain[rows]
+    groups = entries["fingerprint"]
+    keys = combine_keys(groups, shown["patient"])
+    own_indices = find_first_indices(keys, _get_owner_keys(known))
+    is_own = ~is_certain & (own_indices >= 0) & (shown["patient"] != NO_PATIENT)
+    is_own &= shown["fingerprint"] == shown["fingerprint"][find_first_indices(keys, keys)]
+    is_new = np.isin(groups, groups[is_certain | is_own])
+    is_new |= (shown["patient"] != NO_PATIENT) & (entries["patient"] != NO_PATIENT)
+    entry_indices[rows[is_new & ~is_certain]] = -1
+    entry_indices[rows[is_own]] = own_indices[is_own]
+
+    # The forms of one stored row move together, and those without a row by patient.
+    form_keys = combine_keys(
+        known["fingerprint"],
+        np.where(known["row_index"] >= 0, known["row_index"].astype(np.uint64), known["patient"]),
+    )
+    positions = find_first_indices(form_keys, form_keys[own_indices[is_own]])
+    for name in ("fingerprint", "tokens"):
+        known[name][positions >= 0] = shown[name][is_own][positions[positions >= 0]]
+    known["tokens"][entry_indices[rows[is_certain]]] = shown["tokens"][is_certain]
 
 
 def _unify_copies(records: FileRecords) -> None:

@@ -24,6 +24,7 @@ from lattice_exchange.seller.records.record_index import (
 )
 from lattice_exchange.seller.records.record_store import RecordStore, Rows
 from lattice_exchange.seller.records.segment_store import SegmentStore
+from lattice_exchange.seller.records.tokens import add_outlier_limits
 from lattice_exchange.seller.state.documents import LIVE_STATES, Segment, StoreVersion
 
 
@@ -77,7 +78,7 @@ def _read_index(store: RecordStore) -> RecordIndex:
         index.identities["tokens"] = 0
     else:
         if scaling.size:
-            index.token_scalings = scaling[None]
+            index.token_scalings = add_outlier_limits(scaling, np.inf)[None]
     return index
 
 

@@ -27,6 +27,8 @@ _MAX_UNION_COUNT = 3
 _MAX_UNION_SHARE = 0.01
 # With a smaller share of known records, none of them under its own patient, a file is no re-export.
 _MIN_REEXPORTED_SHARE = 0.1
+# A file with more of the stored records is cumulative.
+_CUMULATIVE_SHARE = 0.5
 
 
 def link_patients(index: RecordIndex, patients: Keys, matches: Matches) -> Keys:
@@ -115,20 +117,41 @@ def require_few_unions(index: RecordIndex, old_units: Keys, row_indices: IntArra
         )
 
 
-def require_reexport(patients: Keys, matches: Matches, corrected_ids: Keys) -> None:
-    """Refuse a correction whose only evidence may be an image that two patients share."""
-    is_corrected = np.isin(matches.patients, corrected_ids)
-    is_reexport = (
-        matches.is_known.mean() >= _MIN_REEXPORTED_SHARE or (matches.patients == patients).any()
-    )
-    if is_corrected.any() and not is_reexport:
+def require_reexport(
+    index: RecordIndex, file_identities: Entries, matches: Matches, corrected_ids: Keys
+) -> None:
+    """Refuse a correction whose only evidence may be an image that two patients share.
+
+    That is so in an otherwise new file, and in a cumulative one that lacks the ID's other records.
+    """
+    if not len(corrected_ids):
+        return
+    known, doubtful_ids = index.identities, corrected_ids[:0]
+    shown_count = len(np.unique(matches.row_indices[matches.row_indices >= 0]))
+    if (
+        matches.is_known.mean() < _MIN_REEXPORTED_SHARE
+        and not (matches.patients == file_identities["patient"]).any()
+    ):
+        doubtful_ids = corrected_ids
+    elif shown_count > _CUMULATIVE_SHARE * (index.metadata["label"] != NO_LABEL).sum():
+        is_absent = find_first_indices(known["fingerprint"], file_identities["fingerprint"]) < 0
+        doubtful_ids = np.intersect1d(corrected_ids, known["patient"][is_absent])
+    if (is_refused := np.isin(matches.patients, doubtful_ids)).any():
         raise LatticeError(
             ErrorCode.INVALID_REQUEST,
-            f"{is_corrected.sum()} rows of an otherwise new file, first data row "
-            f"{is_corrected.argmax() + 1}, are stored under another patient ID: pass "
-            "--merge-patients if that ID was corrected, or --keep-patients if two patients share "
-            "the image",
+            f"{is_refused.sum()} rows, first data row {is_refused.argmax() + 1}, are stored under "
+            "another patient ID, of which the file has nothing else: pass --merge-patients if that "
+            "ID was corrected, or --keep-patients if two patients share the image",
         )
+
+
+def unite_owners(index: RecordIndex, patients: Keys) -> bool:
+    """Accept an earlier format's merges into `patients`, and return whether there was one."""
+    entries = index.patients
+    owners = entries["owner"][np.isin(entries["patient"], patients)]
+    is_united = np.isin(entries["unit"], owners) & (entries["owner"] != entries["unit"])
+    entries["owner"][is_united] = entries["unit"][is_united]
+    return bool(is_united.any())
 
 
 def confirm_patients(index: RecordIndex, patients: Keys, matches: Matches) -> bool:

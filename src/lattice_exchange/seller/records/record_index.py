@@ -65,7 +65,7 @@ class RecordIndex:
         patients: One entry for each patient ID. A corrected ID has the `unit` of its successor,
             which is the `patient` in `metadata`. IDs with one `owner` are erased together. A unit
             has several owners only if an earlier format merged its IDs without evidence.
-        token_scalings: Each `fit_token_scaling` that the tokens of `identities` may have.
+        token_scalings: See `update_token_scalings`. A token of `identities` may have any of them.
         spellings: The key of each spelling of an ID. `ANY_SPELLING` stands for all spellings of a
             patient whom an earlier format erased.
         changes: What `undo` needs to revert the uncommitted batches.
@@ -137,7 +137,7 @@ def build_empty_index() -> RecordIndex:
         metadata,
         identities,
         patients,
-        np.empty((0, 2, 0)),
+        np.empty((0, 3, 0)),
         np.empty(0, SPELLING_DTYPE),
         np.empty(0, CHANGE_DTYPE),
     )

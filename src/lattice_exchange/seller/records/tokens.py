@@ -25,6 +25,7 @@ _MAX_SCALING_COUNT = 8
 _MAX_SCALE_RATIO = 8
 _MAX_OFFSET_DEVIATIONS = 2
 _MAX_ROUNDED_OFFSET = 4
+_OUTLIER_LIMIT = 8.0
 _BLOCK_ROW_COUNT = 1024
 
 
@@ -44,13 +45,6 @@ def fit_token_scaling(features: FloatArray) -> NDArray[np.float64]:
     spreads = (upper - lower) / 2
     # Enlarging a nearly constant column would magnify its rounding errors.
     min_spread = np.median(spreads[spreads > 0]) if spreads.any() else 1.0
-    # A column that is rarely set, but then large, would dominate the records that have it.
-    ranges = np.ptp(np.quantile(features.astype(np.float64), [0.001, 0.999], axis=0), axis=0)
-    if ranges.any():
-        ratios = ranges / np.median(ranges[ranges > 0])
-        spreads = np.where(
-            ratios > _MAX_SCALE_RATIO, np.maximum(spreads, min_spread * ratios), spreads
-        )
     scales = np.exp2(np.rint(np.log2(np.maximum(spreads, min_spread))))
     return np.stack([np.rint(medians / scales) * scales, scales])
 
@@ -58,8 +52,11 @@ def fit_token_scaling(features: FloatArray) -> NDArray[np.float64]:
 def update_token_scalings(
     scalings: NDArray[np.float64], features: FloatArray
 ) -> NDArray[np.float64]:
-    """Return `scalings`, reordered or extended so that the first tells `features` apart."""
-    fitted = fit_token_scaling(features)
+    """Return `scalings`, reordered or extended so that the first tells `features` apart.
+
+    Each has a third row of outlier limits, which are infinite if it is from format 2.
+    """
+    fitted = add_outlier_limits(fit_token_scaling(features))
     if len(scalings) and len(features) < _MIN_SCALING_ROW_COUNT:
         return scalings
     distortions = [_measure_distortion(scaling, fitted) for scaling in scalings]
@@ -68,8 +65,17 @@ def update_token_scalings(
     return scalings[np.argsort(np.maximum(distortions, 1), kind="stable")]
 
 
+def add_outlier_limits(
+    scaling: NDArray[np.float64], limit: float = _OUTLIER_LIMIT
+) -> NDArray[np.float64]:
+    """Return `scaling` with a row of `limit`, the deviations beyond which a value is compressed."""
+    return np.vstack([scaling, np.full(scaling.shape[1], limit)])
+
+
 def _measure_distortion(scaling: NDArray[np.float64], fitted: NDArray[np.float64]) -> float:
     """Return over 1 if an offset or a few columns dominate `fitted` records under `scaling`."""
+    if np.isinf(scaling[2]).any():
+        return np.inf
     spreads = fitted[1] / scaling[1]
     offset = np.sqrt(np.mean(((fitted[0] - scaling[0]) / scaling[1]) ** 2))
     largest = max(spreads.max() / _MAX_SCALE_RATIO, offset / _MAX_OFFSET_DEVIATIONS)
@@ -80,7 +86,8 @@ class TokenHasher:
     """Computes the tokens of one node. They are stored, so this function must never change."""
 
     def __init__(self, key: bytes, scaling: NDArray[np.float64]) -> None:
-        self._offsets, self._scales = scaling
+        self._offsets, self._scales = scaling[:2]
+        self._outlier_limit = scaling[2:].min(initial=np.inf)
         width, count = len(self._offsets), TOKEN_COUNT * _PROJECTIONS_PER_TOKEN
         is_narrow = width < _MIN_USUAL_WIDTH
         resolution = _NARROW_CELLS_PER_DEVIATION if is_narrow else _CELLS_PER_DEVIATION
@@ -125,6 +132,8 @@ class TokenHasher:
     def _hash_block(self, features: FloatArray, start_token: int, stop_token: int) -> Keys:
         span = slice(start_token * _PROJECTIONS_PER_TOKEN, stop_token * _PROJECTIONS_PER_TOKEN)
         centered = (features - self._offsets) / self._scales
+        if np.abs(centered).max() > self._outlier_limit:
+            centered = _compress_outliers(centered, self._outlier_limit)
         norms = np.maximum(np.linalg.norm(centered, axis=1, keepdims=True), np.finfo(float).tiny)
         # The direction and the logarithm of the norm both change by the relative rounding error.
         coordinates = np.hstack([centered / norms, np.log(norms)]) @ self._projections[:, span]
@@ -137,6 +146,15 @@ class TokenHasher:
         encrypted = np.frombuffer(self._cipher.encryptor().update(digests.tobytes()), "<u8")
         tokens: Keys = encrypted[::2].reshape(len(features), -1) | np.uint64(1)
         return tokens
+
+
+def _compress_outliers(values: FloatArray, limit: float) -> FloatArray:
+    """Keep a few huge values, such as a missing-value code, from hiding the rest of their row."""
+    magnitudes, rank = np.abs(values), values.shape[1] // 4
+    units = np.maximum(np.partition(magnitudes, rank, axis=1)[:, [rank]], 1)
+    excess = units * np.log(np.maximum(magnitudes / (limit * units), 1))
+    compressed: FloatArray = np.copysign(np.minimum(magnitudes, limit * units) + excess, values)
+    return compressed
 
 
 def round_to_bfloat16(features: FloatArray) -> NDArray[np.float32]:
