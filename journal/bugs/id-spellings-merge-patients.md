@@ -19,6 +19,6 @@ integers, as Windows-1252 or with their quotes, are also looked up in that readi
 **Tests.** `test_base_62_ids_are_different_patients`, `test_colliding_spellings_need_the_clinics_choice` and
 `test_ids_that_differ_in_case_are_separated_before_an_erasure`.
 
-**Cost.** 28 bytes and one more hash for each ID. In a single run on a busy machine, 2,000,000 rows took 180 s to add and enroll,
-and at most 726 MiB, against the documented 163 s and 647 MiB. A file or an erasure that spells an ID in a new way can need
+**Cost.** 28 bytes and one more hash for each ID. In two runs on a busy machine, 2,000,000 rows took 180 s and 142 s to add and enroll,
+and erasing peaked at 743 MiB, against the documented 163 s and 647 MiB. A file or an erasure that spells an ID in a new way can need
 `--normalized-ids`.
