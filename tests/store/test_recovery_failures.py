@@ -1,5 +1,8 @@
 """Restarts of all three replicas, after which the set must recover without an operator."""
 
+from pymongo import MongoClient
+
+from lattice_exchange.store.mongodb_client import DATABASE_NAME, build_client_options
 from lattice_exchange.store.replication.provisioning import provision_replica_set
 from testing.replica_set import REPLICA_INDEXES, create_loopback_endpoints
 
@@ -50,3 +53,17 @@ def test_three_intact_disks_recover_under_new_addresses(replica_set):
     replica_set.start_replicas(*REPLICA_INDEXES)
 
     assert_set_recovers(replica_set)
+
+
+def test_new_primary_caps_an_event_collection_that_an_insertion_created(replica_set):
+    config = replica_set.store_config
+    with MongoClient(list(config.addresses), w=3, **build_client_options(config.tls)) as client:
+        events = client[DATABASE_NAME].events
+        events.drop()  # As a rollback of its creation does.
+        events.insert_one({"batch": b""})
+        replica_set.kill_all()
+
+        replica_set.start_replicas(*REPLICA_INDEXES)
+
+        replica_set.wait_until_healthy()
+        assert events.options().get("capped")

@@ -23,6 +23,7 @@ DATABASE_NAME = "lattice"
 COLLECTION_NAME = "documents"
 # Has one document, with the `format_version` of the store.
 FORMAT_COLLECTION_NAME = "format"
+EVENT_COLLECTION_NAME = "events"
 # These two are in each replica's `local` database, which is not replicated.
 SPOOL_COLLECTION_NAME = "lattice_spool"
 HEALTH_COLLECTION_NAME = "lattice_health"

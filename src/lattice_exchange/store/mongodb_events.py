@@ -4,14 +4,13 @@ A change stream would scan the whole oplog for each node: see journal/change-pro
 """
 
 import asyncio
-import contextlib
 from collections.abc import Callable
 
 from bson import Timestamp
 from pymongo import CursorType
 from pymongo.asynchronous.collection import AsyncCollection
 from pymongo.asynchronous.database import AsyncDatabase
-from pymongo.errors import CollectionInvalid, PyMongoError
+from pymongo.errors import PyMongoError
 from pymongo.write_concern import WriteConcern
 
 from lattice_exchange.protocol.errors import ErrorCode
@@ -19,6 +18,7 @@ from lattice_exchange.protocol.tls import TlsFiles
 from lattice_exchange.store.base import EventHandler
 from lattice_exchange.store.mongodb_client import (
     DATABASE_NAME,
+    EVENT_COLLECTION_NAME,
     QUORUM_SIZE,
     BsonDocument,
     close_client,
@@ -27,8 +27,6 @@ from lattice_exchange.store.mongodb_client import (
 )
 from lattice_exchange.store.replica_group import ReplicaGroup
 
-_COLLECTION_NAME = "events"
-_COLLECTION_BYTES = 16 * 2**20
 _AWAIT_MILLISECONDS = 1_000
 _TIMEOUT_MILLISECONDS = 2_500
 
@@ -39,20 +37,14 @@ class MongoEvents:
     def __init__(
         self, database: AsyncDatabase[BsonDocument], replicas: ReplicaGroup, tls: TlsFiles
     ) -> None:
-        self._database = database
-        self._collection = database.get_collection(_COLLECTION_NAME, write_concern=WriteConcern(1))
+        self._collection = database.get_collection(
+            EVENT_COLLECTION_NAME, write_concern=WriteConcern(1)
+        )
         self._replicas = replicas
         self._tls = tls
-        self._has_collection = False
 
     async def append_batch(self, batch: bytes) -> None:
         """Insert `batch`, without waiting for its replication."""
-        if not self._has_collection:  # An insertion would create it without a cap.
-            with contextlib.suppress(CollectionInvalid):
-                await self._database.create_collection(
-                    _COLLECTION_NAME, capped=True, size=_COLLECTION_BYTES
-                )
-            self._has_collection = True
         # The server replaces an empty timestamp with its own.
         await self._collection.insert_one({"position": Timestamp(0, 0), "batch": batch})
 
@@ -73,7 +65,7 @@ class MongoEvents:
             return not is_cancelled and address in list(self._replicas.rank_links())[:QUORUM_SIZE]
 
         try:
-            collection = client[DATABASE_NAME][_COLLECTION_NAME]
+            collection = client[DATABASE_NAME][EVENT_COLLECTION_NAME]
             await _follow_collection(collection, handle_batch, should_continue)
         except PyMongoError as error:
             raise convert_driver_error(error, ErrorCode.UNAVAILABLE) from error

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import secrets
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Collection
 from functools import partial
 from typing import TypeVar
 
@@ -14,7 +14,7 @@ from lattice_exchange.store.config import MongoConfig
 from lattice_exchange.store.hedging import Hedger
 from lattice_exchange.store.mongodb_client import QUORUM_SIZE, MongoClient
 from lattice_exchange.store.replica_health import PROBE_INTERVAL_SECONDS, find_suspected_address
-from lattice_exchange.store.replica_link import ReplicaLink, ServerProcess
+from lattice_exchange.store.replica_link import ReplicaLink, ServerProcess, VoterView
 
 T = TypeVar("T")
 ReplicaCall = Callable[[ReplicaLink], Awaitable[T]]
@@ -61,7 +61,13 @@ class ReplicaGroup:
         replies = await self._call_replicas(call, 1, self._single_hedger, timeout_seconds)
         return replies[0][1]
 
-    async def call_quorum(self, call: ReplicaCall[T], *, is_hedged: bool = True) -> list[T]:
+    async def call_quorum(
+        self,
+        call: ReplicaCall[T],
+        *,
+        is_hedged: bool = True,
+        omitted_links: Collection[ReplicaLink] = (),
+    ) -> list[T]:
         """Return the results of `call` on two servers that had both caught up before either call.
 
         The supervisors guarantee that two such servers hold every acknowledged write. Two that ran
@@ -73,9 +79,36 @@ class ReplicaGroup:
         hedger = self._quorum_hedger if is_hedged else Hedger(min_delay_seconds=0)
         while (timeout_seconds := deadline - time.monotonic()) > 0:
             known_processes = {link.process for link in self._links.values()}
-            replies = await self._call_replicas(call, QUORUM_SIZE, hedger, timeout_seconds)
+            replies = await self._call_replicas(
+                call, QUORUM_SIZE, hedger, timeout_seconds, omitted_links
+            )
             if len(known_processes.intersection(dict(replies))) == QUORUM_SIZE:
                 return [result for _, result in replies]
+        raise self._build_timeout_error()
+
+    async def call_voters(self, call: ReplicaCall[T], *, is_hedged: bool = True) -> list[T]:
+        """Like `call_quorum`, on two replicas that afterwards both count each other as voters.
+
+        The other two can recover without an excluded replica, so no spooled row may depend on it.
+        """
+
+        async def call_and_read_voters(link: ReplicaLink) -> tuple[T, ReplicaLink, VoterView]:
+            return await call(link), link, await link.read_voters()
+
+        deadline = time.monotonic() + self._config.timeout_seconds
+        omitted_links: list[ReplicaLink] = []
+        while time.monotonic() < deadline:
+            replies = await self.call_quorum(
+                call_and_read_voters, is_hedged=is_hedged, omitted_links=omitted_links
+            )
+            views = {link: view for _, link, view in replies}
+            addresses = {view.address for view in views.values()}
+            if all(addresses <= view.voter_addresses for view in views.values()):
+                return [result for result, _, _ in replies]
+            voters = max(views.values(), key=lambda view: view.config_version).voter_addresses
+            omitted_links = [link for link, view in views.items() if view.address not in voters][:1]
+            if not omitted_links:  # One replica has yet to learn that the other votes again.
+                await asyncio.sleep(_RETRY_DELAY_SECONDS)
         raise self._build_timeout_error()
 
     async def close(self) -> None:
@@ -84,7 +117,12 @@ class ReplicaGroup:
         await asyncio.gather(*[link.close() for link in self._links.values()])
 
     async def _call_replicas(
-        self, call: ReplicaCall[T], result_count: int, hedger: Hedger, timeout_seconds: float
+        self,
+        call: ReplicaCall[T],
+        result_count: int,
+        hedger: Hedger,
+        timeout_seconds: float,
+        omitted_links: Collection[ReplicaLink] = (),
     ) -> list[tuple[ServerProcess, T]]:
         async def call_and_identify(link: ReplicaLink) -> tuple[ServerProcess, T]:
             while True:
@@ -103,7 +141,8 @@ class ReplicaGroup:
                 await asyncio.sleep(_RETRY_DELAY_SECONDS)
 
         errors = [self._build_timeout_error()]
-        calls = [partial(call_until_answered, link) for link in self.rank_links().values()]
+        links = [link for link in self.rank_links().values() if link not in omitted_links]
+        calls = [partial(call_until_answered, link) for link in links]
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout_seconds):
                 if len(calls) >= result_count:

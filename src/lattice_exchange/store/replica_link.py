@@ -44,6 +44,14 @@ class ServerProcess(NamedTuple):
     wire_version: int
 
 
+class VoterView(NamedTuple):
+    """The addresses that vote, according to the replica at `address`."""
+
+    config_version: int
+    address: str
+    voter_addresses: frozenset[str]
+
+
 class _ConnectionCounter(monitoring.ConnectionPoolListener):
     """Counts new connections. While the count stands still, the server cannot have restarted."""
 
@@ -132,6 +140,13 @@ class ReplicaLink:
             self._identified_connection_count = connection_count
         return self.process
 
+    async def read_voters(self) -> VoterView:
+        """Return the voters of this replica's own configuration, which may be outdated."""
+        reply = await self._client.admin.command("hello")
+        return VoterView(
+            reply.get("setVersion", 0), reply.get("me", ""), frozenset(reply.get("hosts", ()))
+        )
+
     async def wait_for_application(self) -> None:
         """Wait until `applied` has every write that this replica has acknowledged.
 
@@ -167,8 +182,13 @@ class ReplicaLink:
         await close_client(self._client)
 
     async def _count_journal_flushes(self) -> int:
-        status = await self._client.admin.command({"serverStatus": 1, **_OMITTED_STATUS_SECTIONS})
-        return int(status["wiredTiger"]["log"]["log flush operations"])
+        command = {"serverStatus": 1, **_OMITTED_STATUS_SECTIONS}
+        while True:
+            status = await self._client.admin.command(command)
+            # The server omits the section instead of waiting for its global lock.
+            if log_statistics := status.get("wiredTiger", {}).get("log"):
+                return int(log_statistics["log flush operations"])
+            await asyncio.sleep(JOURNAL_FLUSH_INTERVAL_MILLISECONDS / 1000)
 
     async def _send_probe(self, client_id: str, suspected_address: str | None) -> None:
         update = {

@@ -2,7 +2,7 @@
 
 Each replica has an unreplicated spool, which accepts writes in any role. A document leaves the
 spools only after a majority has it in the replicated collection, so a reader that looks at two
-spools first, and at the collection afterwards, cannot miss it.
+voters' spools first, and at the collection afterwards, cannot miss it.
 """
 
 import asyncio
@@ -57,7 +57,7 @@ class Spool:
 
     async def find_document(self, key: str) -> Document | None:
         """Return the spooled document at `key`, or None if it is replicated or does not exist."""
-        rows = await self._replicas.call_quorum(lambda link: link.spool.find_one({"_id": key}))
+        rows = await self._replicas.call_voters(lambda link: link.spool.find_one({"_id": key}))
         return next((decode_document(row) for row in rows if row), None)
 
     async def flush_rows(self, prefix: str) -> None:
@@ -91,7 +91,7 @@ class Spool:
 
     async def _read_page(self, prefix: str, after: str | None) -> Rows:
         key_filter = build_prefix_filter(prefix, after)
-        pages = await self._replicas.call_quorum(
+        pages = await self._replicas.call_voters(
             lambda link: link.spool.find(key_filter, limit=_MAX_BATCH_SIZE).sort("_id").to_list()
         )
         rows = {row["_id"]: row for page in pages for row in page}
@@ -113,7 +113,7 @@ class Spool:
             await insert_absent_rows(link.spool, [row for rows in groups for row in rows])
             await link.wait_for_journal()
 
-        await self._replicas.call_quorum(insert_durably, is_hedged=False)
+        await self._replicas.call_voters(insert_durably, is_hedged=False)
         return [None] * len(groups)
 
     async def _delete_groups(self, groups: list[Rows]) -> list[None]:

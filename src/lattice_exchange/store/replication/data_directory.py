@@ -12,6 +12,8 @@ from lattice_exchange.store.replication.messages import ReplicationError
 
 _LOCK_TIMEOUT_SECONDS = 10.0
 _MAX_LOG_BYTES = 32 * 1024 * 1024
+# Covers the cause of a crash and the stack traces after it.
+_LOG_TAIL_BYTES = 512 * 1024
 
 
 class DataDirectory:
@@ -83,6 +85,15 @@ class DataDirectory:
             return False
         content = self._revocation_path.read_bytes()
         return not content.isdigit() or config_version <= int(content)
+
+    def read_log_tail(self, start_offset: int) -> bytes:
+        """Return the end of what the server has logged since the log had `start_offset` bytes."""
+        if not self.log_path.exists():
+            return b""
+        size = self.log_path.stat().st_size
+        with self.log_path.open("rb") as log_file:
+            log_file.seek(max(size - _LOG_TAIL_BYTES, start_offset if start_offset <= size else 0))
+            return log_file.read()
 
     def rotate_log(self) -> None:
         """Bound the size of the log, which the server has open for appending."""

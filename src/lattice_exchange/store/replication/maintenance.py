@@ -97,7 +97,7 @@ class ReplicaMaintenance:
         self.excluded_index: int | None = None
         self.silent_indexes: frozenset[int] = frozenset()
         self.client_verdict = ClientVerdict()
-        self._replacement = PrimaryReplacement(config.index, server, membership)
+        self._replacement = PrimaryReplacement(config.index, server, membership, peers)
         self._config = config
         self._server = server
         self._membership = membership

@@ -18,6 +18,7 @@ from lattice_exchange.store.base import STORE_FORMAT_VERSION
 from lattice_exchange.store.mongodb_client import (
     COLLECTION_NAME,
     DATABASE_NAME,
+    EVENT_COLLECTION_NAME,
     EXPIRY_FIELD,
     FORMAT_COLLECTION_NAME,
     HEALTH_COLLECTION_NAME,
@@ -31,16 +32,15 @@ from lattice_exchange.store.mongodb_client import (
     insert_absent_rows,
     run_driver_call,
 )
-from lattice_exchange.store.mongodb_rows import build_prefix_filter
 from lattice_exchange.store.mongodb_transactions import MAJORITY
 from lattice_exchange.store.replication.config import ReplicaConfig
 from lattice_exchange.store.replication.messages import Fence, Position, ReplicationError
+from lattice_exchange.store.replication.spool_transfer import iterate_spool_pages
 
 STORE_CLIENT_NAME = "store-client"
 
 _STORE_CLIENT_SUBJECT = f"CN={STORE_CLIENT_NAME},OU=exchange,O=Lattice Exchange"
 _EXCLUSION_TAGS = {"excluded": "true"}
-_SPOOL_PAGE_SIZE = 200
 _COMMAND_TIMEOUT_SECONDS = 4.0
 _COMMITMENT_POLL_SECONDS = 0.05
 _PING_INTERVAL_SECONDS = 2.0
@@ -48,7 +48,8 @@ _STEP_DOWN_WAIT_SECONDS = 1.0
 _CATCH_UP_SECONDS = 2
 # A primary that has stepped down does not stand for election in this time.
 _FREEZE_SECONDS = 5
-_ALREADY_EXISTS_CODES = (51002, 51003)  # Of a role and of a user.
+_ALREADY_EXISTS_CODES = (48, 51002, 51003)  # Of a collection, a role and a user.
+_EVENT_COLLECTION_BYTES = 16 * 2**20
 _DIRECT_ACCESS_ROLE = "latticeDirectAccess"
 _DIRECT_ACCESS_PRIVILEGES = [
     {
@@ -202,6 +203,7 @@ class Membership:
         await self._run_command(
             DATABASE_NAME, "createIndexes", COLLECTION_NAME, indexes=[expiry_index]
         )
+        await self._create_event_collection()
         await self._create_if_absent(
             "admin",
             "createRole",
@@ -216,6 +218,14 @@ class Membership:
         await self._create_if_absent("$external", "createUser", _STORE_CLIENT_SUBJECT, roles=roles)
         # The user of release 0.1.0 has only the first role.
         await self._run_command("$external", "grantRolesToUser", _STORE_CLIENT_SUBJECT, roles=roles)
+
+    async def _create_event_collection(self) -> None:
+        name, size = EVENT_COLLECTION_NAME, _EVENT_COLLECTION_BYTES
+        await self._create_if_absent(DATABASE_NAME, "create", name, capped=True, size=size)
+        # An insertion into an absent collection has created it without a cap.
+        call = self._client[DATABASE_NAME][name].options()
+        if not (await run_driver_call(call, _COMMAND_TIMEOUT_SECONDS)).get("capped"):
+            await self._run_command(DATABASE_NAME, "convertToCapped", name, size=size)
 
     async def _replicate_spools(self) -> None:
         """Commit the rows in the voters' spools, before the set of voters gains or loses one.
@@ -232,15 +242,10 @@ class Membership:
         documents = self._client.get_database(DATABASE_NAME, write_concern=MAJORITY)[
             COLLECTION_NAME
         ]
-        client, after = create_direct_client(address, self._tls), None
+        client = create_direct_client(address, self._tls)
         try:
-            while True:
-                cursor = client.local[SPOOL_COLLECTION_NAME].find(build_prefix_filter("", after))
-                page = cursor.sort("_id").limit(_SPOOL_PAGE_SIZE).to_list()
-                if not (rows := await run_driver_call(page, _COMMAND_TIMEOUT_SECONDS)):
-                    return
+            async for rows in iterate_spool_pages(client):
                 await run_driver_call(insert_absent_rows(documents, rows), _COMMAND_TIMEOUT_SECONDS)
-                after = rows[-1]["_id"]
         finally:
             await close_client(client)
 

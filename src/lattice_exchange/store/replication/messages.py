@@ -6,6 +6,7 @@ import msgspec
 
 # Supervisors of different versions exchange statuses, but never share a round.
 RECOVERY_VERSION = 2
+SPOOL_CHUNK_BYTES = 2**18
 
 
 class ReplicationError(Exception):
@@ -168,6 +169,20 @@ class JoinRound(_Request, frozen=True):
     recovery_version: int = 1
 
 
+class ReadSpool(_Request, frozen=True):
+    """Return the next bytes of the spool that the inspection for `round_id` found."""
+
+    round_id: RoundId
+    offset: int
+
+
+class WriteSpool(_Request, frozen=True):
+    """Keep these bytes of a peer's spool, for a start in the round `round_id`."""
+
+    round_id: RoundId
+    chunk: bytes
+
+
 class PreparePlan(_Request, frozen=True):
     """Confirm that the server has stayed stopped since its inspection for `round_id`."""
 
@@ -182,7 +197,8 @@ class CommitPlan(_Request, frozen=True):
     plan: RecoveryPlan
 
 
-Request = GetStatus | JoinRound | PreparePlan | CommitPlan
+RoundRequest = ReadSpool | WriteSpool | PreparePlan | CommitPlan
+Request = GetStatus | JoinRound | RoundRequest
 
 
 class Response(Message, frozen=True):
@@ -190,3 +206,4 @@ class Response(Message, frozen=True):
 
     status: SupervisorStatus
     refusal: str | None = None
+    spool_chunk: bytes = b""

@@ -4,14 +4,21 @@ MongoDB's own elections consider only the heartbeats between replicas. Both comm
 an ordinary election, so a wrong verdict costs time and never a write.
 """
 
+import contextlib
 import time
 
 import structlog
 
 from lattice_exchange.store.mongodb_client import QUORUM_SIZE, BsonDocument
 from lattice_exchange.store.replication.membership import Membership, parse_position
-from lattice_exchange.store.replication.messages import ClientVerdict, Position
+from lattice_exchange.store.replication.messages import (
+    ClientVerdict,
+    GetStatus,
+    Position,
+    ReplicationError,
+)
 from lattice_exchange.store.replication.server import MongodServer
+from lattice_exchange.store.replication.transport import SupervisorClient
 
 # Bounds the rate of elections, whatever the clients report.
 _MIN_TERM_SECONDS = 5.0
@@ -44,7 +51,10 @@ class JournalLagDetector:
 class PrimaryReplacement:
     """Runs on each voting secondary, because the clients' reports may not reach the primary."""
 
-    def __init__(self, index: int, server: MongodServer, membership: Membership) -> None:
+    def __init__(
+        self, index: int, server: MongodServer, membership: Membership, peers: SupervisorClient
+    ) -> None:
+        self._peers = peers
         self._index = index
         self._membership = membership
         self._server = server
@@ -84,6 +94,10 @@ class PrimaryReplacement:
             return
         if time.monotonic() < self._next_attempt_time:
             return
+        if not has_slow_disk:
+            verdict = await self._count_other_clients(voters, verdict)
+            if not verdict.is_suspected(address):
+                return
         _logger.warning(
             "primary_suspected", address=address, verdict=verdict, has_slow_disk=has_slow_disk
         )
@@ -97,3 +111,15 @@ class PrimaryReplacement:
             # Different delays keep the two secondaries from splitting the vote.
             stagger_seconds = (1 + self._index) * _CANDIDATE_STAGGER_SECONDS
             self._next_attempt_time = time.monotonic() + stagger_seconds
+
+    async def _count_other_clients(
+        self, voters: list[BsonDocument], verdict: ClientVerdict
+    ) -> ClientVerdict:
+        """Add the clients that reach only the other secondary, without which a minority decides."""
+        client_count = verdict.client_count
+        for voter in voters:
+            if voter["stateStr"] == "SECONDARY" and not voter.get("self"):
+                with contextlib.suppress(ReplicationError):
+                    status = await self._peers.send_request(voter["_id"], GetStatus())
+                    client_count = max(client_count, status.client_verdict.client_count)
+        return ClientVerdict(client_count, verdict.suspicion_counts)

@@ -13,11 +13,13 @@ from lattice_exchange.store.replication.messages import (
     JoinRound,
     Phase,
     PreparePlan,
+    ReadSpool,
     RecoveryPlan,
     ReplicationError,
     Request,
     RoundId,
     SupervisorStatus,
+    WriteSpool,
     require_recovery_version,
 )
 from lattice_exchange.store.replication.planning import (
@@ -65,6 +67,16 @@ async def run_round(
                 raise ReplicationError(f"replica {status.index} failed: {status.last_error}")
         await asyncio.sleep(_REPORT_POLL_SECONDS)
     plan = create_plan(reports)
+    source_index = plan.starter_indexes[0]
+    # A replica that stays stopped, or discards its files, may have a spooled row's only copy.
+    for index in reports.keys() - {source_index}:
+        offset = 0
+        while chunk := (
+            await client.fetch_response(index, ReadSpool(round_id, offset))
+        ).spool_chunk:
+            await client.send_request(source_index, WriteSpool(round_id, chunk))
+            await broadcast_request(PreparePlan(round_id, plan))  # Keeps the round active.
+            offset += len(chunk)
     await broadcast_request(PreparePlan(round_id, plan))
     await broadcast_request(CommitPlan(round_id, plan))
 

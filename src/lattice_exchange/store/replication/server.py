@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import os
-import signal
 import socket
 import sys
 from collections import Counter
@@ -30,9 +29,11 @@ from lattice_exchange.store.mongodb_client import (
     run_driver_call,
 )
 from lattice_exchange.store.replication.config import ReplicaConfig
+from lattice_exchange.store.replication.crashes import count_crashes
 from lattice_exchange.store.replication.data_directory import DataDirectory
 from lattice_exchange.store.replication.membership import get_excluded_index, parse_position
 from lattice_exchange.store.replication.messages import ClientVerdict, DiskReport, ReplicationError
+from lattice_exchange.store.replication.spool_transfer import SpoolTransfer
 
 T = TypeVar("T")
 
@@ -48,9 +49,6 @@ _POLL_SECONDS = 0.05
 _MAX_HEALTH_REPORT_AGE = timedelta(seconds=2)
 _NAMESPACE_EXISTS = 48
 _NOT_YET_INITIALIZED = 94
-# mongod's EXIT_ABRUPT and EXIT_UNCAUGHT, and the signals of a crash. The files are intact after a
-# kill, a bad option, an occupied port, or EXIT_NEED_DOWNGRADE (62: another version wrote them).
-_DAMAGE_EXIT_CODES = {14, 100, -signal.SIGABRT, -signal.SIGSEGV, -signal.SIGBUS}
 _SERVER_PARAMETERS = {
     # A secondary collects entries for this long, and then writes and acknowledges them at once.
     # It trades latency for processor time. See journal/store-reads.md.
@@ -78,10 +76,13 @@ class MongodServer:
 
     Attributes:
         crash_count: Exits that point to damaged files, since the caller last reset it.
+        spool_transfer: `inspect_disk` exports its rows, and `store_fence` imports them.
     """
 
     def __init__(self, config: ReplicaConfig, binary: Path, directory: DataDirectory) -> None:
         self.crash_count = 0
+        self.spool_transfer = SpoolTransfer(directory.path)
+        self._log_start_offset = 0
         self._config = config
         self._binary = binary
         self._directory = directory
@@ -111,8 +112,9 @@ class MongodServer:
                 process.kill()
             exit_code = await process.wait()
             self._process = None
-            if exit_code in _DAMAGE_EXIT_CODES and not self._directory.is_full():
-                self.crash_count += 1
+            if not self._directory.is_full():
+                log_tail = self._directory.read_log_tail(self._log_start_offset)
+                self.crash_count += count_crashes(exit_code, log_tail)
         if (client := self._client) is not None:
             self._client = None
             await close_client(client)
@@ -141,6 +143,7 @@ class MongodServer:
 
         The server stays there until `stop`, so that `store_fence` need not repeat the recovery.
         """
+        self.spool_transfer.delete_files()
         if self._directory.is_empty():
             return DiskReport()
         try:
@@ -166,6 +169,10 @@ class MongodServer:
         try:
             if not self.is_running:
                 await self._start_isolated()
+            await self._retry_after_disconnection(
+                lambda: self.spool_transfer.import_rows(self._get_client())
+            )
+            self.spool_transfer.delete_files()
             await self._retry_after_disconnection(
                 lambda: run_driver_call(write_documents(), _CHECKPOINT_TIMEOUT_SECONDS)
             )
@@ -228,6 +235,7 @@ class MongodServer:
         if set_config is None:
             return DiskReport()
         await self.wait_for_config()
+        await self.spool_transfer.export_rows(self._get_client())
         last_entry = await self._read_local_document("oplog.rs") or {}
         last_vote = await self._read_local_document("replset.election") or {}
         sync_state = await self._read_local_document("replset.minvalid") or {}
@@ -260,6 +268,7 @@ class MongodServer:
         self._directory.create_database_directory()
         launcher = [sys.executable, "-I", "-S", str(_EXEC_SCRIPT), str(os.getpid())]
         with self._directory.log_path.open("ab") as log_file:
+            self._log_start_offset = log_file.tell()
             self._process = await asyncio.create_subprocess_exec(
                 *launcher,
                 *self._build_command(bind_host, port),

@@ -19,6 +19,7 @@ from pymongo.errors import PyMongoError
 
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.store.replication.config import ReplicaConfig
+from lattice_exchange.store.replication.crashes import MAX_CRASH_COUNT
 from lattice_exchange.store.replication.data_directory import DataDirectory
 from lattice_exchange.store.replication.installation import locate_mongod
 from lattice_exchange.store.replication.maintenance import ReplicaMaintenance
@@ -26,18 +27,20 @@ from lattice_exchange.store.replication.membership import Membership, build_fenc
 from lattice_exchange.store.replication.messages import (
     RECOVERY_VERSION,
     ClientVerdict,
-    CommitPlan,
     DiskReport,
     JoinRound,
     Phase,
     Position,
     PreparePlan,
+    ReadSpool,
     RecoveryPlan,
     ReplicationError,
     Request,
     Response,
     RoundId,
+    RoundRequest,
     SupervisorStatus,
+    WriteSpool,
     require_recovery_version,
 )
 from lattice_exchange.store.replication.planning import ALL_INDEXES
@@ -52,8 +55,6 @@ _COORDINATION_INTERVAL_SECONDS = 0.5
 _ROUND_IDLE_SECONDS = 1.5
 _FAILED_ROUND_MEMORY_SECONDS = 5.0
 _STABLE_UPTIME_SECONDS = 60.0
-# The files count as damaged after this many crashes without a stable run in between.
-_MAX_CRASH_COUNT = 2
 _RETRYABLE_ERRORS = (ReplicationError, LatticeError, PyMongoError, OSError)
 
 _logger = structlog.get_logger()
@@ -104,15 +105,16 @@ class Supervisor:
             await self._server.stop(is_graceful=True)
 
     def _handle_request(self, request: Request) -> Response:
+        spool_chunk = b""
         try:
             if isinstance(request, JoinRound):
                 require_recovery_version("the coordinator", request.recovery_version)
                 self._join_round(request.round_id)
-            elif isinstance(request, PreparePlan | CommitPlan):
-                self._accept_plan(request)
+            elif isinstance(request, RoundRequest):
+                spool_chunk = self._continue_round(request)
         except (ReplicationError, OSError) as error:
             return Response(self._get_status(), refusal=str(error))
-        return Response(self._get_status())
+        return Response(self._get_status(), spool_chunk=spool_chunk)
 
     def _get_status(self) -> SupervisorStatus:
         maintenance = self._maintenance if self._server.is_running else None
@@ -153,12 +155,17 @@ class Supervisor:
         if self._step_task is not None:
             self._step_task.cancel()
 
-    def _accept_plan(self, request: PreparePlan | CommitPlan) -> None:
+    def _continue_round(self, request: RoundRequest) -> bytes:
+        """Apply `request`, and return the chunk that a `ReadSpool` asks for."""
         current = self._round
         if current is None or current.round_id != request.round_id or current.report is None:
             raise ReplicationError("it has left the round")
         current.contact_time = time.monotonic()
-        if isinstance(request, PreparePlan):
+        if isinstance(request, ReadSpool):
+            return self._server.spool_transfer.read_chunk(request.offset)
+        if isinstance(request, WriteSpool):
+            self._server.spool_transfer.append_chunk(request.chunk)
+        elif isinstance(request, PreparePlan):
             if not request.plan.keeps_exclusion and current.report.excluded_index is not None:
                 self._directory.revoke_exclusion(current.report.config_version)
         elif self._config.index in request.plan.starter_indexes:
@@ -166,6 +173,7 @@ class Supervisor:
             self._phase = Phase.STARTING
             if self._step_task is not None:
                 self._step_task.cancel()
+        return b""
 
     async def _coordinate_recovery(self) -> None:
         coordinator = RecoveryCoordinator(self._peers, self._config.index)
@@ -235,7 +243,7 @@ class Supervisor:
             status_collection.cancel()
         current.report = msgspec.structs.replace(
             report,
-            is_damaged=self._server.crash_count >= _MAX_CRASH_COUNT,
+            is_damaged=self._server.crash_count >= MAX_CRASH_COUNT,
             is_too_stale=self._is_too_stale,
             unreachable_indexes=ALL_INDEXES.difference(statuses),
             failed_partner_index=self._partner_index,
@@ -252,7 +260,7 @@ class Supervisor:
                 # Not the files' fault, so this replica must not count as the one lost disk.
                 self._phase = Phase.STOPPED
                 raise
-            if self._server.crash_count < _MAX_CRASH_COUNT:
+            if self._server.crash_count < MAX_CRASH_COUNT:
                 raise
             return DiskReport()
 
@@ -283,11 +291,12 @@ class Supervisor:
             address = self._config.endpoint.database_address
             position = await self._membership.exclude_replica(self._config.index, address)
             self._round = None
+            self._server.spool_transfer.delete_files()
             await self._quarantine_unusable_files()
             await self._start_server(is_voter=False, required_position=position)
 
     async def _quarantine_unusable_files(self) -> None:
-        is_damaged = self._server.crash_count >= _MAX_CRASH_COUNT
+        is_damaged = self._server.crash_count >= MAX_CRASH_COUNT
         if is_damaged or self._is_too_stale:
             _logger.warning("resynchronizing", cause="damaged" if is_damaged else "too stale")
             await self._server.stop()

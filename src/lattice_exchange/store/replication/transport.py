@@ -16,6 +16,7 @@ from lattice_exchange.protocol.tls import (
 )
 from lattice_exchange.store.replication.config import ReplicaConfig
 from lattice_exchange.store.replication.messages import (
+    SPOOL_CHUNK_BYTES,
     GetStatus,
     Message,
     ReplicationError,
@@ -25,6 +26,7 @@ from lattice_exchange.store.replication.messages import (
 )
 
 _TIMEOUT_SECONDS = 2.0
+_MAX_LINE_BYTES = 2 * SPOOL_CHUNK_BYTES
 _REQUEST_DECODER: msgspec.json.Decoder[Request] = msgspec.json.Decoder(Request)
 
 
@@ -56,6 +58,7 @@ async def start_listener(
         config.bind_host or config.endpoint.host,
         config.endpoint.supervisor_port,
         ssl=create_server_context(config.tls, ssl.CERT_REQUIRED),
+        limit=_MAX_LINE_BYTES,
     )
 
 
@@ -67,7 +70,11 @@ class SupervisorClient:
         self._context = create_client_context(config.tls)
 
     async def send_request(self, index: int, request: Request) -> SupervisorStatus:
-        """Return the status of replica `index` after `request`.
+        """Return the status of replica `index` after `request`. It raises like `fetch_response`."""
+        return (await self.fetch_response(index, request)).status
+
+    async def fetch_response(self, index: int, request: Request) -> Response:
+        """Return the response of replica `index` to `request`.
 
         Raises:
             ReplicationError: The supervisor did not answer, or refused.
@@ -83,7 +90,7 @@ class SupervisorClient:
             raise ReplicationError(f"replica {response.status.index} answered for replica {index}")
         if response.refusal is not None:
             raise ReplicationError(f"replica {index} refused: {response.refusal}")
-        return response.status
+        return response
 
     async def collect_statuses(self) -> dict[int, SupervisorStatus]:
         """Return the status of every supervisor that answers."""
@@ -99,7 +106,7 @@ class SupervisorClient:
     async def _exchange_lines(self, index: int, request: Request) -> Response:
         endpoint = self._endpoints[index]
         reader, writer = await asyncio.open_connection(
-            endpoint.host, endpoint.supervisor_port, ssl=self._context
+            endpoint.host, endpoint.supervisor_port, ssl=self._context, limit=_MAX_LINE_BYTES
         )
         try:
             writer.write(msgspec.json.encode(request) + b"\n")

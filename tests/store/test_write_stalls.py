@@ -1,0 +1,73 @@
+"""Single faults that still stop all writes for a time. No write is lost."""
+
+import asyncio
+import os
+import subprocess
+import sys
+
+import msgspec
+import pytest
+
+from lattice_exchange.store.base import StoreError
+from lattice_exchange.store.config import SqliteConfig, open_store
+from testing.replica_set import REPLICA_INDEXES, ReplicaSet
+
+# Half of the 30 s for which a secondary waits on a silent source.
+STORE_TIMEOUT_SECONDS = 15.0
+PAUSE_IN_TRANSACTION = """
+import asyncio, os, signal, sys
+from lattice_exchange.store.sqlite import SqliteStore
+
+class PausingProgram:
+    def list_required_keys(self, rows):
+        os.kill(os.getpid(), signal.SIGSTOP)
+
+async def run_transaction():
+    await (await SqliteStore.open(sys.argv[1])).run_transaction(PausingProgram())
+
+asyncio.run(run_transaction())
+"""
+
+
+async def write_document(config):
+    store = await open_store(config)
+    try:
+        await store.put_document("key", b"")
+    finally:
+        await store.close()
+
+
+@pytest.mark.xfail(
+    raises=StoreError,
+    strict=False,
+    reason="a secondary that chooses the silent primary as its source waits 30 s for it",
+)
+def test_write_commits_if_the_primary_goes_silent_while_a_source_is_chosen(tmp_path):
+    replica_set = ReplicaSet(tmp_path)
+    replica_set.supervisor_arguments = ("-m", "testing.fail_point_supervisor")
+    config = msgspec.structs.replace(
+        replica_set.store_config, timeout_seconds=STORE_TIMEOUT_SECONDS
+    )
+    with replica_set.run():
+        leader = replica_set.wait_for_primary()
+        followers = {*REPLICA_INDEXES} - {leader}
+        replica_set.set_fail_point("stopReplProducer", "alwaysOn", *followers)
+        replica_set.wait_for_keepalives(4)
+        replica_set.pause_replicas(leader)
+        replica_set.set_fail_point("stopReplProducer", "off", *followers)
+
+        asyncio.run(write_document(config))
+
+
+@pytest.mark.xfail(
+    raises=StoreError, strict=True, reason="a paused process keeps SQLite's write lock"
+)
+def test_write_commits_while_another_sqlite_writer_is_paused(tmp_path):
+    path = tmp_path / "store.sqlite3"
+    with subprocess.Popen([sys.executable, "-c", PAUSE_IN_TRANSACTION, path]) as holder:
+        try:
+            assert os.WIFSTOPPED(os.waitpid(holder.pid, os.WUNTRACED)[1])
+
+            asyncio.run(write_document(SqliteConfig(str(path), timeout_seconds=6.0)))
+        finally:
+            holder.kill()
