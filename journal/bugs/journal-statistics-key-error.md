@@ -1,7 +1,7 @@
 # Spooling a quote could raise `KeyError`
 
 **Found by** an independent model that read the store, as a possible cause of three `internal_error` answers after an outage.
-We did not show that it caused those.
+An independent model tester then showed it with real processes, while a deposed primary rolled back.
 
 **Cause.** `serverStatus` omits its WiredTiger statistics if it cannot take the global lock at once, as MongoDB's source shows.
 The wait for the journal assumed that they are always present.

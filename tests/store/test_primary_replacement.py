@@ -43,3 +43,7 @@ async def test_primary_is_replaced_only_if_most_of_all_clients_suspect_it(
     await replacement.replace_if_suspected(VOTERS, Position(1, 1, 1), ClientVerdict(1, {"db0": 1}))
 
     assert membership.request_step_down.await_count == expected_request_count
+
+
+def test_suspicion_ignores_the_case_of_a_host_name():
+    assert ClientVerdict(1, {"db0.example:27017": 1}).is_suspected("DB0.example:27017")

@@ -3,8 +3,10 @@
 from pymongo import MongoClient
 
 from lattice_exchange.store.mongodb_client import DATABASE_NAME, build_client_options
+from lattice_exchange.store.replication.installation import locate_mongod
 from lattice_exchange.store.replication.provisioning import provision_replica_set
 from testing.replica_set import REPLICA_INDEXES, create_loopback_endpoints
+from testing.waiting import wait_until
 
 ROLE_NAME = b"latticeDirectAccess"
 
@@ -67,3 +69,31 @@ def test_new_primary_caps_an_event_collection_that_an_insertion_created(replica_
 
         replica_set.wait_until_healthy()
         assert events.options().get("capped")
+
+
+def test_set_recovers_after_two_servers_stop_crashing_on_intact_files(
+    replica_set, tmp_path, monkeypatch
+):
+    binary, fault_file = tmp_path / "mongod", tmp_path / "fault"
+    binary.write_text(
+        f'#!/bin/sh\n[ "$1" != --version ] && [ -e "{fault_file}" ] && exit 14\n'
+        f'exec "{locate_mongod()}" "$@"\n'
+    )
+    binary.chmod(0o700)
+    fault_file.touch()
+    replica_set.write_documents()
+    replica_set.kill_all()
+
+    def count_quarantines():
+        return sum(replica_set.count_log_events(index, "damaged") for index in REPLICA_INDEXES)
+
+    initial_count = count_quarantines()
+    replica_set.start_replicas(0)
+    monkeypatch.setenv("LATTICE_MONGOD", str(binary))
+    replica_set.start_replicas(1, 2)
+    wait_until(lambda: "force-recovery" in str(replica_set.get_statuses()), "both disks seem lost")
+
+    fault_file.unlink()
+
+    assert_set_recovers(replica_set)
+    assert count_quarantines() == initial_count

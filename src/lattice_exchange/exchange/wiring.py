@@ -1,7 +1,6 @@
 """The components of one exchange node, and how they are wired together."""
 
 import asyncio
-import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from contextlib import AsyncExitStack, asynccontextmanager
 from pathlib import Path
@@ -533,7 +532,7 @@ async def _connect_store(config: StoreConfig) -> AsyncIterator[Store]:
 
 async def _run_purges(store: Store) -> None:
     async def purge_expired_documents() -> None:
-        await store.purge_expired(time.time())
+        await store.purge_expired(await store.read_purge_time())
 
     await run_periodically(purge_expired_documents, _PURGE_INTERVAL_SECONDS)
 

@@ -1,6 +1,7 @@
 """The storage contract that SQLite and MongoDB both implement."""
 
 import secrets
+import time
 from abc import ABC, abstractmethod
 from collections.abc import AsyncIterator, Callable, Collection, Iterable, Mapping, Sequence
 from typing import Protocol, TypeVar
@@ -194,6 +195,10 @@ class Store(ABC):
     @abstractmethod
     async def purge_expired(self, now: float) -> int:
         """Delete the documents with `expires_at <= now` and return their count."""
+
+    async def read_purge_time(self) -> float:
+        """Return the `now` for `purge_expired`: the earlier of this clock and the store's."""
+        return time.time()
 
     @abstractmethod
     async def run_transaction(self, program: TransactionProgram) -> None:

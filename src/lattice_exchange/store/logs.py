@@ -1,10 +1,15 @@
 """Keeps a node's copy of a log current. Concurrent callers share each read."""
 
+import math
+import time
 from collections.abc import Callable, Sequence
 
 from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.store.base import Document, Store, StoreError
 from lattice_exchange.store.batching import CoalescedCall
+
+# A restore or a forced recovery interrupts the reads of a log for longer than this.
+_MAX_READ_GAP_SECONDS = 2.0
 
 
 class LogFollower:
@@ -17,6 +22,9 @@ class LogFollower:
         self._prefix = prefix
         self._apply_documents = apply_documents
         self._last_key = ""
+        self._last_value = b""
+        self._read_time = -math.inf
+        self._shared_check = CoalescedCall(self._require_last_document)
         self._shared_tail_read = CoalescedCall(self._read_tail)
         self._shared_scan = CoalescedCall(self._scan_log)
 
@@ -26,14 +34,15 @@ class LogFollower:
         Returns:
             The undecided documents. Each write before this call is applied or among them.
         """
-        known_key = self._last_key
+        known_key, start_time = self._last_key, time.monotonic()
         last_key = await self._store.find_last_key(self._prefix)
         if last_key < known_key:
-            raise StoreError(
-                ErrorCode.UNAVAILABLE,
-                f"the store lacks {known_key!r}, which it confirmed earlier; "
-                "after a restore or a forced recovery, restart this node",
-            )
+            self._read_time = -math.inf
+            raise _build_lost_document_error(known_key)
+        # A log that has lost its end can have grown to the same key again, with other documents.
+        if known_key and time.monotonic() - self._read_time > _MAX_READ_GAP_SECONDS:
+            await self._shared_check()
+        self._read_time = max(self._read_time, start_time)
         return await self._shared_tail_read() if last_key > self._last_key else ()
 
     async def resolve_undecided(self) -> None:
@@ -49,6 +58,14 @@ class LogFollower:
         """Cancel the pending reads."""
         await self._shared_tail_read.close()
         await self._shared_scan.close()
+        await self._shared_check.close()
+
+    async def _require_last_document(self) -> None:
+        key, value = self._last_key, self._last_value
+        # A later document may have deleted it.
+        copies = await self._store.get_replica_copies([key])
+        if copies and all(document.value != value for document in copies):
+            raise _build_lost_document_error(key)
 
     async def _read_tail(self) -> Sequence[Document]:
         tail = await self._store.read_log_tail(self._prefix, self._last_key)
@@ -62,4 +79,12 @@ class LogFollower:
     def _apply_new(self, documents: Sequence[Document]) -> None:
         if new_documents := [document for document in documents if document.key > self._last_key]:
             self._apply_documents(new_documents)
-            self._last_key = new_documents[-1].key
+            self._last_key, self._last_value = new_documents[-1].key, new_documents[-1].value
+
+
+def _build_lost_document_error(key: str) -> StoreError:
+    return StoreError(
+        ErrorCode.UNAVAILABLE,
+        f"the store lacks {key!r}, which it confirmed earlier; "
+        "after a restore or a forced recovery, restart this node",
+    )

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable, Sequence
+from datetime import UTC
 from functools import partial
 from typing import Any, TypeVar
 
@@ -189,6 +190,10 @@ class MongoStore(Store):
         ):
             total_count += deleted_count
         return total_count
+
+    async def read_purge_time(self) -> float:
+        reply = await self._run_read(partial(self._database.command, "hello"))
+        return min(time.time(), float(reply["localTime"].replace(tzinfo=UTC).timestamp()))
 
     async def run_transaction(self, program: TransactionProgram) -> None:
         transaction = self._exclusive_transactions.run_program(program)

@@ -133,7 +133,7 @@ class Membership:
         self._client = create_set_client(addresses, config.tls)
         self._tls = config.tls
         self._peer_clients = {
-            address: create_direct_client(address, config.tls, socketTimeoutMS=60_000)
+            address.lower(): create_direct_client(address, config.tls, socketTimeoutMS=60_000)
             for address in addresses
             if address != config.endpoint.database_address
         }
@@ -152,9 +152,9 @@ class Membership:
 
     async def request_step_down(self, address: str) -> None:
         """Have the primary at `address` wait for a secondary to catch up, and hand over to it."""
-        if address not in self._peer_clients:
+        if address.lower() not in self._peer_clients:
             raise ReplicationError(f"{address=} is not among this replica's endpoints")
-        call = self._peer_clients[address].admin.command(
+        call = self._peer_clients[address.lower()].admin.command(
             "replSetStepDown", _FREEZE_SECONDS, secondaryCatchUpPeriodSecs=_CATCH_UP_SECONDS
         )
         # Its own task keeps the deadline from the server. A step-down that is interrupted while it

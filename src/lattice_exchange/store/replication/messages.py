@@ -115,7 +115,8 @@ class ClientVerdict(msgspec.Struct, frozen=True):
 
     def is_suspected(self, address: str) -> bool:
         """Return whether more than half of the clients suspect the replica at `address`."""
-        return 2 * self.suspicion_counts.get(address, 0) > self.client_count
+        # The clients' driver converts host names to lowercase.
+        return 2 * self.suspicion_counts.get(address.lower(), 0) > self.client_count
 
 
 class SupervisorStatus(msgspec.Struct, frozen=True):

@@ -34,6 +34,8 @@ OPERATOR_PRIORITY = -1
 _REPORT_POLL_SECONDS = 0.1
 # Two voters that can reach each other elect a primary long before this.
 _ELECTION_STALL_SECONDS = 15.0
+# A server can crash on intact files, so a set that waits for them inspects them again.
+_REINSPECTION_INTERVAL_SECONDS = 15.0
 
 
 async def run_round(
@@ -88,6 +90,7 @@ class RecoveryCoordinator:
         self._client = client
         self._index = index
         self._stall_start: float | None = None
+        self._refusal_start: float | None = None
 
     def reset_stall_timer(self) -> None:
         """Record that the set has a primary."""
@@ -106,9 +109,16 @@ class RecoveryCoordinator:
         _require_same_version(statuses.values())
         reports = {index: status.report for index, status in statuses.items() if status.report}
         if reports.keys() == statuses.keys():
-            # Raises if inspecting the same disks again would be pointless.
-            plan_recovery(reports)
+            self._require_useful_round(reports)
+        self._refusal_start = None
         await run_round(self._client, _choose_participants(statuses), self._index, plan_recovery)
+
+    def _require_useful_round(self, reports: Mapping[int, DiskReport]) -> None:
+        """Raise the planner's error if inspecting the same disks again would be pointless."""
+        self._refusal_start = self._refusal_start or time.monotonic()
+        is_due = time.monotonic() - self._refusal_start > _REINSPECTION_INTERVAL_SECONDS
+        if not (is_due and any(item.is_damaged and not item.position for item in reports.values())):
+            plan_recovery(reports)
 
     def _is_round_due(self, statuses: Mapping[int, SupervisorStatus]) -> bool:
         is_progressing = any(

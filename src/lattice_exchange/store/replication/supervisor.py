@@ -86,6 +86,7 @@ class Supervisor:
         self._step_task: asyncio.Task[None] | None = None
         self._start_time = 0.0
         self._is_too_stale = False
+        self._was_unreadable = False
         # The other starter of the latest plan, until the set has a primary.
         self._partner_index: int | None = None
         self._errors: dict[str, str] = {}
@@ -254,7 +255,7 @@ class Supervisor:
         await self._server.stop()
         previous_crash_count = self._server.crash_count
         try:
-            return await self._server.inspect_disk()
+            report = await self._server.inspect_disk()
         except _RETRYABLE_ERRORS:
             if self._server.crash_count == previous_crash_count:
                 # Not the files' fault, so this replica must not count as the one lost disk.
@@ -262,7 +263,11 @@ class Supervisor:
                 raise
             if self._server.crash_count < MAX_CRASH_COUNT:
                 raise
+            self._was_unreadable = True
             return DiskReport()
+        if self._was_unreadable:  # Damage is permanent, so those crashes had another cause.
+            self._server.crash_count, self._was_unreadable = 0, False
+        return report
 
     async def _start_by_plan(self, plan: RecoveryPlan) -> None:
         _logger.info("recovery_planned", plan=plan)
@@ -301,7 +306,7 @@ class Supervisor:
             _logger.warning("resynchronizing", cause="damaged" if is_damaged else "too stale")
             await self._server.stop()
             self._directory.quarantine_database()
-            self._server.crash_count, self._is_too_stale = 0, False
+            self._server.crash_count, self._is_too_stale, self._was_unreadable = 0, False, False
 
     async def _start_server(self, *, is_voter: bool, required_position: Position | None) -> None:
         self._phase = Phase.STARTING if is_voter else Phase.CATCHING_UP

@@ -1,0 +1,49 @@
+"""A client whose copy of a log, or whose clock, disagrees with the store."""
+
+import asyncio
+import time
+from types import SimpleNamespace
+
+import pytest
+
+from lattice_exchange.exchange import wiring
+from lattice_exchange.store import base, logs, mongodb
+from lattice_exchange.store.base import Put, StoreError
+
+pytestmark = pytest.mark.anyio
+
+
+@pytest.mark.parametrize("sees_shorter_log", [True, False])
+async def test_follower_refuses_a_log_that_lost_its_end_and_grew_again(store, sees_shorter_log):
+    documents = []
+    follower = logs.LogFollower(store, "log/", documents.extend)
+    await store.put_many([Put("log/1", b"kept"), Put("log/2", b"lost")])
+    await follower.apply_all()
+    await store.delete_document("log/2")
+    if sees_shorter_log:
+        with pytest.raises(StoreError):
+            await follower.apply_all()
+    else:
+        await asyncio.sleep(2.1)
+
+    for key in ("log/2", "log/3"):
+        await store.put_document(key, b"revocation")
+        with pytest.raises(StoreError, match="restart this node"):
+            await follower.apply_all()
+
+    assert [document.value for document in documents] == [b"kept", b"lost"]
+    await follower.close()
+
+
+@pytest.mark.parametrize("store_config", ["mongodb"], indirect=True)
+async def test_client_whose_clock_is_ahead_purges_no_current_document(store, monkeypatch):
+    now = time.time()
+    await store.put_many([Put("expired", b"", now - 3600), Put("current", b"", now + 3600)])
+    clock = SimpleNamespace(time=lambda: now + 7200, monotonic=time.monotonic)
+    for module in (wiring, base, mongodb):
+        monkeypatch.setattr(module, "time", clock, raising=False)
+    monkeypatch.setattr(wiring, "run_periodically", lambda purge, _: purge())
+
+    await wiring._run_purges(store)
+
+    assert (await store.get_many(["expired", "current"])).keys() == {"current"}
