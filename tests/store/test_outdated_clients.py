@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import pytest
 
 from lattice_exchange.exchange import wiring
-from lattice_exchange.store import base, logs, mongodb
+from lattice_exchange.store import base, logs, purge_clock
 from lattice_exchange.store.base import Put, StoreError
 
 pytestmark = pytest.mark.anyio
@@ -35,15 +35,36 @@ async def test_follower_refuses_a_log_that_lost_its_end_and_grew_again(store, se
     await follower.close()
 
 
-@pytest.mark.parametrize("store_config", ["mongodb"], indirect=True)
-async def test_client_whose_clock_is_ahead_purges_no_current_document(store, monkeypatch):
+@pytest.mark.parametrize(
+    ("store_config", "starts_ahead"),
+    [("sqlite", False), ("mongodb", True)],
+    indirect=["store_config"],
+)
+async def test_client_whose_clock_is_ahead_purges_no_current_document(
+    store, starts_ahead, monkeypatch
+):
     now = time.time()
     await store.put_many([Put("expired", b"", now - 3600), Put("current", b"", now + 3600)])
     clock = SimpleNamespace(time=lambda: now + 7200, monotonic=time.monotonic)
-    for module in (wiring, base, mongodb):
+    steady_clock = purge_clock.PurgeClock()
+    for module in (wiring, purge_clock):
         monkeypatch.setattr(module, "time", clock, raising=False)
+    monkeypatch.setattr(
+        base, "_PURGE_CLOCK", purge_clock.PurgeClock() if starts_ahead else steady_clock
+    )
     monkeypatch.setattr(wiring, "run_periodically", lambda purge, _: purge())
 
     await wiring._run_purges(store)
 
     assert (await store.get_many(["expired", "current"])).keys() == {"current"}
+
+
+def test_purge_clock_follows_a_step_that_lasts(monkeypatch):
+    clock = SimpleNamespace(time=lambda: 0.0, monotonic=lambda: 0.0)
+    monkeypatch.setattr(purge_clock, "time", clock)
+    reader = purge_clock.PurgeClock()
+
+    clock.time = lambda: 1e6 + clock.monotonic()
+    assert reader.read_time() == 0
+    clock.monotonic = lambda: 86_400.0
+    assert reader.read_time() == 1e6 + 86_400

@@ -1,7 +1,6 @@
 """The storage contract that SQLite and MongoDB both implement."""
 
 import secrets
-import time
 from abc import ABC, abstractmethod
 from collections.abc import AsyncIterator, Callable, Collection, Iterable, Mapping, Sequence
 from typing import Protocol, TypeVar
@@ -10,6 +9,7 @@ import msgspec
 
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.formats import decode_record
+from lattice_exchange.store.purge_clock import PurgeClock
 
 # Covers the engines' layouts, the keys, and each document that has no `format_version` of its own.
 STORE_FORMAT_VERSION = 1
@@ -17,6 +17,8 @@ MAX_VALUE_BYTES = 15 * 1024 * 1024
 # Keys under this prefix change only through `Store.run_transaction`.
 TRANSACTION_PREFIX = "ledger/"
 _FEED_PREFIX = "feed/"
+# It starts with the process, so that it also notices a step before the first purge.
+_PURGE_CLOCK = PurgeClock()
 
 T = TypeVar("T")
 EventHandler = Callable[[bytes | None], None]
@@ -198,7 +200,7 @@ class Store(ABC):
 
     async def read_purge_time(self) -> float:
         """Return the `now` for `purge_expired`: the earlier of this clock and the store's."""
-        return time.time()
+        return _PURGE_CLOCK.read_time()
 
     @abstractmethod
     async def run_transaction(self, program: TransactionProgram) -> None:

@@ -193,7 +193,8 @@ class MongoStore(Store):
 
     async def read_purge_time(self) -> float:
         reply = await self._run_read(partial(self._database.command, "hello"))
-        return min(time.time(), float(reply["localTime"].replace(tzinfo=UTC).timestamp()))
+        primary_time: float = reply["localTime"].replace(tzinfo=UTC).timestamp()
+        return min(await super().read_purge_time(), primary_time)
 
     async def run_transaction(self, program: TransactionProgram) -> None:
         transaction = self._exclusive_transactions.run_program(program)
