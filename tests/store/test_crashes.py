@@ -14,15 +14,15 @@ from testing.replica_set import create_loopback_endpoints
 
 @pytest.mark.anyio
 @pytest.mark.parametrize(
-    ("message", "expected_count"),
+    ("message", "expected_count", "is_damaged"),
     [
-        ("out of memory.", 0),
-        ("handle-open: open: No space left on device", 0),
-        ("Invariant failure", 1),
-        ("potential hardware corruption, read checksum error for 4096B block", 2),
+        ("out of memory.", 0, False),
+        ("handle-open: open: No space left on device", 0, False),
+        ("Invariant failure", 1, False),
+        ("potential hardware corruption, read checksum error for 4096B block", 1, True),
     ],
 )
-async def test_crash_counts_by_the_log_of_that_run(tmp_path, message, expected_count):
+async def test_crash_counts_by_the_log_of_that_run(tmp_path, message, expected_count, is_damaged):
     files = provision_replica_set(tmp_path, create_loopback_endpoints(3))
     binary = tmp_path / "mongod"
     binary.write_text(f"#!/bin/sh\necho '{message}'\nexit 14\n")
@@ -36,4 +36,4 @@ async def test_crash_counts_by_the_log_of_that_run(tmp_path, message, expected_c
     await server.stop()
     os.close(server._lock_descriptor)
 
-    assert server.crash_count == expected_count
+    assert (server.crashes.crash_count, server.crashes.is_damaged) == (expected_count, is_damaged)

@@ -3,7 +3,7 @@
 import signal
 
 # The files count as damaged after this many crashes without a stable run in between.
-MAX_CRASH_COUNT = 2
+_MAX_CRASH_COUNT = 2
 
 # mongod's EXIT_ABRUPT and EXIT_UNCAUGHT, and the signals of a crash. The files are intact after a
 # kill, a bad option, an occupied port, or EXIT_NEED_DOWNGRADE (62: another version wrote them).
@@ -19,10 +19,29 @@ _EXHAUSTION_MESSAGES = (
 )
 
 
-def count_crashes(exit_code: int, log_tail: bytes) -> int:
-    """Return how much one exit adds towards `MAX_CRASH_COUNT`, given the end of that run's log."""
-    if exit_code not in _CRASH_EXIT_CODES:
-        return 0
-    if _CHECKSUM_MESSAGE in log_tail:  # The page may be read too rarely to crash the server twice.
-        return MAX_CRASH_COUNT
-    return int(not any(message in log_tail for message in _EXHAUSTION_MESSAGES))
+class CrashHistory:
+    """The crashes on one set of files since their last stable run.
+
+    Attributes:
+        crash_count: The exits that may be due to the files.
+        has_checksum_error: Whether one of them proves that the files are damaged.
+    """
+
+    crash_count = 0
+    has_checksum_error = False
+
+    @property
+    def is_damaged(self) -> bool:
+        """Whether the files should be replaced, once another disk is proven complete."""
+        # A damaged page may be read too rarely to crash the server twice.
+        return self.has_checksum_error or self.crash_count >= _MAX_CRASH_COUNT
+
+    def record_exit(self, exit_code: int, log_tail: bytes) -> None:
+        """Count one exit, given the end of that run's log."""
+        if exit_code not in _CRASH_EXIT_CODES:
+            return
+        if _CHECKSUM_MESSAGE in log_tail:
+            self.has_checksum_error = True
+        elif any(message in log_tail for message in _EXHAUSTION_MESSAGES):
+            return
+        self.crash_count += 1

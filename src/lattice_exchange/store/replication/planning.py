@@ -93,8 +93,13 @@ def _build_plan(
 
 
 def _choose_source(candidates: Mapping[int, DiskReport]) -> int:
-    """Return the longest log, leaving out a damaged disk if it is the only bad one."""
-    indexes = [index for index, item in candidates.items() if item.position and not item.is_damaged]
+    """Return the longest log, leaving out a provably damaged disk if it is the only bad one.
+
+    Crashes alone are no proof: those files may be intact, and another disk old.
+    """
+    indexes = [
+        index for index, item in candidates.items() if item.position and not item.has_checksum_error
+    ]
     if len(indexes) < len(candidates) - 1:
         indexes = list(candidates)
     return max(indexes, key=lambda index: _get_position(candidates[index]))

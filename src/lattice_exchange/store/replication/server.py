@@ -29,7 +29,7 @@ from lattice_exchange.store.mongodb_client import (
     run_driver_call,
 )
 from lattice_exchange.store.replication.config import ReplicaConfig
-from lattice_exchange.store.replication.crashes import count_crashes
+from lattice_exchange.store.replication.crashes import CrashHistory
 from lattice_exchange.store.replication.data_directory import DataDirectory
 from lattice_exchange.store.replication.membership import get_excluded_index, parse_position
 from lattice_exchange.store.replication.messages import ClientVerdict, DiskReport, ReplicationError
@@ -65,6 +65,8 @@ _SERVER_PARAMETERS = {
     "replElectionTimeoutOffsetLimitFraction": 0.5,
     # By default, a copy whose source has died waits a day for it to return.
     "initialSyncTransientErrorRetryPeriodSeconds": 10,
+    # By default, a log that a wrong clock has put a year ahead stops the set for good.
+    "maxAcceptableLogicalClockDriftSecs": 2**31 - 1,
     "shutdownTimeoutMillisForSignaledShutdown": 0,
     "diagnosticDataCollectionEnabled": "false",
     "mirrorReads": '{"samplingRate": 0}',
@@ -75,12 +77,12 @@ class MongodServer:
     """Starts, queries and stops the server. The kernel kills it when the supervisor dies.
 
     Attributes:
-        crash_count: Exits that point to damaged files, since the caller last reset it.
+        crashes: The exits since the caller last replaced it.
         spool_transfer: `inspect_disk` exports its rows, and `store_fence` imports them.
     """
 
     def __init__(self, config: ReplicaConfig, binary: Path, directory: DataDirectory) -> None:
-        self.crash_count = 0
+        self.crashes = CrashHistory()
         self.spool_transfer = SpoolTransfer(directory.path)
         self._log_start_offset = 0
         self._config = config
@@ -114,7 +116,7 @@ class MongodServer:
             self._process = None
             if not self._directory.is_full():
                 log_tail = self._directory.read_log_tail(self._log_start_offset)
-                self.crash_count += count_crashes(exit_code, log_tail)
+                self.crashes.record_exit(exit_code, log_tail)
         if (client := self._client) is not None:
             self._client = None
             await close_client(client)

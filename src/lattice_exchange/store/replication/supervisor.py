@@ -19,7 +19,7 @@ from pymongo.errors import PyMongoError
 
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.store.replication.config import ReplicaConfig
-from lattice_exchange.store.replication.crashes import MAX_CRASH_COUNT
+from lattice_exchange.store.replication.crashes import CrashHistory
 from lattice_exchange.store.replication.data_directory import DataDirectory
 from lattice_exchange.store.replication.installation import locate_mongod
 from lattice_exchange.store.replication.maintenance import ReplicaMaintenance
@@ -244,7 +244,8 @@ class Supervisor:
             status_collection.cancel()
         current.report = msgspec.structs.replace(
             report,
-            is_damaged=self._server.crash_count >= MAX_CRASH_COUNT,
+            is_damaged=self._server.crashes.is_damaged,
+            has_checksum_error=self._server.crashes.has_checksum_error,
             is_too_stale=self._is_too_stale,
             unreachable_indexes=ALL_INDEXES.difference(statuses),
             failed_partner_index=self._partner_index,
@@ -253,20 +254,20 @@ class Supervisor:
 
     async def _read_disk_report(self) -> DiskReport:
         await self._server.stop()
-        previous_crash_count = self._server.crash_count
+        previous_crash_count = self._server.crashes.crash_count
         try:
             report = await self._server.inspect_disk()
         except _RETRYABLE_ERRORS:
-            if self._server.crash_count == previous_crash_count:
+            if self._server.crashes.crash_count == previous_crash_count:
                 # Not the files' fault, so this replica must not count as the one lost disk.
                 self._phase = Phase.STOPPED
                 raise
-            if self._server.crash_count < MAX_CRASH_COUNT:
+            if not self._server.crashes.is_damaged:
                 raise
             self._was_unreadable = True
             return DiskReport()
         if self._was_unreadable:  # Damage is permanent, so those crashes had another cause.
-            self._server.crash_count, self._was_unreadable = 0, False
+            self._server.crashes, self._was_unreadable = CrashHistory(), False
         return report
 
     async def _start_by_plan(self, plan: RecoveryPlan) -> None:
@@ -301,12 +302,13 @@ class Supervisor:
             await self._start_server(is_voter=False, required_position=position)
 
     async def _quarantine_unusable_files(self) -> None:
-        is_damaged = self._server.crash_count >= MAX_CRASH_COUNT
+        is_damaged = self._server.crashes.is_damaged
         if is_damaged or self._is_too_stale:
             _logger.warning("resynchronizing", cause="damaged" if is_damaged else "too stale")
             await self._server.stop()
             self._directory.quarantine_database()
-            self._server.crash_count, self._is_too_stale, self._was_unreadable = 0, False, False
+            self._server.crashes = CrashHistory()
+            self._is_too_stale = self._was_unreadable = False
 
     async def _start_server(self, *, is_voter: bool, required_position: Position | None) -> None:
         self._phase = Phase.STARTING if is_voter else Phase.CATCHING_UP
@@ -339,7 +341,7 @@ class Supervisor:
             await self._stop_server()
             return
         if time.monotonic() - self._start_time > _STABLE_UPTIME_SECONDS:
-            self._server.crash_count = 0
+            self._server.crashes = CrashHistory()
         try:
             await maintenance.run_step()
         finally:
