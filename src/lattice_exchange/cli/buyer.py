@@ -1,6 +1,7 @@
 """`lattice buyer`: tasks, quotes, payments and models."""
 
 import json
+from contextlib import suppress
 from itertools import islice
 from pathlib import Path
 from typing import Annotated, Literal
@@ -257,9 +258,10 @@ def list_history(
 
 
 @app.command("public-key")
-def print_public_key(context: typer.Context) -> None:
+def print_public_key(context: typer.Context, as_json: JsonOption = False) -> None:
     """Print the key that signs quotes and receipts, in hexadecimal."""
-    print(connect_client(context, Client).get_public_key().hex())
+    public_key = connect_client(context, Client).get_public_key().hex()
+    print(json.dumps({"public_key": public_key}) if as_json else public_key)
 
 
 @app.command("verify")
@@ -273,15 +275,29 @@ def verify_file(
     """Verify a saved quote or receipt offline, and print what was signed."""
     try:
         # Unlike msgspec, `json` reads the UTF-16 that a redirection in PowerShell writes.
-        saved = msgspec.convert(json.loads(file.read_bytes()), SavedResult)
+        fields = json.loads(file.read_bytes())
+        saved = msgspec.convert(fields, SavedResult)
     except (ValueError, RecursionError, msgspec.ValidationError) as error:
         raise LatticeError(ErrorCode.INVALID_FILE, f"{file}: {error}") from None
     if saved.signed is not None:
-        _print_valuation(verify_quote(saved.signed, public_key), as_json=as_json)
+        _require_signed_fields(fields, quote := verify_quote(saved.signed, public_key))
+        _print_valuation(quote, as_json=as_json)
     elif saved.receipt is not None:
-        print_result(verify_receipt(saved.receipt, public_key), as_json=as_json)
+        _require_signed_fields(fields, receipt := verify_receipt(saved.receipt, public_key))
+        print_result(receipt, as_json=as_json)
     else:
         raise LatticeError(ErrorCode.INVALID_FILE, f"{file} holds no signed quote or receipt")
+
+
+def _require_signed_fields(fields: dict[str, object], signed: msgspec.Struct) -> None:
+    """Refuse a file whose readable `fields` contradict its `signed` document."""
+    signed_fields = msgspec.to_builtins(signed, str_keys=True)
+    with suppress(msgspec.ValidationError):
+        if msgspec.convert(signed_fields | fields, type(signed), str_keys=True) == signed:
+            return
+    raise LatticeError(
+        ErrorCode.INVALID_SIGNATURE, "the file's fields differ from its signed payload"
+    )
 
 
 def _print_valuation(valuation: Quote | Ranking, *, as_json: bool) -> None:

@@ -9,6 +9,7 @@ from typing import Any, TypeVar
 
 from lattice_exchange.client.base import AccountHolderClient
 from lattice_exchange.client.errors import (
+    AccessError,
     InputError,
     OutcomeUnknownError,
     UnavailableError,
@@ -268,12 +269,12 @@ class Client(AccountHolderClient):
             OutcomeUnknownError: No final state was seen. Repeat the call with the same key.
         """
         deadline = time.monotonic() + timeout_seconds
-        wait_seconds = min(LONG_POLL_SECONDS, int(timeout_seconds))
+        wait_seconds = int(min(LONG_POLL_SECONDS, timeout_seconds))
         with limit_call_time(timeout_seconds + LAST_RESPONSE_SECONDS):
             payment = self.submit_payment(quote, idempotency_key, wait_seconds=wait_seconds)
             try:
                 while payment.status == "held" and (remaining := deadline - time.monotonic()) > 0:
-                    wait_seconds = min(LONG_POLL_SECONDS, int(remaining) + 1)
+                    wait_seconds = int(min(LONG_POLL_SECONDS, remaining + 1))
                     payment = self.get_payment(payment, wait_seconds=wait_seconds)
             except LatticeError as error:
                 raise _build_unresolved_error(payment, str(error)) from error
@@ -290,7 +291,13 @@ class Client(AccountHolderClient):
     ) -> Payment:
         """Move the price of `quote` into escrow. The payment may still be `held` on return."""
         if isinstance(quote, str):
-            quote = self.get_quote(quote)
+            try:
+                quote = self.get_quote(quote)
+            except AccessError:  # The quote of a voided payment is purged, but not the payment.
+                payments = (item for item in self.iterate_payments() if item.quote_id == quote)
+                if (payment := next(payments, None)) is None:
+                    raise
+                return payment
         if isinstance(quote, Quote):
             require_unmodified(quote)
             quote = quote.signed
@@ -327,7 +334,10 @@ class Client(AccountHolderClient):
         """Wait for delivery, then write the model to `path`. Read it with `load_estimator`."""
         delivery = self.wait_for_delivery(payment)
         content = self._transport.call_route(api_routes.GET_MODEL, payment_id=delivery.payment_id)
-        write_private_file(Path(path).resolve(), content)
+        try:
+            write_private_file(Path(path).resolve(), content)
+        except OSError as error:
+            raise InputError(ErrorCode.INVALID_FILE, f"{path}: {error.strerror}") from None
         return delivery
 
     def fetch_estimator(self, payment: Payment | str) -> Any:

@@ -5,7 +5,7 @@ import io
 import math
 import socket
 import ssl
-from collections.abc import AsyncIterator, Coroutine, Sequence
+from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
 from contextlib import asynccontextmanager, nullcontext, suppress
 from dataclasses import replace
 from functools import partial
@@ -58,6 +58,7 @@ class _NodeSession:
         self._slot_count = MAX_HANDSHAKE_COUNT
         tracing = aiohttp.TraceConfig()
         tracing.on_connection_create_end.append(self._add_request_slot)
+        tracing.on_request_chunk_sent.append(_report_progress)
         tracing.on_request_redirect.append(_refuse_redirect)
         self.http = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(
@@ -102,8 +103,14 @@ class ConnectionPool:
     ) -> Response | Failure:
         """Return the successful response, or else the failure."""
         key = _SessionKey(api_url, is_probe=request.route is GET_READINESS)
+
+        def restart_timeout() -> None:
+            if request.route.is_upload:
+                with suppress(RuntimeError):  # The attempt has ended.
+                    timeout.reschedule(get_loop_time() + timeout_seconds)
+
         try:
-            async with asyncio.timeout(timeout_seconds):
+            async with asyncio.timeout(timeout_seconds) as timeout:
                 if result := await self._send_on_stream(api_url, request):
                     return result
                 async with (
@@ -111,7 +118,7 @@ class ConnectionPool:
                     nullcontext() if key.is_probe else session.request_slots,
                 ):
                     return await self._fetch_response(
-                        session.http, api_url, request, timeout_seconds
+                        session.http, api_url, request, timeout_seconds, restart_timeout
                     )
         except aiohttp.ClientConnectorCertificateError as error:
             message = (
@@ -198,7 +205,12 @@ class ConnectionPool:
                 yield websocket
 
     async def _fetch_response(
-        self, http: aiohttp.ClientSession, api_url: str, request: Request, timeout_seconds: float
+        self,
+        http: aiohttp.ClientSession,
+        api_url: str,
+        request: Request,
+        timeout_seconds: float,
+        report_progress: Callable[[], None],
     ) -> Response | Failure:
         headers = {"Authorization": self._authorization, TIMEOUT_HEADER: f"{timeout_seconds:.3f}"}
         body: bytes | io.BytesIO | None = request.content
@@ -214,11 +226,17 @@ class ConnectionPool:
             headers=headers,
             proxy=self._proxy_urls[api_url],
             allow_redirects=False,
+            trace_request_ctx={"report_progress": report_progress},
         ) as response:
             content = await response.read()
         queue_seconds = _parse_seconds(response.headers.get(QUEUE_DELAY_HEADER, ""))
         retry_after = response.headers.get("Retry-After", "")
         return _build_result(api_url, response.status, content, retry_after, queue_seconds)
+
+
+async def _report_progress(_session: object, context: Any, _chunk: object) -> None:
+    if context.trace_request_ctx:
+        context.trace_request_ctx["report_progress"]()
 
 
 async def _refuse_redirect(

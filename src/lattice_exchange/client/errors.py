@@ -62,12 +62,12 @@ _CODES_BY_ERROR_TYPE: dict[type[LatticeError], tuple[ErrorCode, ...]] = {
         ErrorCode.INSUFFICIENT_FUNDS,
         ErrorCode.IDEMPOTENCY_CONFLICT,
         ErrorCode.ACCOUNT_SUSPENDED,
+        ErrorCode.SETTLEMENT_PAUSED,
     ),
     RateLimitError: (ErrorCode.RATE_LIMITED,),
     UnavailableError: (
         ErrorCode.UNAVAILABLE,
         ErrorCode.SELLER_UNAVAILABLE,
-        ErrorCode.SETTLEMENT_PAUSED,
     ),
     OutcomeUnknownError: (ErrorCode.OUTCOME_UNKNOWN,),
 }

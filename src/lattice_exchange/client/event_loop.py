@@ -3,9 +3,29 @@
 import asyncio
 import os
 import threading
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import Any
 
 # By process ID: a forked child inherits its parent's loop, but not the thread that runs it.
 _loops: dict[int, asyncio.AbstractEventLoop] = {}
+
+
+class _DaemonExecutor(ThreadPoolExecutor):
+    """One thread for each call. Python closes its own pools while other threads may still run."""
+
+    def submit(self, function: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Future[Any]:
+        future: Future[Any] = Future()
+
+        def run_function() -> None:
+            if future.set_running_or_notify_cancel():
+                try:
+                    future.set_result(function(*args, **kwargs))
+                except Exception as error:
+                    future.set_exception(error)
+
+        threading.Thread(target=run_function, daemon=True).start()
+        return future
 
 
 def get_background_loop() -> asyncio.AbstractEventLoop:
@@ -13,6 +33,7 @@ def get_background_loop() -> asyncio.AbstractEventLoop:
     process_id = os.getpid()
     if process_id not in _loops:
         loop = asyncio.new_event_loop()
+        loop.set_default_executor(_DaemonExecutor())
         if _loops.setdefault(process_id, loop) is loop:
             threading.Thread(target=loop.run_forever, name="lattice-client", daemon=True).start()
         else:

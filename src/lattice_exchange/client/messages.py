@@ -96,6 +96,15 @@ def encode_request(
     route: Route[Any], body: RequestBody | None, query: Query, path_parameters: Mapping[str, str]
 ) -> Request:
     """Return the request for one call, or raise `InputError`."""
+    try:
+        return _build_request(route, body, query, path_parameters)
+    except UnicodeEncodeError:
+        raise InputError(ErrorCode.INVALID_REQUEST, "an argument is not valid Unicode") from None
+
+
+def _build_request(
+    route: Route[Any], body: RequestBody | None, query: Query, path_parameters: Mapping[str, str]
+) -> Request:
     with classify_errors():
         path = route.format_path(**path_parameters)
     content, task_id = None, getattr(body, "task_id", None)

@@ -27,7 +27,7 @@ MAX_AMOUNT_CENTS = 10**13
 Identifier = Annotated[
     str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]*$(?!\n)", max_length=64)
 ]
-IdempotencyKey = Annotated[str, msgspec.Meta(min_length=1, max_length=128)]
+IdempotencyKey = Annotated[str, msgspec.Meta(min_length=1, max_length=255)]
 Name = Annotated[str, msgspec.Meta(max_length=200)]
 Role = Literal["buyer", "seller", "operator"]
 ItemT = TypeVar("ItemT")

@@ -15,6 +15,7 @@ from lattice_exchange.protocol.tls import TlsFiles, create_server_context
 # Longer than the idle timeout of common clients, so that the client closes a connection first.
 _KEEP_ALIVE_SECONDS = 120
 _SHUTDOWN_TIMEOUT_SECONDS = 3
+_ABORT_DELAY_SECONDS = _SHUTDOWN_TIMEOUT_SECONDS - 0.25
 _BACKLOG = 2_048
 
 
@@ -64,3 +65,15 @@ class ApiServer(uvicorn.Server):
             finally:
                 self._accept_task.cancel()
                 await asyncio.wait([self._accept_task])
+
+    async def shutdown(self, sockets: list[socket.socket] | None = None) -> None:
+        """Close the connections of unfinished requests, which Uvicorn would answer with a 500."""
+        timer = asyncio.get_running_loop().call_later(_ABORT_DELAY_SECONDS, self._abort_connections)
+        try:
+            await super().shutdown(sockets)
+        finally:
+            timer.cancel()
+
+    def _abort_connections(self) -> None:
+        for connection in list(self.server_state.connections):
+            connection.transport.abort()
