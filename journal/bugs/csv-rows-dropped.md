@@ -8,8 +8,9 @@ if their ID started with `#`.
 **Cause.** Arrow ends a quoted cell at the next quote or at the end of the file, without an error. Every malformed
 row with a leading `#` counted as a comment.
 
-**Fix.** A cell is refused if it has a line end and the delimiters and numbers of a whole row. A line with numeric
-cells is no comment. Python's strict `csv` parser was considered instead. It accepts two stray quotes that happen to
+**Fix.** A cell is refused if it has a line end and the delimiters and numbers of a whole row. A line is no comment if
+it has half of a row's numbers, or an ID and any number. A first version refused every comment with two numbers, which
+an independent model tester of this fix found. Python's strict `csv` parser was considered instead. It accepts two stray quotes that happen to
 pair, which hide the rows between them, and refuses padded quoted fields, which load correctly.
 
 **Test.** `tests/datasets/test_exact_rows.py`: `test_unclosed_quote_in_the_last_column_is_refused`,

@@ -286,3 +286,15 @@ def test_quoted_id_after_a_padded_delimiter_loses_its_quotes(tmp_path):
     table = read_text(tmp_path, 'f0, label, patient_id\n0.5, "a", "P7"\n')
 
     assert (table.labels.tolist(), table.patients.tolist()) == (["a"], ["P7"])
+
+
+@pytest.mark.parametrize("comment", ["# classes 0, 1, 2, 3", "#Exported Jan 8, 2027", "# see [1]"])
+def test_comment_may_have_a_few_numbers(tmp_path, comment):
+    assert_equal_rows(read_text(tmp_path, f"{build_frame().to_csv()}{comment}\n"), build_frame())
+
+
+def test_title_of_column_numbers_and_fractional_row_names_are_no_data(tmp_path):
+    frame = build_frame().set_axis([f"0.{index + 1}" for index in range(40)])
+    text = ",".join(map(str, range(1, WIDTH + 2))) + "\n" + frame.to_csv(index_label=False)
+
+    assert_equal_rows(read_text(tmp_path, text), frame)

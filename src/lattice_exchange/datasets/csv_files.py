@@ -18,7 +18,6 @@ from lattice_exchange.datasets.csv_layout import (
     DELIMITERS,
     MAX_LINE_BYTES,
     Layout,
-    count_numbers,
     find_layout,
     spans_rows,
 )
@@ -165,11 +164,11 @@ def _is_utf8(blocks: Iterable[bytes]) -> bool:
 
 def _is_comment(line: str, layout: Layout) -> bool:
     """Return whether `line` is a comment, and not a malformed row whose ID starts with "#"."""
-    if not line.startswith(("#", "```")) or re.search(r"\[\s*[+-]?\d", line):
-        return False
-    cells = [cell.strip(' "') for cell in line.split(layout.delimiter)]
-    # A comment such as "# rows,40" may state one number.
-    return count_numbers(cells) <= line.startswith("# ")
+    first_cell, _, other_cells = line.partition(layout.delimiter)
+    number_count = len(re.findall(r"\d[\d.]*", other_cells))
+    has_id = re.fullmatch(r"#\S+", first_cell.strip())
+    is_row = number_count > 0 and (has_id or 2 * number_count >= layout.number_count)
+    return line.startswith(("#", "```")) and not is_row
 
 
 def _remove_padded_quotes(cells: pa.Array) -> pa.Array:

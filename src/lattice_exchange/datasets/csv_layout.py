@@ -30,12 +30,13 @@ Rows = list[list[str]]
 
 @dataclass(frozen=True)
 class Layout:
-    """Where the data starts, and how it is spelled."""
+    """Where the data starts, and how it is spelled. A row has up to `number_count` numbers."""
 
     delimiter: str
     names: list[str]
     header_line_count: int
     decimal_separator: DecimalSeparator
+    number_count: int
 
 
 def find_layout(sample: str, columns: ColumnNames) -> Layout:
@@ -44,7 +45,7 @@ def find_layout(sample: str, columns: ColumnNames) -> Layout:
     max_number_count = 0
     for delimiter in DELIMITERS:
         line_counts, rows = _parse_rows(sample, delimiter)
-        number_counts = list(map(count_numbers, rows))
+        number_counts = list(map(_count_numbers, rows))
         max_number_count = max([max_number_count, *number_counts])
         if 2 * max(number_counts, default=0) < max_number_count:
             continue  # An earlier delimiter separates the features, and this one only splits text.
@@ -68,7 +69,7 @@ def find_layout(sample: str, columns: ColumnNames) -> Layout:
                 continue
             field_names = _align_names(names, data_rows, columns) if data_rows else names
             separator = _find_decimal_separator(field_names, data_rows, columns, delimiter)
-            return Layout(delimiter, field_names, line_counts[index], separator)
+            return Layout(delimiter, field_names, line_counts[index], separator, max_number_count)
     problems.append(
         f"no header row above numeric data in the first {_MAX_HEADER_ROW_COUNT} rows; "
         + describe_missing_column("label", columns)
@@ -76,7 +77,7 @@ def find_layout(sample: str, columns: ColumnNames) -> Layout:
     raise build_file_error(problems[0])
 
 
-def count_numbers(cells: list[str]) -> int:
+def _count_numbers(cells: list[str]) -> int:
     """Return the number of numeric `cells`, in which a vector counts as its elements."""
     return sum(
         len(cell.replace(",", " ").split())
@@ -108,12 +109,12 @@ def _parse_rows(sample: str, delimiter: str) -> tuple[list[int], Rows]:
 def _is_numbered_header(cells: list[str], next_rows: Rows, columns: ColumnNames) -> bool:
     """Return whether the numbers in `cells` name columns, as a data frame's default names do."""
     numbers = [float(cell) for cell in cells if _COLUMN_NUMBER_PATTERN.fullmatch(cell)]
-    if len(set(numbers)) != count_numbers(cells):
+    if len(set(numbers)) != _count_numbers(cells):
         return False
     is_series = numbers == sorted(numbers) or max(numbers) - min(numbers) == len(numbers) - 1
     # A name that recurs in its column, such as "Y", is a value.
-    return is_series and any(
-        is_label_name(cell, columns) and all(row[index : index + 1] != [cell] for row in next_rows)
+    return is_series and not any(
+        is_label_name(cell, columns) and any(row[index : index + 1] == [cell] for row in next_rows)
         for index, cell in enumerate(cells)
     )
 
@@ -121,7 +122,7 @@ def _is_numbered_header(cells: list[str], next_rows: Rows, columns: ColumnNames)
 def _is_title(names: list[str], next_rows: Rows) -> bool:
     """Return whether `names`, which mentions a label name, is text above the real header."""
     usual_field_count = statistics.median(sum(map(bool, cells)) for cells in next_rows)
-    return not count_numbers(next_rows[0]) or sum(map(bool, names)) < usual_field_count / 2
+    return not _count_numbers(next_rows[0]) or sum(map(bool, names)) < usual_field_count / 2
 
 
 def _align_names(names: list[str], rows: Rows, columns: ColumnNames) -> list[str]:
@@ -132,13 +133,13 @@ def _align_names(names: list[str], rows: Rows, columns: ColumnNames) -> list[str
     # R writes row names without a header field; other writers end each row with a delimiter.
     rows = [cells for cells in rows if len(cells) == field_count]
     leading_names, trailing_names = ["", *names], [*names, ""]
-    has_row_names = len({cells[0] for cells in rows}) == len(rows) and not (
-        _has_fractional_identifiers(leading_names, rows, columns)
-    )
+    has_row_names = len({cells[0] for cells in rows}) == len(rows)
+    has_row_names &= not _has_fractional_identifiers(names, [x[1:] for x in rows], columns)
+    if has_row_names and _has_fractional_identifiers(names, rows, columns):
+        return leading_names
     if not any(cells[-1] for cells in rows):
-        is_shifted = has_row_names and _has_fractional_identifiers(trailing_names, rows, columns)
-        return leading_names if is_shifted else trailing_names
-    if not has_row_names:
+        return trailing_names
+    if not has_row_names or any(_FRACTION_PATTERN.fullmatch(cells[0]) for cells in rows):
         raise build_file_error(
             f"the header has {len(names)} fields and the first data row has {field_count}, but "
             "the first column holds no row names: give every column a name"
@@ -147,7 +148,7 @@ def _align_names(names: list[str], rows: Rows, columns: ColumnNames) -> list[str
 
 
 def _has_fractional_identifiers(names: list[str], rows: Rows, columns: ColumnNames) -> bool:
-    """Return whether `names` would put a fraction into the label, an ID or an unnamed column."""
+    """Return whether `names` would put a fraction into the label or an ID."""
     role_indices = find_role_indices(names, columns)
     feature_indices = list_feature_indices(names, role_indices, replace(columns, excluded=()))
     indices = set(range(len(names))).difference(feature_indices)
