@@ -27,6 +27,10 @@ _MAX_ROW_COUNT = 8_192
 _MAX_EVALUATION_COUNT = 30
 # The loss is nearly quadratic along a Newton step within both of these, so it is the last.
 _MAX_UNCHECKED_DECREMENT, _MAX_UNCHECKED_STEP = 16.0, 0.3
+# A row is an outlier if the deviation of its logits exceeds this multiple of that quantile of all
+# rows' deviations. Each variance starts at 1, so that a nearly constant source has no outliers.
+MAX_INLIER_RATIO, INLIER_QUANTILE = 5.0, 0.9
+_QUANTILE_SAMPLE_SIZE = 128
 
 Sources = Sequence[FloatArray] | FloatArray
 
@@ -60,6 +64,8 @@ class Stack:
 def fit_stack(offsets: FloatArray, sources: Sources, labels: IntArray) -> Stack:
     """Fit `offsets + stack.combine_sources(sources)` by Newton's method with step halving.
 
+    The log loss of one row is unbounded, so rows with extreme logits have a reduced influence.
+
     Args:
         offsets: Shape (class_count, row_count), as each of `sources` has.
         labels: In increasing order, so that a regular subsample is stratified.
@@ -67,6 +73,9 @@ def fit_stack(offsets: FloatArray, sources: Sources, labels: IntArray) -> Stack:
     rows = slice(None, None, -(-len(labels) // _MAX_ROW_COUNT))
     offsets, labels = pack_floats(offsets[:, rows]), labels[rows].astype(np.int64)
     stacked = pack_floats(np.asarray(sources)[:, :, rows])
+    row_scales = np.minimum(*map(_compute_row_scales, (offsets[None], stacked)))
+    if row_scales.min() < 1:
+        offsets, stacked = offsets * row_scales, stacked * row_scales
     source_count, class_count, row_count = stacked.shape
     penalties = np.repeat([_WEIGHT_PENALTY, _INTERCEPT_PENALTY], [source_count, class_count])
     point, loss_reduction, variances = _minimize_loss(
@@ -102,6 +111,29 @@ def compute_expected_gain(
         find_top_classes(pack_floats(x)) for x in (decisions, other_decisions)
     )
     return 100 * float(np.sum(values[classes, rows] - values[other_classes, rows]))
+
+
+@compile_kernel
+def _compute_row_scales(sources: Matrices) -> FloatArray:
+    """Return 1 for an ordinary row, and a factor that takes an outlier's logits towards zero."""
+    source_count, class_count, row_count = sources.shape
+    scales = np.ones(row_count, np.float32)
+    for source in range(source_count):
+        means, variances = np.zeros(row_count, np.float32), np.ones(row_count, np.float32)
+        share = np.float32(1 / class_count)
+        for label in range(class_count):
+            for row in range(row_count):
+                means[row] += share * sources[source, label, row]
+        for label in range(class_count):
+            for row in range(row_count):
+                deviation = sources[source, label, row] - means[row]
+                variances[row] += share * deviation * deviation
+        sample = np.sort(variances[:: max(row_count // _QUANTILE_SAMPLE_SIZE, 1)])
+        quantile = sample[int(INLIER_QUANTILE * (len(sample) - 1))]
+        max_variance = np.float32(MAX_INLIER_RATIO**2 * quantile)
+        for row in range(row_count):
+            scales[row] = min(scales[row], max_variance / variances[row])
+    return scales
 
 
 @compile_kernel

@@ -10,8 +10,13 @@ import numpy as np
 
 from lattice_exchange.models.full_width import FullWidthModel, linearize_model, merge_model_classes
 from lattice_exchange.models.network import InputRows
-from lattice_exchange.models.stacking import Stack, compute_expected_gain
-from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.models.stacking import (
+    INLIER_QUANTILE,
+    MAX_INLIER_RATIO,
+    Stack,
+    compute_expected_gain,
+)
+from lattice_exchange.protocol.arrays import BoolArray, FloatArray
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.valuation.estimation.free_ensemble import (
     FreeEnsemble,
@@ -173,11 +178,18 @@ class TaskFusion:
 
     @cached_property
     def _rows(self) -> InputRows:
-        return self.task.restore_validation_rows()
+        """The validation rows without the outliers, which would dominate a least-squares fit."""
+        rows = self.task.restore_validation_rows()
+        return rows if self._is_inlier.all() else rows.select_rows(np.flatnonzero(self._is_inlier))
+
+    @cached_property
+    def _is_inlier(self) -> BoolArray:
+        norms = np.linalg.norm(self.task.validation_inputs, axis=1)
+        return np.asarray(norms <= MAX_INLIER_RATIO * np.quantile(norms, INLIER_QUANTILE))
 
     @cached_property
     def _sample_rows(self) -> InputRows:
-        rows = self.task.validation_inputs[:, :-1]
+        rows = self.task.validation_inputs[self._is_inlier, :-1]
         sample = np.ascontiguousarray(rows[:: -(-len(rows) // _LINEARIZATION_ROW_COUNT)])
         return InputRows(sample, sample[:, :0])
 

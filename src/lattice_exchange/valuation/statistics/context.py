@@ -36,6 +36,12 @@ class MarketContext:
         """The width of a model input."""
         return self.transform.dimension
 
+    @property
+    def reference_variance(self) -> float:
+        """The reference set's mean within-class variance of a model input."""
+        moments = self.reference_moments
+        return float(moments.shares @ np.einsum("cii->c", moments.covariances)) / self.dimension
+
     @cached_property
     def reserve_task(self) -> ReserveTask:
         """Only a process that builds profiles needs it."""

@@ -9,7 +9,7 @@ import numpy as np
 from lattice_exchange.protocol.arrays import BoolArray, FloatArray
 from lattice_exchange.valuation.tasks.task import PreparedTask
 
-# Model inputs have unit variance, so two independent rows differ by about 2 in each coordinate.
+# In units of the reference set's within-class variance, of which independent rows differ by 2.
 _MAX_MEAN_SQUARED_DIFFERENCE = 0.2
 # A few images of one lesion are ordinary.
 _MAX_COPY_COUNT = 4
@@ -22,18 +22,19 @@ def find_repeated_rows(task: PreparedTask) -> BoolArray:
     """Return whether each validation row has many near copies in its class or its subgroup."""
     inputs = task.validation_inputs[:, :-1]
     is_repeated = np.zeros(len(inputs), dtype=bool)
+    max_difference = _MAX_MEAN_SQUARED_DIFFERENCE * task.reference_variance
     for keys in (task.scorer.labels, task.validation_groups):
         for key in () if keys is None else np.unique(keys):
-            is_repeated[keys == key] |= _find_dense_rows(inputs[keys == key])
+            is_repeated[keys == key] |= _find_dense_rows(inputs[keys == key], max_difference)
     return is_repeated
 
 
-def _find_dense_rows(rows: FloatArray) -> BoolArray:
+def _find_dense_rows(rows: FloatArray, max_mean_squared_difference: float) -> BoolArray:
     rows = rows - rows.mean(axis=0)
     # The seed depends on the rows, so that copies cannot be placed at unsampled indices.
     rng = np.random.default_rng(np.frombuffer(rows[0].tobytes(), dtype=np.uint32))
     sample = rng.choice(rows, min(len(rows), _SAMPLE_SIZE), replace=False)
-    margins = (np.vecdot(sample, sample) - _MAX_MEAN_SQUARED_DIFFERENCE * rows.shape[1]) / 2
+    margins = (np.vecdot(sample, sample) - max_mean_squared_difference * rows.shape[1]) / 2
     counts = [
         np.count_nonzero(block @ sample.T - margins > np.vecdot(block, block)[:, None] / 2, axis=1)
         for block in np.split(rows, range(_BLOCK_ROW_COUNT, len(rows), _BLOCK_ROW_COUNT))

@@ -72,6 +72,7 @@ class PreparedTask:
         free_models: See `select_free_models`.
         validation_defect: See `compare_with_training_rows`.
         design_effect: See `estimate_design_effect`.
+        reference_variance: See `MarketContext`. It is below 1 if the classes are well separated.
     """
 
     model: ModelSpec
@@ -94,6 +95,7 @@ class PreparedTask:
     free_models: tuple[FreeModel, ...]
     validation_defect: ValidationDefect | None
     design_effect: float
+    reference_variance: float
 
     @cached_property
     def class_count(self) -> int:
@@ -194,6 +196,7 @@ def prepare_task(
         design_effect=estimate_design_effect(
             (train_inputs, task.train_labels), (validation_inputs, scorer.labels)
         ),
+        reference_variance=context.reference_variance,
     )
 
 
