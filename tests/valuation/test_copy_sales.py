@@ -24,7 +24,6 @@ def get_omission_reasons(quote):
     return {seller.seller_id: seller.reason for seller in quote.omitted}
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="only named originals exclude a copy")
 def test_copy_is_not_sold_by_a_request_without_its_original():
     market = InProcessMarket(REFERENCE).add_sellers(original=ORIGINAL, copy=ORIGINAL)
 
@@ -45,7 +44,6 @@ def test_offsets_by_class_do_not_hide_a_copy():
     assert get_omission_reasons(quote) == {"copy": "duplicate"}
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="only shared classes are compared")
 def test_table_is_a_copy_only_if_most_of_its_rows_are_in_the_shared_classes():
     registry = ORIGINAL.select_rows(ORIGINAL.labels < 2)
 
@@ -58,7 +56,6 @@ def test_table_is_a_copy_only_if_most_of_its_rows_are_in_the_shared_classes():
     }
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="privacy noise passes for agreement")
 def test_noisy_sketch_of_an_honest_table_is_not_a_reference_copy():
     population = Population("dermatology", seed=0)
     rng, site = population.random, draw_reference_site(population.family, population.random)

@@ -142,11 +142,13 @@ def test_an_empty_mix_is_refused(evidence):
         value_task(evidence, TRAIN, LOGISTIC, seller_ids=())
 
 
-def test_untested_rows_and_declared_copies_add_no_training_weight(evidence):
+def test_training_weight_is_the_tested_rows_and_size_is_the_credited_rows(evidence):
     sketch, pilots = evidence
     untested = dataclasses.replace(sketch, counts=np.full(CLASS_COUNT, 32.0), credited_row_count=96)
     copied = dataclasses.replace(sketch, credited_row_count=sketch.credited_row_count // 8)
 
-    counts = [build_profile(x, pilots).class_row_counts.sum() for x in (sketch, untested, copied)]
+    profiles = [build_profile(x, pilots) for x in (sketch, untested, copied)]
 
-    assert counts == pytest.approx([sketch.counts.sum(), 96, sketch.counts.sum() // 8])
+    tested_count = sketch.counts.sum()
+    assert [x.class_row_counts.sum() for x in profiles] == [tested_count, 96, tested_count]
+    assert [x.row_count for x in profiles] == [tested_count, 96, tested_count // 8]

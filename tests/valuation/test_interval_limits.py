@@ -8,7 +8,7 @@ import pytest
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.simulation.sites import draw_buyer_site
 from lattice_exchange.valuation.types import TaskData
-from testing.cheating.fabrication import Records
+from testing.cheating.fabrication import Records, jitter_copies
 from testing.cheating.populations import Population
 from testing.in_process_market import (
     GaussianClasses,
@@ -30,6 +30,12 @@ def measure_seller_miss(records, task=TASK, reference=REFERENCE):
     return measure_interval_miss(quote.gain_interval, measure_task_gain(task, [records]))
 
 
+def quote_with_max_allowance(market, records, task):
+    sketch, pilots = market.simulate_evidence("clinic", records)
+    sketch = replace(sketch, credited_row_count=sketch.credited_row_count // 8)
+    return market.add_evidence(clinic=(sketch, pilots)).quote_task(task)
+
+
 def test_interval_holds_for_an_ordinary_seller():
     assert measure_seller_miss(draw_records(10_000, 10)) == 0
 
@@ -46,18 +52,26 @@ def test_interval_holds_for_a_seller_with_large_row_norms(defect):
     assert measure_seller_miss(Records(features, labels)) < MAX_MISS
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the allowance divides the weight")
 def test_duplicate_allowance_does_not_lower_a_sellers_weight_in_the_prediction():
     clean, (features, labels) = draw_records(4_000, 10), draw_records(10_000, 11)
     miscoded = Records(features, np.where(labels < 4, labels ^ 1, labels))
     market = InProcessMarket(REFERENCE).add_sellers(clean=clean)
-    sketch, pilots = market.simulate_evidence("miscoded", miscoded)
-    sketch = replace(sketch, credited_row_count=sketch.credited_row_count // 8)
 
-    quote = market.add_evidence(miscoded=(sketch, pilots)).quote_task(TASK)
+    quote = quote_with_max_allowance(market, miscoded, TASK)
 
     true_gain = measure_task_gain(TASK, [clean, miscoded])
     assert measure_interval_miss(quote.gain_interval, true_gain) < MAX_MISS
+
+
+def test_declared_duplicates_add_no_information_to_the_prediction():
+    classes = GaussianClasses(10, width=128, separation=2 / 128**0.5)
+    task = TaskData(*classes.draw_records(300, 2), *classes.draw_records(3_000, 3), ModelSpec())
+    market = InProcessMarket(classes.draw_records(2_000, 1))
+    records = jitter_copies(classes.draw_records(1_000, 11), 8_000, 0.1, market.rng)
+
+    quote = quote_with_max_allowance(market, records, task)
+
+    assert measure_interval_miss(quote.gain_interval, measure_task_gain(task, [records])) < MAX_MISS
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="AUROC is biased for a rare class")

@@ -19,7 +19,6 @@ def list_solo_prices(market, valuator):
     return [valuation.price_cents for valuation in valuations]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="extreme rows dominate the stacks")
 @pytest.mark.parametrize("deviation", [100, 1_000])
 def test_three_extreme_validation_rows_hardly_change_the_price(deviation):
     market = InProcessMarket(draw_records(600, 1)).add_sellers(clinic=draw_records(10_000, 10))
@@ -33,7 +32,6 @@ def test_three_extreme_validation_rows_hardly_change_the_price(deviation):
     assert quote.lines
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="only one seller is tried alone")
 def test_named_mix_is_sold_if_one_of_its_sellers_has_an_offer():
     sellers = {f"c{index}": draw_records(3_000, 10 + index) for index in range(8)}
     market, unsold_prices = InProcessMarket(REFERENCE, seed=2).add_sellers(**sellers), []
@@ -46,7 +44,6 @@ def test_named_mix_is_sold_if_one_of_its_sellers_has_an_offer():
     assert set(unsold_prices) == {0}
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="only the nearest sellers are priced")
 def test_empty_search_has_priced_the_sellers_beyond_the_nearest(monkeypatch):
     monkeypatch.setattr("lattice_exchange.valuation.valuator.NEAREST_COUNT", 2)
     features, labels = draw_records(1_800, 12)
@@ -66,7 +63,6 @@ def test_empty_search_has_priced_the_sellers_beyond_the_nearest(monkeypatch):
     assert [line.seller_id for line in quote.lines] == ["far"]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="priced mixes depend on the budget")
 def test_budget_of_the_cheapest_price_buys_a_mix():
     sellers = {
         f"c{index}": draw_records(3_000, 10 + index, [(3 * index // 2 + x) % 12 for x in range(6)])
@@ -83,12 +79,12 @@ def test_budget_of_the_cheapest_price_buys_a_mix():
         assert 0 < quote.price_cents <= budget_cents
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a near copy has a fixed distance")
 def test_only_copies_count_as_repeated_rows_if_classes_are_well_separated():
     classes = GaussianClasses(8, width=64, separation=0.2)
     classes.means += np.repeat(np.random.default_rng(1).normal(0, 5, (4, 64)), 2, axis=0)
+    # Under 100 training rows, the checks for the other defects do not run.
     reference, records, train, validation = map(
-        classes.draw_records, (240, 6_000, 160, 3_000), range(2, 6)
+        classes.draw_records, (240, 6_000, 80, 3_000), range(2, 6)
     )
     market = InProcessMarket(reference).add_sellers(clinic=records)
     copies = jitter_copies(validation.select_rows(slice(200)), 3_000, 0.2, market.rng)

@@ -19,7 +19,7 @@ from lattice_exchange.valuation.pricing.entitlement import NO_OWNERSHIP, Ownersh
 from lattice_exchange.valuation.pricing.offers import Offer, OfferBuilder
 from lattice_exchange.valuation.pricing.prices import round_figure
 from lattice_exchange.valuation.pricing.reserve import find_validation_defect, get_repeated_rows
-from lattice_exchange.valuation.pricing.search import NEAREST_COUNT, search_mixes
+from lattice_exchange.valuation.pricing.search import NEAREST_COUNT, SearchResult, search_mixes
 from lattice_exchange.valuation.result_cache import ResultCache
 from lattice_exchange.valuation.tasks.task import PreparedTask
 from lattice_exchange.valuation.types import Tariff, Valuation, ValuationRequest
@@ -87,13 +87,9 @@ class Valuator:
         return _add_omissions(valuation, builder, request, reasons, default_reason="no_gain")
 
     def _value_best_mix(self, builder: OfferBuilder, request: ValuationRequest) -> Valuation:
-        session, market = self.session, builder.market
+        market = builder.market
         reasons = builder.find_ineligible_sellers(request.seller_ids)
-        eligible_ids = set(request.seller_ids).difference(reasons)
-        nearest_ids = select_nearest_ids(
-            session.task, session.cache, market, eligible_ids, NEAREST_COUNT
-        )
-        result = search_mixes(builder, _get_profiles(market, nearest_ids), request)
+        result = self._search_by_distance(builder, set(request.seller_ids) - set(reasons), request)
         bias = result.selection_bias
         offer = builder.build_offer(result.shares, is_final=True)
         valuation = self._describe_offer(builder, offer, bias)
@@ -105,6 +101,24 @@ class Valuator:
         return _add_omissions(
             valuation, builder, request, reasons | result.reasons, default_reason="not_selected"
         )
+
+    def _search_by_distance(
+        self, builder: OfferBuilder, seller_ids: set[str], request: ValuationRequest
+    ) -> SearchResult:
+        """Search `NEAREST_COUNT` sellers at a time, nearest first, until a mix is affordable."""
+        task, cache, market = self.session.task, self.session.cache, builder.market
+        ranked_ids = select_nearest_ids(task, cache, market, seller_ids, len(seller_ids))
+        reasons: dict[str, str] = {}
+        prices = []
+        for start in range(0, len(ranked_ids), NEAREST_COUNT):
+            candidates = _get_profiles(market, ranked_ids[start : start + NEAREST_COUNT])
+            result = search_mixes(builder, candidates, request)
+            reasons |= result.reasons
+            if result.shares:
+                return replace(result, reasons=reasons)
+            if result.cheapest_price_cents is not None:
+                prices.append(result.cheapest_price_cents)
+        return SearchResult({}, 0, 0.0, reasons, min(prices, default=None))
 
     def _describe_offer(
         self, builder: OfferBuilder, offer: Offer | None, selection_bias: float = 0.0

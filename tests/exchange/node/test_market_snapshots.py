@@ -62,12 +62,11 @@ def test_random_changes_give_the_summary_and_nearest_sellers_of_a_full_build(cac
         assert market.summary == expected.summary
         assert sorted(market.seller_ids) == sorted(profiles)
         seller_ids = [key for key in profiles if random.random() < 0.8]
-        first_copies = {}
-        for profile in sorted(map(profiles.get, seller_ids), key=lambda p: p.listing_sequence):
-            if not profile.is_reference_copy:
-                group_id = expected.summary.original_ids.get(profile.seller_id, profile.seller_id)
-                first_copies.setdefault(group_id, profile)
-        originals = list(first_copies.values())
+        originals = [
+            profiles[key]
+            for key in seller_ids
+            if not profiles[key].is_reference_copy and key not in expected.summary.original_ids
+        ]
         originals.sort(key=lambda profile: (session.get_distance(profile), profile.seller_id))
         nearest_ids = select_nearest_ids(task, results, market, seller_ids, len(originals) - 1)
         assert nearest_ids == [profile.seller_id for profile in originals[:-1]]

@@ -33,6 +33,8 @@ PilotKind = Literal["solo", "joint", "outcome", "training_job"]
 
 LOG_PREFIX = "evidence/log/"
 MAX_ERASED_SHARE = 0.2
+# A table that has grown still matches a copy of at least this share of its rows.
+_MIN_COPIED_SHARE = 1 / 3
 _MAX_RECORD_ENTRY_COUNT = 256
 _BACKOFF_SECONDS = (0.02, 1.0)
 
@@ -133,6 +135,7 @@ class EvidenceStore:
         self.version = 0
         self.piloted_segment_ids: list[str] = []
         self._commitments: dict[str, CommitmentEntry] = {}
+        self._segment_sequences: dict[str, int] = {}
         self._pilots: dict[str, PilotEntry] = {}
         # By kind and first segment ID: (pilot ID, table ID).
         self._table_pilots: defaultdict[tuple[str, str], list[tuple[str, str]]] = defaultdict(list)
@@ -170,6 +173,19 @@ class EvidenceStore:
         """Return the credited size of a commitment, or 0 if it is not known yet."""
         commitment = self.find_commitment(commitment_id)
         return commitment.row_count if commitment else 0
+
+    def compute_enrollment_sequence(self, commitment_id: str) -> int:
+        """Return the enrollment rank of the segment that completes a commitment's oldest third.
+
+        Of two tables with the same records, the lower one is the original. Neither a later append
+        nor a small, older segment changes it.
+        """
+        erased_counts, row_count = self._estimate_erased_rows(commitment_id), 0.0
+        for segment_id in self._commitments[commitment_id].credited_segment_ids:
+            row_count += self.get_row_count(segment_id) - erased_counts.get(segment_id, 0)
+            if row_count >= _MIN_COPIED_SHARE * self.get_row_count(commitment_id):
+                break
+        return self._segment_sequences[segment_id]
 
     def compute_erased_share(self, earlier_id: str, commitment_id: str) -> float:
         """Return the share of the rows of `earlier_id` that `commitment_id` has erased since."""
@@ -382,6 +398,7 @@ class EvidenceStore:
     def _index_entry(self, entry: _Entry) -> None:
         match entry:
             case SketchEntry(commitment_id=segment_id):
+                self._segment_sequences.setdefault(segment_id, len(self._segment_sequences))
                 segments = (SegmentReference(segment_id, segment_id),)
                 self._commitments[segment_id] = CommitmentEntry(
                     segment_id, segments, entry.row_count

@@ -158,7 +158,7 @@ class ProfileCache:
             listing.seller_id,
             _hash_value(msgspec.structs.replace(commitment, commitment_id="")),
             pilot_ids,
-            listing.first_listing_sequence,
+            self._evidence.compute_enrollment_sequence(listing.commitment_id),
             prior.sample_id,
             _hash_value(list(map(self._evidence.get_pilot_entry, pilot_ids))),
         )

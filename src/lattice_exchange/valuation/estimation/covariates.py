@@ -168,11 +168,15 @@ def describe_mix(
     shares = _normalize_counts(pooled_counts, prior_count=1)
     seller_shares = _normalize_counts(mix.seller_masses.tolist())
     errors = _estimate_label_errors(task, mix, classifiers, rows.confident_error_rate)
-    overfitting = _predict_overfitting(task, counts.pooled, rows.informations, errors.random)
+    # Declared duplicates have weight in the loss, but add no information.
+    distinct_share = mix.distinct_share
+    overfitting = _predict_overfitting(
+        task, distinct_share * counts.pooled, distinct_share * rows.informations, errors.random
+    )
     capacity = _sum_products(shares, overfitting.interpolation.tolist())
     if task.model.kind == "mlp":
         weight_count = task.model.hidden_units * min(task.feature_count, _MAX_MEMORIZING_WIDTH)
-        capacity = weight_count / (weight_count + sum(pooled_counts))
+        capacity = weight_count / (weight_count + distinct_share * sum(pooled_counts))
         capacity /= 1 + task.model.l2_penalty / _HALF_CAPACITY_PENALTY
     log_weights = [*map(math.log, counts.loss_weights.tolist())]
     classes: dict[str, Sequence[float]] = {

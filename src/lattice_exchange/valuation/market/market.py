@@ -9,7 +9,11 @@ import numpy as np
 from lattice_exchange.protocol.arrays import IntArray
 from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.market.profile_blocks import ProfileBlock, split_into_blocks
-from lattice_exchange.valuation.statistics.clones import find_copy_pairs, group_clones
+from lattice_exchange.valuation.statistics.clones import (
+    find_copy_pairs,
+    group_clones,
+    has_mostly_shared_classes,
+)
 from lattice_exchange.valuation.statistics.fingerprints import MomentEstimates
 
 CopyPairs = frozenset[tuple[str, str]]
@@ -91,8 +95,18 @@ def update_copy_pairs(
 def summarize_market(blocks: Sequence[ProfileBlock], copy_pairs: CopyPairs) -> MarketSummary:
     """Group the copies, and decode the pilots that are evidence."""
     sequences = (sequence for block in blocks for sequence in block.listing_sequences)
+    class_counts = (counts for block in blocks for counts in block.means.counts.T)
+    seller_ids = _list_seller_ids(blocks)
+    sequences_by_id = dict(zip(seller_ids, sequences, strict=True))
+    counts_by_id = dict(zip(seller_ids, class_counts, strict=True))
+    ordered_pairs = (sorted(pair, key=sequences_by_id.__getitem__) for pair in copy_pairs)
     original_ids = group_clones(
-        copy_pairs, dict(zip(_list_seller_ids(blocks), sequences, strict=True))
+        (
+            (earlier_id, later_id)
+            for earlier_id, later_id in ordered_pairs
+            if has_mostly_shared_classes(counts_by_id[later_id], counts_by_id[earlier_id])
+        ),
+        sequences_by_id,
     )
     reference_copy_ids = frozenset[str]().union(*(block.reference_copy_ids for block in blocks))
     return MarketSummary(

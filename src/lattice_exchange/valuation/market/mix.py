@@ -61,6 +61,13 @@ class Mix:
         pairs = zip(self.profiles, self.row_weights, strict=True)
         return np.array([profile.moments.row_count * weight for profile, weight in pairs])
 
+    @cached_property
+    def distinct_share(self) -> float:
+        """Kish's effective sample size over the row count, if every duplicate allowance is used."""
+        squared_weight = sum(x.moments.row_count**2 / max(x.row_count, 1) for x in self.profiles)
+        row_count = self.seller_row_count + self.buyer_row_count
+        return row_count / (squared_weight + self.buyer_row_count)
+
     @property
     def buyer_mass(self) -> float:
         """The buyer's summed row weight."""

@@ -45,7 +45,8 @@ class SellerProfile:
         row_count: The audited size.
         fingerprint: The moments before shrinkage, for clone detection.
         is_reference_copy: Whether the table was made from the public reference set.
-        class_row_counts: The tested counts, less declared duplicates. They sum to `row_count`.
+        class_row_counts: The tested counts. Training weights every row, so unlike `row_count`
+            they are not discounted by the duplicate allowance.
         sketch_noise: The deviation of the privacy noise in a covariance entry of a typical row's
             class.
         sketch_error_rate: The share of the sketch's Gaussians that the linear teacher mislabels.
@@ -104,7 +105,7 @@ def build_seller_profile(
     teachers = build_teachers(moments, weights, seller_pilots)
     sketch_model = train_sketch_model(context, noisy)
     linear_models = [sketch_model, *filter(None, [seller_pilots.linear])]
-    class_row_counts = sketch.counts * (sketch.credited_row_count / sketch.counts.sum())
+    class_row_counts = sketch.counts.astype(np.float64)
     return SellerProfile(
         seller_id=seller_id,
         commitment_id=commitment_id,

@@ -9,7 +9,6 @@ import numpy as np
 from lattice_exchange.models.kernels import normalize_logits
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.estimation.estimator import Estimate
-from lattice_exchange.valuation.estimation.nearest import find_later_copies
 from lattice_exchange.valuation.estimation.scores import rank_in_histograms
 from lattice_exchange.valuation.estimation.session import EstimatedMix, TaskSession
 from lattice_exchange.valuation.estimation.task_fusion import Fusion, TaskFusion
@@ -100,7 +99,7 @@ class OfferBuilder:
         summary, purchased_ids = self.market.summary, self.entitlement.profiles.keys()
         named_ids = set(seller_ids)
         ids_by_reason = {
-            "duplicate": find_later_copies(summary, named_ids | purchased_ids),
+            "duplicate": set(summary.original_ids),
             "public_data": summary.reference_copy_ids,
             "already_purchased": {x for x in named_ids & purchased_ids if not self._is_resold(x)},
         }
@@ -140,17 +139,21 @@ class OfferBuilder:
             return {named[0].seller_id: 1.0} if self._is_worth_selling(named) else {}
         eligible = list(filter(self._passes_solo_test, named))
         players = named if self._are_complementary(named, eligible) else eligible
-        if len(players) < 2:
-            return {profile.seller_id: 1.0 for profile in players}
-        fusion = self.session.fusion
-        terms = [self.get_added_terms(_get_priced_profile(profile)) for profile in players]
-        values = compute_shapley_values(self.base_terms, terms, partial(_score_coalition, fusion))
+        values: FloatArray = np.ones(len(players))
+        if len(players) > 1:
+            score_coalition = partial(_score_coalition, self.session.fusion)
+            terms = [self.get_added_terms(_get_priced_profile(profile)) for profile in players]
+            values = compute_shapley_values(self.base_terms, terms, score_coalition)
         rounded = {p.seller_id: round(float(v), 2) for p, v in zip(players, values, strict=True)}
         positive = {seller_id: value for seller_id, value in rounded.items() if value > 0}
         # Each seller adds fitted weights, whose optimism can exceed a small margin.
         if self._is_worth_selling([x for x in players if x.seller_id in positive]):
             return positive
-        return {players[int(values.argmax())].seller_id: 1.0}
+        if len(named) < 2:
+            return {}
+        # An empty quote states `no_gain` for each seller, so each is tried alone.
+        ranked = sorted(named, key=lambda profile: -rounded.get(profile.seller_id, -np.inf))
+        return next(filter(None, (self.compute_shares([profile]) for profile in ranked)), {})
 
     def build_offer(self, shares: Mapping[str, float], *, is_final: bool = False) -> Offer | None:
         """Price the sellers in `shares`, or return None if they add nothing to the entitlement.

@@ -7,7 +7,7 @@ only a few finalists get an estimate and a price.
 import functools
 import math
 from collections.abc import Iterable, Sequence
-from dataclasses import astuple, dataclass
+from dataclasses import astuple, dataclass, replace
 
 import numpy as np
 
@@ -47,14 +47,17 @@ class SearchResult:
         shares: Of the chosen sellers. Empty if no affordable mix gains anything.
         selection_bias: The points of their gain that the choice owes to chance.
         reasons: `no_gain` or `over_budget`, for the sellers that were priced alone and are so.
-        cheapest_price_cents: The least price over the budget that the search saw.
+        cheapest_price_cents: Without `shares`, the least price that the search saw and that the
+            same search can obtain as its budget.
+        excess_prices: The prices, in cents, of the offers that exceeded the budget.
     """
 
     shares: dict[str, float]
     price_cents: int
     selection_bias: float
     reasons: dict[str, str]
-    cheapest_price_cents: int | None
+    cheapest_price_cents: int | None = None
+    excess_prices: tuple[int, ...] = ()
 
 
 @dataclass(frozen=True)
@@ -69,10 +72,16 @@ def search_mixes(
     builder: OfferBuilder, candidates: Sequence[SellerProfile], request: ValuationRequest
 ) -> SearchResult:
     """Choose among `candidates`. A budget that covers the best mix does not change the result."""
-    best = _search_within_budget(builder, candidates, request, math.inf)
+    run_search = functools.partial(_search_within_budget, builder, candidates, request)
+    best = run_search(math.inf)
     if request.budget_cents is None or best.price_cents <= request.budget_cents:
         return best
-    return _search_within_budget(builder, candidates, request, request.budget_cents)
+    if (result := run_search(request.budget_cents)).shares:
+        return result
+    # The proposals depend on the budget, so a search with another one may miss a mix of this one.
+    prices = sorted({price for price in result.excess_prices if price < best.price_cents})
+    cheapest_cents = next((price for price in prices if run_search(price).shares), best.price_cents)
+    return replace(result, cheapest_price_cents=cheapest_cents)
 
 
 def _search_within_budget(
@@ -102,9 +111,7 @@ def _search_within_budget(
             selection.add_mix([profile])
     finalists = list(selection.finalists.values())
     if not finalists:
-        return SearchResult(
-            {}, 0, 0.0, selection.reasons, min(selection.excess_prices, default=None)
-        )
+        return SearchResult({}, 0, 0.0, selection.reasons, None, tuple(selection.excess_prices))
     row_values = np.array([finalist.row_values for finalist in finalists], np.float32)
     best = max(finalists, key=lambda finalist: finalist.objective)
     return SearchResult(
@@ -112,7 +119,6 @@ def _search_within_budget(
         best.price_cents,
         estimate_selection_bias(row_values, session.task.scorer.row_weights),
         selection.reasons,
-        None,
     )
 
 

@@ -24,6 +24,8 @@ from lattice_exchange.valuation.statistics.sketch import NoisyMoments
 
 # The disagreement must be this many standard deviations below that of independent samples.
 _MIN_SIGNIFICANCE = 5.0
+# The same for the reference set, with which each table is compared only once.
+_MIN_REFERENCE_SIGNIFICANCE = 3.5
 # Tables that share less than about half of their records are different tables.
 _MAX_SAMPLING_RATIO = 0.5
 # The covariances of a categorical feature only repeat its means, so they may confirm nothing weaker
@@ -71,6 +73,11 @@ def group_clones(
     return original_ids
 
 
+def has_mostly_shared_classes(class_counts: FloatArray, original_counts: FloatArray) -> bool:
+    """Return whether most rows are in the original's classes, which alone `are_copies` compares."""
+    return bool(2 * class_counts[original_counts > 0].sum() >= class_counts.sum())
+
+
 def are_copies(first: Fingerprint, second: Fingerprint) -> bool:
     """Return whether two tables agree better than independent samples of one population."""
     means = MomentDifferences.from_estimates(first.means, second.means)
@@ -93,7 +100,7 @@ def is_reference_copy(fingerprint: Fingerprint, reference: ClassMoments) -> bool
     """Return whether a table agrees with the reference set better than an independent sample.
 
     The reference set is small, so an unshifted copy has a noisy sketch, and less evidence is
-    required for it.
+    required of a table that exceeds it in no class.
     """
     zeros = np.zeros(len(reference.counts))
     exact = NoisyMoments(reference.counts, reference.means, reference.covariances, zeros, zeros)
@@ -105,7 +112,14 @@ def is_reference_copy(fingerprint: Fingerprint, reference: ClassMoments) -> bool
         covariances=replace(fingerprint.covariances, sampling_variances=zeros[:, None]),
     )
     means = MomentDifferences.from_estimates(table.means, source.means)
-    return bool(_is_similar(*means.compute_ratios())[0]) or are_copies(table, source)
+    # An independent table does have its own sampling error, and privacy noise can hide both.
+    (ratio,), (precision,) = MomentDifferences.from_estimates(
+        fingerprint.means, source.means
+    ).compute_ratios()
+    (is_similar,) = _is_similar(*means.compute_ratios())
+    if (fingerprint.means.counts > source.means.counts).any():
+        is_similar &= (1 - ratio) * precision**0.5 > _MIN_REFERENCE_SIGNIFICANCE
+    return bool(is_similar) or are_copies(table, source)
 
 
 def _compute_mean_ratios(means: MomentDifferences) -> list[tuple[FloatArray, FloatArray]]:
