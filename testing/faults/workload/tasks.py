@@ -60,7 +60,7 @@ class TaskSupply:
         self._task_counts[buyer_id] += 1
         task_number = self._task_counts[buyer_id]
         is_joined = (
-            buyer_id == self._context.roles.funded_buyer_ids[0] and buyer_id in self.requests
+            buyer_id in self.requests and buyer_id == self._context.roles.funded_buyer_ids[0]
         )
         builds_on = self.requests[buyer_id][0].task_id if is_joined else None
         task = await asyncio.to_thread(self._upload_task, buyer_id, model, task_number, builds_on)
