@@ -213,7 +213,7 @@ def test_float_record_ids_with_gaps_keep_their_digits():
     assert table.record_ids.tolist() == ["410000000000", "(missing)"]
 
 
-@pytest.mark.parametrize("placeholder", ["None", "none", "NAN", "Unknown", "-"])
+@pytest.mark.parametrize("placeholder", ["None", "none", "NAN", "Unknown", "-", "#NAME?"])
 def test_placeholder_is_no_id(placeholder):
     table = read_table(build_frame(2, record_id=["r", placeholder]), columns=COLUMNS)
 

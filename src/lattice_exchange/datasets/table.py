@@ -25,9 +25,10 @@ MISSING_CATEGORY = "(missing)"
 MISSING_VALUE_SPELLINGS = ("", "NA", "N/A", "n/a", "#N/A", "NULL", "null", "\\N", "<NA>")
 _MISSING_LABELS = (*MISSING_VALUE_SPELLINGS, "nan", "NaN", "#DIV/0!", "#REF!", "#VALUE!")
 # These can name a class. As an ID, each would unite all the rows that lack one.
+_ID_PLACEHOLDERS = ("none", "unknown", "missing", "-", "?", ".", "#NAME?", "#NUM!", "#NULL!")
 _MISSING_IDS = [
     spell(text)
-    for text in (*_MISSING_LABELS, MISSING_CATEGORY, "none", "unknown", "missing", "-", "?", ".")
+    for text in (*_MISSING_LABELS, MISSING_CATEGORY, *_ID_PLACEHOLDERS)
     for spell in (str, str.lower, str.upper, str.capitalize)
 ]
 _EXPONENT_FORM_PATTERN = re.compile(r"[+-]?\d(?:[.,](\d+))?[eE]\+(\d{1,3})")
