@@ -1,8 +1,12 @@
 """Restarts of all three replicas, after which the set must recover without an operator."""
 
+import time
+
+from bson import Int64, Timestamp
 from pymongo import MongoClient
 
 from lattice_exchange.store.mongodb_client import DATABASE_NAME, build_client_options
+from lattice_exchange.store.replication.config import load_replica_config
 from lattice_exchange.store.replication.installation import locate_mongod
 from lattice_exchange.store.replication.provisioning import provision_replica_set
 from testing.replica_set import REPLICA_INDEXES, create_loopback_endpoints
@@ -97,3 +101,25 @@ def test_set_recovers_after_two_servers_stop_crashing_on_intact_files(
 
     assert_set_recovers(replica_set)
     assert count_quarantines() == initial_count
+
+
+def test_set_recovers_with_a_log_that_is_over_a_year_ahead(replica_set):
+    """A wrong time source leaves such a log. This test comes last, because the log stays ahead."""
+    leader = replica_set.wait_for_primary()
+    future_time = Timestamp(int(time.time()) + 400 * 86_400, 1)
+    config = load_replica_config(replica_set.files.replica_config_files[leader])
+    options = {"directConnection": True, **build_client_options(config.tls)}
+    with (
+        MongoClient(config.endpoint.database_address, **options) as client,
+        client.start_session() as session,
+    ):
+        signature = {"hash": bytes(20), "keyId": Int64(0)}
+        session.advance_cluster_time({"clusterTime": future_time, "signature": signature})
+        client.admin.command("ping", session=session)
+    replica_set.write_documents()
+    assert replica_set.get_oplog_bounds()[1] > future_time
+    replica_set.kill_all()
+
+    replica_set.start_replicas(*REPLICA_INDEXES)
+
+    assert_set_recovers(replica_set)
