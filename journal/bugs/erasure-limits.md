@@ -5,7 +5,7 @@
 | Symptom | Cause | Outcome |
 | --- | --- | --- |
 | 88 of 500,000 bfloat16 copies escaped `erase` | The rounding moved them out of all six cells | Fixed for newly added records: the last token is taken from features that are already rounded to bfloat16. `benchmarks.seller.identity` now misses 0 of 500,000 Gaussian rows. Test: `test_no_bfloat16_copy_escapes_an_erasure` |
-| One shared image united two patients | It looks like a corrected ID | `add` now refuses it in an otherwise new file, and in a cumulative one that lacks the first patient's other records. Test: `test_image_of_another_patient_in_a_new_file_links_neither`. If the patient has no other record, or in a partial re-export, both cases are the same file, so it stays open |
+| One shared image united two patients | It looks like a corrected ID | `add` now refuses it in an otherwise new file, and in a re-export that lacks the first patient's other records. Test: `test_image_of_another_patient_in_a_new_file_links_neither`. If the patient has no other record, or the file is a short list of changes, both cases are the same file, so it stays open |
 | A restored machine forgot an offline erasure | Nothing outside the machine saw it | No fix is possible without a `checkpoint_file` on other storage |
 | The upgrade does not complete 0.1.0's erasures | Format 1 did not record whether a patient or only their records were erased | Open. A guess would destroy records that were not named |
 | An erased class of under 129 records keeps its weight | The erased counts are private, with that much room | Open. A smaller room costs privacy budget |

@@ -16,7 +16,8 @@ The first version verified only 16 records for each token. With a column that is
 12,000 rounded copies, where 0.2.0 had dropped 785 distinct records. The further records of a token are now matched by
 their table rows. Scaling such a column by its range failed too: a tester put -9999 in 5 of 6,000 rows, whose table rows are
 also equal. New scalings therefore compress each row's outliers. An export splits the stored records that only the old scaling
-took for one. Where nothing shows which of them was erased, all stay blocked.
+took for one. That first stored about 80 of 6,000 records twice, so a row is now looked up among its patient's records first.
+Where nothing shows which of them was erased, all stay blocked.
 
 Taking the scaling from the public transform was rejected, because the exchange could then make distinct records merge. The
 transform can now only keep a rounded copy from being recognized, and never an exact one.

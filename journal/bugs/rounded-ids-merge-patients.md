@@ -13,7 +13,7 @@ Existing directories may hold such merges. The conversion rebuilds which ID repl
 and gives IDs that shared a replacement separate *owners*. An erasure follows owners. The budget stays shared until a
 file names several owners. Splitting the budget at once was rejected: two true misspellings of one patient look the same,
 and would have got a second budget. A tester found that such a true merge could not be restored, so `--merge-patients` now
-unites the owners, and an erasure blocks new records of the whole unit until it is split.
+unites the owners, and an erasure blocks new records under the replacing ID.
 
 The same rule had a second gap: erasing a patient destroyed a record that a later export had moved to someone else. A move
 now removes the former ID from the record.

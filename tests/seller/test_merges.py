@@ -60,7 +60,7 @@ def test_clinic_decides_whether_several_patients_are_one(state, merges_patients,
 def test_base_62_ids_are_different_patients(state):
     assert add_selection(state, INDICES[:60], patients=BASE_62_IDS[:60]).record_count == 60
 
-    add_selection(state, [60, 61], patients=BASE_62_IDS[60:])
+    add_selection(state, [60, 61], {"has_exact_ids": True}, patients=BASE_62_IDS[60:])
 
     assert list_budget_ids(state)[60:] == [2, 2]
     assert erase_selection(state, patient_ids=["0015eQxa", "0015eQxZ"]).erased_count == 2
@@ -179,12 +179,59 @@ def test_rare_missing_value_code_merges_no_records(state):
     assert erase_selection(state, patient_ids=["0"]).erased_count == 1
 
 
-def test_cumulative_export_with_one_image_of_an_erased_patient_is_refused(state):
-    add_selection(state, [0, 1, 2, 3], patients=list("AABC"))
+@pytest.mark.parametrize("patient_ids", ["AABC", "AABCDEFGH"])
+def test_reexport_with_one_image_of_an_erased_patient_is_refused(state, patient_ids):
+    add_selection(state, np.arange(len(patient_ids)), patients=list(patient_ids))
     erase_selection(state, patient_ids=["A"])
 
     with pytest.raises(LatticeError, match="two patients share the image"):
         add_selection(state, [2, 3, 0], patients=list("BCB"))
+
+
+def test_correct_export_undoes_the_link_of_a_mistyped_id(state):
+    add_selection(state, [0, 1], patients=["P-12", "P-21"])
+    release_counts(state, 1)
+    add_selection(state, [0, 1], patients=["P-21", "P-21"])
+
+    report = add_selection(state, [0, 1], patients=["P-12", "P-21"])
+
+    assert ("separate patients" in report.warnings[0], list_budget_ids(state)) == (True, [1, 1])
+    for patient_id in ("P-12", "P-21"):
+        assert erase_selection(state, patient_ids=[patient_id], is_dry_run=True).erased_count == 1
+
+
+def test_concatenated_exports_keep_a_correction(state):
+    add_selection(state, [0, 1], {"max_records_per_patient": 4}, patients=list("AA"))
+    add_selection(state, [1, 2], patients=list("BB"))
+
+    add_selection(state, [0, 1, 1, 2, 3], patients=list("AABBC"))
+
+    assert erase_selection(state, patient_ids=["B"]).erased_count == 3
+
+
+def test_choice_of_exact_ids_applies_to_one_file(state):
+    add_selection(state, [0, 1, 2], {"has_exact_ids": True}, patients=["ab", "AB", "007"])
+
+    with pytest.raises(LatticeError, match="--normalized-ids"):
+        add_selection(state, [3], patients=["7"])
+
+
+def test_corrected_id_is_a_decision_that_a_restore_can_lose(state):
+    add_selection(state, [0], patients=["A"])
+
+    add_selection(state, [0], patients=["B"])
+
+    assert state.get_settings().decision_count == 1
+
+
+def test_renumbering_links_two_patients_who_share_an_image(state):
+    add_selection(state, [0, 1, 0, 2], patients=list("AABB"))
+
+    add_selection(state, [0, 1, 0, 2], patients=list("XXYY"))
+    erase_selection(state, patient_ids=["B"])
+
+    assert list_stored_indices(state) == [1]
+    assert add_selection(state, [3, 4], patients=list("YZ")).erased_count == 1
 
 
 def test_moved_record_is_not_erased_with_its_former_patient(state):

@@ -18,6 +18,7 @@ from tests.seller.write_format_2_directories import (
     INCOMPLETE_FEATURES,
     INDICES,
     MISREAD_IDS,
+    OUTLIER_FEATURES,
     UNSCALED_FEATURES,
     add_unscaled_records,
 )
@@ -33,10 +34,13 @@ def open_directory(tmp_path):
 
 
 def test_erasure_does_not_follow_a_rounded_id(open_directory):
-    report = erase_selection(open_directory("rounded_ids"), patient_ids=["1003"])
+    state = open_directory("rounded_ids")
+
+    report = erase_selection(state, patient_ids=["1003"])
 
     assert report.erased_count == 2
     assert report.warnings[0].startswith("38 records stay stored")
+    assert add_selection(state, [150, 151], patients=["1004", "new"]).erased_count == 0
 
 
 def test_exact_export_separates_the_patients_of_a_rounded_id(open_directory):
@@ -120,6 +124,14 @@ def test_export_separates_records_that_share_a_missing_value_code(open_directory
         ).record_count
         == 1
     )
+
+
+def test_records_that_share_some_tokens_are_not_stored_twice(open_directory):
+    state = open_directory("moderate_outliers")
+
+    report = add_selection(state, INDICES, features=OUTLIER_FEATURES, patients=INDICES)
+
+    assert (report.known_count, report.linked_count) == (200, 0)
 
 
 def test_erased_record_with_a_common_token_stays_blocked(open_directory):

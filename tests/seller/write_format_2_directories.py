@@ -32,6 +32,8 @@ UNSCALED_FEATURES = np.hstack([FEATURES[:, :-1], 20_000 + 500 * FEATURES[:, -1:]
 UNSCALED_SCHEMA = build_schema(UNSCALED_FEATURES, LABELS)
 INCOMPLETE_FEATURES = FEATURES.copy()
 INCOMPLETE_FEATURES[::20, 3] = -9_999
+OUTLIER_FEATURES = FEATURES[:200].copy()
+OUTLIER_FEATURES[::3, 3] = -120
 MISREAD_IDS = {str(2**63 + 1): str(1 - 2**63), "Müller": "MÃ¼ller", str(2**63 + 2): str(2 - 2**63)}
 
 
@@ -75,6 +77,10 @@ def write_missing_values(state):
     add_selection(state, INDICES, features=INCOMPLETE_FEATURES[:200], patients=INDICES)
 
 
+def write_moderate_outliers(state):
+    add_selection(state, INDICES, features=OUTLIER_FEATURES, patients=INDICES)
+
+
 def write_erased_missing_value(state):
     add_selection(state, INDICES, features=INCOMPLETE_FEATURES[:200])
     erase_selection(state, sources=[write_selection(state, [0], features=INCOMPLETE_FEATURES[:1])])
@@ -90,6 +96,7 @@ def write_archive(path):
             write_misread_ids,
             write_merged_charts,
             write_missing_values,
+            write_moderate_outliers,
             write_erased_missing_value,
         ):
             name = f"{write_state.__name__.removeprefix('write_')}/data"

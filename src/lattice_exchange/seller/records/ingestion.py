@@ -221,6 +221,9 @@ class _Ingestion:
             Accountant(state).get_checkpoint().answered_round_count,
         )
         with commit_index(store, self._index, is_erasure=self._is_erasure):
+            if self.report.linked_count and not self._is_erasure:
+                with state.edit_settings() as settings:  # A restore must not lose the links unseen.
+                    settings.decision_count += 1
             for changed in self._batches:
                 stored = state.get_batch(changed.batch_id)
                 if stored.max_records_per_patient != changed.max_records_per_patient:
@@ -280,6 +283,13 @@ class _Ingestion:
         old_units = index.metadata["patient"].copy()
         if self._options.merges_patients is False and patients.any():
             patients[:] = np.where(matches.patients != NO_PATIENT, matches.patients, patients)
+        if self._options.merges_patients is None and (
+            count := patient_links.unlink_patients(index, self._records.identities, matches)
+        ):
+            self.report.warnings.append(
+                f"{count} patient IDs that an earlier file had replaced are separate patients "
+                "again, because this file has both IDs. If it is outdated, add the newer one again"
+            )
         patient_links.separate_owners(index, patients, self._batches)
         separate_units, old_patients = index.metadata["patient"].copy(), index.patients.copy()
         units = patient_links.link_patients(index, patients, matches)
@@ -313,7 +323,9 @@ class _Ingestion:
         first_indices = find_first_indices(keys, keys)
         is_first = first_indices == np.arange(len(keys))
         row_indices = self._matches.row_indices.copy()
-        is_erased = np.isin(units, index.find_units(index.list_erased_patients()))
+        patients = identities["patient"] if identities["patient"].any() else self._matches.patients
+        erased_ids = index.list_erased_patients()
+        is_erased = np.isin(patients, np.append(erased_ids, index.find_units(erased_ids)))
         is_erased |= row_indices == ERASED_ROW
         is_new = is_first & ~is_erased & (row_indices == DROPPED_ROW)
         batches = [*self._batches, self._batch]

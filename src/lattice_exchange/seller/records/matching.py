@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
+from itertools import product
 
 import numpy as np
 
@@ -123,6 +124,11 @@ def match_records(
         row_indices[is_known] = known["row_index"][entry_indices[is_known]]
         patients = _find_latest_ids(known, entry_indices, "patient")
         patients[is_own] = identities["patient"][is_own]
+        rows, former_indices = _find_former_copies(identities, is_known & ~is_own, patients, known)
+        row_indices[rows], patients[rows] = (
+            known["row_index"][former_indices],
+            known["patient"][former_indices],
+        )
     if is_known.any() and identities["record_id"].any():
         _require_stable_record_ids(records, has_known_features, known, stored_rows)
     return Matches(is_known, row_indices, patients, has_known_tokens)
@@ -186,6 +192,28 @@ def _find_latest_ids(known: Entries, entry_indices: IntArray, role: IdRole) -> K
     return ids
 
 
+def _find_former_copies(
+    identities: Entries, is_renamed: BoolArray, stored_patients: Keys, known: Entries
+) -> tuple[IntArray, IntArray]:
+    """Return the renamed rows of a shared image, and the entry of each one's own copy.
+
+    The patient's other records show which former ID that copy has.
+    """
+    rows = np.flatnonzero(is_renamed & (identities["patient"] != NO_PATIENT))
+    fingerprints, patients = identities["fingerprint"][rows], identities["patient"][rows]
+    is_shared = np.isin(fingerprints, fingerprints[rank_within_groups(fingerprints) > 0])
+    former_ids = look_up(
+        patients[is_shared],
+        patients[~is_shared],
+        stored_patients[rows[~is_shared]],
+        patients[is_shared],
+    )
+    indices = find_first_indices(
+        combine_keys(fingerprints[is_shared], former_ids), _get_owner_keys(known)
+    )
+    return rows[is_shared][indices >= 0], indices[indices >= 0]
+
+
 def _find_verified_indices(
     queries: Keys,
     keys: Keys,
@@ -209,28 +237,28 @@ def _find_verified_indices(
 def _match_tokens(
     entry_indices: IntArray, tokens: Keys, records: FileRecords, known: Entries, stored_rows: Rows
 ) -> BoolArray:
-    """Match the remaining rows by `tokens`, and then by those among their patient's records.
+    """Match the remaining rows by `tokens`, among their patient's records and then among all.
 
     Returns:
         Which entries have a queried token that too many share to verify them all.
     """
     has_common_token = np.zeros(len(known), bool)
     patients = records.identities["patient"]
-    for column in range(TOKEN_COUNT if len(known) else 0):
+    scopes = (True, False) if patients.any() else (False,)
+    for is_by_patient, column in product(scopes, range(TOKEN_COUNT if len(known) else 0)):
         queries, keys = tokens[:, column], known["tokens"][:, column]
         verify_pairs = partial(_verify_token_matches, queries, records, known, stored_rows)
+        if is_by_patient:
+            queries, keys = combine_keys(queries, patients), combine_keys(keys, known["patient"])
         indices = np.flatnonzero(entry_indices < 0)
-        indices = indices[find_first_indices(queries[indices], keys) >= 0]
         entry_indices[indices] = _find_verified_indices(queries, keys, indices, verify_pairs)
-        if not len(indices := indices[entry_indices[indices] < 0]):
-            continue
-        candidates = np.flatnonzero(find_first_indices(keys, queries[indices]) >= 0)
+        open_queries = queries[entry_indices < 0]
+        candidates = np.flatnonzero(
+            np.isin(keys, open_queries[find_first_indices(open_queries, keys) >= 0])
+        )
         has_common_token[
             candidates[rank_within_groups(keys[candidates]) >= _MAX_CANDIDATE_COUNT]
         ] = True
-        if len(indices := indices[patients[indices] != NO_PATIENT]):
-            queries, keys = combine_keys(queries, patients), combine_keys(keys, known["patient"])
-            entry_indices[indices] = _find_verified_indices(queries, keys, indices, verify_pairs)
     return has_common_token
 
 

@@ -63,8 +63,40 @@ def link_patients(index: RecordIndex, patients: Keys, matches: Matches) -> Keys:
     return units
 
 
+def unlink_patients(index: RecordIndex, file_identities: Entries, matches: Matches) -> int:
+    """Give linked IDs their own owners if a file shows each with stored records of its own.
+
+    Returns:
+        The number of IDs that get a new owner.
+    """
+    entries = index.patients
+    linked = entries[
+        np.isin(entries["owner"], entries["owner"][entries["owner"] != entries["patient"]])
+    ]
+    patients = file_identities["patient"]
+    shown = file_identities[(matches.patients == patients) & np.isin(patients, linked["patient"])]
+    owners = look_up(shown["patient"], linked["patient"], linked["owner"], shown["patient"])
+
+    def list_owners_with_several_ids(keys: Keys) -> Keys:
+        selected: Keys = owners[
+            shown["patient"] != shown["patient"][find_first_indices(keys, keys)]
+        ]
+        return selected
+
+    is_split = np.isin(owners, list_owners_with_several_ids(owners))
+    # One record under both IDs, as in concatenated exports, supports the link.
+    is_split &= ~np.isin(
+        owners, list_owners_with_several_ids(combine_keys(owners, shown["fingerprint"]))
+    )
+    is_unlinked = np.isin(entries["patient"], shown["patient"][is_split]) & (
+        entries["owner"] != entries["patient"]
+    )
+    entries["owner"][is_unlinked] = entries["patient"][is_unlinked]
+    return int(is_unlinked.sum())
+
+
 def separate_owners(index: RecordIndex, patients: Keys, batches: Sequence[Batch]) -> None:
-    """Split each unit that an earlier format merged, if `patients` name several of its owners."""
+    """Split each unit of which `patients` name several owners."""
     entries, identities, metadata = index.patients, index.identities, index.metadata
     if (entries["owner"] == entries["unit"]).all():
         return
@@ -82,9 +114,11 @@ def separate_owners(index: RecordIndex, patients: Keys, batches: Sequence[Batch]
     rows = stored["row_index"]
     owners = look_up(stored["patient"], moved["patient"], moved["owner"], stored["patient"])
     entries["unit"][is_moved], metadata["patient"][rows] = moved["owner"], owners
-    # Only the merge withheld an owner of one ID. `merge_budgets` applies its limit again.
-    rows = rows[~np.isin(owners, moved["owner"][moved["owner"] != moved["patient"]])]
-    metadata["budget_batch_id"][rows] = _find_source_batch_ids(rows, batches)
+    # Only the merge withheld a patient who now has one ID.
+    units = np.setdiff1d(
+        named["owner"][is_split], entries["unit"][entries["unit"] != entries["patient"]]
+    )
+    _reset_budgets(metadata, np.flatnonzero(np.isin(metadata["patient"], units)), batches)
 
 
 def require_few_unions(index: RecordIndex, old_units: Keys, row_indices: IntArray) -> None:
@@ -122,18 +156,20 @@ def require_reexport(
 ) -> None:
     """Refuse a correction whose only evidence may be an image that two patients share.
 
-    That is so in an otherwise new file, and in a cumulative one that lacks the ID's other records.
+    That is so in an otherwise new file, and in one that lacks the ID's other records, if it is
+    cumulative or leaves other IDs unchanged.
     """
     if not len(corrected_ids):
         return
     known, doubtful_ids = index.identities, corrected_ids[:0]
     shown_count = len(np.unique(matches.row_indices[matches.row_indices >= 0]))
-    if (
-        matches.is_known.mean() < _MIN_REEXPORTED_SHARE
-        and not (matches.patients == file_identities["patient"]).any()
-    ):
+    has_unchanged_ids = (matches.patients == file_identities["patient"]).any()
+    if matches.is_known.mean() < _MIN_REEXPORTED_SHARE and not has_unchanged_ids:
         doubtful_ids = corrected_ids
-    elif shown_count > _CUMULATIVE_SHARE * (index.metadata["label"] != NO_LABEL).sum():
+    elif (
+        has_unchanged_ids
+        or shown_count > _CUMULATIVE_SHARE * (index.metadata["label"] != NO_LABEL).sum()
+    ):
         is_absent = find_first_indices(known["fingerprint"], file_identities["fingerprint"]) < 0
         doubtful_ids = np.intersect1d(corrected_ids, known["patient"][is_absent])
     if (is_refused := np.isin(matches.patients, doubtful_ids)).any():
@@ -271,7 +307,12 @@ def assign_budgets(metadata: Entries, units: Keys, batches: Sequence[Batch]) -> 
 def reassign_budgets(metadata: Entries, batches: Sequence[Batch], forgotten_ids: set[int]) -> None:
     """Move the later records of the patients of forgotten batches to their next batch's budget."""
     is_orphaned = np.isin(metadata["budget_batch_id"], list(forgotten_ids))
-    rows = np.flatnonzero(is_orphaned & (metadata["patient"] != NO_PATIENT))
+    _reset_budgets(
+        metadata, np.flatnonzero(is_orphaned & (metadata["patient"] != NO_PATIENT)), batches
+    )
+
+
+def _reset_budgets(metadata: Entries, rows: IntArray, batches: Sequence[Batch]) -> None:
     units, batch_ids = metadata["patient"][rows], _find_source_batch_ids(rows, batches)
     budget_ids = batch_ids[find_first_indices(units, units)]
     is_within_limit = rank_within_groups(units) < _list_record_limits(batches)[budget_ids]

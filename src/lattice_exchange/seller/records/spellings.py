@@ -143,7 +143,7 @@ def assign_keys(
 
     Args:
         is_exact: Whether a spelling without evidence is another ID. None refuses it, unless `ids`
-            or an earlier file show that it is.
+            show that it is.
         stored_keys: The key under which the node knows each row's record, or 0. None for an
             erasure, which does not affect `has_exact_ids`.
 
@@ -178,7 +178,7 @@ def _build_spellings(
         respelled_keys = _find_respelled_keys(known, ids, stored_keys)[rows]
         new["key"] = np.where(respelled_keys != 0, respelled_keys, new["key"])
         is_ambiguous &= respelled_keys == 0
-    if is_exact is None and (ids.uses_letter_case or has_exact_ids(index, role)):
+    if is_exact is None and ids.uses_letter_case:
         is_exact = True
     if is_exact is None and is_ambiguous.any():
         raise _build_ambiguity_error(role, rows[is_ambiguous])

@@ -37,8 +37,8 @@ from lattice_exchange.seller.state.sessions import close_sessions
 
 EMPTY_CHECKPOINT = Checkpoint(counter=0, manifest_sequence=0, spending=())
 RESTORE_PAUSE_REASON = (
-    "the data directory is older than an erasure, a retirement or a change of policy; "
-    "repeat those, then run `lattice seller resume`"
+    "the data directory is older than an erasure, a correction, a retirement or a change of "
+    "policy; repeat those, then run `lattice seller resume`"
 )
 _CANCELLED_COMMIT_PROBLEM = (
     "a restore has lost a batch, whose spending the new batches inherit; run `lattice seller "

@@ -29,7 +29,8 @@ class Settings(msgspec.Struct):
     Attributes:
         fingerprint_key: The secret key of record and patient fingerprints.
         erasure_count: Increases with each erasure and each correction of labels.
-        decision_count: Increases with each erasure, retirement and change of policy or ceiling.
+        decision_count: Increases with each erasure, correction, retirement and change of policy
+            or ceiling.
         pause_reason: Why the node paused itself.
         enrollment_problem: Why the last enrollment did not lead to a listing.
         is_locked_out: The exchange has refused the last `commit` until the operator acts.
