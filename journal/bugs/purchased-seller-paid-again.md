@@ -16,6 +16,8 @@ omits a line that the quoted model needs, that line is sold for the missing gain
 neither is known until the earlier delivery ends, which may be after the settlement.
 
 **Tests.** `test_append_is_sold_by_its_seller_alone`, `test_outdated_quote_pays_each_seller_what_a_new_quote_would`.
+`test_quotes_that_ignore_each_other_cost_together_only_their_joint_gain` expected the raw margin, to 600 cents, and then
+failed with 23,000 for 24,000. A new quote's price is rounded and net of the optimism, so it now expects that price exactly.
 
 **Cost.** An append that adds less than a point is no longer included at no charge. The fault checker cannot compute an
 outdated quote's new price, so it bounds that refund closely only from below.

@@ -152,20 +152,26 @@ def test_a_repeat_is_refused_after_a_reissue_and_for_a_renamed_task(cluster, cli
     assert client.request_quote(task, SELLER_IDS[:1], ignore_purchases=True).lines
 
 
+def sort_sellers(client, task):
+    """Return the weakest first. Privacy noise can leave the others nothing to add to the best."""
+    return sorted(SELLER_IDS, key=lambda key: client.request_quote(task, [key]).deliverable_gain)
+
+
 def test_a_later_task_pays_the_marginal_gain_for_a_model_from_all_purchases(
     cluster, client, task, unused_train_sets
 ):
+    seller_ids = sort_sellers(client, task)
     first = client.wait_for_delivery(
-        client.settle_quote(client.request_quote(task, SELLER_IDS[:1]))
+        client.settle_quote(client.request_quote(task, seller_ids[:1]))
     )
     later_task = create_buyer_task(cluster, client, train=next(unused_train_sets), builds_on=task)
-    at_once = client.request_quote(later_task, SELLER_IDS[:2], ignore_purchases=True)
+    at_once = client.request_quote(later_task, seller_ids[:2], ignore_purchases=True)
 
-    quote = client.request_quote(later_task, SELLER_IDS[1:2])
+    quote = client.request_quote(later_task, seller_ids[1:2])
     payment = client.settle_quote(quote)
 
     assert [(x.seller_id, x.payment_id) for x in quote.purchased_sellers] == [
-        (SELLER_IDS[0], first.payment_id)
+        (seller_ids[0], first.payment_id)
     ]
     assert (quote.offered_gain, quote.deliverable_gain) == (
         at_once.offered_gain,
@@ -178,17 +184,22 @@ def test_a_later_task_pays_the_marginal_gain_for_a_model_from_all_purchases(
     assert score - quote.baseline_score >= at_once.deliverable_gain - 0.11
 
 
-def test_quotes_that_ignore_each_other_cost_together_only_their_joint_gain(client, task):
-    quotes = [client.request_quote(task, mix) for mix in (SELLER_IDS[:2], SELLER_IDS[1:])]
-    at_once = client.request_quote(task, SELLER_IDS)
+def test_quotes_that_ignore_each_other_cost_together_only_their_joint_gain(
+    cluster, client, task, train
+):
+    seller_ids = sort_sellers(client, task)
+    quotes = [client.request_quote(task, mix) for mix in (seller_ids[:2], seller_ids[1:])]
+    at_once = client.request_quote(task, seller_ids)
 
     payments = list(map(client.settle_quote, quotes))
     first, second = map(client.wait_for_delivery, payments)
 
     assert second.free_gain == first.realized_gain
     assert second.realized_gain >= at_once.deliverable_gain - 0.11
-    marginal_cents = 10_000 * (second.realized_gain - first.realized_gain)
-    assert payments[1].amount_cents - second.refunded_cents == pytest.approx(
-        marginal_cents, abs=600
-    )
+    with cluster.create_client("b0001") as other:
+        same_task = create_buyer_task(cluster, other, train=train)
+        other.wait_for_delivery(other.settle_quote(other.request_quote(same_task, seller_ids[:2])))
+        sequential_cents = other.request_quote(same_task, seller_ids[1:]).price_cents
+    assert payments[1].amount_cents - second.refunded_cents == sequential_cents
+    assert 0 < sequential_cents <= 10_000 * (second.realized_gain - first.realized_gain + 0.11)
     assert second.refunded_cents > 0

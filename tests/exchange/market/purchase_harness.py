@@ -24,7 +24,7 @@ from lattice_exchange.protocol.api_payments import PaymentRequest
 from lattice_exchange.protocol.api_quotes import Quote, QuoteRequest, TaskRequest
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.signatures import decode_document
-from tests.audit.harness import arrange_honestly, create_noise_sampler, create_random_bytes
+from tests.audit.harness import arrange_honestly, create_random_bytes
 from tests.exchange.market import harness
 from tests.exchange.market.harness import BUYER_ID, wait_until
 
@@ -68,15 +68,18 @@ def configure_market(monkeypatch):
     monkeypatch.setattr(wiring, "SWEEP_INTERVAL_SECONDS", 0.05)
 
 
-async def add_sellers(market, seller_count, row_count=None):
+async def add_sellers(market, seller_count):
     """List the first segment of `seller_count` sellers, which run no pilots."""
     sellers = [await market.add_seller() for _ in range(seller_count)]
-    await asyncio.gather(*(append_segment(market, seller, row_count) for seller in sellers))
+    await asyncio.gather(*(append_segment(market, seller) for seller in sellers))
     return sellers
 
 
 async def append_segment(market, seller, row_count=None):
-    """List the next of the seller's `SEGMENT_CLASSES`, with seeded privacy noise."""
+    """List the next of the seller's `SEGMENT_CLASSES`.
+
+    The sketch has no noise, because the exchange draws the noise's signs anew in each run.
+    """
     index = len(seller.segments)
     seed = 10 + 2 * SELLER_IDS.index(seller.seller_id) + index
     classes = SEGMENT_CLASSES[seller.seller_id][index]
@@ -90,7 +93,7 @@ async def append_segment(market, seller, row_count=None):
         sequence_number=index + 1,
         schema_hash=market.schema.hash,
         random_bytes=create_random_bytes(seed),
-        sample_noise=create_noise_sampler(seed),
+        sample_noise=lambda _variance, count: np.zeros(count, int),
     )
     segment = await seller.enroll_segment(seller._manifest.encoded)
     await publish_segments(market, seller, [*seller.segments, segment])

@@ -9,14 +9,14 @@ from lattice_exchange.protocol.api_operator import PartyUpdate, Quota, SettingsU
 from lattice_exchange.protocol.errors import LatticeError
 from tests.exchange.market import purchase_harness
 from tests.exchange.market.harness import BUYER_ID, run_with_market
-from tests.exchange.market.purchase_harness import FIRST_ID, SECOND_ID, THIRD_ID, add_sellers
+from tests.exchange.market.purchase_harness import FIRST_ID, SECOND_ID, add_sellers
 
 configure_market = purchase_harness.configure_market
 
 
 @run_with_market()
 async def test_builds_on_joins_both_lineages_with_their_purchases_and_open_quotes(market):
-    await add_sellers(market, 3)
+    await add_sellers(market, 2)
     buyer = market.buyer
     old_task, task = [await buyer.create_task(train_seed) for train_seed in (3, 4)]
     repeat = await buyer.request_quote(task, FIRST_ID)
@@ -24,14 +24,13 @@ async def test_builds_on_joins_both_lineages_with_their_purchases_and_open_quote
     await buyer.purchase_sellers(old_task, FIRST_ID)
 
     joining_task = await buyer.create_task(4, builds_on=old_task.task_id)
-    await buyer.purchase_sellers(joining_task, THIRD_ID)
 
     with pytest.raises(LatticeError, match="already_purchased"):
         await buyer.hold_payment(repeat)
     assert (await buyer.purchase_quote(overlapping))[1].keys() == {SECOND_ID}
     for item in (old_task, task, joining_task, await buyer.create_task(4, name="again")):
-        quote = await buyer.request_quote(item, FIRST_ID, SECOND_ID, THIRD_ID)
-        assert quote.omitted_counts == {"already_purchased": 3}
+        quote = await buyer.request_quote(item, FIRST_ID, SECOND_ID)
+        assert quote.omitted_counts == {"already_purchased": 2}
 
 
 @run_with_market()

@@ -107,11 +107,13 @@ async def test_retired_evidence_enters_no_quote_and_no_payment_that_settles_late
 
 
 @run_with_market()
-async def test_append_is_sold_by_its_seller_alone(market):
-    (seller, *_), buyer = await add_sellers(market, 3, row_count=1_500), market.buyer
+async def test_append_is_sold_by_its_seller_alone(market, monkeypatch):
+    # Only the append has the classes 9 and 10.
+    monkeypatch.setitem(purchase_harness.SEGMENT_CLASSES, THIRD_ID, ([*range(1, 9), 11], [0]))
+    (seller, *_), buyer = await add_sellers(market, 3), market.buyer
     task = await buyer.create_task()
     await buyer.purchase_sellers(task, FIRST_ID, THIRD_ID)
-    await append_segment(market, seller, row_count=20_000)
+    await append_segment(market, seller)
 
     delivery, credits = await buyer.purchase_sellers(task, FIRST_ID, THIRD_ID)
 

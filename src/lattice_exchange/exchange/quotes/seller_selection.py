@@ -176,7 +176,9 @@ class SellerSelector:
             if seller_id not in excluded_ids and (reason := find_reason(seller_id))
         ]
         self._presence_feed.require_known(
-            seller.seller_id for seller in omitted if seller.seller_id in catalogue.listings
+            seller.seller_id
+            for seller in omitted
+            if seller.seller_id in catalogue.listings and seller.reason != "revoked"
         )
         skipped_ids = {*excluded_ids, *(seller.seller_id for seller in omitted)}
         if seller_ids is None:
