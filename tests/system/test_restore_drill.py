@@ -92,7 +92,9 @@ def drill(request, tmp_path_factory):
         seller_count=7,
         replica_count=request.param,
         exchange_settings={
-            "buyer_stores": {"east": {"kind": "sqlite", "path": str(buyer_store_file)}}
+            "buyer_stores": {"east": {"kind": "sqlite", "path": str(buyer_store_file)}},
+            # A payment right after the restore waits for its seller's reconnection.
+            "market": {"audit_timeout_seconds": 300.0},
         },
     )
     get_seller_path = cluster.market.get_seller_path
