@@ -22,7 +22,7 @@ from lattice_exchange.seller.records.recovery import recover_store
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import Batch
 from lattice_exchange.seller.state.locks import lock_data_directory
-from tests.formats.conftest import ARCHIVE_PATHS, paths  # noqa: F401 (a fixture)
+from tests.formats.conftest import paths  # noqa: F401 (a fixture)
 from tests.seller.crash_images import CrashRecorder, restore_image
 from tests.seller.harness import (
     FEATURES,
@@ -63,12 +63,14 @@ def open_migrated_state(directory, batches):
     return closing(state)
 
 
-@pytest.mark.parametrize("paths", ARCHIVE_PATHS[:1], indirect=True, ids=["0.1.0"])
 def test_listing_survives_a_crash_at_any_step_and_old_secrets_do_not(paths, tmp_path):  # noqa: F811
     directory = paths.seller_data / "commitments"
     shutil.copytree(directory / "1", directory / "2")  # A `retire` during `commit` left this.
     manifest = decode_manifest((directory / "1" / "manifest.bin").read_bytes())
-    noise = decode_opening((directory / "1" / "opening.bin").read_bytes()).noise[:64]
+    # Only format 1 kept the sketch noise.
+    noises = [
+        decode_opening(path.read_bytes()).noise[:64] for path in directory.glob("1/opening.bin")
+    ]
     with closing(SellerState(paths.seller_data)) as state:
         recorder = CrashRecorder(state)
         with recorder.record_steps():
@@ -84,7 +86,7 @@ def test_listing_survives_a_crash_at_any_step_and_old_secrets_do_not(paths, tmp_
         challenge = possession.PossessionChallenge(segment.segment_id, "a", seed)
         possession.verify_possession(manifest, challenge, proof)
         assert (plan.action, plan.cost_rho) == ("none", 0)
-        assert noise not in read_stored_bytes(tmp_path / "crashed")
+        assert not any(noise in read_stored_bytes(tmp_path / "crashed") for noise in noises)
 
 
 def test_directory_of_a_running_node_is_not_migrated(paths):  # noqa: F811
