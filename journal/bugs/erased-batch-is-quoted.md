@@ -13,7 +13,14 @@ The same case now gives -14.6 (-17.4 to -11.7). It is not enough where the erase
 segment and contradict each other: the estimate calibrates pilots against the sketch, and gave +2.3 for a table
 whose remaining labels are all inverted.
 
+The new pilots cannot reveal that, because they start from the sketch. With 2,000 randomly labelled rows left of
+20,000, a simulated pilot erred on 56% of the sketch's rows and its teacher on 53%, and the quote was 12.8 for a true
+-19.9. So the interval now has a term for the sketch's erased share, which falls with the remaining rows. Its one
+constant was chosen on 30 simulated erasures. On 45 with other sizes, misses fell from 13 to 5, and the largest from 9.9
+half-widths to 0.7. The predicted gain itself is still wrong there.
+
 **Test.** `tests/system/test_erased_evidence.py`.
 
 **Cost.** A large erasure costs one generation of pilots, from the remaining pilot budget, so they are noisier. A
-clinic that approves no pilots is not quoted after it. A pilot's log entry has one more field.
+clinic that approves no pilots is not quoted after it. A pilot's log entry has one more field. A harmless erasure
+widens the interval too, to about ±20 points with 3,000 of 20,000 rows left, which can lower the price's cap.

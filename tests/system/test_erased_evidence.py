@@ -56,6 +56,12 @@ def test_pilots_of_erased_rows_are_replaced(quotes):
     assert set(first_quote.pilot_ids).isdisjoint(quote.pilot_ids)
 
 
+def test_interval_allows_for_the_outdated_sketch(quotes):
+    first_quote, quote = quotes
+
+    assert quote.gain_interval[0] < -10 < first_quote.gain_interval[0]
+
+
 @pytest.mark.xfail(
     raises=AssertionError, strict=True, reason="the segment's outdated sketch outweighs new pilots"
 )

@@ -58,4 +58,5 @@ def _expand_sketch(
         moment_noise_variance=float(noise.moment_variance),
         credited_row_count=header.credited_row_count,
         sample_counts=sample_counts * (counts > 0),
+        erased_share=1 - float(counts.sum()) / sum(header.tested_counts),
     )

@@ -16,6 +16,9 @@ from lattice_exchange.protocol.specs import (
     Weighting,
 )
 
+# Evidence describes a table until this share of its rows is erased.
+MAX_ERASED_SHARE = 0.2
+
 
 @dataclass(frozen=True)
 class ReleasedSketch:
@@ -29,6 +32,7 @@ class ReleasedSketch:
         moment_noise_variance: The same for an off-diagonal entry of `second_moments`.
         credited_row_count: The audited size, discounted by the declared duplicate allowance.
         sample_counts: The noisy number of rows in each class's sums, untested ones included.
+        erased_share: The weight, in the moments, of rows that were erased after the release.
     """
 
     counts: FloatArray
@@ -38,6 +42,7 @@ class ReleasedSketch:
     moment_noise_variance: FloatArray | float
     credited_row_count: int
     sample_counts: FloatArray
+    erased_share: float = 0.0
 
 
 @dataclass(frozen=True)

@@ -28,11 +28,11 @@ from lattice_exchange.store.batching import Batcher
 from lattice_exchange.store.blobs import get_blob, put_blob
 from lattice_exchange.store.logs import LogFollower
 from lattice_exchange.valuation.pilots.coordinator import PilotResult
+from lattice_exchange.valuation.types import MAX_ERASED_SHARE
 
 PilotKind = Literal["solo", "joint", "outcome", "training_job"]
 
 LOG_PREFIX = "evidence/log/"
-MAX_ERASED_SHARE = 0.2
 # A table that has grown still matches a copy of at least this share of its rows.
 _MIN_COPIED_SHARE = 1 / 3
 _MAX_RECORD_ENTRY_COUNT = 256

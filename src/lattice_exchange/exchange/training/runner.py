@@ -18,7 +18,6 @@ from lattice_exchange.exchange.gateway.presence import PresenceView
 from lattice_exchange.exchange.gateway.router import SellerRouter
 from lattice_exchange.exchange.gateway.session import SellerUnresponsiveError
 from lattice_exchange.exchange.market.evidence import (
-    MAX_ERASED_SHARE,
     EvidenceStore,
     PilotEntry,
     PilotKind,
@@ -36,6 +35,7 @@ from lattice_exchange.store.base import Fence, Store, StoreError
 from lattice_exchange.store.leases import LeaseManager
 from lattice_exchange.valuation.pilots import coordinator as pilots
 from lattice_exchange.valuation.pilots.planning import PilotCandidate
+from lattice_exchange.valuation.types import MAX_ERASED_SHARE
 
 _LEASE_SECONDS = 4.0
 _RETRY_DELAY_SECONDS = 0.5

@@ -1,5 +1,6 @@
 """The gain of one mix on one task. docs/estimates.md describes the method."""
 
+import math
 from dataclasses import dataclass
 from typing import NamedTuple, Self
 
@@ -23,6 +24,10 @@ from lattice_exchange.valuation.estimation.untested_rows import (
 )
 from lattice_exchange.valuation.market.mix import Mix
 from lattice_exchange.valuation.tasks.task import PreparedTask
+from lattice_exchange.valuation.types import MAX_ERASED_SHARE
+
+# A pilot starts from the sketch. On this many rows, it corrects about half of an outdated one.
+_HALF_CORRECTION_ROW_COUNT = 2_500
 
 
 @dataclass(frozen=True)
@@ -86,13 +91,27 @@ def estimate_gain(
         row_values = _adjust_row_values(surrogate_values, scorer.row_weights, prediction.score)
     gain = 100 * prediction.score - task.baseline_score
     pilots = (pilot for profile in mix.profiles for pilot in profile.pilots.get_models().values())
+    half_width = prediction.compute_half_width(constants.intervals[scorer.metric])
+    max_score = max(prediction.score, task.baseline_score / 100)
     return Estimate(
         predicted_gain=gain,
-        half_width=100 * prediction.compute_half_width(constants.intervals[scorer.metric]),
+        half_width=100 * math.hypot(half_width, _compute_outdated_share(mix) * max_score),
         row_values=row_values,
         row_accuracies=row_accuracies,
         pilot_ids=tuple(pilot.pilot_id for pilot in pilots),
         learning_curve=interpolate_learning_curve(mix.buyer_row_count, mix.seller_row_count, gain),
+    )
+
+
+def _compute_outdated_share(mix: Mix) -> float:
+    """Return the share of the predicted training that only erased rows are evidence for."""
+    return sum(
+        float(loss_share)
+        * (profile.erased_share - MAX_ERASED_SHARE)
+        / (1 - MAX_ERASED_SHARE)
+        / (1 + profile.row_count / _HALF_CORRECTION_ROW_COUNT)
+        for profile, loss_share in zip(mix.profiles, mix.loss_shares, strict=True)
+        if profile.erased_share > MAX_ERASED_SHARE
     )
 
 

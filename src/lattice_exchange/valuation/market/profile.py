@@ -49,6 +49,7 @@ class SellerProfile:
             they are not discounted by the duplicate allowance.
         sketch_noise: The deviation of the privacy noise in a covariance entry of a typical row's
             class.
+        erased_share: See `ReleasedSketch`.
         sketch_error_rate: The share of the sketch's Gaussians that the linear teacher mislabels.
         teachers: The label distribution that an estimate uses, by the kind of the task's model.
         error_rates: Unproven. None without label counts.
@@ -68,6 +69,7 @@ class SellerProfile:
     is_reference_copy: bool
     class_row_counts: FloatArray
     sketch_noise: float
+    erased_share: float
     sketch_error_rate: float
     embedding: Embedding
     density: SiteDensity
@@ -117,6 +119,7 @@ def build_seller_profile(
         is_reference_copy=is_reference_copy(fingerprint, context.reference_table_moments),
         class_row_counts=class_row_counts,
         sketch_noise=float(moments.shares @ np.sqrt(noisy.covariance_variances)),
+        erased_share=sketch.erased_share,
         sketch_error_rate=measure_error_rate(teachers["logistic_regression"], moments),
         embedding=embed_moments(moments),
         density=SiteDensity.from_moments(moments),

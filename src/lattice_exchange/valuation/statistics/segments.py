@@ -41,6 +41,9 @@ def add_sketches(sketches: Sequence[ReleasedSketch]) -> ReleasedSketch:
         ),
         credited_row_count=sum(sketch.credited_row_count for sketch in sketches),
         sample_counts=sample_counts.sum(axis=0),
+        erased_share=float(
+            counts.sum(axis=1) @ [item.erased_share for item in sketches] / max(counts.sum(), 1)
+        ),
     )
 
 
