@@ -457,12 +457,13 @@ def test_erased_batch_leaves_the_listing_and_the_reported_budget(
         assert report.ended_segments == ((1,) if withdraws else ())
         assert clinic.wait_for_listing(300).listed_count == 7_000 * (segment_count > withdraws)
         expected = clinic.list_budgets()[1]
+        spent_budget = Accountant(clinic.state).get_budget()
     budget = gateway.wait_for_heartbeat(
         lambda item: item.budget.pilot_rho == expected.pilot_rho
     ).budget
     assert (budget.sketch_rho, budget.spent_epsilon) == (
         expected.sketch_rho,
-        expected.spent_epsilon,
+        max(map(spent_budget.compute_spent_epsilon, (1, 2))),
     )
     assert len(gateway.segments) == segment_count - withdraws
     assert (gateway.send_request(build_round_request(0)) == RefusalCode.UNKNOWN_PILOT) == withdraws

@@ -86,8 +86,13 @@ class Accountant:
         return budget
 
     def summarize_budget(self, unit_counts: Mapping[int, int]) -> Budget:
-        """Return what is left for work on the batches that have these noisy sizes."""
+        """Return what is left for work on the batches that have these noisy sizes.
+
+        `spent_epsilon` covers erased batches too. It is a function of the checkpoint, which the
+        exchange receives anyway.
+        """
         budget = self.get_unreserved_budget()
+        spent_epsilons = map(self.get_budget().compute_spent_epsilon, self.list_charged_batch_ids())
         pilot = CostDivision.from_budget(budget, "pilot", unit_counts)
         training = CostDivision.from_budget(budget, "training", unit_counts)
 
@@ -101,7 +106,7 @@ class Accountant:
             training_rho=compute_least_rho("training"),
             fresh_pilot_rho=pilot.max_rho,
             fresh_training_rho=training.max_rho,
-            spent_epsilon=max(map(self.get_budget().compute_spent_epsilon, unit_counts)),
+            spent_epsilon=max(spent_epsilons, default=0.0),
             ceiling_epsilon=budget.ceiling_epsilon,
             delta=DEFAULT_DELTA,
             pilot_row_weight=pilot.mean_row_weight,
