@@ -41,7 +41,6 @@ def test_probes_of_overloaded_nodes_open_connections_only_within_the_retry_budge
     assert reuse_flags.count(False) <= MAX_TOKEN_COUNT + TOKENS_PER_SECOND * OVERLOAD_SECONDS
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="8 responses decide the throughput")
 def test_first_slow_responses_of_a_burst_do_not_refuse_the_rest():
     async def submit_burst():
         limiter = QuoteLimiter()

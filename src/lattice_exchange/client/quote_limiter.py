@@ -16,8 +16,11 @@ from lattice_exchange.client.event_loop import get_loop_time
 # After `Retry-After`, the limit rises by this share and by one, at this interval.
 _GROWTH_SHARE = 0.25
 _GROWTH_INTERVAL_SECONDS = 0.1
-# The range of the number of recent successes from which the throughput is estimated.
-_MIN_SAMPLE_COUNT, _MAX_SAMPLE_COUNT = 8, 128
+# The throughput is estimated from the successes of this period.
+_SAMPLE_WINDOW_SECONDS = 15.0
+# A quote is refused only if the sample spans that period, or this share of the allowed wait. In a
+# shorter one, a single stall dominates, such as the one that the submission of a burst causes.
+_MIN_SAMPLE_SHARE = 0.2
 # A longer interval between two successes is an outage, which does not predict the throughput.
 _MAX_INTERVAL_SECONDS = 1.0
 
@@ -35,16 +38,18 @@ class QuoteLimiter:
         self._active_count = 0
         self._waiters: list[tuple[float, int, asyncio.Future[None]]] = []
         self._sequence_numbers = itertools.count()
-        self._success_intervals: deque[float] = deque(maxlen=_MAX_SAMPLE_COUNT)
+        self._success_intervals: deque[float] = deque()
+        self._sample_seconds = 0.0
         self._growth_timer: asyncio.TimerHandle | None = None
 
     def can_start(self, max_wait_seconds: float) -> bool:
         """Return whether a new quote is expected to get a slot within `max_wait_seconds`."""
         if self._active_count < self._limit:
             return True
-        if len(self._success_intervals) < _MIN_SAMPLE_COUNT:
+        min_sample_seconds = min(_MIN_SAMPLE_SHARE * max_wait_seconds, _SAMPLE_WINDOW_SECONDS)
+        if self._sample_seconds <= min_sample_seconds:
             return max_wait_seconds > 0
-        interval_seconds = sum(self._success_intervals) / len(self._success_intervals)
+        interval_seconds = self._sample_seconds / len(self._success_intervals)
         return len(self._waiters) * interval_seconds < max_wait_seconds
 
     def request_slot(self, called_at: float) -> asyncio.Future[None]:
@@ -64,7 +69,11 @@ class QuoteLimiter:
         """Record that a quote was served."""
         now = get_loop_time()
         if self._limit < math.inf:
-            self._success_intervals.append(min(now - self.succeeded_at, _MAX_INTERVAL_SECONDS))
+            intervals = self._success_intervals
+            intervals.append(min(now - self.succeeded_at, _MAX_INTERVAL_SECONDS))
+            self._sample_seconds += intervals[-1]
+            while self._sample_seconds - intervals[0] > _SAMPLE_WINDOW_SECONDS:
+                self._sample_seconds -= intervals.popleft()
         self.succeeded_at = now
 
     def record_refusal(self, retry_after_seconds: float) -> None:
@@ -85,6 +94,7 @@ class QuoteLimiter:
         else:
             self._limit = math.inf
             self._success_intervals.clear()
+            self._sample_seconds = 0.0
 
     def _grant_slots(self) -> None:
         waiters = self._waiters
