@@ -112,7 +112,6 @@ def test_receipt_names_the_quorum_size(client, quote):
     assert "quorum_size" in json.loads(client.settle_quote(quote).receipt.payload)
 
 
-@expect_failure("the estimator uses the spelling of label_groups or of the schema")
 def test_estimator_predicts_the_spelling_of_the_uploaded_labels(cluster, client):
     tables = {}
     for split in ("train", "validation"):
@@ -156,7 +155,6 @@ def test_ranking_keeps_the_budget_in_the_form(task, page):
     assert page.get_by_label("Budget").input_value() == "500"
 
 
-@expect_failure("a heartbeat omits the spending of erased batches")
 def test_spent_epsilon_does_not_fall_when_a_batch_is_erased(cluster):
     epsilon = get_seller_status(cluster, "s0003").remaining_budget["spent_epsilon"]
     config_option = "--config", cluster.state.get_process("s0003").config_file

@@ -14,6 +14,7 @@ from lattice_exchange.exchange.market.market_cache import MarketCache
 from lattice_exchange.exchange.market.owned_profiles import EarlierPurchase
 from lattice_exchange.exchange.market.schemas import SchemaRegistry
 from lattice_exchange.exchange.settlement.delivery_terms import DeliveryTerms, TermsResolver
+from lattice_exchange.exchange.settlement.model_labels import apply_label_spellings
 from lattice_exchange.exchange.settlement.model_selection import SelectedModel, select_model
 from lattice_exchange.exchange.settlement.owned_models import OwnedModels
 from lattice_exchange.exchange.settlement.purchases import DeliveryResult
@@ -58,13 +59,16 @@ class ModelBuilder:
         source, gain, layers, job_id = await self._select_model(task, terms, job_ids)
         gains = {x.payment_id: x.gain for x in earlier if x.gain is not None}
         owned_id = max(gains, key=gains.__getitem__, default=None)
+        label_names = task.get_label_names(schema.class_names)
         if owned_id is not None and round_figure(gains[owned_id]) >= round_figure(gain):
             source, gain, job_id = "free_alternative", gains[owned_id], None
             model_file = await self.owned_models.get_model_file(task, owned_id)
         else:
-            label_names = task.get_label_names(schema.class_names)
             model = ExportedModel(label_names, layers, schema.feature_names)
             model_file = await asyncio.to_thread(encode_model, model)
+        model_file = await asyncio.to_thread(
+            apply_label_spellings, model_file, label_names, await self.tasks.get_request(task)
+        )
         free_gain = terms.quote.free_gain
         if source == "free_alternative" or not terms.quote.lines:
             source, refunds = "free_alternative", compute_full_refunds(quote)

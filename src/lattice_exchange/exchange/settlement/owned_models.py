@@ -9,6 +9,7 @@ import numpy as np
 from cachetools import LRUCache
 from msgspec.structs import replace
 
+from lattice_exchange.datasets.labels import normalize_label
 from lattice_exchange.datasets.schema import Schema
 from lattice_exchange.exchange.keyed_tasks import KeyedTasks
 from lattice_exchange.exchange.market import worker_state
@@ -182,7 +183,8 @@ def _rename_groups(
 ) -> bytes:
     """Give a model the names of `groups`, an equal partition. Outputs are sorted by name."""
     model, names = decode_model(model_file), tuple(sorted(groups))
-    output_classes = [model_groups[name] for name in model.class_names]
+    classes_by_key = {normalize_label(name): classes for name, classes in model_groups.items()}
+    output_classes = [classes_by_key[normalize_label(name)] for name in model.class_names]
     order = [output_classes.index(groups[name]) for name in names]
     *hidden_layers, (weights, biases) = model.layers
     layers = (*hidden_layers, (weights[:, order], biases[order]))
