@@ -11,7 +11,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
-from lattice_exchange.client import UnavailableError, dispatcher
+from lattice_exchange.client import dispatcher
 from lattice_exchange.client.connections import ConnectionPool
 from lattice_exchange.client.messages import Request
 from lattice_exchange.protocol.api_routes import CREATE_QUOTE, CREATE_TASK
@@ -39,8 +39,9 @@ class SlowHandler(BaseHTTPRequestHandler):
 
     def do_GET(self):
         """An upload starves the probes of its node, and a WebSocket upgrade is dropped."""
-        self.close_connection = "Upgrade" in self.headers
-        if not (self.close_connection or self.path[:2] in self.server.upload_prefixes):
+        if "Upgrade" in self.headers:
+            self.close_connection = not self.server.is_silent
+        elif self.path[:2] not in self.server.upload_prefixes:
             self.send_success()
 
     def do_POST(self):
@@ -92,7 +93,6 @@ def test_upload_that_keeps_progressing_outlasts_timeout_seconds(server):
     assert call_route(server, CREATE_TASK, bytes(80 * CHUNK_BYTES), timeout_seconds=15) == b"{}"
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a failed probe starts a second copy")
 def test_upload_that_delays_the_probes_is_sent_once(server, monkeypatch):
     monkeypatch.setattr(dispatcher, "PROBE_TIMEOUT_SECONDS", 1.0)
 
@@ -101,8 +101,10 @@ def test_upload_that_delays_the_probes_is_sent_once(server, monkeypatch):
     assert len(server.upload_prefixes) == 1
 
 
-@pytest.mark.xfail(raises=UnavailableError, strict=True, reason="only a refused upgrade falls back")
-def test_quote_uses_http_if_a_proxy_drops_the_websocket_upgrade(server):
+@pytest.mark.parametrize("is_silent", [False, True])
+def test_quote_uses_http_if_a_proxy_drops_the_websocket_upgrade(server, is_silent):
+    server.is_silent = is_silent
+
     assert call_route(server, CREATE_QUOTE, b"{}") == b"{}"
 
 

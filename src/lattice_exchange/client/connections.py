@@ -37,11 +37,16 @@ _STREAM_RETRY_SECONDS = 30.0
 _STREAM_CLOSE_TIMEOUT = aiohttp.ClientWSTimeout(ws_close=0.1)
 # The kernel ends a connection whose peer has vanished. macOS names the first option TCP_KEEPALIVE.
 _KEEPALIVE_OPTIONS = {"TCP_KEEPIDLE": 5, "TCP_KEEPALIVE": 5, "TCP_KEEPINTVL": 2, "TCP_KEEPCNT": 5}
+PROBE_REQUEST = Request(GET_READINESS, GET_READINESS.path)
 _UNSENT_ERRORS = (
     aiohttp.ClientConnectorError,
     aiohttp.ClientHttpProxyError,
     aiohttp.ConnectionTimeoutError,
 )
+
+
+class _UpgradeDroppedError(Exception):
+    """A WebSocket upgrade got no response from an address that answers HTTP requests."""
 
 
 class _SessionKey(NamedTuple):
@@ -106,6 +111,7 @@ class ConnectionPool:
 
         def restart_timeout() -> None:
             if request.route.is_upload:
+                request.upload_progress.record_chunk(get_loop_time())
                 with suppress(RuntimeError):  # The attempt has ended.
                     timeout.reschedule(get_loop_time() + timeout_seconds)
 
@@ -179,7 +185,7 @@ class ConnectionPool:
             self._streams[api_url] = QuoteStream(connect, IDLE_TIMEOUT_SECONDS)
         try:
             response = await self._streams[api_url].request_quote(request.content)
-        except aiohttp.WSServerHandshakeError:
+        except (aiohttp.WSServerHandshakeError, _UpgradeDroppedError):
             self._stream_retry_times[api_url] = get_loop_time() + _STREAM_RETRY_SECONDS
             return None
         return _build_result(
@@ -193,7 +199,10 @@ class ConnectionPool:
     @asynccontextmanager
     async def _open_websocket(self, api_url: str) -> AsyncIterator[WebSocket]:
         async with _NodeSession(self._tls_context).http as http:
-            async with asyncio.timeout(2 * CONNECT_TIMEOUT_SECONDS):
+            async with (
+                self._detect_dropped_upgrade(api_url),
+                asyncio.timeout(2 * CONNECT_TIMEOUT_SECONDS),
+            ):
                 websocket = await http.ws_connect(
                     api_url + QUOTE_STREAM_PATH,
                     headers={"Authorization": self._authorization},
@@ -203,6 +212,21 @@ class ConnectionPool:
                 )
             async with websocket:
                 yield websocket
+
+    @asynccontextmanager
+    async def _detect_dropped_upgrade(self, api_url: str) -> AsyncIterator[None]:
+        """A probe on a new connection tells a filtering proxy from a failed or overloaded node."""
+        try:
+            yield
+        except _UNSENT_ERRORS:
+            raise
+        except (aiohttp.ClientConnectionError, OSError):
+            result = await self.send_request(
+                api_url, PROBE_REQUEST, CONNECT_TIMEOUT_SECONDS, reuse_connection=False
+            )
+            if isinstance(result, Response):
+                raise _UpgradeDroppedError from None
+            raise
 
     async def _fetch_response(
         self,

@@ -15,7 +15,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
 from functools import lru_cache
 
-from lattice_exchange.client.connections import ConnectionPool
+from lattice_exchange.client.connections import PROBE_REQUEST, ConnectionPool
 from lattice_exchange.client.event_loop import get_loop_time
 from lattice_exchange.client.health import PROMPT_RESPONSE_SECONDS, HealthMonitor
 from lattice_exchange.client.messages import (
@@ -33,7 +33,7 @@ from lattice_exchange.client.retry_policy import (
     RetryBudget,
 )
 from lattice_exchange.client.routing import Node, NodeHealth, select_node
-from lattice_exchange.protocol.api_routes import CREATE_QUOTE, GET_READINESS, RANK_SELLERS
+from lattice_exchange.protocol.api_routes import CREATE_QUOTE, RANK_SELLERS
 from lattice_exchange.protocol.backoff import iterate_backoff_delays
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
@@ -57,7 +57,6 @@ _LOCAL_REFUSAL = Failure(
     "the exchange is overloaded, and retry_seconds is too short for the wait",
 )
 _MAX_REMEMBERED_TASK_COUNT = 1_024
-_PROBE_REQUEST = Request(GET_READINESS, GET_READINESS.path)
 
 
 class Dispatcher:
@@ -116,7 +115,7 @@ class Dispatcher:
 
     async def _probe_node(self, api_url: str, reuse_connection: bool) -> bool:
         result = await self.connections.send_request(
-            api_url, _PROBE_REQUEST, PROBE_TIMEOUT_SECONDS, reuse_connection=reuse_connection
+            api_url, PROBE_REQUEST, PROBE_TIMEOUT_SECONDS, reuse_connection=reuse_connection
         )
         return isinstance(result, Response)
 
@@ -233,6 +232,8 @@ class _Call:
     def _hedge_attempts(self) -> None:
         """Add an attempt if a healthier node exists, or if the latest attempt is an outlier."""
         now, attempts = get_loop_time(), list(self._attempts.values())
+        if self._request.upload_progress.is_advancing(now):
+            return  # The upload itself delays the probes, and a copy would halve its bandwidth.
         for attempt in attempts:
             if now - attempt.started_at >= PROMPT_RESPONSE_SECONDS:
                 self._dispatcher.monitor.request_check(attempt.node)

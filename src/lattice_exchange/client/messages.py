@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, cast
 from urllib.parse import urlencode
 
@@ -38,11 +38,29 @@ _INCONCLUSIVE_CODES = (
 _PROXY_CODES_BY_STATUS = {413: ErrorCode.BODY_TOO_LARGE, 429: ErrorCode.RATE_LIMITED}
 # With these, as with a server error, a proxy may have forwarded the request.
 _PROXY_TIMEOUT_STATUSES = (408, 499)
+_MIN_STALL_TIMEOUT_SECONDS, _MAX_STALL_TIMEOUT_SECONDS = 3.0, 20.0
 _FUND_MOVING_ROUTES = (
     api_routes.CREATE_PAYMENT,
     api_routes.RECORD_DEPOSIT,
     api_routes.RECORD_WITHDRAWAL,
 )
+
+
+@dataclass
+class UploadProgress:
+    """The loop times at which a request's first and latest body chunks were written."""
+
+    started_at: float = math.inf
+    advanced_at: float = -math.inf
+
+    def record_chunk(self, now: float) -> None:
+        """Record that a chunk was written."""
+        self.started_at, self.advanced_at = min(self.started_at, now), now
+
+    def is_advancing(self, now: float) -> bool:
+        """Return whether the body is in transit. A slower link drains its buffers for longer."""
+        timeout_seconds = max(self.advanced_at - self.started_at, _MIN_STALL_TIMEOUT_SECONDS)
+        return now - self.advanced_at < min(timeout_seconds, _MAX_STALL_TIMEOUT_SECONDS)
 
 
 @dataclass(frozen=True)
@@ -60,6 +78,7 @@ class Request:
     content: bytes | None = None
     task_id: str | None = None
     wait_seconds: float = 0.0
+    upload_progress: UploadProgress = field(default_factory=UploadProgress, compare=False)
 
 
 @dataclass(frozen=True)
