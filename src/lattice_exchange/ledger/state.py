@@ -165,7 +165,11 @@ class LedgerState:
         self.head.journal_hash = hash_journal_entry(encoded)
         self.put_row(keys.HEAD_KEY, self.head)
         return JournalPosition(
-            entry.sequence, self.head.journal_hash, self._replica_count, self._quorum_size
+            entry.sequence,
+            self.head.journal_hash,
+            self._replica_count,
+            self._quorum_size,
+            is_quorum_signed=True,
         )
 
     def collect_changes(self) -> RowChanges:

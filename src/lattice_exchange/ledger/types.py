@@ -55,12 +55,18 @@ class EntryKind(StrEnum):
 
 
 class JournalPosition(msgspec.Struct, frozen=True):
-    """A journal position that at least `quorum_size` of `replica_count` replicas have on disk."""
+    """A journal position that at least `quorum_size` of `replica_count` replicas have on disk.
+
+    Attributes:
+        is_quorum_signed: Whether its signed receipt names `quorum_size`. Those of release 0.2.0
+            and earlier do not, and a receipt never changes.
+    """
 
     journal_sequence: int
     journal_hash: str
     replica_count: int
     quorum_size: int
+    is_quorum_signed: bool = False
 
 
 class Account(msgspec.Struct, frozen=True):

@@ -31,7 +31,9 @@ class Receipt(msgspec.Struct, frozen=True, kw_only=True):
     """The payload of a signed receipt, issued when a payment reaches its final state.
 
     Attributes:
-        replica_count: Number of replicas in the store; a majority acknowledged the payment.
+        replica_count: Number of replicas in the store.
+        quorum_size: At least this many acknowledged the payment. Absent if the payment ended
+            under release 0.2.0 or earlier.
     """
 
     format_version: int = 1
@@ -44,6 +46,7 @@ class Receipt(msgspec.Struct, frozen=True, kw_only=True):
     journal_sequence: int
     journal_hash: str
     replica_count: int
+    quorum_size: int | msgspec.UnsetType = msgspec.UNSET
 
 
 class Payment(msgspec.Struct, frozen=True, kw_only=True):

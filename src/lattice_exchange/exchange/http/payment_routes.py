@@ -3,6 +3,8 @@
 import time
 from typing import Any
 
+from msgspec import UNSET
+
 from lattice_exchange.exchange.http.endpoints import (
     ApiCall,
     Cursor,
@@ -113,6 +115,7 @@ def describe_payment(payment: ledger_types.Payment, signer: DocumentSigner) -> P
         journal_sequence=payment.receipt.journal_sequence,
         journal_hash=payment.receipt.journal_hash,
         replica_count=payment.receipt.replica_count,
+        quorum_size=payment.receipt.quorum_size if payment.receipt.is_quorum_signed else UNSET,
     )
     is_final = payment.status is not ledger_types.PaymentStatus.HELD
     return Payment(
