@@ -1,10 +1,14 @@
 """Documented details of the SDK, the command line and the console, on one small cluster."""
 
+import asyncio
 import json
 import math
 import os
 import shutil
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from http.client import HTTPSConnection
+from pathlib import Path
 
 import httpx
 import numpy as np
@@ -13,10 +17,18 @@ from playwright.sync_api import sync_playwright
 
 from lattice_exchange import ErrorCode, ModelSpec
 from lattice_exchange.client import AccessError, InputError, PaymentError
-from lattice_exchange.protocol.api_operator import SettingsUpdate
+from lattice_exchange.exchange.audits.reports import build_report_puts
+from lattice_exchange.protocol.api_operator import AuditReport, SettingsUpdate
+from lattice_exchange.protocol.formatting import format_cents
 from lattice_exchange.protocol.tls import create_anonymous_context
+from lattice_exchange.store.config import load_store_config, open_store
 from testing.cli import run_lattice, run_lattice_json
-from testing.clusters import create_buyer_task, create_test_cluster, get_seller_status
+from testing.clusters import (
+    create_buyer_task,
+    create_test_cluster,
+    get_seller_status,
+    reissue_commitment,
+)
 from testing.waiting import wait_until
 
 
@@ -62,11 +74,22 @@ def page(cluster):
         browser = playwright.chromium.launch(executable_path=executable_path, env=os.environ)
         page = browser.new_page(base_url=cluster.state.api_urls[0], ignore_https_errors=True)
         page.set_default_timeout(300_000)
-        page.goto("/console")
-        page.get_by_label("API key").fill(cluster.state.buyer_api_keys["b0000"])
-        page.get_by_role("button", name="Sign in").click()
-        page.get_by_role("button", name="Sign out").wait_for()
+        sign_in(page, cluster.state.buyer_api_keys["b0000"])
         yield page
+
+
+def sign_in(page, api_key):
+    page.goto("/console/sign-in")
+    page.get_by_label("API key").fill(api_key)
+    page.get_by_role("button", name="Sign in").click()
+    page.get_by_role("button", name="Sign out").wait_for()
+
+
+def submit_form(page, button_name):
+    """Return the text of the page that the button leads to."""
+    with page.expect_navigation():
+        page.get_by_role("button", name=button_name).click()
+    return page.get_by_role("main").inner_text()
 
 
 def test_unusual_arguments_succeed_or_raise_an_input_error(client, quote, tmp_path):
@@ -107,9 +130,10 @@ def test_saved_files_verify_unless_a_readable_field_was_edited(cluster, quote, t
         assert (verify_fields(fields), verify_fields(fields | {name: 1})) == (0, 1)
 
 
-@expect_failure("a receipt has only replica_count")
 def test_receipt_names_the_quorum_size(client, quote):
-    assert "quorum_size" in json.loads(client.settle_quote(quote).receipt.payload)
+    receipt = json.loads(client.settle_quote(quote).receipt.payload)
+
+    assert (receipt["replica_count"], receipt["quorum_size"]) == (1, 1)
 
 
 def test_estimator_predicts_the_spelling_of_the_uploaded_labels(cluster, client):
@@ -134,20 +158,159 @@ def test_mlp_ranking_offers_the_gain_of_the_quote(cluster, client):
     assert [seller.offered_gain for seller in sellers] == [quote.offered_gain for quote in quotes]
 
 
-@expect_failure("the page reads no earlier purchases")
 def test_quote_whose_sellers_were_bought_since_is_not_shown_as_open(client, task, page):
-    first_quote = client.request_quote(task, ["s0000"])
-    client.wait_for_delivery(client.settle_quote(client.request_quote(task, ["s0000", "s0001"])))
+    first_quote, paid_quote = (client.request_quote(task, ["s0000"]) for _ in range(2))
+    client.wait_for_delivery(client.settle_quote(paid_quote))
 
     page.goto(f"/console/quotes/{first_quote.quote_id}")
 
-    assert "open" not in page.get_by_role("heading", level=1).inner_text()
+    assert "already purchased" in page.get_by_role("heading", level=1).inner_text()
+    assert page.get_by_role("button", name="Pay").count() == 0
 
 
-@expect_failure("the link discards the form")
+def test_quote_is_blocked_only_while_its_sellers_are_in_escrow(cluster, client, operator, page):
+    with np.load(cluster.market.get_buyer_path("b0000", "train")) as table:
+        train = table["features"][1:], table["labels"][1:]
+    task = create_buyer_task(cluster, client, train=train)
+    first_quote, held_quote = (client.request_quote(task, ["s0000"]) for _ in range(2))
+    page.goto(f"/console/quotes/{first_quote.quote_id}")
+    cluster.stop_process("s0000")
+    wait_until(lambda: not get_seller_status(cluster, "s0000").quotable, "s0000 is offline")
+    payment = client.submit_payment(held_quote, "held")
+
+    text = submit_form(page, "Pay")
+
+    assert "can be bought if that payment is voided" in text
+    assert "can no longer be bought" not in text
+    operator.update_party("b0000", status="suspended")
+    wait_until(lambda: operator.get_payment(payment.payment_id).status == "voided", "the void")
+    operator.update_party("b0000", status="active")
+    cluster.start_process("s0000")
+    wait_until(lambda: get_seller_status(cluster, "s0000").quotable, "s0000 is quotable")
+    page.goto(f"/console/quotes/{first_quote.quote_id}")
+    assert "open" in page.get_by_role("heading", level=1).inner_text()
+
+
+def test_pages_say_which_sellers_and_estimate_a_gain_describes(task, quote, page):
+    page.goto(f"/console/quotes/{quote.quote_id}")
+    assert "sold or not" in page.locator("section", has_text="Recall gain by class").inner_text()
+
+    page.goto(f"/console/tasks/{task.task_id}?rank=true")
+    assert page.get_by_role("columnheader", name="Screening gain").count() == 1
+    assert page.get_by_role("columnheader", name="Offered gain").count() == 0
+
+
+def test_refusal_shows_prices_and_a_transfer_links_only_to_parties(cluster, operator, quote, page):
+    amount_cents = operator.get_account("b0000").available_cents - 1
+    operator.record_withdrawal("b0000", amount_cents, idempotency_key="withdrawal")
+    page.goto(f"/console/quotes/{quote.quote_id}")
+    text = submit_form(page, "Pay")
+    operator.record_deposit("b0000", amount_cents, idempotency_key="deposit")
+
+    assert f"The price of {format_cents(quote.price_cents)} exceeds the available balance" in text
+    sign_in(page, cluster.state.operator_api_key)
+    page.goto("/console/ledger")
+    assert page.get_by_role("cell", name="external").count() >= 2
+    assert page.get_by_role("link", name="external").count() == 0
+
+
+def test_settings_are_not_attributed_to_a_party_named_market(cluster, operator, page):
+    operator.admit_party("market", "buyer", "Market Labs")
+    operator.update_settings(SettingsUpdate(settlement_paused=False))
+    sign_in(page, cluster.state.operator_api_key)
+
+    page.goto("/console/actions")
+
+    assert "Market Labs" not in page.get_by_role("row", name="update settings").first.inner_text()
+
+
+def test_upload_errors_name_only_what_the_form_and_the_schema_have(cluster, page, tmp_path):
+    with np.load(cluster.market.get_buyer_path("b0000", "train")) as table:
+        np.savez(tmp_path / "unknown.npz", features=table["features"], labels=table["labels"] + 7)
+    (tmp_path / "ambiguous.csv").write_text("a,label,labels\n1,0,0\n")
+    texts = []
+    for name in ("unknown.npz", "ambiguous.csv"):
+        page.goto("/console/tasks/new")
+        page.get_by_label("Label groups").fill("benign=0\nmalignant=1")
+        for label in ("Training set", "Validation set"):
+            page.get_by_label(label).set_input_files(tmp_path / name)
+        texts.append(submit_form(page, "Create task"))
+
+    assert "4 accepted labels" in texts[0]
+    assert "could both be the label: remove one." in texts[1]
+
+
+@expect_failure("the body is refused before any field is read")
+def test_oversized_upload_keeps_the_form(cluster, page):
+    url, (cookie,) = httpx.URL(cluster.state.api_urls[0]), page.context.cookies()
+    headers = {
+        "Content-Length": str(2**30),
+        "Content-Type": "multipart/form-data; boundary=b",
+        "Cookie": f"{cookie['name']}={cookie['value']}",
+        "Origin": cluster.state.api_urls[0],
+    }
+    body = b'--b\r\nContent-Disposition: form-data; name="name"\r\n\r\nLesions\r\n--b\r\n'
+    context = create_anonymous_context(cluster.state.ca_file)
+    with closing(HTTPSConnection(url.host, url.port, context=context, timeout=300)) as connection:
+        connection.request("POST", "/console/tasks", body, headers)
+        response = connection.getresponse()
+
+        assert (response.status, b"Lesions" in response.read()) == (413, True)
+
+
+def test_reinstating_keeps_the_note_and_clears_earlier_failures(cluster, operator, page):
+    reports = [
+        AuditReport(
+            audit_id=f"aud_{index}",
+            seller_id="s0003",
+            commitment_id="c",
+            kind="possession",
+            outcome="failed",
+            reason="",
+            created_at=float(index),
+        )
+        for index in range(2)
+    ]
+
+    async def store_reports():
+        config_file = Path(cluster.state.get_process("exchange-0").config_file)
+        store = await open_store(load_store_config(config_file))
+        await store.write_documents([put for x in reports for put in build_report_puts(x)])
+        await store.close()
+
+    with ThreadPoolExecutor() as pool:  # Playwright runs an event loop in this thread.
+        pool.submit(asyncio.run, store_reports()).result()
+    operator.review_audit("aud_1", "uphold", "disk replaced")
+    sign_in(page, cluster.state.operator_api_key)
+    page.goto("/console/audits")
+    assert page.get_by_role("button", name="Uphold").count() == 1
+
+    page.get_by_role("row", name="disk replaced").get_by_role("button", name="Reinstate").click()
+    page.get_by_text("reinstated", exact=True).wait_for()
+    page.wait_for_load_state()
+
+    assert operator.get_failed_audit("aud_1").review_note == "disk replaced"
+    assert page.get_by_role("button", name="Uphold").count() == 0
+
+
+def test_new_quote_keeps_the_limits_of_a_search(cluster, task, page):
+    page.goto(f"/console/tasks/{task.task_id}")
+    page.get_by_label("Budget").fill("900,000")
+    page.get_by_label("s0000").check()
+    page.get_by_label("Ignore earlier purchases").check()
+    submit_form(page, "Search for the best mix")
+    reissue_commitment(cluster, "s0000")
+    submit_form(page, "Pay")
+
+    page.get_by_role("link", name="Request a new quote").click()
+
+    assert page.get_by_label("Budget").input_value() == "900,000"
+
+
 def test_ranking_keeps_the_budget_in_the_form(task, page):
     page.goto(f"/console/tasks/{task.task_id}")
     page.get_by_label("Budget").fill("500")
+    assert "apply only to a search" in submit_form(page, "Quote the selected sellers")
 
     page.get_by_text("Rank all sellers").click()
     page.get_by_role("columnheader", name="Predicted gain").wait_for()
@@ -155,7 +318,7 @@ def test_ranking_keeps_the_budget_in_the_form(task, page):
     assert page.get_by_label("Budget").input_value() == "500"
 
 
-def test_spent_epsilon_does_not_fall_when_a_batch_is_erased(cluster):
+def test_spent_epsilon_does_not_fall_when_a_batch_is_erased(cluster, page):
     epsilon = get_seller_status(cluster, "s0003").remaining_budget["spent_epsilon"]
     config_option = "--config", cluster.state.get_process("s0003").config_file
 
@@ -166,7 +329,13 @@ def test_spent_epsilon_does_not_fall_when_a_batch_is_erased(cluster):
         budget = get_seller_status(cluster, "s0003").remaining_budget
         return budget.get("ceiling_epsilon") == 11 and budget
 
-    assert wait_until(get_new_budget, "a later heartbeat arrives")["spent_epsilon"] > 0.9 * epsilon
+    assert wait_until(get_new_budget, "a later heartbeat arrives")["spent_epsilon"] >= epsilon > 0
+    wait_until(lambda: get_seller_status(cluster, "s0003").state == "delisted", "the delisting")
+    epsilon = get_new_budget()["spent_epsilon"]
+    sign_in(page, cluster.state.seller_api_keys["s0003"])
+    page.goto("/console")
+    assert f"Epsilon {epsilon:.2f} of" in page.get_by_role("main").inner_text()
+    assert page.locator(".tile", has_text="Audited rows").locator("strong").inner_text() == "0"
 
 
 def test_held_payment_survives_a_shutdown_and_its_void_outlives_the_quote(

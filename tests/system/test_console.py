@@ -112,7 +112,7 @@ def test_buyer_creates_a_task_pays_for_a_quote_and_downloads_the_model(cluster, 
     page.get_by_label("Training set").set_input_files(tmp_path / "train.npz")
     page.get_by_label("Validation set").set_input_files(tmp_path / "validation.csv")
     page.get_by_role("button", name="Create task").click()
-    page.get_by_role("link", name="Rank all sellers").click()
+    page.get_by_role("button", name="Rank all sellers").click()
     expect(page.get_by_role("columnheader", name="Predicted gain")).to_be_visible()
     for seller_id in ("s0000", "s0001", "s0002"):
         page.get_by_label(seller_id).check()
@@ -238,10 +238,10 @@ def test_repeat_is_refused_and_a_new_task_builds_on_the_purchase(cluster, page):
         train_path = cluster.market.get_buyer_path("b0000", "train")
         task = create_buyer_task(cluster, client, "b0001", train=train_path, name="First")
         paid, repeated = (client.request_quote(task, ["s0001"]) for _ in range(2))
+        sign_in(page, cluster.state.buyer_api_keys["b0001"])
+        page.goto(f"/console/quotes/{repeated.quote_id}")
         payment_id = client.wait_for_delivery(client.settle_quote(paid)).payment_id
-    sign_in(page, cluster.state.buyer_api_keys["b0001"])
 
-    page.goto(f"/console/quotes/{repeated.quote_id}")
     page.get_by_role("button", name="Pay").click()
     expect(page.get_by_role("alert")).to_contain_text(f"{payment_id} already purchased")
 

@@ -62,7 +62,7 @@ def encode_labels(
         row_number = first_row_index + int(np.argmax(indices < 0)) + 1
         raise LatticeError(
             ErrorCode.UNKNOWN_LABEL,
-            f"the label of data row {row_number} is not one of the schema's {len(class_names)} "
-            f"classes: {', '.join(class_names[:_LISTED_CLASS_COUNT])}",
+            f"the label of data row {row_number} is not one of the {len(class_names)} accepted "
+            f"labels: {', '.join(class_names[:_LISTED_CLASS_COUNT])}",
         )
     return indices

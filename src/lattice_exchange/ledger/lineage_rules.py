@@ -50,15 +50,28 @@ def get_joined_lineage(state: LedgerState, buyer_id: str, scope: PurchaseScope) 
     return Lineage(tuple(entry for lineage in lineages for entry in lineage.entries))
 
 
-def require_purchased_sellers(state: LedgerState, buyer_id: str, scope: PurchaseScope) -> None:
-    """Raise `purchase_refunded` if the quote includes a seller that has since been refunded."""
-    owned_ids = {
-        seller_id
-        for entry in get_joined_lineage(state, buyer_id, scope).entries
-        if entry.is_settled
+def list_refunded_ids(entries: Sequence[LineageEntry], scope: PurchaseScope) -> list[str]:
+    """Return the sellers that `scope` builds on, and that no settled entry includes."""
+    owned_ids = {key for entry in entries if entry.is_settled for key in entry.seller_ids}
+    return sorted(scope.purchased_commitment_ids.keys() - owned_ids)
+
+
+def find_repeated_payment_id(
+    entries: Sequence[LineageEntry], scope: PurchaseScope, seller_ids: Sequence[str]
+) -> str | None:
+    """Return the first seller's payment, if entries unknown to `scope` cover all `seller_ids`."""
+    payment_ids = {
+        seller_id: entry.payment_id
+        for entry in entries
+        if entry.payment_id not in scope.known_payment_ids
         for seller_id in entry.seller_ids
     }
-    if seller_ids := sorted(scope.purchased_commitment_ids.keys() - owned_ids):
+    return payment_ids[seller_ids[0]] if payment_ids.keys() >= set(seller_ids) else None
+
+
+def require_purchased_sellers(state: LedgerState, buyer_id: str, scope: PurchaseScope) -> None:
+    """Raise `purchase_refunded` if the quote includes a seller that has since been refunded."""
+    if seller_ids := list_refunded_ids(get_joined_lineage(state, buyer_id, scope).entries, scope):
         raise LatticeError(
             ErrorCode.PURCHASE_REFUNDED,
             f"the quote builds on a purchase of seller {seller_ids[0]} that was refunded; no funds "
@@ -71,14 +84,9 @@ def require_new_seller(
     state: LedgerState, buyer_id: str, scope: PurchaseScope, lines: Sequence[PaymentLine]
 ) -> None:
     """Raise `already_purchased` if payments that the quote did not know cover all of `lines`."""
-    payment_ids = {
-        seller_id: entry.payment_id
-        for entry in get_joined_lineage(state, buyer_id, scope).entries
-        if entry.payment_id not in scope.known_payment_ids
-        for seller_id in entry.seller_ids
-    }
-    if all(line.seller_id in payment_ids for line in lines):
-        raise build_repeat_error(lines[0].seller_id, payment_ids[lines[0].seller_id])
+    entries = get_joined_lineage(state, buyer_id, scope).entries
+    if payment_id := find_repeated_payment_id(entries, scope, [line.seller_id for line in lines]):
+        raise build_repeat_error(lines[0].seller_id, payment_id)
 
 
 def build_repeat_error(seller_id: str, payment_id: str) -> LatticeError:

@@ -58,6 +58,20 @@ async def count_failures(store: Store, seller_id: str) -> int:
     return len(await list_failure_kinds(store, seller_id))
 
 
+async def list_cleared_ids(store: Store, reports: list[AuditReport]) -> set[str]:
+    """Return the IDs of those failed `reports` that a reinstatement has stopped counting."""
+    reinstated = [report for report in reports if report.review_decision == "reinstate"]
+    audit_ids = {
+        _build_counted_prefix(report.seller_id) + report.audit_id: report.audit_id
+        for report in reports
+        # A failed outcome audit may never have counted.
+        if report.kind != "outcome"
+        or any(x.seller_id == report.seller_id and x.audit_id > report.audit_id for x in reinstated)
+    }
+    counted = await store.get_many(audit_ids)
+    return {audit_id for key, audit_id in audit_ids.items() if key not in counted}
+
+
 async def list_failure_kinds(store: Store, seller_id: str) -> list[str]:
     """Return the kind of each audit in `count_failures`; empty for a failure of release 0.2.0."""
     return [x.value.decode() for x in await store.scan_documents(_build_counted_prefix(seller_id))]

@@ -6,6 +6,7 @@ import uuid
 from collections.abc import Sequence
 from contextlib import suppress
 from typing import Any
+from urllib.parse import urlencode
 
 from litestar import Response, Router, get, post
 from litestar.datastructures import UploadFile
@@ -55,7 +56,7 @@ async def render_overview(
     )
     quotes = [decode_document(signed, Quote) for signed in signed_quotes.items]
     states, task_names = await asyncio.gather(
-        read_quote_states(page.call.services.ledger, quotes),
+        read_quote_states(page.call.services, quotes),
         _get_task_names(page, [*quotes, *payments.items]),
     )
     return page.render_page(
@@ -94,14 +95,20 @@ async def show_task(
 
 @post("/tasks/{task_id:str}/quotes")
 async def create_quote(page: PageContext, task_id: str) -> Response[Any]:
-    """Request a quote for the selected sellers, or a search within the limits."""
+    """Request a quote for the selected sellers, a search within the limits, or a ranking."""
     page.require_access(api_routes.CREATE_QUOTE)
+    selected_ids = page.form.getall("seller_ids", [])
     try:
+        if page.form.get("mode") == "rank":
+            return await _render_task(page, task_id, selected_ids, should_rank=True)
         request = _read_quote_request(page, task_id)
         signed = await page.call_api(api_routes.CREATE_QUOTE, data=request)
     except LatticeError as error:
-        return await _render_task(page, task_id, page.form.getall("seller_ids", []), error=error)
-    return build_redirect(f"/quotes/{decode_document(signed, Quote).quote_id}")
+        return await _render_task(page, task_id, selected_ids, error=error)
+    # A quote does not store its limits, so its address carries them back to the form.
+    limits = {x: page.form[x] for x in ("budget", "max_seller_count") if page.form.get(x)}
+    query = f"?{urlencode(limits)}" if limits else ""
+    return build_redirect(f"/quotes/{decode_document(signed, Quote).quote_id}{query}")
 
 
 @get("/quotes/{quote_id:str}")
@@ -118,7 +125,7 @@ async def compare_quotes(page: PageContext, quote_ids: list[str] | None = None) 
         raise LatticeError(ErrorCode.INVALID_REQUEST, f"select 2 to {PAGE_SIZE} quotes to compare")
     quotes = await asyncio.gather(*(_get_quote(page, quote_id) for quote_id in quote_ids))
     states, task_names = await asyncio.gather(
-        read_quote_states(page.call.services.ledger, quotes), _get_task_names(page, quotes)
+        read_quote_states(page.call.services, quotes), _get_task_names(page, quotes)
     )
     return page.render_page("quote_comparison.html", states=states, task_names=task_names)
 
@@ -211,7 +218,7 @@ async def _render_quote(
 ) -> Response[str]:
     quote = await _get_quote(page, quote_id)
     (state,), task = await asyncio.gather(
-        read_quote_states(page.call.services.ledger, [quote]),
+        read_quote_states(page.call.services, [quote]),
         page.call_api(api_routes.GET_TASK, task_id=quote.task_id),
     )
     key_id = page.call.services.signer.key_id

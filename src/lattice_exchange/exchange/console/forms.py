@@ -17,6 +17,7 @@ StructT = TypeVar("StructT", bound=msgspec.Struct)
 
 _LABELS = {"l2_penalty": "L2 penalty", "max_seller_count": "Most sellers"}
 _FILE_LABELS = {"train": "Training set", "validation": "Validation set"}
+_AMOUNT_LABELS = {"amount": "the price", "available": "the available balance"}
 _AMOUNT_PATTERN = re.compile(r"(?=.*\d)(\d*|[1-9]\d{0,2}(,\d{3})+)(\.\d{0,2})?", re.ASCII)
 
 
@@ -52,12 +53,22 @@ def parse_amount_cents(label: str, text: str) -> int | None:
 def label_error_message(message: str) -> str:
     """Replace the parameter names in an API error with the terms of the form and its files."""
     message = message.replace("--exclude-column (excluded_columns)", '"Excluded columns"')
+    message = re.sub(r", or set the [\w ]+? column", "", message)  # The form has no such field.
     message = re.sub(
         r"\b(group|label)s\[(\d{1,9})\]",
         lambda match: f"the {match[1]} of data row {int(match[2]) + 1}",
         message,
     )
     return re.sub(r"\A[a-z]\w*", lambda match: _get_label(match[0]), message)
+
+
+def format_error_amounts(message: str) -> str:
+    """Replace the cents in an API error with amounts in the form in which prices are shown."""
+    return re.sub(
+        r"\b(amount|available)_cents=(\d+)",
+        lambda match: f"{_AMOUNT_LABELS[match[1]]} of {format_cents(int(match[2]))}",
+        message,
+    )
 
 
 def _get_label(name: str) -> str:

@@ -8,6 +8,7 @@ import msgspec
 from litestar import Response, get, post
 from litestar.response import Redirect
 
+from lattice_exchange.exchange.audits.reports import list_cleared_ids
 from lattice_exchange.exchange.console.context import PAGE_SIZE, PageContext, build_redirect
 from lattice_exchange.exchange.http.endpoints import Cursor
 from lattice_exchange.exchange.paging import slice_page
@@ -103,7 +104,10 @@ async def show_failed_audits(page: PageContext, cursor: Cursor = None) -> Respon
     audits = await page.call_api(api_routes.LIST_FAILED_AUDITS, cursor=cursor, limit=PAGE_SIZE)
     max_failure_count = page.call.services.config.market.max_failure_count
     return page.render_page(
-        "operator_audits.html", audits=audits, max_failure_count=max_failure_count
+        "operator_audits.html",
+        audits=audits,
+        cleared_ids=await list_cleared_ids(page.call.services.store, audits.items),
+        max_failure_count=max_failure_count,
     )
 
 

@@ -9,7 +9,7 @@ from litestar import MediaType, Response
 from markupsafe import Markup, escape
 
 from lattice_exchange.exchange.console import charts
-from lattice_exchange.exchange.console.forms import label_error_message
+from lattice_exchange.exchange.console.forms import format_error_amounts, label_error_message
 from lattice_exchange.ledger.types import EntryKind, JournalEntry
 from lattice_exchange.protocol import explanations
 from lattice_exchange.protocol.formatting import format_cents, format_time
@@ -70,6 +70,7 @@ _ENVIRONMENT = Environment(
     auto_reload=False,
 )
 _ENVIRONMENT.filters |= {
+    "amounts": format_error_amounts,
     "count": "{:,}".format,
     "gain": "{:+.1f}".format,
     "interval": lambda bounds: "{:+.1f} to {:+.1f}".format(*bounds),
