@@ -195,7 +195,7 @@ def build_report(disk, detects_damage, failed_partner_index):
         config_term=max([config.term, *get_last_entry(disk)[:1]]),
         vote_term=disk.vote_term,
         is_damaged=disk.is_damaged and detects_damage,
-        has_checksum_error=disk.is_damaged and detects_damage,
+        has_read_error=disk.is_damaged and detects_damage,
         failed_partner_index=failed_partner_index,
     )
 

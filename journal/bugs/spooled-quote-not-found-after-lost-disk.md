@@ -24,4 +24,4 @@ reads the voters directly.
 `test_excluded_replica_is_not_one_of_the_two_copies`.
 
 **Cost.** Reading or listing quotes, and spooling them, take one more round trip; its effect was not measured. While one
-replica has no vote, these calls need both others.
+replica has no vote, these calls need both others: if the primary then dies, quotes are refused, whereas they used to continue.

@@ -20,6 +20,7 @@ from testing.replica_set import create_loopback_endpoints
         ("handle-open: open: No space left on device", 0, False),
         ("Invariant failure", 1, False),
         ("potential hardware corruption, read checksum error for 4096B block", 1, True),
+        ("handle-read: pread: failed to read 4096 bytes at offset 16384", 1, True),
     ],
 )
 async def test_crash_counts_by_the_log_of_that_run(tmp_path, message, expected_count, is_damaged):

@@ -2,6 +2,7 @@
 
 import time
 
+import pytest
 from bson import Int64, Timestamp
 from pymongo import MongoClient
 
@@ -9,21 +10,26 @@ from lattice_exchange.store.mongodb_client import DATABASE_NAME, build_client_op
 from lattice_exchange.store.replication.config import load_replica_config
 from lattice_exchange.store.replication.installation import locate_mongod
 from lattice_exchange.store.replication.provisioning import provision_replica_set
-from testing.replica_set import REPLICA_INDEXES, create_loopback_endpoints
+from testing.replica_set import REPLICA_INDEXES, create_loopback_endpoints, run_replica_set
 from testing.waiting import wait_until
 
 ROLE_NAME = b"latticeDirectAccess"
 
 
-def damage_role_index(database_directory):
-    """Flip a bit in a page that the inspection does not read, but a primary does."""
+def damage_role_index(database_directory, damage):
+    """Damage a file that the inspection does not read, but a primary does."""
     contents = {path: path.read_bytes() for path in database_directory.glob("index-*.wt")}
     (path,) = (
         path
         for path, content in contents.items()
         if ROLE_NAME in content and b"admin." + ROLE_NAME not in content
     )
-    path.write_bytes(contents[path].replace(ROLE_NAME, b"m" + ROLE_NAME[1:]))
+    if damage == "deletion":
+        path.unlink()
+    elif damage == "truncation":
+        path.write_bytes(contents[path][:4096])
+    else:
+        path.write_bytes(contents[path].replace(ROLE_NAME, b"m" + ROLE_NAME[1:]))
 
 
 def assert_set_recovers(replica_set):
@@ -33,14 +39,23 @@ def assert_set_recovers(replica_set):
     assert replica_set.list_local_keys(primary) >= replica_set.acknowledged_keys
 
 
-def test_damaged_disk_with_the_longest_log_is_rebuilt(replica_set):
+@pytest.fixture
+def new_replica_set(tmp_path):
+    """A set of its own, because damage that no server has read would outlast the test."""
+    with run_replica_set(tmp_path) as running_set:
+        yield running_set
+
+
+@pytest.mark.parametrize("damage", ["bit_flip", "truncation", "deletion"])
+def test_damaged_disk_with_the_longest_log_is_rebuilt(new_replica_set, damage):
+    replica_set = new_replica_set
     leader = replica_set.wait_for_primary()
     replica_set.write_documents()
     replica_set.wait_for_replication()
     replica_set.run_command(leader, "fsync")
     replica_set.kill_replicas(*{*REPLICA_INDEXES} - {leader}, leader)
     data_directory = replica_set.files.data_directories[leader]
-    damage_role_index(data_directory / "db")
+    damage_role_index(data_directory / "db", damage)
 
     replica_set.start_replicas(*REPLICA_INDEXES)
 

@@ -79,7 +79,7 @@ def test_disk_of_another_set_is_refused():
         plan_recovery(reports)
 
 
-def test_longest_log_stays_the_source_after_crashes_without_a_checksum_error():
+def test_longest_log_stays_the_source_after_crashes_without_a_read_error():
     """The other disk may be an old one."""
     crashed = replace(build_report(9, excluded_index=2), is_damaged=True)
 
@@ -90,7 +90,7 @@ def test_longest_log_stays_the_source_after_crashes_without_a_checksum_error():
 
 
 def test_damaged_disk_is_the_source_only_if_another_disk_is_bad_too():
-    damaged = replace(build_report(9), is_damaged=True, has_checksum_error=True)
+    damaged = replace(build_report(9), is_damaged=True, has_read_error=True)
 
     assert plan_recovery({0: damaged, 1: build_report(7), 2: build_report(8)}).starter_indexes == (
         2,

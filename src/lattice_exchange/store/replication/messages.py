@@ -38,7 +38,7 @@ class DiskReport(msgspec.Struct, frozen=True):
         config_term: The latest term in which this disk knows that a primary was elected.
         vote_term: The latest term in which this disk has voted.
         is_damaged: Whether the server keeps crashing on these files, which may yet be intact.
-        has_checksum_error: Whether a crash has proven that they are damaged.
+        has_read_error: Whether a crash has proven that they are damaged.
         is_too_stale: Whether a peer has discarded log entries that this disk needs.
         unreachable_indexes: The supervisors that did not answer this one during the inspection.
         failed_partner_index: The other starter of the previous plan, if that elected no primary.
@@ -51,7 +51,7 @@ class DiskReport(msgspec.Struct, frozen=True):
     config_term: int = 0
     vote_term: int = 0
     is_damaged: bool = False
-    has_checksum_error: bool = False
+    has_read_error: bool = False
     is_too_stale: bool = False
     unreachable_indexes: frozenset[int] = frozenset()
     failed_partner_index: int | None = None

@@ -98,7 +98,7 @@ def _choose_source(candidates: Mapping[int, DiskReport]) -> int:
     Crashes alone are no proof: those files may be intact, and another disk old.
     """
     indexes = [
-        index for index, item in candidates.items() if item.position and not item.has_checksum_error
+        index for index, item in candidates.items() if item.position and not item.has_read_error
     ]
     if len(indexes) < len(candidates) - 1:
         indexes = list(candidates)

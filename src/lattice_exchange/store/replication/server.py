@@ -176,7 +176,7 @@ class MongodServer:
             )
             self.spool_transfer.delete_files()
             await self._retry_after_disconnection(
-                lambda: run_driver_call(write_documents(), _CHECKPOINT_TIMEOUT_SECONDS)
+                lambda: self._run_checkpoint_call(write_documents())
             )
         finally:
             await self.stop()
@@ -199,7 +199,7 @@ class MongodServer:
             await delete_local_rows(spool, {"_id": {"$type": "objectId", "$ne": marker["_id"]}})
             await spool.replace_one(marker, marker, upsert=True)
 
-        await run_driver_call(write_marker(self._get_client()), _CHECKPOINT_TIMEOUT_SECONDS)
+        await self._run_checkpoint_call(write_marker(self._get_client()))
 
     async def wait_for_config(self) -> None:
         """Wait until the server has recovered its log and loaded the configuration on its disk.
@@ -223,6 +223,16 @@ class MongodServer:
         """On another port the server is no member, so it neither votes nor replicates."""
         port = _find_free_port()
         await self._launch_process(_LOOPBACK_HOST, port, f"{_LOOPBACK_HOST}:{port}")
+
+    async def _run_checkpoint_call(self, call: Awaitable[None]) -> None:
+        # The driver would wait for a dead server until the end of this long timeout.
+        task = asyncio.create_task(run_driver_call(call, _CHECKPOINT_TIMEOUT_SECONDS))
+        try:
+            while not (await asyncio.wait([task], timeout=_POLL_SECONDS))[0]:
+                self._require_running()
+        finally:
+            task.cancel()
+        task.result()
 
     async def _retry_after_disconnection(self, call: Callable[[], Awaitable[T]]) -> T:
         while True:

@@ -245,7 +245,7 @@ class Supervisor:
         current.report = msgspec.structs.replace(
             report,
             is_damaged=self._server.crashes.is_damaged,
-            has_checksum_error=self._server.crashes.has_checksum_error,
+            has_read_error=self._server.crashes.has_read_error,
             is_too_stale=self._is_too_stale,
             unreachable_indexes=ALL_INDEXES.difference(statuses),
             failed_partner_index=self._partner_index,
