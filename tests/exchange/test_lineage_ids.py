@@ -55,3 +55,10 @@ def test_summaries_of_independent_tables_from_one_site_differ():
 
     for summary in summaries:
         assert sum(summary.has_same_rows(other.encoded_means) for other in summaries) == 1
+
+
+def test_summaries_of_independent_standardized_tables_differ():
+    summaries = [summarize_table((x - x.mean(axis=0)) / x.std(axis=0)) for x in draw_tables(64)]
+
+    for summary in summaries:
+        assert sum(summary.has_same_rows(other.encoded_means) for other in summaries) == 1

@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from lattice_exchange.exchange.settlement import training_jobs
+from lattice_exchange.exchange.settlement.purchased_evidence import list_line_evidence
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.api_operator import SettingsUpdate
 from lattice_exchange.protocol.api_quotes import Quote, QuoteRequest
@@ -239,3 +240,30 @@ async def test_quotes_without_named_evidence_or_tariff_are_delivered_and_owned(m
 
     assert credits == {THIRD_ID: quote.price_cents}
     assert delivery.realized_gain == quote.deliverable_gain
+
+
+@run_with_market(outcome_audit_share=0.0)
+async def test_quote_without_the_withheld_pilots_gets_no_training_job(market, monkeypatch):
+    monkeypatch.setattr(planning, "_MIN_JOB_SIZE_RATIO", 0.0)
+    monkeypatch.setattr(training_jobs, "_MIN_JOB_HEADROOM", -100.0)
+    (seller,), buyer = await add_sellers(market, 1), market.buyer
+    quote = await buyer.request_quote(await buyer.create_task(), FIRST_ID)
+    await run_pilots(market, seller)
+    await set_policy(market, seller, replace(NO_PILOTS, approved_purposes=("training",)))
+
+    delivery, _ = await buyer.purchase_quote(quote)
+
+    assert delivery.round_count == 0
+
+
+@run_with_market(outcome_audit_share=0.0)
+async def test_line_of_an_earlier_release_sells_no_later_pilot(market):
+    (seller,), buyer = await add_sellers(market, 1), market.buyer
+    task = await buyer.create_task()
+    early_quote = await buyer.request_quote(task, FIRST_ID)
+    await run_pilots(market, seller)
+
+    for quote, pilot_count in [(early_quote, 0), (await buyer.request_quote(task, FIRST_ID), 2)]:
+        old_quote = replace(quote, lines=[replace(quote.lines[0], pilot_ids=None)])
+        (sold,) = await list_line_evidence(market.nodes[0].evidence, old_quote)
+        assert len(sold.pilot_ids) == pilot_count

@@ -19,7 +19,8 @@ from lattice_exchange.protocol.api_quotes import PurchasedSeller, Quote
 async def list_line_evidence(evidence: EvidenceStore, quote: Quote) -> list[PurchasedSeller]:
     """Return what each line of `quote` sells.
 
-    A line of release 0.2.0 or earlier has no `pilot_ids`, and sells all pilots of its commitment.
+    A line of release 0.2.0 or earlier has no `pilot_ids`, and sells the generations of the pilots
+    that its quote names.
     """
     if any(line.pilot_ids is None for line in quote.lines):
         await evidence.refresh_index()
@@ -28,11 +29,27 @@ async def list_line_evidence(evidence: EvidenceStore, quote: Quote) -> list[Purc
         commitment = await evidence.get_commitment(line.commitment_id)
         segment_ids, pilot_ids = tuple(commitment.credited_segment_ids), line.pilot_ids
         if pilot_ids is None:
-            pilot_ids = evidence.get_solo_pilot_ids(line.commitment_id)
+            pilot_ids = _list_quoted_generations(evidence, line.commitment_id, quote)
         sellers.append(
             PurchasedSeller(line.seller_id, line.commitment_id, payment_id, segment_ids, pilot_ids)
         )
     return sellers
+
+
+def _list_quoted_generations(
+    evidence: EvidenceStore, commitment_id: str, quote: Quote
+) -> tuple[str, ...]:
+    """Return the solo pilots that trained on no other segments than one in `quote.pilot_ids`."""
+    entries = filter(
+        None, map(evidence.get_pilot_entry, evidence.get_solo_pilot_ids(commitment_id))
+    )
+    table_ids = {entry.pilot_id: entry.commitment_ids[0] for entry in entries}
+    quoted_table_ids = [table_ids[key] for key in quote.pilot_ids if key in table_ids]
+    return tuple(
+        pilot_id
+        for pilot_id, table_id in table_ids.items()
+        if any(evidence.is_evidence_for(table_id, quoted_id) for quoted_id in quoted_table_ids)
+    )
 
 
 async def list_kept_evidence(evidence: EvidenceStore, purchase: Purchase) -> list[PurchasedSeller]:

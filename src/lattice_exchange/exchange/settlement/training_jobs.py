@@ -118,9 +118,7 @@ class TrainingJobService:
 
     def _has_unpriced_pilots(self, line: QuoteLine, table_id: str) -> bool:
         """A job would deliver the gain of such pilots, at a price that does not include it."""
-        presence = self.presence.sellers.get(line.seller_id)
-        is_withheld = presence and "pilot" not in presence.heartbeat.policy.approved_purposes
-        if line.pilot_ids is None or is_withheld:
+        if line.pilot_ids is None:
             return False
         return not set(self.evidence.get_solo_pilot_ids(table_id)).issubset(line.pilot_ids)
 

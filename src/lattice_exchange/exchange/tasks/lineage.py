@@ -11,7 +11,8 @@ from lattice_exchange.protocol.api import decode_features
 from lattice_exchange.protocol.api_quotes import TaskRequest
 from lattice_exchange.protocol.arrays import FloatArray
 
-_MAX_SUMMARY_COLUMN_COUNT = 256
+_MAX_SUMMARY_COLUMN_COUNT = 128
+_SCORE_FREQUENCY = 3
 # In standard errors. Independent samples of one site differ by 1.4, and a rounded export by 0.01.
 _MAX_MEAN_DISTANCE = 0.25
 
@@ -21,7 +22,7 @@ class TrainingSummary(NamedTuple):
 
     Attributes:
         shape_id: A hash of the model's kind, the partition of the classes, and the table's shape.
-        means: Those of evenly spaced feature columns.
+        means: Those of evenly spaced feature columns, and of a cosine of their standard scores.
         standard_errors: Those of `means`.
     """
 
@@ -65,6 +66,10 @@ def summarize_training_set(
     partition = get_partition(label_groups)
     content = msgspec.msgpack.encode([request.model.kind, partition, features.shape])
     columns = features[:, :: math.ceil(features.shape[1] / _MAX_SUMMARY_COLUMN_COUNT)]
+    # All centered or standardized tables have equal means, but not those of this function.
+    deviations = np.maximum(columns.std(axis=0, dtype=float), np.finfo(np.float32).tiny)
+    scores = (columns - columns.mean(axis=0, dtype=float)) / deviations
+    columns = np.hstack([columns, np.cos(_SCORE_FREQUENCY * scores, dtype=np.float32)])
     return TrainingSummary(
         hashlib.sha256(content).hexdigest()[:32],
         columns.mean(axis=0, dtype=float),

@@ -19,6 +19,7 @@ from lattice_exchange.valuation.pilots.planning import (
     plan_solo_pilots,
 )
 from lattice_exchange.valuation.pilots.shortfall import is_informative
+from lattice_exchange.valuation.types import MAX_ERASED_SHARE
 
 # The credited size is below the noisy one that chose the sketch's rho, which may be one step lower.
 _RHO_STEP_FACTOR = 2.1
@@ -69,5 +70,9 @@ def subtract_costs(candidate: PilotCandidate, plans: list[PilotPlan]) -> PilotCa
 
 def _can_afford_audit(candidate: PilotCandidate, solo: PilotResult) -> bool:
     remaining_rho = _AUDIT_BUDGET_MARGIN * candidate.remaining_rho
-    plan = plan_outcome_pilot(replace(candidate, remaining_rho=remaining_rho), solo)
+    # The pilot stays on sale after an erasure of this share.
+    row_count = int((1 - MAX_ERASED_SHARE) * candidate.row_count)
+    plan = plan_outcome_pilot(
+        replace(candidate, remaining_rho=remaining_rho, row_count=row_count), solo
+    )
     return plan is not None and is_informative(plan)
