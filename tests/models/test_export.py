@@ -47,6 +47,8 @@ def rewrite_archive(model_file, save=np.savez, **changes):
         (("-1", "0"), [-1, 0]),
         (("2_3", "0_1"), ["2_3", "0_1"]),
         (("True", "False"), [True, False]),
+        (("true", "false"), ["true", "false"]),
+        (("TRUE", "FALSE"), ["TRUE", "FALSE"]),
     ],
 )
 def test_estimator_reproduces_the_network(tmp_path, hidden_units, class_names, labels):

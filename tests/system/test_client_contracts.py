@@ -136,16 +136,26 @@ def test_receipt_names_the_quorum_size(client, quote):
     assert (receipt["replica_count"], receipt["quorum_size"]) == (1, 1)
 
 
-def test_estimator_predicts_the_spelling_of_the_uploaded_labels(cluster, client):
+@pytest.mark.parametrize(
+    "labels",
+    [
+        ["Benign", "Malignant"],
+        ["false", "true"],
+        [False, True],
+        pytest.param(["False", "True"], marks=expect_failure("an upload omits its labels' type")),
+    ],
+)
+def test_estimator_predicts_the_spelling_of_the_uploaded_labels(cluster, client, labels):
     tables = {}
     for split in ("train", "validation"):
         with np.load(cluster.market.get_buyer_path("b0000", split)) as table:
-            tables[split] = table["features"], np.array(["Benign", "Malignant"])[table["labels"]]
-    task = client.create_task(**tables, label_groups={"benign": [0], "malignant": [1]})
+            tables[split] = table["features"], np.array(labels)[table["labels"]]
+    label_groups = {str(label).lower(): [index] for index, label in enumerate(labels)}
+    task = client.create_task(**tables, label_groups=label_groups)
 
     payment = client.settle_quote(client.request_quote(task, ["s0000"], ignore_purchases=True))
 
-    assert client.fetch_estimator(payment).classes_.tolist() == ["Benign", "Malignant"]
+    assert client.fetch_estimator(payment).classes_.tolist() == labels
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=False, reason="rankings use a coarser estimate")

@@ -70,8 +70,8 @@ def _align_columns(estimator: Any, features: Any) -> tuple[Any, Any]:
 
 def _convert_labels(class_names: Sequence[str]) -> NDArray[Any]:
     """Return booleans or integers only if their own spelling is each of `class_names`."""
-    if {name.casefold() for name in class_names} == {"false", "true"}:
-        return np.array([name.casefold() == "true" for name in class_names])
+    if set(class_names) == {"False", "True"}:
+        return np.array([name == "True" for name in class_names])
     if all(re.fullmatch(r"0|-?[1-9][0-9]{0,17}", name) for name in class_names):
         return np.array([int(name) for name in class_names])
     return np.array(class_names)
