@@ -8,7 +8,8 @@
 converted back.
 
 **Fix.** A name becomes an integer only if it is that integer's own spelling. The pair `True` and `False` becomes
-booleans.
+booleans. A first version ignored letter case, and an independent model tester found that it converted the strings
+`true` and `false`. The type itself is not uploaded, and adding it would change the IDs of existing tasks.
 
 **Test.** `test_estimator_reproduces_the_network` in `tests/models/test_export.py`.
 
