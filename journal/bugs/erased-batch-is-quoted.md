@@ -8,7 +8,8 @@
 growth started new pilots.
 
 **Fix.** A pilot records the commitment that it was planned for, and stops counting once over a fifth of those rows
-are erased. New pilots then start from the sketch. A seller with an equally outdated sketch and no pilot is omitted.
+are erased. New pilots then start from the sketch. A first version omitted a seller with an equally outdated sketch and no
+pilot. Independent model testers showed that this ended the sales of clinics that approve or can afford no pilot.
 The same case now gives -14.6 (-17.4 to -11.7). It is not enough where the erased and the remaining rows share one
 segment and contradict each other: the estimate calibrates pilots against the sketch, and gave +2.3 for a table
 whose remaining labels are all inverted.
@@ -21,6 +22,6 @@ half-widths to 0.7. The predicted gain itself is still wrong there.
 
 **Test.** `tests/system/test_erased_evidence.py`.
 
-**Cost.** A large erasure costs one generation of pilots, from the remaining pilot budget, so they are noisier. A
-clinic that approves no pilots is not quoted after it. A pilot's log entry has one more field. A harmless erasure
+**Cost.** A large erasure costs one generation of pilots, from the remaining pilot budget, so they are noisier.
+A pilot's log entry has one more field. A harmless erasure
 widens the interval too, to about ±20 points with 3,000 of 20,000 rows left, which can lower the price's cap.

@@ -14,7 +14,7 @@ MISLABELLED_ROW_COUNT = 2_000
 
 @pytest.fixture(scope="module")
 def quotes(tmp_path_factory):
-    """The quotes before and after a clinic erases all its correctly labelled rows."""
+    """The quotes before a clinic erases its correctly labelled rows, and two later ones."""
     tmp_path = tmp_path_factory.mktemp("erased")
     cluster = create_test_cluster(tmp_path, seller_count=2)
     with np.load(cluster.market.get_seller_path(SELLER_ID)) as table:
@@ -33,9 +33,10 @@ def quotes(tmp_path_factory):
         def run_seller_command(*arguments):
             run_lattice("seller", *arguments, "--config", config_file)
 
-        def is_omitted_as_outdated():
-            omitted = client.request_quote(task, [SELLER_ID, "s0001"]).omitted
-            return "evidence_outdated" in [seller.reason for seller in omitted]
+        def has_no_pilots():
+            status = get_seller_status(cluster, SELLER_ID)
+            is_erased = status.row_count <= MISLABELLED_ROW_COUNT
+            return is_erased and status.quotable and status.completed_pilot_count == 0
 
         def has_both_pilots():
             status = get_seller_status(cluster, SELLER_ID)
@@ -43,22 +44,24 @@ def quotes(tmp_path_factory):
 
         run_seller_command("approve", "--purpose", "training")
         run_seller_command("erase", "--records", tmp_path / "erased.npz")
-        wait_until(is_omitted_as_outdated, "the sketch alone is not quoted")
+        wait_until(has_no_pilots, "the sketch alone is quoted")
+        sketch_quote = client.request_quote(task, [SELLER_ID])
         run_seller_command("approve", "--purpose", "pilot", "--purpose", "training")
         wait_until(has_both_pilots, "the pilots have run again")
-        return first_quote, client.request_quote(task, [SELLER_ID])
+        return first_quote, sketch_quote, client.request_quote(task, [SELLER_ID])
 
 
 def test_pilots_of_erased_rows_are_replaced(quotes):
-    first_quote, quote = quotes
+    first_quote, _, quote = quotes
 
     assert len(first_quote.pilot_ids) == len(quote.pilot_ids) > 0
     assert set(first_quote.pilot_ids).isdisjoint(quote.pilot_ids)
 
 
 def test_interval_allows_for_the_outdated_sketch(quotes):
-    first_quote, quote = quotes
+    first_quote, sketch_quote, quote = quotes
 
+    assert sketch_quote.gain_interval[0] < 0
     assert quote.gain_interval[0] < -10 < first_quote.gain_interval[0]
 
 
@@ -66,7 +69,7 @@ def test_interval_allows_for_the_outdated_sketch(quotes):
     raises=AssertionError, strict=True, reason="the segment's outdated sketch outweighs new pilots"
 )
 def test_quote_follows_the_erasure_of_most_of_a_segment(quotes):
-    first_quote, quote = quotes
+    first_quote, _, quote = quotes
 
     assert first_quote.predicted_gain > 0
     assert quote.predicted_gain < -10

@@ -201,14 +201,6 @@ class EvidenceStore:
         earlier_id = entry.listed_commitment_id or entry.commitment_ids[0]
         return self.compute_erased_share(earlier_id, commitment_id) > MAX_ERASED_SHARE
 
-    def is_sketch_outdated(self, commitment_id: str) -> bool:
-        """Return whether erased rows weigh too much in the sketch of `commitment_id`."""
-        erased_weight = sum(
-            erased_count * max(0, 1 - erased_count / self.get_row_count(segment_id))
-            for segment_id, erased_count in self._estimate_erased_rows(commitment_id).items()
-        )
-        return erased_weight > MAX_ERASED_SHARE * self.get_row_count(commitment_id)
-
     def get_pilot_entry(self, pilot_id: str) -> PilotEntry | None:
         """Return the log entry of `pilot_id`, or None if that pilot has not ended."""
         return self._pilots.get(pilot_id)

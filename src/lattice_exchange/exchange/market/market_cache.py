@@ -115,11 +115,6 @@ class MarketCache:
         pilot_ids = () if is_withheld else self._evidence.get_solo_pilot_ids(listing.commitment_id)
         return profile is not None and profile.inputs.solo_pilot_ids == pilot_ids
 
-    def has_outdated_evidence(self, listing: Listing, profile: CachedProfile) -> bool:
-        """Return whether `profile` has only a sketch, which describes too many erased rows."""
-        has_pilots = bool(profile.inputs.solo_pilot_ids)
-        return not has_pilots and self._evidence.is_sketch_outdated(listing.commitment_id)
-
     def has_withheld_pilots(self, listing: Listing, profile: CachedProfile) -> bool:
         """Return whether `profile` was built with pilots that are no longer on sale."""
         has_pilots = bool(profile.inputs.solo_pilot_ids)

@@ -145,8 +145,6 @@ class SellerSelector:
         profile = snapshot.find_profile(listing) if snapshot else None
         if profile is None or self._market_cache.has_withheld_pilots(listing, profile):
             return _EVIDENCE_PENDING
-        if self._market_cache.has_outdated_evidence(listing, profile):
-            return "evidence_outdated"
         return None if profile.file else "evidence_invalid"
 
     async def _split_sellers(
