@@ -41,6 +41,32 @@ def test_payment_refused_during_a_suspension_stays_refused_for_its_key(cluster):
         assert buyer.wait_for_delivery(buyer.settle_quote(quote, "order-2")).status == "delivered"
 
 
+def test_payment_refused_after_its_body_arrives_stays_refused_for_its_key(cluster):
+    quote = request_quote(cluster, "b0000")
+    body = msgspec.json.encode(PaymentRequest(quote.signed, "order-3"))
+    headers = {
+        "Authorization": f"Bearer {cluster.state.buyer_api_keys['b0000']}",
+        "Content-Length": len(body),
+        "Expect": "100-continue",
+    }
+    context = ssl.create_default_context(cafile=cluster.state.ca_file)
+    address = urlsplit(cluster.state.api_urls[0]).netloc
+    with (
+        closing(http.client.HTTPSConnection(address, context=context)) as connection,
+        cluster.create_operator_client() as operator,
+    ):
+        connection.request("POST", "/v1/payments", headers=headers)
+        assert connection.sock.recv(1024).startswith(b"HTTP/1.1 100")
+        operator.update_party("b0000", status="suspended")
+        connection.send(body)
+        status = connection.getresponse().status
+        operator.update_party("b0000", status="active")
+
+    assert status == 403
+    with cluster.create_client("b0000") as buyer, pytest.raises(LatticeError, match="forbidden"):
+        buyer.submit_payment(quote, "order-3")
+
+
 def test_key_replaced_before_the_body_arrives_does_not_pay(cluster):
     body = msgspec.json.encode(PaymentRequest(request_quote(cluster, "b0001").signed, "late"))
     context = ssl.create_default_context(cafile=cluster.state.ca_file)

@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Callable, Sequence
+from functools import partial
 from http import HTTPStatus
 from typing import Any, cast
 
@@ -41,7 +42,6 @@ from lattice_exchange.exchange.http.responses import build_error_response
 from lattice_exchange.exchange.http.services import ApiServices
 from lattice_exchange.protocol.api import ErrorResponse, Identity
 from lattice_exchange.protocol.api_routes import CREATE_PAYMENT
-from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 ENDPOINTS: list[Endpoint] = [
     *common_routes.ENDPOINTS,
@@ -106,13 +106,11 @@ def _build_handler(
     async def guard_route(
         connection: ASGIConnection[Any, Any, Any, Any], _: BaseRouteHandler
     ) -> None:
-        try:
-            await authorize_request(connection, services.directory, route.roles)
-        except LatticeError as refusal:
-            if route is CREATE_PAYMENT and refusal.code is ErrorCode.FORBIDDEN:
-                request = cast(TypedRequest, connection)
-                await payment_routes.record_forbidden_payment(request, services, refusal)
-            raise
+        record_refusal = None
+        if route is CREATE_PAYMENT:
+            request = cast(TypedRequest, connection)
+            record_refusal = partial(payment_routes.record_forbidden_payment, request, services)
+        await authorize_request(connection, services.directory, route.roles, record_refusal)
 
     return HTTPRouteHandler(
         path=re.sub(r"{(\w+)}", r"{\1:str}", route.path),

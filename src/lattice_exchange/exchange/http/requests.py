@@ -1,7 +1,6 @@
 """Authentication and decoding. A request is authenticated before and after its body is read."""
 
-from collections.abc import Callable, Collection
-from functools import partial
+from collections.abc import Awaitable, Callable, Collection
 from typing import Any, TypeVar
 
 import msgspec
@@ -83,15 +82,30 @@ def get_api_key(scope: Scope) -> str | None:
 
 
 async def authorize_request(
-    connection: ASGIConnection[Any, Any, Any, Any], directory: Directory, roles: Collection[Role]
+    connection: ASGIConnection[Any, Any, Any, Any],
+    directory: Directory,
+    roles: Collection[Role],
+    record_refusal: Callable[[LatticeError], Awaitable[None]] | None,
 ) -> None:
-    """Store the caller's identity in the scope, or raise unless it has one of `roles`."""
+    """Store the caller's identity in the scope, or raise unless it has one of `roles`.
+
+    `record_refusal` gets a `forbidden` error, whether it occurs before or after the body is read.
+    """
     if (api_key := get_api_key(connection.scope)) is None:
         raise LatticeError(
             ErrorCode.UNAUTHENTICATED, "expected the header 'Authorization: Bearer <api_key>'"
         )
-    connection.state.authorize_caller = partial(authorize_key, api_key, directory, roles)
-    connection.scope["user"] = await connection.state.authorize_caller()
+
+    async def authorize_caller() -> Identity:
+        try:
+            return await authorize_key(api_key, directory, roles)
+        except LatticeError as refusal:
+            if record_refusal is not None and refusal.code is ErrorCode.FORBIDDEN:
+                await record_refusal(refusal)
+            raise
+
+    connection.state.authorize_caller = authorize_caller
+    connection.scope["user"] = await authorize_caller()
 
 
 async def authorize_key(api_key: str, directory: Directory, roles: Collection[Role]) -> Identity:
