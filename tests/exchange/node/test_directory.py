@@ -77,6 +77,23 @@ def test_delayed_change_cannot_undo_a_later_one_of_the_same_target(run_scenario)
     run_scenario(apply_late)
 
 
+def test_delayed_admission_does_not_revoke_the_key_of_a_later_join(run_scenario):
+    async def admit_after_join(_, first, second):
+        request = AdmissionRequest("s", "seller")
+        join_token = (await first.admit_party(request)).join_token
+        old_version = first.version
+        await first.redeem_join_token(join_token, "key-hash")
+
+        with pytest.raises(LatticeError, match=r"^version_conflict"):
+            await second.admit_party(request, old_version, "delayed-request")
+
+        assert second.get_seller_key_hash("s") == "key-hash"
+        await second.admit_party(request, second.version, "new-request")
+        assert second.get_seller_key_hash("s") != "key-hash"
+
+    run_scenario(admit_after_join)
+
+
 def test_backlog_of_admissions_shares_writes_and_keeps_each_partys_order(run_scenario):
     async def admit_concurrently(store, first, second):
         await first.admit_party(AdmissionRequest("b", "buyer"))

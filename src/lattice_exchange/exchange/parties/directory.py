@@ -344,9 +344,10 @@ class Directory:
         values = {name: value for name, (number, value) in changes.items() if number > version}
         if entry.request_hash is None:
             return bool(values)
+        if entry.action.action == "admit_party":  # It replaces the keys of an admission or a join.
+            return not values.keys().isdisjoint([*entry.action.parameters, "redeem_join_token"])
         return any(
-            name in values and (values[name] != value or entry.action.action == "admit_party")
-            for name, value in entry.action.parameters.items()
+            values.get(name, value) != value for name, value in entry.action.parameters.items()
         )
 
     async def _append_batch(
