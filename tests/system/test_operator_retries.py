@@ -167,6 +167,21 @@ def test_admission_with_a_lost_response_returns_a_working_key(cluster):
         assert client.admit_party("acme", "buyer").api_key != api_key
 
 
+def test_conflict_after_a_lost_response_has_an_unknown_outcome(cluster, operator, party_id):
+    def apply_without_request_id(_):
+        """Release 0.2.0 applies a change without storing its `request_id`."""
+        replace_key(operator, party_id, 0)
+
+    with (
+        serve_api_proxy(cluster, intercept_first_change(apply_without_request_id)) as url,
+        cluster.create_operator_client(api_urls=url) as client,
+        pytest.raises(LatticeError, match=r"^outcome_unknown") as raised,
+    ):
+        replace_key(client, party_id, 0)
+
+    assert "not applied" not in raised.value.message
+
+
 def test_delayed_set_quota_keeps_the_limit_of_a_later_command(cluster, operator, party_id):
     def delay_request(forward_request):
         operator.update_party(party_id, quota=Quota(tasks_per_day=1))

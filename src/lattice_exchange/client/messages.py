@@ -34,6 +34,8 @@ _INCONCLUSIVE_CODES = (
     ErrorCode.BODY_TOO_LARGE,
     ErrorCode.LIMIT_EXCEEDED,
     ErrorCode.UNSUPPORTED_VERSION,
+    # Release 0.2.0 ignores `request_id`, so there a retry conflicts with its own applied attempt.
+    ErrorCode.VERSION_CONFLICT,
 )
 _PROXY_CODES_BY_STATUS = {413: ErrorCode.BODY_TOO_LARGE, 429: ErrorCode.RATE_LIMITED}
 # With these, as with a server error, a proxy may have forwarded the request.
@@ -181,7 +183,9 @@ def build_final_error(route: Route[Any], failure: Failure, is_ambiguous: bool) -
             if route in _FUND_MOVING_ROUTES
             else "the change may have applied, so read its target before repeating it"
         )
-        return OutcomeUnknownError(ErrorCode.OUTCOME_UNKNOWN, f"{failure.message}; {advice}")
+        is_conflict = failure.code is ErrorCode.VERSION_CONFLICT
+        cause = "one of several attempts got version_conflict" if is_conflict else failure.message
+        return OutcomeUnknownError(ErrorCode.OUTCOME_UNKNOWN, f"{cause}; {advice}")
     return build_error(failure.code, failure.message, failure.seller_id, failure.payment_id)
 
 
