@@ -15,12 +15,13 @@ from testing.replica_set import REPLICA_INDEXES, ReplicaSet
 # Half of the 30 s for which a secondary waits on a silent source.
 STORE_TIMEOUT_SECONDS = 15.0
 PAUSE_IN_TRANSACTION = """
-import asyncio, os, signal, sys
+import asyncio, os, signal, sys, threading
 from lattice_exchange.store.sqlite import SqliteStore
 
 class PausingProgram:
     def list_required_keys(self, rows):
         os.kill(os.getpid(), signal.SIGSTOP)
+        threading.Event().wait()  # The signal may reach this thread only after it has returned.
 
 async def run_transaction():
     await (await SqliteStore.open(sys.argv[1])).run_transaction(PausingProgram())
