@@ -142,6 +142,7 @@ def test_receipt_names_the_quorum_size(client, quote):
         ["Benign", "Malignant"],
         ["false", "true"],
         [False, True],
+        pytest.param(["00", "01"], marks=expect_failure("padded digits become integers")),
         pytest.param(["False", "True"], marks=expect_failure("an upload omits its labels' type")),
     ],
 )
