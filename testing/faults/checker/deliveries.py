@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 
 from lattice_exchange.protocol.api_payments import Delivery, Payment
 from lattice_exchange.protocol.api_quotes import Quote
@@ -12,6 +12,7 @@ from testing.faults.checker.violations import Violation
 from testing.faults.history import Call, History
 
 REFUND_THRESHOLD_POINTS = 0.1
+MIN_PRICED_POINTS = 0.2
 # At most three figures enter a comparison, and a buyer sees each rounded to 0.1 points.
 ROUNDING_TOLERANCE_POINTS = 0.15
 
@@ -30,10 +31,19 @@ def check_deliveries(
             deliveries[call.subject].add(call.delivery)
     for call in history.list_calls("get_model", outcome="success"):
         downloads[call.subject].append(call)
-    lineages = defaultdict(set)
+    # By task ID and payment ID: the gains of the delivered models.
+    lineages, model_gains = defaultdict(set), defaultdict(dict)
     for payment in history.payments:
         if payment.status == "settled" and (quote := quotes.get(payment.quote_id)):
             lineages[quote.buyer_id, quote.lineage_id].add(payment.payment_id)
+            for delivery in deliveries[payment.payment_id]:
+                model_gains[quote.task_id][payment.payment_id] = delivery.realized_gain
+    refunded_ids = {x.payment_id for x in history.payments if x.refunded_cents == x.amount_cents}
+    unpurchased_gains = {
+        quote.task_id: quote.free_gain
+        for quote in quotes.values()
+        if quote.free_alternative and quote.free_alternative.payment_id is None
+    }
     for payment in history.payments:
         results, calls = deliveries[payment.payment_id], downloads[payment.payment_id]
         digests, is_settled = {call.value for call in calls}, payment.status == "settled"
@@ -48,9 +58,18 @@ def check_deliveries(
                 for key in lineages[quote.buyer_id, quote.lineage_id]
                 if timeline.steps[key].get("settlement", math.inf) < position
             }
-            is_outdated = not other_ids.issubset(quote.delivered_payment_ids)
+            owned_ids = other_ids - refunded_ids
+            is_outdated = not {*owned_ids, *quote.known_payment_ids}.issubset(
+                quote.delivered_payment_ids
+            )
             yield from _check_delivery(*results, payment, quote, calls, is_outdated)
-            if not _is_free_gain_correct(*results, quote, other_ids):
+            gains = [
+                unpurchased_gains.get(quote.task_id),
+                *map(model_gains[quote.task_id].get, owned_ids),
+            ]
+            if not _is_free_gain_correct(*results, quote, other_ids) or (
+                is_outdated and not _is_revised_free_gain_correct(*results, gains)
+            ):
                 yield Violation("refund", f"{results} misstates the free alternative of {quote}")
 
 
@@ -96,13 +115,23 @@ def _check_delivery(
 def _is_free_gain_correct(delivery: Delivery, quote: Quote, other_payment_ids: set[str]) -> bool:
     """Only an earlier purchase that the quote did not see delivered changes its free gain."""
     if set(quote.known_payment_ids) != set(quote.delivered_payment_ids):
-        return True
+        return True  # Its free gain was provisional. See `_is_revised_free_gain_correct`.
     if delivery.free_gain not in (None, quote.free_gain):
         is_overlapping = not other_payment_ids.issubset(quote.known_payment_ids)
         return is_overlapping and delivery.free_gain > quote.free_gain
     if delivery.model_source == "free_alternative" and not other_payment_ids:
         return abs(delivery.realized_gain - quote.free_gain) <= ROUNDING_TOLERANCE_POINTS
     return True
+
+
+def _is_revised_free_gain_correct(delivery: Delivery, gains: Sequence[float | None]) -> bool:
+    """The free gain is the largest of the `gains` of the buyer's models. None was not observed."""
+    if delivery.free_gain is None:
+        return True
+    max_gain = max((gain for gain in gains if gain is not None), default=-math.inf)
+    excess = delivery.free_gain - max_gain
+    max_excess = math.inf if None in gains else ROUNDING_TOLERANCE_POINTS
+    return -ROUNDING_TOLERANCE_POINTS <= excess <= max_excess
 
 
 def _is_refund_correct(
@@ -128,6 +157,18 @@ def _is_refund_correct(
     least_cents = compute_refund_cents(shortfall - ROUNDING_TOLERANCE_POINTS, math.floor)
     most_cents = compute_refund_cents(shortfall + ROUNDING_TOLERANCE_POINTS, math.ceil)
     if is_outdated:
-        # Its new priced gain is not shown to the buyer. Each line that is sold costs a cent.
-        least_cents, most_cents = least_cents - len(quote.lines), payment.amount_cents - 1
+        least_cents -= len(quote.lines)
+        marginal_gain = delivery.realized_gain - free_gain
+        most_cents = payment.amount_cents - _compute_min_revised_cents(quote, marginal_gain)
     return least_cents <= payment.refunded_cents == delivery.refunded_cents <= most_cents
+
+
+def _compute_min_revised_cents(quote: Quote, marginal_gain: float) -> int:
+    """Return the least that an outdated `quote` costs if it sells a line.
+
+    The buyer sees neither the new priced gain nor its split. Purchased evidence can lower that gain
+    to `MIN_PRICED_POINTS` without raising the free gain, and the split can favor the smallest line.
+    """
+    points = min(MIN_PRICED_POINTS, marginal_gain - ROUNDING_TOLERANCE_POINTS)
+    cents = math.floor(points * (quote.cents_per_point or 0)) - len(quote.lines)
+    return max(1, min(cents, *(line.amount_cents for line in quote.lines)))

@@ -1,0 +1,64 @@
+"""The checker bounds the refund and the free gain of an outdated quote."""
+
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from lattice_exchange.protocol.api_quotes import FreeAlternative
+from testing.faults.checker.deliveries import check_deliveries
+from testing.faults.checker.quotes import decode_quote
+from tests.faults.example_history import (
+    build_delivery_call,
+    build_history,
+    build_payment,
+    build_quote_call,
+)
+
+SHORTFALL = {"free_gain": 0.0, "realized_gain": 5.0, "refunded_cents": 300}
+FULL_REFUND = {"free_gain": 0.0, "realized_gain": 0.0, "refunded_cents": 600}
+
+
+def count_violations(*delivery_fields, known_payment_ids):
+    """Check two purchases of 10 points for 600 cents, both quoted before the first delivery."""
+    history, quotes, steps = replace(build_history(), calls=[], payments=[]), {}, {}
+    for index, fields in enumerate(delivery_fields):
+        payment_id, quote_id = f"p{index}", f"q{index}"
+        quotes[quote_id] = replace(
+            decode_quote(build_quote_call(index, quote_id, "c1", 600)),
+            cents_per_point=60,
+            free_alternative=FreeAlternative(0.0),
+            known_payment_ids=known_payment_ids[:index],
+        )
+        call = build_delivery_call(10 + index)
+        call.subject = payment_id
+        call.delivery = replace(call.delivery, payment_id=payment_id, **fields)
+        history.calls.append(call)
+        payment = build_payment(payment_id, quote_id, "settled")
+        history.payments.append(
+            replace(payment, amount_cents=600, refunded_cents=fields["refunded_cents"])
+        )
+        steps[payment_id] = {"settlement": index}
+    return len(list(check_deliveries(history, SimpleNamespace(steps=steps), quotes)))
+
+
+@pytest.mark.parametrize("known_payment_ids", [[], ["p0"]])
+@pytest.mark.parametrize(
+    ("free_gain", "refunded_cents", "expected_count"),
+    [(5.0, 300, 0), (5.0, 599, 1), (-50.0, 300, 1), (3.0, 300, 1), (7.0, 300, 1)],
+)
+def test_wrong_terms_of_an_outdated_quote_are_reported(
+    known_payment_ids, free_gain, refunded_cents, expected_count
+):
+    fields = {"free_gain": free_gain, "realized_gain": 15.0, "refunded_cents": refunded_cents}
+
+    violation_count = count_violations(SHORTFALL, fields, known_payment_ids=known_payment_ids)
+
+    assert violation_count == expected_count
+
+
+@pytest.mark.parametrize(("refunded_cents", "expected_count"), [(0, 0), (300, 1)])
+def test_fully_refunded_purchase_outdates_no_quote(refunded_cents, expected_count):
+    fields = {"free_gain": 0.0, "realized_gain": 10.0, "refunded_cents": refunded_cents}
+
+    assert count_violations(FULL_REFUND, fields, known_payment_ids=[]) == expected_count
