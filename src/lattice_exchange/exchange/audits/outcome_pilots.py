@@ -78,7 +78,8 @@ class OutcomePilots:
             return attempt
         if not is_affordable and attempt.pilot_id not in started_ids:
             due_ids = {x.solo_pilot_id for x in self.evidence.list_due_audits(line.seller_id)}
-            if not solo.is_auditable and solo.pilot_id not in due_ids:
+            generation_count = self.evidence.count_generations(solo.pilot_id)
+            if generation_count > solo.auditable_generation_count and solo.pilot_id not in due_ids:
                 return MissingPilot.TOO_SMALL
             return await self._record_refusal(line, solo)
         await self.record_state(line, solo, is_due=True)

@@ -10,6 +10,7 @@ import asyncio
 import hashlib
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
+from itertools import dropwhile
 from typing import Literal
 
 import msgspec
@@ -208,6 +209,15 @@ class EvidenceStore:
     def get_solo_pilot_ids(self, commitment_id: str) -> tuple[str, ...]:
         """Return the usable solo pilots of this commitment's segments, oldest first."""
         return self._list_pilot_ids("solo", commitment_id)
+
+    def count_generations(self, solo_pilot_id: str) -> int:
+        """Count a solo pilot's generation and the later ones on its segments, even if withdrawn."""
+        solo, *later = dropwhile(lambda x: x.pilot_id != solo_pilot_id, self._pilots.values())
+        segment_ids = self._collect_segment_ids(solo.commitment_ids)
+        later_ids = {entry.listed_commitment_id for entry in later} - {solo.listed_commitment_id}
+        return 1 + sum(
+            not segment_ids.isdisjoint(self.get_segment_ids(key)) for key in filter(None, later_ids)
+        )
 
     def list_training_jobs(self, commitment_ids: Iterable[str]) -> list[PilotEntry]:
         """Return the usable training jobs that ran only on these commitments, oldest first."""

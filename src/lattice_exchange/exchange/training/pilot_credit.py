@@ -14,6 +14,7 @@ from lattice_exchange.privacy.budget import SHARES, PrivacyBudget
 from lattice_exchange.privacy.sketch_budget import MAX_SKETCH_SHARE, get_published_rho
 from lattice_exchange.valuation.pilots.coordinator import PilotPlan, PilotResult, compute_round_size
 from lattice_exchange.valuation.pilots.planning import (
+    MIN_GENERATION_REMAINDER,
     PilotCandidate,
     plan_outcome_pilot,
     plan_solo_pilots,
@@ -30,7 +31,7 @@ _AUDIT_BUDGET_MARGIN = 0.75
 def credit_pilot(
     result: PilotResult, round_count: int, sketch: ListingSketch, remainder: PilotCandidate | None
 ) -> PilotResult:
-    """Return the solo pilot `result` with its credited sizes, and whether it must be auditable.
+    """Return the solo pilot `result` with its credited sizes, and how long it must be auditable.
 
     Args:
         round_count: The rounds of training that it has completed.
@@ -58,7 +59,9 @@ def credit_pilot(
         result,
         row_count=row_count,
         credited_size=max(sizes, default=1.0),
-        is_auditable=any(_can_afford_audit(candidate, result) for candidate in remainders),
+        auditable_generation_count=max(
+            (_count_auditable_generations(candidate, result) for candidate in remainders), default=0
+        ),
     )
 
 
@@ -66,6 +69,14 @@ def subtract_costs(candidate: PilotCandidate, plans: list[PilotPlan]) -> PilotCa
     """Return `candidate` after it has paid for its solo `plans`."""
     cost = sum(plan.participants[0].rho for plan in plans)
     return replace(candidate, remaining_rho=candidate.remaining_rho - cost)
+
+
+def _count_auditable_generations(remainder: PilotCandidate, solo: PilotResult) -> int:
+    generation_count, remaining_rho = 0, remainder.remaining_rho
+    while _can_afford_audit(replace(remainder, remaining_rho=remaining_rho), solo):
+        generation_count += 1
+        remaining_rho *= MIN_GENERATION_REMAINDER
+    return generation_count
 
 
 def _can_afford_audit(candidate: PilotCandidate, solo: PilotResult) -> bool:

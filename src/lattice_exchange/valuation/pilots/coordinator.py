@@ -139,7 +139,8 @@ class PilotResult(msgspec.Struct, frozen=True):
         has_all_rounds: False in results of release 0.1.0, so use `is_complete`.
         credited_size: The effective size that a solo pilot's audited sketch implies. None in other
             pilots, and in results of release 0.2.0 and earlier.
-        is_auditable: By the exchange's own record, the seller can afford an outcome audit of it.
+        auditable_generation_count: By the exchange's own record, the seller can afford an outcome
+            audit of it after up to this many generations of solo pilots, counted from its own.
         is_interrupted: It is an outcome pilot whose session the seller no longer had.
     """
 
@@ -155,7 +156,7 @@ class PilotResult(msgspec.Struct, frozen=True):
     has_all_rounds: bool = False
     format_version: int = PILOT_FORMAT_VERSION
     credited_size: float | None = None
-    is_auditable: bool = False
+    auditable_generation_count: int = 0
     is_interrupted: bool = False
 
     @property

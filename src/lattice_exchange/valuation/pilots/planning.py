@@ -44,6 +44,8 @@ GENERATION_GROWTH = 1.15
 
 _SOLO_BUDGET_SHARE = 0.6
 _OUTCOME_BUDGET_SHARE = 0.12
+# The least share of a row's budget that remains after a generation and the audits of its pilots.
+MIN_GENERATION_REMAINDER = (1 - _SOLO_BUDGET_SHARE) * (1 - _OUTCOME_BUDGET_SHARE) ** 2
 _JOB_BUDGET_SHARE = 0.25
 # The linear pilot's part of a generation's cost. The sketch already gives a linear model of the
 # table's columns, so this rises with the share of the features that the projection drops.
