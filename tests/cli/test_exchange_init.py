@@ -101,6 +101,15 @@ def test_added_node_gets_the_buyer_stores_and_market_settings(initialize_node, t
     assert load_config(added_file).market.hold_seconds == 5
 
 
+def test_added_node_opens_the_same_file_for_a_relative_buyer_store(initialize_node, tmp_path):
+    first_file, added_file = (tmp_path / f"nodes/node-{index}/config.toml" for index in (0, 1))
+    first_file.write_text(f"{first_file.read_text()}\n[buyer_stores.east]\nkind='sqlite'\npath='e'")
+
+    initialize_node("node-1", "--store", tmp_path / "store" / "client" / "store.toml")
+
+    assert load_config(added_file).buyer_stores["east"].path == str(first_file.with_name("e"))
+
+
 @pytest.mark.usefixtures("initialize_node")
 def test_replica_renewal_keeps_the_stores_settings_and_needs_its_authority(tmp_path):
     arguments = ("replica", "provision", "--directory", tmp_path / "store", "db0", "db1", "db3")

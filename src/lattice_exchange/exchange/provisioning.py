@@ -15,7 +15,7 @@ from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.files import write_private_file
 from lattice_exchange.protocol.signatures import generate_signing_key_pem
 from lattice_exchange.protocol.tls import TlsFiles
-from lattice_exchange.store.config import MongoConfig, StoreConfig
+from lattice_exchange.store.config import MongoConfig, StoreConfig, load_buyer_store_configs
 
 CONFIG_FILE_NAME = "config.toml"
 # Each node has a copy of these.
@@ -69,6 +69,8 @@ def read_shared_settings(node_config_files: Iterable[Path]) -> dict[str, object]
     if (config_file := min(node_config_files, default=None)) is None:
         return {}
     settings = read_config_file(config_file, dict[str, object])
+    if buyer_stores := load_buyer_store_configs(config_file):  # It resolves relative paths.
+        settings["buyer_stores"] = msgspec.to_builtins(buyer_stores)
     return {name: settings[name] for name in _SHARED_SETTING_NAMES if name in settings}
 
 
