@@ -92,6 +92,24 @@ def test_upload_form_is_bounded_before_it_is_parsed(
     assert expected_text in response.text
 
 
+@pytest.mark.parametrize(
+    ("charset", "content", "repeat_count", "expected_text"),
+    [
+        ("UTF-8", b"a", 1, "invalid; reload the page"),
+        ("punycode", b"a", 1, "must be UTF-8"),
+        ("utf-8", b"\xff", 1, "must be UTF-8"),
+        ("utf-8", b"\xff", 2**20 + 1, "exceeds 1,048,576 bytes"),
+    ],
+)
+def test_multipart_text_is_checked_before_it_is_decoded(
+    cluster, browser, charset, content, repeat_count, expected_text
+):
+    sign_in(browser, cluster.state.buyer_api_keys["b0000"])
+    files = {"note": (None, content * repeat_count, f"text/plain; charset={charset}")}
+
+    assert expected_text in browser.post("/console/tasks", files=files).text
+
+
 def build_long_file():
     return gzip.compress(b"f0,label\n" + b"1,a\n" * 1_000_000 + b"not a number,a\n")
 

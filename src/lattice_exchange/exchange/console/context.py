@@ -9,6 +9,8 @@ from litestar import Request, Response
 from litestar.datastructures import FormMultiDict
 from litestar.enums import RequestEncodingType
 from litestar.response import Redirect
+from litestar.types import ReceiveMessage
+from multipart import MultipartError, MultipartSegment, PushMultipartParser
 
 from lattice_exchange.exchange.console import sessions
 from lattice_exchange.exchange.console.forms import StructT, convert_fields
@@ -30,6 +32,8 @@ SESSION_COOKIE_NAME = "__Host-lattice-session"
 PAGE_SIZE = 25
 # The quote form has one field for each selected seller.
 _MAX_FIELD_COUNT = MAX_CANDIDATE_COUNT + 100
+# Other decoders, such as that of punycode, can take quadratic time.
+_FORM_CHARSETS = ("utf-8", "us-ascii", "iso-8859-1")
 
 _HANDLERS = {endpoint.route: endpoint.handler for endpoint in ENDPOINTS}
 
@@ -122,9 +126,7 @@ async def read_verified_form(request: AnyRequest, session_token: str) -> FormMul
 async def read_form_fields(request: AnyRequest) -> FormMultiDict:
     """Return the fields of a form whose text, without its files, fits `MAX_JSON_BODY_BYTES`."""
     if request.content_type[0] == RequestEncodingType.MULTI_PART:
-        form = await request.form()
-        _require_form_size(sum(len(x) for _, x in form.multi_items() if isinstance(x, str)))
-        return form
+        return await _read_multipart_fields(request)
     # Litestar would parse any number of fields, and keep the last 1,024 forms in memory.
     body = bytearray()
     async for chunk in request.stream():
@@ -141,6 +143,38 @@ async def read_form_fields(request: AnyRequest) -> FormMultiDict:
     except ValueError:
         message = f"the form has over {_MAX_FIELD_COUNT:,} fields"
         raise LatticeError(ErrorCode.LIMIT_EXCEEDED, message) from None
+
+
+async def _read_multipart_fields(request: AnyRequest) -> FormMultiDict:
+    """Check each chunk first, because Litestar decodes text of any size in any `charset`."""
+    receive, text_byte_count, is_text = request.receive, 0, False
+
+    async def receive_checked_chunk() -> ReceiveMessage:
+        nonlocal text_byte_count, is_text
+        message = await receive()
+        if message["type"] == "http.request" and (chunk := message.get("body")):
+            for part in parser.parse(chunk):
+                if isinstance(part, MultipartSegment):
+                    is_text = not part.filename
+                    if is_text and (part.charset or "utf-8").lower() not in _FORM_CHARSETS:
+                        raise UnicodeError(part.charset)
+                elif part and is_text:
+                    text_byte_count += len(part)
+                    _require_form_size(text_byte_count)
+        return message
+
+    request.receive = receive_checked_chunk
+    try:
+        boundary = request.content_type[1].get("boundary", "")
+        part_limit = request.app.multipart_form_part_limit
+        parser = PushMultipartParser(boundary, max_segment_count=part_limit)
+        return await request.form()
+    except UnicodeError:
+        raise LatticeError(ErrorCode.INVALID_REQUEST, "a form's text must be UTF-8") from None
+    except MultipartError as error:
+        raise LatticeError(ErrorCode.INVALID_REQUEST, f"invalid multipart form: {error}") from None
+    finally:
+        request.receive = receive
 
 
 def _require_form_size(byte_count: int) -> None:
