@@ -2,8 +2,6 @@
 
 import asyncio
 
-import pytest
-
 from lattice_exchange.client.event_loop import get_loop_time
 from lattice_exchange.client.health import HealthMonitor
 from lattice_exchange.client.quote_limiter import QuoteLimiter
@@ -19,7 +17,6 @@ def run_on_virtual_time(coroutine):
         return runner.run(coroutine)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="probes open unbudgeted connections")
 def test_probes_of_overloaded_nodes_open_connections_only_within_the_retry_budget():
     reuse_flags = []
 

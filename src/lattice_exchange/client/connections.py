@@ -84,7 +84,11 @@ class _NodeSession:
 
 
 class ConnectionPool:
-    """Sends requests on the event loop that first uses it."""
+    """Sends requests on the event loop that first uses it.
+
+    Attributes:
+        is_overload_suspected: Returns whether overload can explain a quote stream's silence.
+    """
 
     def __init__(self, api_urls: Sequence[str], api_key: str, ca_file: str | Path | None) -> None:
         api_key = api_key.strip() if isinstance(api_key, str) else ""
@@ -94,6 +98,7 @@ class ConnectionPool:
             self._tls_context = ssl.create_default_context(cafile=ca_file)
         except OSError as error:
             raise InputError(ErrorCode.INVALID_FILE, f"ca_file {ca_file}: {error}") from None
+        self.is_overload_suspected: Callable[[], bool] = lambda: False
         self._authorization = f"Bearer {api_key}"
         with classify_errors():
             self._proxy_urls = {api_url: find_proxy_url(api_url) for api_url in api_urls}
@@ -182,7 +187,9 @@ class ConnectionPool:
             return None
         if api_url not in self._streams:
             connect = partial(self._open_websocket, api_url)
-            self._streams[api_url] = QuoteStream(connect, IDLE_TIMEOUT_SECONDS)
+            self._streams[api_url] = QuoteStream(
+                connect, IDLE_TIMEOUT_SECONDS, self.is_overload_suspected
+            )
         try:
             response = await self._streams[api_url].request_quote(request.content)
         except (aiohttp.WSServerHandshakeError, _UpgradeDroppedError):
@@ -220,7 +227,9 @@ class ConnectionPool:
             yield
         except _UNSENT_ERRORS:
             raise
-        except (aiohttp.ClientConnectionError, OSError):
+        except (aiohttp.ClientConnectionError, OSError) as error:
+            if isinstance(error, TimeoutError) and self.is_overload_suspected():
+                raise
             result = await self.send_request(
                 api_url, PROBE_REQUEST, CONNECT_TIMEOUT_SECONDS, reuse_connection=False
             )

@@ -15,7 +15,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
 from functools import lru_cache
 
-from lattice_exchange.client.connections import PROBE_REQUEST, ConnectionPool
+from lattice_exchange.client.connections import IDLE_TIMEOUT_SECONDS, PROBE_REQUEST, ConnectionPool
 from lattice_exchange.client.event_loop import get_loop_time
 from lattice_exchange.client.health import PROMPT_RESPONSE_SECONDS, HealthMonitor
 from lattice_exchange.client.messages import (
@@ -43,6 +43,7 @@ INITIAL_RANKING_HEDGE_DELAY_SECONDS = 15.0
 # How often a waiting call reads the health of its nodes. This causes no I/O, but without a limit
 # for all calls together, a backlog would take the processor time that is needed to drain it.
 _MIN_POLL_INTERVAL_SECONDS = 0.15
+_OVERLOAD_POLL_SECONDS = 1.0
 MAX_POLLS_PER_SECOND = 300
 # A longer `Retry-After` comes from a quota, which says nothing about the node.
 _MAX_RATE_LIMIT_MEMORY_SECONDS = 5.0
@@ -56,6 +57,8 @@ _LOCAL_REFUSAL = Failure(
     ErrorCode.RATE_LIMITED,
     "the exchange is overloaded, and retry_seconds is too short for the wait",
 )
+# Under overload, probes time out at working nodes too. A call leaves one only after this silence.
+_OVERLOAD_HEDGE_DELAY_SECONDS = 15.0
 _MAX_REMEMBERED_TASK_COUNT = 1_024
 
 
@@ -74,6 +77,7 @@ class Dispatcher:
         self.timeout_seconds = timeout_seconds
         self.retry_seconds = retry_seconds
         self.monitor = HealthMonitor(self.nodes, self._probe_node, connections.discard_connections)
+        connections.is_overload_suspected = self.monitor.overload.is_suspected
         self.budget = RetryBudget()
         self.quote_limiter = QuoteLimiter()
         # By affinity key, the mutable set of the nodes that have completed one of its calls.
@@ -97,7 +101,9 @@ class Dispatcher:
     def compute_poll_interval(self) -> float:
         """Return the seconds after which a waiting call next considers a hedge."""
         request_count = sum(node.request_count for node in self.nodes)
-        return max(_MIN_POLL_INTERVAL_SECONDS, request_count / MAX_POLLS_PER_SECOND)
+        is_overloaded = self.monitor.overload.is_confirmed()
+        min_seconds = _OVERLOAD_POLL_SECONDS if is_overloaded else _MIN_POLL_INTERVAL_SECONDS
+        return max(min_seconds, request_count / MAX_POLLS_PER_SECOND)
 
     async def close(self) -> None:
         """End the health checks, and close the connections."""
@@ -208,12 +214,16 @@ class _Call:
         """Return the next node of this round, or the first of a new round after a backoff."""
         failure, node = self._last_failure, self._select_unused_node()
         is_refused = failure.code is ErrorCode.RATE_LIMITED
-        if node and is_refused and not _has_spare_capacity(node, failure):
+        is_overloaded = self._dispatcher.monitor.overload.is_confirmed()
+        if node and is_refused and (is_overloaded or not _has_spare_capacity(node, failure)):
             node = None
         while node is None:
             delay_seconds = failure.retry_after_seconds + next(self._backoff_delays)
             if is_refused and self._quote_slot is not None:
-                self._dispatcher.quote_limiter.record_refusal(_limit_retry_after(failure))
+                # `Retry-After` describes the workers' queue, and omits the event loop's backlog.
+                self._dispatcher.quote_limiter.record_refusal(
+                    _MAX_RATE_LIMIT_MEMORY_SECONDS if is_overloaded else _limit_retry_after(failure)
+                )
                 await self._acquire_quote_slot()
             else:
                 failures = self._round_failures.values()
@@ -248,6 +258,9 @@ class _Call:
         if self._last_attempt_at < self._dispatcher.monitor.connections_lost_at:
             self._start_attempt(current_node)
             return
+        if self._dispatcher.monitor.overload.is_suspected():
+            self._hedge_under_overload(current_node)
+            return
         if current_node.health is not NodeHealth.HEALTHY:
             node = self._select_unused_node()
             if node and node.health < current_node.health:
@@ -269,9 +282,24 @@ class _Call:
             # Whatever dropped one idle connection may have dropped all of them.
             self._start_attempt(node, reuse_connection=False)
 
+    def _hedge_under_overload(self, current_node: Node) -> None:
+        """Leave only a failed node. A slow one will answer, and a hedge would double the work."""
+        silent_since = max(self._last_attempt_at, current_node.get_last_response_time())
+        if get_loop_time() - silent_since < _OVERLOAD_HEDGE_DELAY_SECONDS:
+            return
+        if current_node.health is NodeHealth.FAILED and (node := self._select_unused_node()):
+            budget = self._dispatcher.monitor.overload.check_budget
+            if node.health < current_node.health and budget.acquire_token(get_loop_time()):
+                self._start_attempt(node)
+
     def _select_unused_node(self) -> Node | None:
         used_nodes = {*self._round_failures, *(x.node for x in self._attempts.values())}
-        unused_nodes = (node for node in self._dispatcher.nodes if node not in used_nodes)
+        unused_nodes = [node for node in self._dispatcher.nodes if node not in used_nodes]
+        if self._dispatcher.monitor.overload.is_suspected():
+            # Prefer the nodes to which a connection is still open.
+            min_time = get_loop_time() - IDLE_TIMEOUT_SECONDS
+            connected_nodes = [x for x in unused_nodes if x.get_last_response_time() > min_time]
+            unused_nodes = connected_nodes or unused_nodes
         return select_node(unused_nodes, self._affinity_key, get_loop_time(), self._warm_nodes)
 
     def _start_attempt(self, node: Node, *, reuse_connection: bool = True) -> None:
@@ -309,6 +337,7 @@ class _Call:
             monitor.record_overtaken_attempt(other.node, other.started_at)
 
     def _record_failure(self, node: Node, failure: Failure) -> None:
+        monitor = self._dispatcher.monitor
         self._last_failure = self._round_failures[node] = failure
         self._is_ambiguous |= failure.is_ambiguous
         if failure.code not in RETRYABLE_CODES:
@@ -316,8 +345,9 @@ class _Call:
         if failure.code is ErrorCode.RATE_LIMITED:
             node.retry_after_seconds = _limit_retry_after(failure)
             node.rate_limited_until = get_loop_time() + node.retry_after_seconds
+            if monitor.overload.is_confirmed():  # Only a probe shows whether that has ended.
+                monitor.request_check(node)
         else:
-            monitor = self._dispatcher.monitor
             monitor.degrade_node(node, NodeHealth.FAILED, is_silent=failure.is_silent)
         if failure.code is not ErrorCode.RATE_LIMITED or self._quote_slot is None:
             retry_deadline = get_loop_time() + self._dispatcher.retry_seconds

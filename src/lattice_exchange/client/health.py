@@ -15,6 +15,8 @@ from collections.abc import Callable, Coroutine, Sequence
 from typing import Any
 
 from lattice_exchange.client.event_loop import get_loop_time
+from lattice_exchange.client.overload import OverloadDetector
+from lattice_exchange.client.retry_policy import RetryBudget
 from lattice_exchange.client.routing import Node, NodeHealth
 
 # A response within this time shows that its node is healthy.
@@ -42,6 +44,7 @@ class HealthMonitor:
 
     Attributes:
         connections_lost_at: When the client's connections were last found to be dropped.
+        overload: Decides whether a check may start.
     """
 
     def __init__(
@@ -51,7 +54,10 @@ class HealthMonitor:
         discard_connections: Callable[[str], None],
     ) -> None:
         self.connections_lost_at = -math.inf
+        self.overload = OverloadDetector(PROMPT_RESPONSE_SECONDS)
         self._connection_test_times = dict.fromkeys(nodes, -math.inf)
+        self._connection_test_budget = RetryBudget()
+        self._unanswered_test_at = -math.inf
         self._nodes = nodes
         self._probe_node = probe_node
         self._discard_connections = discard_connections
@@ -59,8 +65,9 @@ class HealthMonitor:
         self._probes: dict[Node, _Probe] = {}
 
     def request_check(self, node: Node) -> None:
-        """Check `node` in the background, unless a check is running or not yet due."""
-        if node not in self._checks and get_loop_time() >= node.next_check_at:
+        """Check `node` in the background, unless a check is running, not due or over budget."""
+        is_due = node not in self._checks and get_loop_time() >= node.next_check_at
+        if is_due and self.overload.admit_check(is_healthy=node.health is NodeHealth.HEALTHY):
             self._checks[node] = asyncio.create_task(self._check_node(node))
             self._checks[node].add_done_callback(lambda _: self._checks.pop(node))
 
@@ -73,6 +80,7 @@ class HealthMonitor:
     def record_success(self, node: Node, elapsed_seconds: float) -> None:
         """Record a successful attempt. A prompt one replaces the next check."""
         node.succeeded_at, node.degradation_count = get_loop_time(), 0
+        self.overload.record_call(elapsed_seconds)
         if elapsed_seconds < PROMPT_RESPONSE_SECONDS:
             node.health = NodeHealth.HEALTHY
             node.next_check_at = get_loop_time() + PROMPT_RESPONSE_SECONDS
@@ -111,7 +119,9 @@ class HealthMonitor:
         if is_slow:
             self.degrade_node(node, max(node.health, NodeHealth.SLOW), is_silent=False)
         if await probe is None:
-            self.degrade_node(node, NodeHealth.FAILED, is_silent=False)
+            has_responded = node.get_last_response_time() > started_at
+            if not (has_responded and self.overload.is_confirmed()):
+                self.degrade_node(node, NodeHealth.FAILED, is_silent=False)
         else:
             is_slow &= self.connections_lost_at < started_at
             node.health = NodeHealth.SLOW if is_slow else NodeHealth.HEALTHY
@@ -119,6 +129,9 @@ class HealthMonitor:
 
     async def _is_slower_than_peer(self, node: Node, probe: _Probe) -> bool:
         """Return whether `probe` is still unanswered after twice the latency of a peer's probe."""
+        # Under overload latencies vary widely, and moving the calls would cost new connections.
+        if self.overload.is_confirmed():
+            return False
         peers = [x for x in self._nodes if x is not node and x.health is NodeHealth.HEALTHY]
         # Two peers, because one may have failed together with `node`.
         peer_probes = set(map(self._start_probe, random.sample(peers, min(2, len(peers)))))
@@ -128,7 +141,7 @@ class HealthMonitor:
             for task in done:
                 if (latency_seconds := task.result()) is not None:
                     await asyncio.wait([probe], timeout=latency_seconds)
-                    return not probe.done()
+                    return not (probe.done() or self.overload.is_confirmed())
         return False
 
     def _renew_connections(self, node: Node) -> None:
@@ -141,9 +154,12 @@ class HealthMonitor:
             self._probes[node] = asyncio.create_task(self._measure_latency(node))
         return self._probes[node]
 
+    async def _send_probe(self, node: Node, *, reuse_connection: bool) -> bool:
+        return await self.overload.observe_probe(self._probe_node(node.api_url, reuse_connection))
+
     async def _measure_latency(self, node: Node) -> float | None:
         started_at, was_healthy = get_loop_time(), node.health is NodeHealth.HEALTHY
-        request = asyncio.create_task(self._probe_node(node.api_url, True))
+        request = asyncio.create_task(self._send_probe(node, reuse_connection=True))
         try:
             await asyncio.wait([request], timeout=PROMPT_RESPONSE_SECONDS)
             if was_healthy and await self._is_connection_dropped(node, request):
@@ -159,8 +175,10 @@ class HealthMonitor:
         elapsed_seconds = get_loop_time() - self._connection_test_times[node]
         if request.done() or elapsed_seconds < _MIN_CONNECTION_TEST_INTERVAL_SECONDS:
             return False
-        self._connection_test_times[node] = get_loop_time()
-        new_request = asyncio.create_task(self._probe_node(node.api_url, False))
+        if not await self._admit_connection_test(request):
+            return False
+        self._connection_test_times[node] = self._unanswered_test_at = get_loop_time()
+        new_request = asyncio.create_task(self._send_probe(node, reuse_connection=False))
         try:
             await asyncio.wait(
                 [request, new_request],
@@ -169,10 +187,21 @@ class HealthMonitor:
             )
             if not new_request.done():
                 return False
+            self._unanswered_test_at = -math.inf
             await asyncio.wait([request], timeout=PROMPT_RESPONSE_SECONDS)
             return not request.done() and new_request.result()
         finally:
             new_request.cancel()
+
+    async def _admit_connection_test(self, request: asyncio.Task[bool]) -> bool:
+        """Return False if overload explains the late `request`, or if the budget is empty."""
+        if get_loop_time() - self._unanswered_test_at < _MIN_CONNECTION_TEST_INTERVAL_SECONDS:
+            await asyncio.wait([request], timeout=PROMPT_RESPONSE_SECONDS)
+            if self._unanswered_test_at > -math.inf and self.overload.is_suspected():
+                return False
+        if request.done() or self.overload.is_confirmed():
+            return False
+        return self._connection_test_budget.acquire_token(get_loop_time())
 
     def _discard_all_connections(self) -> None:
         if get_loop_time() - self.connections_lost_at >= MIN_DISCARD_INTERVAL_SECONDS:

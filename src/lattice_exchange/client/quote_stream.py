@@ -18,6 +18,8 @@ from lattice_exchange.protocol.quote_stream import StreamRequest, StreamResponse
 
 PING_DELAY_SECONDS = 0.25
 MIN_PONG_TIMEOUT_SECONDS = 0.75
+# While all nodes are late, a new connection would only make its node discard and repeat the work.
+_OVERLOAD_PONG_TIMEOUT_SECONDS = 30.0
 
 WebSocket = aiohttp.ClientWebSocketResponse
 
@@ -29,7 +31,9 @@ class QuoteStream:
         self,
         connect: Callable[[], AbstractAsyncContextManager[WebSocket]],
         idle_timeout_seconds: float,
+        is_overload_suspected: Callable[[], bool],
     ) -> None:
+        self._is_overload_suspected = is_overload_suspected
         self._connect = connect
         self._idle_timeout_seconds = idle_timeout_seconds
         self._request_ids = itertools.count()
@@ -125,9 +129,15 @@ class QuoteStream:
             await asyncio.sleep(PING_DELAY_SECONDS)
             if self._received_count == received_count:
                 await websocket.ping()
+                deadline = get_loop_time() + _OVERLOAD_PONG_TIMEOUT_SECONDS
                 await asyncio.sleep(pong_timeout_seconds)
-                if self._received_count == received_count:
-                    return
+                has_other_cause = not self._is_overload_suspected()
+                while self._received_count == received_count:
+                    if has_other_cause or get_loop_time() >= deadline:
+                        return
+                    # After the overload, the node has one more timeout in which to answer.
+                    has_other_cause = not self._is_overload_suspected()
+                    await asyncio.sleep(pong_timeout_seconds)
 
     async def _wait_for_request(self) -> bool:
         self._has_new_request.clear()

@@ -9,20 +9,29 @@ TOKENS_PER_SECOND = 0.1
 
 
 class RetryBudget:
-    """A token bucket for the hedges that overload alone could cause."""
+    """A token bucket for the hedges and probes that overload alone could cause."""
 
-    def __init__(self) -> None:
-        self._token_count = MAX_TOKEN_COUNT
+    def __init__(
+        self,
+        max_token_count: float = MAX_TOKEN_COUNT,
+        tokens_per_success: float = TOKENS_PER_SUCCESS,
+    ) -> None:
+        self._token_count = self._max_token_count = max_token_count
+        self._tokens_per_success = tokens_per_success
         self._refilled_at = 0.0
 
     def record_success(self, *, is_hedge: bool) -> None:
         """Earn a fraction of a token. A hedge that won was not wasted, and returns its token."""
-        self._token_count += 1 if is_hedge else TOKENS_PER_SUCCESS
+        self._token_count += 1 if is_hedge else self._tokens_per_success
+
+    def return_token(self) -> None:
+        """Undo one `acquire_token`."""
+        self._token_count += 1
 
     def acquire_token(self, now: float) -> bool:
         """Spend one token and return True, or return False if there is none."""
         refill_count = TOKENS_PER_SECOND * (now - self._refilled_at)
-        self._token_count = min(self._token_count + refill_count, MAX_TOKEN_COUNT)
+        self._token_count = min(self._token_count + refill_count, self._max_token_count)
         self._refilled_at = now
         if self._token_count < 1:
             return False

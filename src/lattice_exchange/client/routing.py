@@ -64,6 +64,10 @@ class Node:
     degradation_count: int = 0
     next_check_at: float = -math.inf
 
+    def get_last_response_time(self) -> float:
+        """Return when the node last completed or refused a call."""
+        return max(self.succeeded_at, self.reported_at)
+
     def record_queue_delay(self, queue_seconds: float, now: float) -> None:
         """Record the delay that a response has reported."""
         self.queue_seconds, self.reported_at, self.unreported_count = queue_seconds, now, 0
