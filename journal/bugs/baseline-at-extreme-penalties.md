@@ -17,6 +17,9 @@ rows, where the old code had 60.0. Stopping on the path of exact minima was stil
 code was within 0.2 points in 18 cases of real embeddings, and within 0.8 in 9 cases just above its threshold. The
 surrogate's own solver has no new check of optimality.
 
+An independent model tester of this fix found that sparse features got tasks refused, because a fit with the
+reference set did not converge. Only the baseline now has to.
+
 **Test.** `tests/valuation/test_penalty_range.py`.
 
 **Cost.** One more pass over the rows for each fit. A fit with a weak penalty takes about twice as long: 0.22 s

@@ -20,6 +20,9 @@ The new pilots cannot reveal that, because they start from the sketch. With 2,00
 constant was chosen on 30 simulated erasures. On 45 with other sizes, misses fell from 13 to 5, and the largest from 9.9
 half-widths to 0.7. The predicted gain itself is still wrong there.
 
+A tester also found, by reading, that a replaced pilot counted as unpriced and kept every job from delivery. It no
+longer does.
+
 **Test.** `tests/system/test_erased_evidence.py`.
 
 **Cost.** A large erasure costs one generation of pilots, from the remaining pilot budget, so they are noisier.

@@ -13,6 +13,8 @@ loading the whole table.
 have 4 KiB. The query and cookie caches are cleared after a large header. Uploads are checked after each block,
 against the row limit and, in the console, `max_upload_bytes`.
 
+An independent model tester of this fix filled 2 GiB with long labels, so text now counts against the limit too.
+
 **Test.** `tests/exchange/node/test_request_bounds.py`.
 
 **Cost.** The console refuses compressed files that decode to more than `max_upload_bytes`, as the API would. The

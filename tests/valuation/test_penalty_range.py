@@ -6,7 +6,8 @@ from sklearn.linear_model import LogisticRegression
 from sklearn.metrics import roc_auc_score
 
 from lattice_exchange.datasets.transform import fit_transform, quantize_rows
-from lattice_exchange.models.logistic import append_bias_column, train_logistic
+from lattice_exchange.models.logistic import LogisticTrainer, append_bias_column, train_logistic
+from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.simulation.evidence import build_simulated_market, simulate_evidence
 from lattice_exchange.valuation.statistics.context import build_context
@@ -72,3 +73,29 @@ def test_strong_penalty_keeps_the_order_of_the_rows(l2_penalty):
     assert valuation.baseline_score == pytest.approx(measure_auroc(train), abs=1)
     expected_gain = measure_auroc(train, seller) - measure_auroc(train)
     assert valuation.predicted_gain == pytest.approx(expected_gain, abs=3)
+
+
+def test_only_the_baseline_is_refused_if_it_does_not_converge(monkeypatch):
+    reference, train, validation = (draw_rows(x, 16, 3, x) for x in (900, 100, 500))
+    context = build_context(fit_transform(*reference), *reference, 3)
+    failing_row_counts = {1_000}
+
+    def prevent_convergence(name):
+        fit_weights = getattr(LogisticTrainer, name)
+
+        def fit_without_convergence(trainer, *arguments):
+            weights, result = fit_weights(trainer, *arguments)
+            if len(trainer._labels) in failing_row_counts:
+                result.update(nit=10**6, jac=np.ones(1))
+            return weights, result
+
+        monkeypatch.setattr(LogisticTrainer, name, fit_without_convergence)
+
+    prevent_convergence("_fit_whitened")
+    prevent_convergence("_fit_unwhitened")
+    task = TaskData(*train, *validation, ModelSpec())
+
+    assert prepare_task(context, task).baseline_score > 50
+    failing_row_counts.add(100)
+    with pytest.raises(LatticeError, match="does not converge"):
+        prepare_task(context, task)

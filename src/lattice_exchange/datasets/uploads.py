@@ -30,7 +30,7 @@ def read_task_datasets(
     """Read a task's two tables. Only `validation` needs `group_column`, and keeps its groups.
 
     `get_schema` is called at most once, and only if a table names its features. Both tables
-    together may have `max_value_count` feature values.
+    together may have `max_value_count` feature values. Four bytes of text count as one.
     """
     get_cached_schema = cache(get_schema)
     value_count = 0
@@ -40,16 +40,20 @@ def read_task_datasets(
         nonlocal value_count
         features, labels, groups = [], [], []
         for block in stream_table(source, columns=columns):
-            labels += block.labels.astype(str).tolist()
-            value_count += block.features.size
+            new_labels = block.labels.astype(str).tolist()
+            new_groups = (
+                [] if block.groups is None or not has_groups else block.groups.astype(str).tolist()
+            )
+            labels += new_labels
+            groups += new_groups
+            text_bytes = sum(len(text.encode(errors="replace")) for text in new_labels + new_groups)
+            value_count += block.features.size + text_bytes // 4
             require_at_most("the row count", len(labels), MAX_ROW_COUNT)
             require_at_most("the task's feature value count so far", value_count, max_value_count)
             if block.feature_names:
                 schema = get_cached_schema()
                 block = align_features(block, schema.input_width, schema.feature_names)
             features.append(block.features)
-            if has_groups and block.groups is not None:
-                groups += block.groups.astype(str).tolist()
         return encode_dataset(np.concatenate(features), labels, groups or None)
 
     columns = ColumnNames(label_column, group_column, excluded=_list_names(excluded_columns))

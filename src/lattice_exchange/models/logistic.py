@@ -103,13 +103,19 @@ class LogisticTrainer:
         self._class_counts = np.bincount(labels, minlength=class_count)
         self._variances, self._axes = _find_principal_axes(self._features)
 
-    def fit_weights(self, l2_penalty: float, row_weights: FloatArray | None = None) -> FloatArray:
+    def fit_weights(
+        self,
+        l2_penalty: float,
+        row_weights: FloatArray | None = None,
+        *,
+        must_converge: bool = False,
+    ) -> FloatArray:
         """Minimize the summed cross-entropy plus `l2_penalty / 2` times the squared weights.
 
         A penalty so strong that it only scales the weights is lowered, to keep them resolvable.
 
         Raises:
-            LatticeError: `numerical_failure` if the fit does not converge.
+            LatticeError: `numerical_failure` if the fit `must_converge`, and does not.
         """
         row_count = len(self._labels)
         penalty = get_effective_penalty(l2_penalty, len(self._class_counts))
@@ -124,7 +130,7 @@ class LogisticTrainer:
             unwhitened_weights, result = self._fit_unwhitened(penalty, row_weights)
             if np.abs(result.jac).max() <= _MAX_ACCEPTED_GRADIENT:
                 weights = unwhitened_weights
-            elif not has_converged:
+            elif must_converge and not has_converged:
                 raise LatticeError(
                     ErrorCode.NUMERICAL_FAILURE,
                     f"logistic regression does not converge on train with {l2_penalty=:g}",

@@ -1,6 +1,7 @@
 """A buyer gets exactly the evidence that it paid for, and pays for it once, whatever the timing."""
 
 import dataclasses
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -267,3 +268,15 @@ async def test_line_of_an_earlier_release_sells_no_later_pilot(market):
         old_quote = replace(quote, lines=[replace(quote.lines[0], pilot_ids=None)])
         (sold,) = await list_line_evidence(market.nodes[0].evidence, old_quote)
         assert len(sold.pilot_ids) == pilot_count
+
+
+def test_replaced_pilot_does_not_keep_a_job_from_delivery():
+    evidence = Mock(is_pilot_outdated=lambda pilot_id, _commitment_id: pilot_id == "replaced")
+    evidence.get_solo_pilot_ids.return_value = ("replaced", "current")
+    unused = dict.fromkeys(("store", "leases", "schemas", "tasks", "runner"))
+    presence = Mock(find_heartbeat=lambda _seller_id: None)
+    service = training_jobs.TrainingJobService(evidence=evidence, presence=presence, **unused)
+    quotes = [Mock(lines=[Mock(pilot_ids=pilot_ids)]) for pilot_ids in [("current",), ()]]
+
+    job = Mock(commitment_ids=["table"])
+    assert [service.is_job_priced(job, quote) for quote in quotes] == [True, False]

@@ -114,6 +114,10 @@ def build_long_file():
     return gzip.compress(b"f0,label\n" + b"1,a\n" * 1_000_000 + b"not a number,a\n")
 
 
+def build_file_of_long_labels():
+    return gzip.compress(b"f0,label\n" + (b"1," + b"a" * 100 + b"\n") * 120_000)
+
+
 def build_wide_file():
     file = io.BytesIO()
     features = np.zeros((MAX_UPLOAD_BYTES // 400, 64), np.float32)
@@ -123,7 +127,11 @@ def build_wide_file():
 
 @pytest.mark.parametrize(
     ("build_file", "expected_text"),
-    [(build_long_file, "above the limit of 200,000"), (build_wide_file, "feature value count")],
+    [
+        (build_long_file, "above the limit of 200,000"),
+        (build_wide_file, "feature value count"),
+        (build_file_of_long_labels, "feature value count"),
+    ],
 )
 def test_compressed_upload_is_refused_where_it_passes_a_limit(
     cluster, browser, build_file, expected_text

@@ -120,7 +120,10 @@ class TrainingJobService:
         """A job would deliver the gain of such pilots, at a price that does not include it."""
         if line.pilot_ids is None:
             return False
-        return not set(self.evidence.get_solo_pilot_ids(table_id)).issubset(line.pilot_ids)
+        return not all(
+            key in line.pilot_ids or self.evidence.is_pilot_outdated(key, line.commitment_id)
+            for key in self.evidence.get_solo_pilot_ids(table_id)
+        )
 
     async def _train_under_lease(self, job: PilotJob, fence: Fence) -> None:
         # The sellers have already paid for a job that the lease's previous holder started.

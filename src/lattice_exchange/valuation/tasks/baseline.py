@@ -67,14 +67,21 @@ class FreeRows:
     networks: TrainedNetworks
 
     def train_network(
-        self, model: ModelSpec, *, seed: int = 0, row_weights: FloatArray | None = None
+        self,
+        model: ModelSpec,
+        *,
+        seed: int = 0,
+        row_weights: FloatArray | None = None,
+        must_converge: bool = False,
     ) -> Network:
         """Train by the procedure that quotes predict."""
         hidden_units = model.hidden_units if model.kind == "mlp" else 0
         class_count = int(self.targets.max()) + 1
         architecture = Architecture(self.features.shape[1], hidden_units, class_count)
         if not hidden_units:
-            weights = self._logistic_trainer.fit_weights(model.l2_penalty, row_weights)
+            weights = self._logistic_trainer.fit_weights(
+                model.l2_penalty, row_weights, must_converge=must_converge
+            )
             return architecture, weights.T.ravel()
         return architecture, train_mlp(
             architecture,
@@ -156,12 +163,18 @@ def build_free_rows(
 
 
 def train_baseline(rows: FreeRows, model: ModelSpec, seed: int) -> FreeModel:
-    """Train `model` as the buyer specified it."""
+    """Train `model` as the buyer specified it.
+
+    Only the baseline must converge. Any other model is a free alternative with a measured score.
+    """
     exponent = float(model.class_weight == "balanced")
     spec = FreeModelSpec(model.kind, model.l2_penalty, exponent, rows.has_reference)
     row_weights = rows.compute_row_weights(exponent) if exponent else None
     network = rows.get_or_train(
-        ("baseline", seed), lambda: rows.train_network(model, seed=seed, row_weights=row_weights)
+        ("baseline", seed),
+        lambda: rows.train_network(
+            model, seed=seed, row_weights=row_weights, must_converge=not rows.has_reference
+        ),
     )
     return rows.build_model(spec, *network)
 
