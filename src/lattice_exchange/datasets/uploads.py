@@ -38,7 +38,8 @@ def read_task_datasets(
     def read_dataset(source: DataSource, columns: ColumnNames, *, has_groups: bool) -> Dataset:
         """Check the limits after each block, because a small file can decode to a huge table."""
         nonlocal value_count
-        features, labels, groups = [], [], []
+        features, labels = [], []
+        groups: list[str] = []
         for block in stream_table(source, columns=columns):
             new_labels = block.labels.astype(str).tolist()
             new_groups = (
