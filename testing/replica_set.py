@@ -19,6 +19,7 @@ from lattice_exchange.store.config import open_store
 from lattice_exchange.store.mongodb_client import (
     COLLECTION_NAME,
     DATABASE_NAME,
+    SPOOL_COLLECTION_NAME,
     build_client_options,
 )
 from lattice_exchange.store.replication.config import ReplicaEndpoint, load_replica_config
@@ -223,6 +224,10 @@ class ReplicaSet:
         """Return the keys on one replica's own disk."""
         with self._connect_directly(index) as client:
             return set(client[DATABASE_NAME][COLLECTION_NAME].distinct("_id"))
+
+    def list_spooled_keys(self, index: int) -> set[str]:
+        with self._connect_directly(index) as client:
+            return set(client.local[SPOOL_COLLECTION_NAME].distinct("_id"))
 
     def get_oplog_bounds(self) -> list[Timestamp]:
         """Return the times of the primary's first and last log entry, after a checkpoint."""

@@ -59,6 +59,30 @@ async def test_client_whose_clock_is_ahead_purges_no_current_document(
     assert (await store.get_many(["expired", "current"])).keys() == {"current"}
 
 
+@pytest.mark.xfail(
+    raises=pytest.fail.Exception,
+    strict=True,
+    reason="a follower takes its lost last key for one that a later document has deleted",
+)
+@pytest.mark.parametrize("store_config", ["sqlite"], indirect=True)
+async def test_follower_refuses_a_sparse_log_that_lost_its_end_and_grew_again(store):
+    """The catalogue is such a log."""
+    follower = logs.LogFollower(store, "log/", lambda _: None)
+    await store.put_many([Put("log/1", b"kept"), Put("log/2", b"lost")])
+    await follower.apply_all()
+    await store.delete_document("log/2")
+    (error,) = await asyncio.gather(follower.apply_all(), return_exceptions=True)
+    assert isinstance(error, StoreError)
+
+    await store.put_document("log/5", b"later")
+
+    try:
+        with pytest.raises(StoreError):
+            await follower.apply_all()
+    finally:
+        await follower.close()
+
+
 def test_purge_clock_follows_a_step_that_lasts(monkeypatch):
     clock = SimpleNamespace(time=lambda: 0.0, monotonic=lambda: 0.0)
     monkeypatch.setattr(purge_clock, "time", clock)

@@ -94,6 +94,7 @@ def test_source_takes_over_the_spool_of_the_replica_that_stays_stopped(network, 
     replica_set.start_replicas(*REPLICA_INDEXES)
 
     wait_until(lambda: {*replica_set.list_voters()} >= {leader, erased_index}, "two replicas vote")
+    assert replica_set.list_spooled_keys(erased_index) >= {put.key for put in puts}
     assert_documents_exist(network, puts)
 
 

@@ -1,6 +1,7 @@
 """Coordination of the round that restarts a replica set without a primary."""
 
 import asyncio
+import contextlib
 import secrets
 import time
 from collections.abc import Callable, Collection, Mapping
@@ -69,18 +70,35 @@ async def run_round(
                 raise ReplicationError(f"replica {status.index} failed: {status.last_error}")
         await asyncio.sleep(_REPORT_POLL_SECONDS)
     plan = create_plan(reports)
-    source_index = plan.starter_indexes[0]
-    # A replica that stays stopped, or discards its files, may have a spooled row's only copy.
-    for index in reports.keys() - {source_index}:
-        offset = 0
-        while chunk := (
-            await client.fetch_response(index, ReadSpool(round_id, offset))
-        ).spool_chunk:
-            await client.send_request(source_index, WriteSpool(round_id, chunk))
-            await broadcast_request(PreparePlan(round_id, plan))  # Keeps the round active.
-            offset += len(chunk)
+    await _copy_spools(client, indexes, round_id, plan)
     await broadcast_request(PreparePlan(round_id, plan))
     await broadcast_request(CommitPlan(round_id, plan))
+
+
+async def _copy_spools(
+    client: SupervisorClient, indexes: Collection[int], round_id: RoundId, plan: RecoveryPlan
+) -> None:
+    """Give each starter every participant's spooled rows, of which its disk may have lost some."""
+
+    async def keep_round_active(index: int) -> None:
+        while True:
+            await asyncio.sleep(_REPORT_POLL_SECONDS)
+            with contextlib.suppress(ReplicationError):
+                await client.send_request(index, PreparePlan(round_id, plan))
+
+    tasks = [asyncio.create_task(keep_round_active(index)) for index in indexes]
+    try:
+        for index in indexes:
+            offset = 0
+            while chunk := (
+                await client.fetch_response(index, ReadSpool(round_id, offset))
+            ).spool_chunk:
+                for starter_index in {*plan.starter_indexes} - {index}:
+                    await client.send_request(starter_index, WriteSpool(round_id, chunk))
+                offset += len(chunk)
+    finally:
+        for task in tasks:
+            task.cancel()
 
 
 class RecoveryCoordinator:

@@ -1,4 +1,4 @@
-"""Carries the spools of a round's participants to its source, as files of BSON rows."""
+"""Carries the spools of a round's participants to its starters, as files of BSON rows."""
 
 import itertools
 from collections.abc import AsyncIterator

@@ -19,13 +19,16 @@ from lattice_exchange.store.replication.messages import (
     SPOOL_CHUNK_BYTES,
     GetStatus,
     Message,
+    ReadSpool,
     ReplicationError,
     Request,
     Response,
     SupervisorStatus,
+    WriteSpool,
 )
 
 _TIMEOUT_SECONDS = 2.0
+_CHUNK_TIMEOUT_SECONDS = 30.0
 _MAX_LINE_BYTES = 2 * SPOOL_CHUNK_BYTES
 _REQUEST_DECODER: msgspec.json.Decoder[Request] = msgspec.json.Decoder(Request)
 
@@ -50,7 +53,7 @@ async def start_listener(
         with contextlib.closing(writer), contextlib.suppress(OSError, ValueError):
             identity = get_peer_identity(writer.get_extra_info("ssl_object"))
             if identity is not None and identity.role == "replica":
-                line = await asyncio.wait_for(reader.readline(), _TIMEOUT_SECONDS)
+                line = await asyncio.wait_for(reader.readline(), _CHUNK_TIMEOUT_SECONDS)
                 writer.write(msgspec.json.encode(answer_line(line)) + b"\n")
 
     return await asyncio.start_server(
@@ -79,8 +82,9 @@ class SupervisorClient:
         Raises:
             ReplicationError: The supervisor did not answer, or refused.
         """
+        has_chunk = isinstance(request, ReadSpool | WriteSpool)
         try:
-            async with asyncio.timeout(_TIMEOUT_SECONDS):
+            async with asyncio.timeout(_CHUNK_TIMEOUT_SECONDS if has_chunk else _TIMEOUT_SECONDS):
                 response = await self._exchange_lines(index, request)
         except ConnectionRefusedError as error:
             raise PeerNotRunningError(f"replica {index} is not running") from error
