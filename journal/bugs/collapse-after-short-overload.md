@@ -22,6 +22,7 @@ is measured with 32 pending quotes, so a share can exceed 100%.
 | Failed attempt: only a late *successful* probe shows overload, and streams still reconnect | 94 | 0% | All 60 s |
 | Failed attempt: a prompt HTTP 429 ends the overload, although nodes refuse before they queue | 102 | 17% | 120 of 300 s |
 | Fixed; 23 quotes ended as `rate_limited` | 118 | 124% | 20 of 300 s |
+| Fixed; 294 quotes ended as `rate_limited` | 140 | 83% | 40 of 300 s |
 
 **Tests.** `test_overloaded_nodes_get_fewer_probes_than_calls`, `test_overloaded_nodes_get_no_hedges`,
 `test_refused_quote_does_not_visit_every_node_during_overload`, `test_silent_stream_reconnects_later_during_overload`,
