@@ -16,22 +16,29 @@ class ListingSketch:
 
     Attributes:
         erased_counts: Those of each segment that has any, by segment ID.
+        segment_sequences: The enrollment rank of each of `segments` among all sellers' segments.
     """
 
     segments: tuple[Sketch, ...]
     credited_row_count: int
     erased_counts: Mapping[str, Sequence[int]]
+    segment_sequences: tuple[int, ...] = ()
 
 
 def build_released_sketch(sketch: Sketch | ListingSketch, class_count: int) -> ReleasedSketch:
     """Expand `sketch` to the market's `class_count` classes; classes not enrolled are zero."""
     if isinstance(sketch, Sketch):
         return _expand_sketch(sketch, class_count, 0)
-    parts = [
+    parts = build_segment_sketches(sketch, class_count)
+    return replace(add_sketches(parts), credited_row_count=sketch.credited_row_count)
+
+
+def build_segment_sketches(sketch: ListingSketch, class_count: int) -> list[ReleasedSketch]:
+    """Expand each of `sketch.segments`, and subtract its erased rows from its counts."""
+    return [
         _expand_sketch(item, class_count, sketch.erased_counts.get(item.commitment_id, 0))
         for item in sketch.segments
     ]
-    return replace(add_sketches(parts), credited_row_count=sketch.credited_row_count)
 
 
 def _expand_sketch(

@@ -265,7 +265,14 @@ class EvidenceStore:
         """Return the audited sketches of a commitment that is or was listed, or of a part of it."""
         commitment = await self.select_segments(commitment_id, segment_ids)
         sketches = [await self.get_segment_sketch(key) for key in commitment.credited_segment_ids]
-        return ListingSketch(tuple(sketches), commitment.row_count, dict(commitment.erased_counts))
+        # A segment whose `SketchEntry` is not in the log yet ranks after all others.
+        sequences = self._segment_sequences
+        return ListingSketch(
+            tuple(sketches),
+            commitment.row_count,
+            dict(commitment.erased_counts),
+            tuple(sequences.get(key, len(sequences)) for key in commitment.credited_segment_ids),
+        )
 
     async def get_segment_sketch(self, segment_id: str) -> Sketch:
         """Return the audited sketch of an enrolled segment."""

@@ -2,7 +2,11 @@
 
 from collections.abc import Sequence, Set
 
-from lattice_exchange.audit.release import ListingSketch, build_released_sketch
+from lattice_exchange.audit.release import (
+    ListingSketch,
+    build_released_sketch,
+    build_segment_sketches,
+)
 from lattice_exchange.audit.sketch import Sketch
 from lattice_exchange.datasets.schema import Schema
 from lattice_exchange.exchange.market.dataset_decoding import decode_dataset
@@ -61,6 +65,7 @@ def write_profile(
     Its `commitment_id` is `content_id`, so that the file outlives a reissue.
     """
     context = load_shared_object(context_file)
+    segments = build_segment_sketches(sketch, context.class_count)
     profile = build_seller_profile(
         context,
         load_shared_object(prior_file),
@@ -69,6 +74,7 @@ def write_profile(
         listing_sequence=listing_sequence,
         sketch=build_released_sketch(sketch, context.class_count),
         pilots=solo_pilots,
+        segments=list(zip(sketch.segment_sequences, segments, strict=False)),
     )
     save_object(profile, output_file)
     return _get_class_indices(profile)
@@ -98,7 +104,7 @@ def write_market(
     """Summarize the market, and return its pairs of copies. See `update_copy_pairs`."""
     profiles, blocks = map_market_files(paths)
     copy_pairs = update_copy_pairs(previous_pairs, changed_ids, profiles, blocks)
-    save_object((summarize_market(blocks, copy_pairs), paths), output_file)
+    save_object((summarize_market(profiles, blocks, copy_pairs), paths), output_file)
     return copy_pairs
 
 

@@ -10,6 +10,7 @@ from lattice_exchange.protocol.arrays import IntArray
 from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.market.profile_blocks import ProfileBlock, split_into_blocks
 from lattice_exchange.valuation.statistics.clones import (
+    are_copies,
     find_copy_pairs,
     group_clones,
     has_mostly_shared_classes,
@@ -25,8 +26,7 @@ class MarketSummary:
     """Relations between sellers.
 
     Attributes:
-        original_ids: For each detected copy, in listing order, the seller that listed those
-            records first.
+        original_ids: For each detected copy, the seller that listed those records first.
         reference_copy_ids: Sellers whose table was made from the public reference set.
     """
 
@@ -64,7 +64,7 @@ def build_market(profiles: Iterable[SellerProfile]) -> Market:
     profiles_by_id = {profile.seller_id: profile for profile in listed}
     blocks = list(map(ProfileBlock.from_profiles, split_into_blocks(listed)))
     copy_pairs = update_copy_pairs(frozenset(), profiles_by_id.keys(), profiles_by_id, blocks)
-    return Market(profiles_by_id, summarize_market(blocks, copy_pairs), blocks)
+    return Market(profiles_by_id, summarize_market(profiles_by_id, blocks, copy_pairs), blocks)
 
 
 def update_copy_pairs(
@@ -92,27 +92,52 @@ def update_copy_pairs(
     return kept_pairs | {(min(pair), max(pair)) for pair in id_pairs}
 
 
-def summarize_market(blocks: Sequence[ProfileBlock], copy_pairs: CopyPairs) -> MarketSummary:
-    """Group the copies, and decode the pilots that are evidence."""
+def summarize_market(
+    profiles: Mapping[str, SellerProfile], blocks: Sequence[ProfileBlock], copy_pairs: CopyPairs
+) -> MarketSummary:
+    """Decide which seller of each of `copy_pairs` is the copy, if either is."""
     sequences = (sequence for block in blocks for sequence in block.listing_sequences)
-    class_counts = (counts for block in blocks for counts in block.means.counts.T)
-    seller_ids = _list_seller_ids(blocks)
-    sequences_by_id = dict(zip(seller_ids, sequences, strict=True))
-    counts_by_id = dict(zip(seller_ids, class_counts, strict=True))
-    ordered_pairs = (sorted(pair, key=sequences_by_id.__getitem__) for pair in copy_pairs)
-    original_ids = group_clones(
-        (
-            (earlier_id, later_id)
-            for earlier_id, later_id in ordered_pairs
-            if has_mostly_shared_classes(counts_by_id[later_id], counts_by_id[earlier_id])
-        ),
-        sequences_by_id,
-    )
+    sequences_by_id = dict(zip(_list_seller_ids(blocks), sequences, strict=True))
+    later_copy_pairs, appended_original_ids = [], {}
+    for pair in sorted(copy_pairs):
+        earlier_id, later_id = sorted(pair, key=sequences_by_id.__getitem__)
+        earlier, later = profiles[earlier_id], profiles[later_id]
+        if _has_appended_copy(earlier, later):
+            if _repeats_listed_rows(earlier, later):
+                appended_original_ids[earlier_id] = later_id
+        elif _repeats_listed_rows(later, earlier):
+            later_copy_pairs.append(pair)
+    original_ids = group_clones(later_copy_pairs, sequences_by_id)
+    for copy_id, original_id in appended_original_ids.items():
+        original_ids.setdefault(copy_id, original_ids.get(original_id, original_id))
     reference_copy_ids = frozenset[str]().union(*(block.reference_copy_ids for block in blocks))
     return MarketSummary(
         original_ids=original_ids,
         reference_copy_ids=reference_copy_ids,
     )
+
+
+def _has_appended_copy(profile: SellerProfile, source: SellerProfile) -> bool:
+    """Return whether `profile` matches `source` only in rows that `source` had enrolled before."""
+    for split in profile.table_splits:
+        if split.sequence < source.listing_sequence:
+            continue
+        prefixes = (item.prefix for item in source.table_splits if item.sequence > split.sequence)
+        enrolled = next(prefixes, source.fingerprint)
+        if are_copies(split.suffix, enrolled) and not are_copies(split.prefix, enrolled):
+            return True
+    return False
+
+
+def _repeats_listed_rows(copy: SellerProfile, original: SellerProfile) -> bool:
+    """Return False if most rows of `copy` may be ones that `original` erased or has no class for.
+
+    A sketch still describes its erased rows, so it matches a table to which they were transferred.
+    """
+    counts, original_counts = copy.class_row_counts, original.class_row_counts
+    erased_count = original_counts.sum() * original.erased_share / (1 - original.erased_share)
+    is_transfer_possible = 2 * erased_count >= counts.sum()
+    return not is_transfer_possible and has_mostly_shared_classes(counts, original_counts)
 
 
 def _list_seller_ids(blocks: Sequence[ProfileBlock]) -> list[str]:

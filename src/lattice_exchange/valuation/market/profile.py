@@ -28,6 +28,7 @@ from lattice_exchange.valuation.statistics.density import SiteDensity
 from lattice_exchange.valuation.statistics.distance import Embedding, embed_moments
 from lattice_exchange.valuation.statistics.fingerprints import Fingerprint, build_fingerprint
 from lattice_exchange.valuation.statistics.moments import ClassMeans, ClassMoments
+from lattice_exchange.valuation.statistics.segments import TableSplit, build_table_splits
 from lattice_exchange.valuation.statistics.sketch import decode_sketch, denoise_moments
 from lattice_exchange.valuation.statistics.surrogate import train_surrogate
 from lattice_exchange.valuation.types import ReleasedSketch
@@ -44,6 +45,7 @@ class SellerProfile:
             does not cover `listing_sequence`.
         row_count: The audited size.
         fingerprint: The moments before shrinkage, for clone detection.
+        table_splits: The same for the rows before each append, and for the remaining rows.
         is_reference_copy: Whether the table was made from the public reference set.
         class_row_counts: The tested counts. Training weights every row, so unlike `row_count`
             they are not discounted by the duplicate allowance.
@@ -66,6 +68,7 @@ class SellerProfile:
     row_count: int
     moments: ClassMeans
     fingerprint: Fingerprint
+    table_splits: tuple[TableSplit, ...]
     is_reference_copy: bool
     class_row_counts: FloatArray
     sketch_noise: float
@@ -91,8 +94,11 @@ def build_seller_profile(
     listing_sequence: int,
     sketch: ReleasedSketch,
     pilots: Sequence[PilotResult],
+    segments: Sequence[tuple[int, ReleasedSketch]] = (),
 ) -> SellerProfile:
     """Denoise `sketch` and attach the best pilot of each kind that ran on this commitment alone.
+
+    `segments` are the parts of `sketch`. See `build_table_splits`.
 
     Raises:
         LatticeError: `numerical_failure` if the sketch gives no finite model.
@@ -116,6 +122,7 @@ def build_seller_profile(
         row_count=sketch.credited_row_count,
         moments=ClassMeans(moments.counts, moments.means),
         fingerprint=fingerprint,
+        table_splits=build_table_splits(segments, moments),
         is_reference_copy=is_reference_copy(fingerprint, context.reference_table_moments),
         class_row_counts=class_row_counts,
         sketch_noise=float(moments.shares @ np.sqrt(noisy.covariance_variances)),

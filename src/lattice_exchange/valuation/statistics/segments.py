@@ -1,6 +1,7 @@
 """Combines the sketches of a listing's segments."""
 
 from collections.abc import Sequence
+from dataclasses import dataclass
 from itertools import accumulate
 
 import numpy as np
@@ -11,6 +12,38 @@ from lattice_exchange.valuation.statistics.fingerprints import Fingerprint, buil
 from lattice_exchange.valuation.statistics.moments import ClassMoments
 from lattice_exchange.valuation.statistics.sketch import decode_sketch, denoise_moments
 from lattice_exchange.valuation.types import ReleasedSketch
+
+
+@dataclass(frozen=True)
+class TableSplit:
+    """A table, split before an appended segment whose enrollment rank is `sequence`."""
+
+    sequence: int
+    prefix: Fingerprint
+    suffix: Fingerprint
+
+
+def build_table_splits(
+    segments: Sequence[tuple[int, ReleasedSketch]], moments: ClassMoments
+) -> tuple[TableSplit, ...]:
+    """Return one split for each appended segment, oldest first.
+
+    Args:
+        segments: The enrollment rank and the sketch of each segment, oldest first.
+        moments: The denoised moments of the whole table.
+    """
+    segments = [(sequence, sketch) for sequence, sketch in segments if sketch.counts.any()]
+
+    def compute_fingerprint(indices: slice) -> Fingerprint:
+        union = add_sketches([sketch for _, sketch in segments[indices]])
+        return build_fingerprint(decode_sketch(union), moments)
+
+    return tuple(
+        TableSplit(
+            sequence, compute_fingerprint(slice(index)), compute_fingerprint(slice(index, None))
+        )
+        for index, (sequence, _) in enumerate(segments[1:], 1)
+    )
 
 
 def add_sketches(sketches: Sequence[ReleasedSketch]) -> ReleasedSketch:

@@ -1,0 +1,90 @@
+"""Which of two matching tables is the copy, after appends and erasures."""
+
+from dataclasses import replace
+
+import pytest
+
+from lattice_exchange.simulation.evidence import simulate_sketch
+from lattice_exchange.simulation.tables import build_table
+from lattice_exchange.valuation.market.market import build_market
+from lattice_exchange.valuation.market.profile import build_seller_profile
+from lattice_exchange.valuation.statistics.segments import add_sketches
+from testing.in_process_market import GaussianClasses, InProcessMarket
+
+draw_records = GaussianClasses().draw_records
+REFERENCE, ALL_ROWS = draw_records(600, 1), draw_records(50_000, 10)
+SHARED_ROWS, OWN_ROWS = map(ALL_ROWS.select_rows, (slice(30_000), slice(30_000, None)))
+
+
+def find_original_ids(*enrollments, erased_share=0.0):
+    """Enroll each (seller ID, records) in order, and erase `erased_share` of the first segment."""
+    market, segments_by_id = InProcessMarket(REFERENCE), {}
+    context = market.context
+    for sequence, (seller_id, records) in enumerate(enrollments):
+        table = build_table(context.transform, *records)
+        sketch = simulate_sketch(table, context.class_count, market.rng)
+        if sequence == 0:
+            counts = (1 - erased_share) * sketch.counts
+            sketch = replace(sketch, counts=counts, erased_share=erased_share)
+        segments_by_id.setdefault(seller_id, []).append((sequence, sketch))
+    return build_market(
+        build_seller_profile(
+            context,
+            context.reference_moments,
+            seller_id=seller_id,
+            commitment_id=seller_id,
+            listing_sequence=segments[0][0],
+            sketch=add_sketches([sketch for _, sketch in segments]),
+            pilots=[],
+            segments=segments,
+        )
+        for seller_id, segments in segments_by_id.items()
+    ).summary.original_ids
+
+
+@pytest.mark.parametrize("has_later_append", [False, True])
+def test_appended_copy_does_not_displace_its_original(has_later_append):
+    enrollments = [("copier", OWN_ROWS), ("clinic", SHARED_ROWS), ("copier", SHARED_ROWS)]
+    if has_later_append:
+        enrollments.append(("clinic", draw_records(3_000, 11)))
+
+    assert find_original_ids(*enrollments) == {"copier": "clinic"}
+
+
+def test_copy_of_an_appended_segment_is_the_duplicate():
+    enrollments = ("clinic", OWN_ROWS), ("clinic", SHARED_ROWS), ("copier", SHARED_ROWS)
+
+    assert find_original_ids(*enrollments) == {"copier": "clinic"}
+
+
+def test_original_that_appends_after_its_copy_stays_the_original():
+    enrollments = ("clinic", SHARED_ROWS), ("copier", SHARED_ROWS), ("clinic", OWN_ROWS)
+
+    assert find_original_ids(*enrollments) == {"copier": "clinic"}
+
+
+def test_rows_that_the_earlier_seller_erased_are_no_duplicate():
+    enrollments = ("earlier", ALL_ROWS), ("clinic", SHARED_ROWS)
+
+    assert find_original_ids(*enrollments) == {"clinic": "earlier"}
+    assert find_original_ids(*enrollments, erased_share=0.6) == {}
+
+
+def test_whole_copy_stays_a_duplicate_after_a_partial_erasure_of_its_original():
+    enrollments = ("clinic", ALL_ROWS), ("copier", ALL_ROWS)
+
+    assert find_original_ids(*enrollments, erased_share=0.3) == {"copier": "clinic"}
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a match excludes the whole table")
+def test_table_with_a_majority_of_own_rows_is_no_duplicate():
+    subset = ALL_ROWS.select_rows(slice(24_000))
+
+    assert find_original_ids(("earlier", subset), ("clinic", ALL_ROWS)) == {}
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="erased rows are only counted")
+def test_partial_copy_stays_a_duplicate_after_its_original_erases_other_rows():
+    enrollments = ("clinic", ALL_ROWS), ("copier", SHARED_ROWS)
+
+    assert find_original_ids(*enrollments, erased_share=0.4) == {"copier": "clinic"}
