@@ -129,3 +129,17 @@ def test_spooling_waits_while_the_server_omits_its_journal_statistics(network, r
     network.heal_links()
     assert len(omissions) == 3
     assert_documents_exist(network, puts)
+
+
+@pytest.mark.xfail(
+    raises=StoreError,
+    strict=True,
+    reason="without the primary, quotes stop while one of the other two replicas is excluded",
+)
+def test_spooling_continues_without_the_primary_while_a_replica_is_excluded(network, roles):
+    """The cost of `test_excluded_replica_is_not_one_of_the_two_copies`; a fix replaces both."""
+    leader, follower, excluded_index = roles
+    network.reject_links(excluded_index, leader, follower)
+    network.replica_set.wait_for_exclusion(excluded_index)
+
+    spool_documents(network, leader, [Put("quote/available", b"")], timeout_seconds=8)
