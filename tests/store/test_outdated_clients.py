@@ -5,21 +5,42 @@ import time
 from types import SimpleNamespace
 
 import pytest
+from pymongo import WriteConcern
 
 from lattice_exchange.exchange import wiring
 from lattice_exchange.store import base, logs, purge_clock
 from lattice_exchange.store.base import Put, StoreError
+from lattice_exchange.store.config import SqliteConfig
+from lattice_exchange.store.mongodb_client import (
+    COLLECTION_NAME,
+    DATABASE_NAME,
+    REPLICA_SET_NAME,
+    create_client,
+)
 
 pytestmark = pytest.mark.anyio
 
 
+async def lose_document(store, store_config, key):
+    """Delete `key` from every replica, as a restore does. A deletion waits only for a majority."""
+    if isinstance(store_config, SqliteConfig):
+        await store.delete_document(key)
+        return
+    options = {"replicaSet": REPLICA_SET_NAME}
+    async with create_client(store_config.addresses, store_config.tls, **options) as client:
+        database = client.get_database(DATABASE_NAME, write_concern=WriteConcern(w=3))
+        assert (await database[COLLECTION_NAME].delete_one({"_id": key})).deleted_count == 1
+
+
 @pytest.mark.parametrize("sees_shorter_log", [True, False])
-async def test_follower_refuses_a_log_that_lost_its_end_and_grew_again(store, sees_shorter_log):
+async def test_follower_refuses_a_log_that_lost_its_end_and_grew_again(
+    store, store_config, sees_shorter_log
+):
     documents = []
     follower = logs.LogFollower(store, "log/", documents.extend)
     await store.put_many([Put("log/1", b"kept"), Put("log/2", b"lost")])
     await follower.apply_all()
-    await store.delete_document("log/2")
+    await lose_document(store, store_config, "log/2")
     if sees_shorter_log:
         with pytest.raises(StoreError):
             await follower.apply_all()
