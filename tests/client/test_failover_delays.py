@@ -1,0 +1,78 @@
+"""Faults that the SDK must not mistake for overload or for a slow uplink, on a simulated clock."""
+
+import asyncio
+import math
+
+import pytest
+
+from lattice_exchange.client import UnavailableError, health
+from lattice_exchange.client.event_loop import get_loop_time
+from lattice_exchange.client.messages import Failure, Response
+from lattice_exchange.protocol.api_routes import CREATE_TASK
+from lattice_exchange.protocol.errors import ErrorCode
+from testing.virtual_time import VirtualTimeLoop
+from tests.client.test_dispatcher import SimulatedMarket
+
+
+@pytest.fixture
+def runner():
+    with asyncio.Runner(loop_factory=VirtualTimeLoop) as runner:
+        yield runner
+
+
+def simulate_uploads(market, get_seconds, results):
+    """Make each upload advance for `get_seconds(api_url)`, and end with the next of `results`."""
+    send_probe = market.send_request
+
+    async def send_request(api_url, request, *arguments, **options):
+        if not request.route.is_upload:
+            return await send_probe(api_url, request, *arguments, **options)
+        for _ in range(10 * get_seconds(api_url)):
+            request.upload_progress.record_chunk(get_loop_time())
+            await asyncio.sleep(0.1)
+        return results.pop(0) if results else Response(b"")
+
+    market.send_request = send_request
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="three silent nodes mean overload")
+def test_call_leaves_a_silent_site_of_three_nodes(runner, monkeypatch):
+    monkeypatch.setattr(health.random, "sample", lambda peers, count: peers[:count])
+    latencies = []
+    for index in range(8):
+        market = SimulatedMarket(runner, node_count=6)
+        for node in market.nodes[:3]:
+            node.delay_seconds = math.inf
+        latencies.append(market.run(market.measure_call(index)))
+
+    assert max(latencies) < 10
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a short outage means overload")
+def test_call_resumes_after_a_short_outage_that_drops_its_connection(runner):
+    market = SimulatedMarket(runner)
+    market.run_load(1)
+    market.update_nodes(delay_seconds=math.inf, has_dead_pool=True)
+    runner.get_loop().call_later(3, lambda: market.update_nodes(delay_seconds=0.003))
+
+    assert market.run(market.measure_call()) < 10
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="an advancing upload never moves")
+def test_upload_leaves_a_node_with_a_slow_link(runner):
+    latencies = []
+    for index in range(8):
+        market = SimulatedMarket(runner, node_count=2)
+        market.nodes[0].delay_seconds = 1.0
+        simulate_uploads(market, {"0": 30, "1": 1}.get, [])
+        latencies.append(market.run(market.measure_call(index, CREATE_TASK)))
+
+    assert max(latencies) < 10
+
+
+@pytest.mark.xfail(raises=UnavailableError, strict=True, reason="progress extends no deadline")
+def test_long_upload_is_retried_after_a_reset(runner):
+    market = SimulatedMarket(runner)
+    simulate_uploads(market, lambda _: 200, [Failure(ErrorCode.UNAVAILABLE, "reset")])
+
+    assert market.run(market.measure_call(0, CREATE_TASK)) > 200
