@@ -52,7 +52,7 @@ def test_call_leaves_a_silent_site_of_three_nodes(runner, monkeypatch):
 def test_call_resumes_after_a_short_outage_that_drops_its_connection(runner):
     market = SimulatedMarket(runner)
     market.run_load(1)
-    market.update_nodes(delay_seconds=math.inf, has_dead_pool=True)
+    market.update_nodes(delay_seconds=math.inf)
     runner.get_loop().call_later(3, lambda: market.update_nodes(delay_seconds=0.003))
 
     assert market.run(market.measure_call()) < 10

@@ -1,6 +1,7 @@
 """Silent connections cannot lock clients out, and abandoned valuations are cancelled."""
 
 import asyncio
+import itertools
 import ssl
 from contextlib import asynccontextmanager, suppress
 
@@ -31,9 +32,11 @@ class RunningServer:
         self.is_released = asyncio.Event()
         self.events = asyncio.Queue()
         self.writers = []
+        self.request_indices = itertools.count()
 
     async def run_app(self, scope, receive, send):
-        scope["user"] = Identity("buyer", f"buyer-{scope['client'][1]}")
+        # Each party has its protected share of the connections.
+        scope["user"] = Identity("buyer", f"buyer-{next(self.request_indices) // 2}")
         await receive()
         if scope["method"] == "POST":
             self.events.put_nowait("started")

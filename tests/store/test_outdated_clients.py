@@ -36,18 +36,18 @@ async def lose_document(store, store_config, key):
 async def test_follower_refuses_a_log_that_lost_its_end_and_grew_again(
     store, store_config, sees_shorter_log
 ):
-    documents = []
-    follower = logs.LogFollower(store, "log/", documents.extend)
-    await store.put_many([Put("log/1", b"kept"), Put("log/2", b"lost")])
+    documents, prefix = [], f"log-{sees_shorter_log}/"
+    follower = logs.LogFollower(store, prefix, documents.extend)
+    await store.put_many([Put(f"{prefix}1", b"kept"), Put(f"{prefix}2", b"lost")])
     await follower.apply_all()
-    await lose_document(store, store_config, "log/2")
+    await lose_document(store, store_config, f"{prefix}2")
     if sees_shorter_log:
         with pytest.raises(StoreError):
             await follower.apply_all()
     else:
         await asyncio.sleep(2.1)
 
-    for key in ("log/2", "log/3"):
+    for key in (f"{prefix}2", f"{prefix}3"):
         await store.put_document(key, b"revocation")
         with pytest.raises(StoreError, match="restart this node"):
             await follower.apply_all()

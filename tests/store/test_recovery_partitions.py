@@ -84,6 +84,7 @@ def assert_excluded_replica_is_not_elected(network, intact_index, excluded_index
         with pytest.raises(OperationFailure):
             replica_set.run_command(excluded_index, "replSetStepUp")
     replica_set.wait_until_healthy()
+    replica_set.wait_for_replication()
     for index in REPLICA_INDEXES:
         assert replica_set.list_local_keys(index) >= replica_set.acknowledged_keys
 

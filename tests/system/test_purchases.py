@@ -201,5 +201,6 @@ def test_quotes_that_ignore_each_other_cost_together_only_their_joint_gain(
         other.wait_for_delivery(other.settle_quote(other.request_quote(same_task, seller_ids[:2])))
         sequential_cents = other.request_quote(same_task, seller_ids[1:]).price_cents
     assert payments[1].amount_cents - second.refunded_cents == sequential_cents
-    assert 0 < sequential_cents <= 10_000 * (second.realized_gain - first.realized_gain + 0.11)
+    added_gain = second.realized_gain - first.realized_gain
+    assert max(0, added_gain - 0.21) < sequential_cents / 10_000 <= added_gain + 0.11
     assert second.refunded_cents > 0

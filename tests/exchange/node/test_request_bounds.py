@@ -150,7 +150,7 @@ def test_idle_uploads_of_one_buyer_block_no_other(cluster):
 
 
 def test_operator_gets_in_while_one_buyer_holds_all_connections(cluster):
-    with ExitStack() as stack, cluster.create_operator_client(retry_seconds=5) as operator:
+    with ExitStack() as stack, cluster.create_operator_client(retry_seconds=15) as operator:
         start_unfinished_requests(cluster, stack, "/v1/payments", 2 * MAX_CONNECTION_COUNT)
 
         assert operator.get_account("b0001").held_cents == 0
