@@ -11,7 +11,7 @@ only until the operator had made two new changes. It then skipped both, and gave
 A recovery or a restore takes longer than that. Remembering the refusal alone would miss a node that was paused or cut off
 meanwhile, and comparing on every call would add a read to each quote.
 
-A catalogue row that a later one has deleted cannot be compared. That case still relies on the documented restart.
+A catalogue row that a later one has deleted cannot be compared. That case has [its own fix](node-resumes-on-lost-catalogue.md).
 
 **Test.** `test_follower_refuses_a_log_that_lost_its_end_and_grew_again`.
 

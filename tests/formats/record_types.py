@@ -45,7 +45,7 @@ DOCUMENT_TYPES = {
     "joined-lineages/*": lineage_registry._JoinedLineages,
     "ledger/account/*": ledger_types.Account,
     "ledger/buyer-history/*": list[tuple[int, str]],
-    "ledger/catalogue/*": ledger_types.Listing,
+    "ledger/catalogue/*": ledger_types.CatalogueRow,
     "ledger/head": ledger_types.LedgerHead,
     "ledger/history/*": list[tuple[int, str]],
     "ledger/idempotency/*": Outcome,

@@ -81,6 +81,7 @@ ENCLOSED_TYPES = {
     "Account": "the ledger's head",
     "Lineage": "the ledger's head",
     "Listing": "the ledger's head",
+    "CatalogueRow": "the ledger's head",
     "Outcome": "the ledger's head",
     "Payment": "the ledger's head",
     "StatementLine": "the ledger's head",

@@ -80,14 +80,8 @@ async def test_client_whose_clock_is_ahead_purges_no_current_document(
     assert (await store.get_many(["expired", "current"])).keys() == {"current"}
 
 
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception,
-    strict=True,
-    reason="a follower takes its lost last key for one that a later document has deleted",
-)
 @pytest.mark.parametrize("store_config", ["sqlite"], indirect=True)
 async def test_follower_refuses_a_sparse_log_that_lost_its_end_and_grew_again(store):
-    """The catalogue is such a log."""
     follower = logs.LogFollower(store, "log/", lambda _: None)
     await store.put_many([Put("log/1", b"kept"), Put("log/2", b"lost")])
     await follower.apply_all()
@@ -102,6 +96,37 @@ async def test_follower_refuses_a_sparse_log_that_lost_its_end_and_grew_again(st
             await follower.apply_all()
     finally:
         await follower.close()
+
+
+@pytest.mark.parametrize("store_config", ["sqlite"], indirect=True)
+@pytest.mark.parametrize("is_lost_during_read", [False, True])
+async def test_follower_refuses_an_equal_last_value_after_a_lost_document(
+    store, is_lost_during_read, monkeypatch
+):
+    monkeypatch.setattr(logs, "time", clock := SimpleNamespace(monotonic=lambda: 0.0))
+    documents, read_log_tail = [], store.read_log_tail
+    follower = logs.LogFollower(store, "log/", documents.extend)
+    await store.put_many([Put("log/1", b"lost"), Put("log/2", b"repeated")])
+    await follower.apply_all()
+    await store.put_document("log/3", b"later")
+
+    async def rewrite_log():
+        await store.put_many([Put("log/1", b"revocation"), Put("log/2", b"repeated")])
+        clock.monotonic = lambda: 60.0
+
+    async def read_rewritten_tail(*arguments):
+        await rewrite_log()
+        return await read_log_tail(*arguments)
+
+    if is_lost_during_read:
+        monkeypatch.setattr(store, "read_log_tail", read_rewritten_tail)
+    else:
+        await rewrite_log()
+
+    with pytest.raises(StoreError, match="restart this node"):
+        await follower.apply_all()
+    assert len(documents) == 2
+    await follower.close()
 
 
 def test_purge_clock_follows_a_step_that_lasts(monkeypatch):

@@ -4,7 +4,8 @@ import asyncio
 
 from lattice_exchange.ledger import keys
 from lattice_exchange.ledger.reader import LedgerReader
-from lattice_exchange.ledger.types import Catalogue, Listing
+from lattice_exchange.ledger.state import hash_journal_entry
+from lattice_exchange.ledger.types import Catalogue, CatalogueRow, JournalEntry, Listing
 from lattice_exchange.store.base import Document, Store, StoreError
 from lattice_exchange.store.logs import LogFollower
 
@@ -20,9 +21,12 @@ class CatalogueReader:
     """
 
     def __init__(self, store: Store) -> None:
+        self._store = store
         self._reader = LedgerReader(store)
         self._catalogue = Catalogue(version=0, listings={})
-        self._log = LogFollower(store, keys.CATALOGUE_PREFIX, self._apply_changes)
+        self._log = LogFollower(
+            store, keys.CATALOGUE_PREFIX, self._apply_changes, self._is_journaled
+        )
 
     async def get_catalogue(self) -> Catalogue:
         """Return the commitments that were listed at some instant during this call."""
@@ -48,6 +52,19 @@ class CatalogueReader:
     async def close(self) -> None:
         """Cancel the pending reads."""
         await self._log.close()
+
+    async def _is_journaled(self, document: Document) -> bool:
+        """A later change deletes a row, but never the journal entry that wrote it."""
+        row = document.decode(CatalogueRow)
+        entry_key = keys.build_sequence_key(keys.JOURNAL_PREFIX, row.change_sequence)
+        copies = await self._store.get_replica_copies([entry_key])
+        if row.journal_hash is not None:
+            return any(hash_journal_entry(copy.value) == row.journal_hash for copy in copies)
+        return any(
+            (entry.reference, entry.details.get("commitment_id"), entry.details.get("reason"))
+            == (row.seller_id, row.commitment_id, row.delisting_reason)
+            for entry in (copy.decode(JournalEntry) for copy in copies)
+        )
 
     def _apply_changes(self, documents: list[Document]) -> None:
         changes = [document.decode(Listing) for document in documents]

@@ -3,11 +3,11 @@
 from collections.abc import Mapping
 
 import msgspec
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from lattice_exchange.ledger import keys
 from lattice_exchange.ledger.state import LedgerState
-from lattice_exchange.ledger.types import EntryKind, Listing
+from lattice_exchange.ledger.types import CatalogueRow, EntryKind, Listing
 from lattice_exchange.ledger.validation import validate_integer, validate_text
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
@@ -104,9 +104,10 @@ def _store_listing(state: LedgerState, previous: Listing | None, listing: Listin
         details["reason"] = listing.delisting_reason
     kind = EntryKind.LISTING if listing.is_listed else EntryKind.DELISTING
     state.head.catalogue_version = listing.change_sequence
-    state.append_entry(kind, listing.seller_id, details=details)
+    position = state.append_entry(kind, listing.seller_id, details=details)
     state.put_row(keys.LISTING_PREFIX + listing.seller_id, listing)
     if previous is not None:
         state.delete_row(keys.build_sequence_key(keys.CATALOGUE_PREFIX, previous.change_sequence))
-    state.put_row(keys.build_sequence_key(keys.CATALOGUE_PREFIX, listing.change_sequence), listing)
+    row = CatalogueRow(**asdict(listing), journal_hash=position.journal_hash)
+    state.put_row(keys.build_sequence_key(keys.CATALOGUE_PREFIX, listing.change_sequence), row)
     return listing

@@ -201,6 +201,16 @@ class Listing(msgspec.Struct, frozen=True):
     delisting_reason: str | None = None
 
 
+class CatalogueRow(Listing, frozen=True):
+    """A listing as the catalogue stores it.
+
+    Attributes:
+        journal_hash: The hash of journal entry `change_sequence`. Release 0.2.0 stored none.
+    """
+
+    journal_hash: str | None = None
+
+
 class Catalogue(msgspec.Struct, frozen=True):
     """The listed commitments at one instant, by seller ID. `version` rises with every change."""
 

@@ -2,7 +2,7 @@
 
 import math
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 
 from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.store.base import Document, Store, StoreError
@@ -13,16 +13,24 @@ _MAX_READ_GAP_SECONDS = 2.0
 
 
 class LogFollower:
-    """Passes each committed document under `prefix` to `apply_documents` once, in key order."""
+    """Passes each committed document under `prefix` to `apply_documents` once, in key order.
+
+    It raises `StoreError` for as long as the store's history lacks the last of those documents.
+    """
 
     def __init__(
-        self, store: Store, prefix: str, apply_documents: Callable[[list[Document]], None]
+        self,
+        store: Store,
+        prefix: str,
+        apply_documents: Callable[[list[Document]], None],
+        is_in_history: Callable[[Document], Awaitable[bool]] | None = None,
     ) -> None:
+        """A log that deletes documents needs `is_in_history` to tell a deletion from a loss."""
         self._store = store
         self._prefix = prefix
         self._apply_documents = apply_documents
-        self._last_key = ""
-        self._last_value = b""
+        self._is_in_history = is_in_history or self._is_stored
+        self._last_document = Document("", b"", "")
         self._read_time = -math.inf
         self._shared_check = CoalescedCall(self._require_last_document)
         self._shared_tail_read = CoalescedCall(self._read_tail)
@@ -39,9 +47,7 @@ class LogFollower:
         if last_key < known_key:
             self._read_time = -math.inf
             raise _build_lost_document_error(known_key)
-        # A log that has lost its end can have grown to the same key again, with other documents.
-        if known_key and time.monotonic() - self._read_time > _MAX_READ_GAP_SECONDS:
-            await self._shared_check()
+        await self._check_history_after_gap()
         self._read_time = max(self._read_time, start_time)
         return await self._shared_tail_read() if last_key > self._last_key else ()
 
@@ -60,26 +66,41 @@ class LogFollower:
         await self._shared_scan.close()
         await self._shared_check.close()
 
+    @property
+    def _last_key(self) -> str:
+        return self._last_document.key
+
+    async def _check_history_after_gap(self) -> None:
+        # A log that has lost its end can have grown to the same key again, with other documents.
+        if self._last_key and time.monotonic() - self._read_time > _MAX_READ_GAP_SECONDS:
+            await self._shared_check()
+
     async def _require_last_document(self) -> None:
-        key, value = self._last_key, self._last_value
-        # A later document may have deleted it.
-        copies = await self._store.get_replica_copies([key])
-        if copies and all(document.value != value for document in copies):
-            raise _build_lost_document_error(key)
+        if not await self._is_in_history(document := self._last_document):
+            raise _build_lost_document_error(document.key)
+
+    async def _is_stored(self, document: Document) -> bool:
+        """A write that repeats a lost one has an equal value, but another revision."""
+        return document in await self._store.get_replica_copies([document.key])
 
     async def _read_tail(self) -> Sequence[Document]:
+        start_time = time.monotonic()
         tail = await self._store.read_log_tail(self._prefix, self._last_key)
-        self._apply_new(tail.committed)
+        await self._apply_new(tail.committed, start_time)
         return [document for document in tail.undecided if document.key > self._last_key]
 
     async def _scan_log(self) -> None:
+        start_time = time.monotonic()
         documents = self._store.iterate_documents(self._prefix, after=self._last_key)
-        self._apply_new([document async for document in documents])
+        await self._apply_new([document async for document in documents], start_time)
 
-    def _apply_new(self, documents: Sequence[Document]) -> None:
+    async def _apply_new(self, documents: Sequence[Document], start_time: float) -> None:
+        # The read of `documents` can itself have outlasted a recovery.
+        await self._check_history_after_gap()
         if new_documents := [document for document in documents if document.key > self._last_key]:
             self._apply_documents(new_documents)
-            self._last_key, self._last_value = new_documents[-1].key, new_documents[-1].value
+            self._last_document = new_documents[-1]
+            self._read_time = min(self._read_time, start_time)
 
 
 def _build_lost_document_error(key: str) -> StoreError:
