@@ -9,9 +9,15 @@ converted back.
 
 **Fix.** A name becomes an integer only if it is that integer's own spelling. The pair `True` and `False` becomes
 booleans. A first version ignored letter case, and an independent model tester found that it converted the strings
-`true` and `false`. The type itself is not uploaded, and adding it would change the IDs of existing tasks.
+`true` and `false`. That still converted the strings `True` and `01`, and left integers of 19 digits as strings.
 
-**Test.** `test_estimator_reproduces_the_network` in `tests/models/test_export.py`.
+An upload now states whether its sources store strings. It does so in a query parameter, because a field of the body
+would change task IDs, and an older exchange would refuse it. The task and its model files keep the flag. Integers of up
+to 64 bits are converted back.
 
-**Cost.** A buyer whose labels are the strings `True` and `False` now gets booleans, as one with numeric strings
-already got integers.
+**Test.** `test_estimator_reproduces_the_network` in `tests/models/test_export.py`,
+`test_estimator_predicts_the_spelling_of_the_uploaded_labels` and
+`test_label_type_follows_the_latest_upload_and_changes_no_id` in `tests/system/test_client_contracts.py`.
+
+**Cost.** Uploads that differ only in the type of their labels are one task, and the latest decides the type of later
+deliveries. CSV files, tasks of earlier releases, and groups that no row names have no type, so it is still inferred.

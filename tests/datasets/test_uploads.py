@@ -1,5 +1,7 @@
 """A task's two tables are read consistently with each other and with the schema."""
 
+from decimal import Decimal
+
 import msgspec
 import numpy as np
 import pandas as pd
@@ -20,7 +22,7 @@ ROTATED_FRAME = FRAME[["label", "hue", "Edge length", "area"]]
 def read_datasets(train, validation, reference=FRAME, **options):
     dataset, feature_names = read_reference_dataset(reference)
     schema = SchemaInfo("hash", "encoder", "1", ["0", "1"], dataset.width, 1, feature_names)
-    return read_task_datasets(train, validation, lambda: schema, **options)
+    return read_task_datasets(train, validation, lambda: schema, **options)[:2]
 
 
 def save_structured_array(frame, path):
@@ -136,3 +138,27 @@ def test_row_limit_names_its_table(name):
 
     with pytest.raises(LatticeError, match=f"{name}: the row count is 225,000"):
         read_datasets(**{"train": FRAME, "validation": FRAME, name: large_table})
+
+
+@pytest.mark.parametrize(
+    ("labels", "is_text"),
+    [
+        (["00", "01"], True),
+        (["False", "True"], True),
+        (pd.Categorical(["0", "1"]), True),
+        ([0, 1], False),
+        ([False, True], False),
+        ([Decimal(0), Decimal(1)], False),
+    ],
+)
+def test_labels_are_text_only_if_their_source_stores_strings(tmp_path, labels, is_text):
+    frame = pd.DataFrame({"0": [0.5, 1.5], "1": [1.5, 0.5], "label": labels})
+    frame.to_parquet(parquet_path := tmp_path / "table.parquet")
+    frame.to_csv(csv_path := tmp_path / "table.csv", index=False)
+    arrays = frame[["0", "1"]].to_numpy(), np.array(labels)
+
+    flags = [
+        read_task_datasets(x, x, lambda: None)[2] for x in (frame, arrays, parquet_path, csv_path)
+    ]
+
+    assert flags == [is_text, is_text, is_text, False]

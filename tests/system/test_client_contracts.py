@@ -142,8 +142,9 @@ def test_receipt_names_the_quorum_size(client, quote):
         ["Benign", "Malignant"],
         ["false", "true"],
         [False, True],
-        pytest.param(["00", "01"], marks=expect_failure("padded digits become integers")),
-        pytest.param(["False", "True"], marks=expect_failure("an upload omits its labels' type")),
+        ["00", "01"],
+        ["False", "True"],
+        [2**62, 2**62 + 1],
     ],
 )
 def test_estimator_predicts_the_spelling_of_the_uploaded_labels(cluster, client, labels):
@@ -157,6 +158,22 @@ def test_estimator_predicts_the_spelling_of_the_uploaded_labels(cluster, client,
     payment = client.settle_quote(client.request_quote(task, ["s0000"], ignore_purchases=True))
 
     assert client.fetch_estimator(payment).classes_.tolist() == labels
+
+
+def test_label_type_follows_the_latest_upload_and_changes_no_id(cluster, client):
+    def upload_labels(label_type):
+        tables = {}
+        for split in ("train", "validation"):
+            with np.load(cluster.market.get_buyer_path("b0000", split)) as table:
+                tables[split] = table["features"], table["labels"].astype(label_type)
+        task = client.create_task(**tables, name="label types")
+        payment = client.settle_quote(client.request_quote(task, ["s0000"], ignore_purchases=True))
+        return (task.task_id, task.lineage_id), client.fetch_estimator(payment).classes_.tolist()
+
+    identifiers, labels = zip(*map(upload_labels, (int, str, int)), strict=True)
+
+    assert len(set(identifiers)) == 1
+    assert labels == ([0, 1], ["0", "1"], [0, 1])
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=False, reason="rankings use a coarser estimate")

@@ -94,7 +94,7 @@ class Client(AccountHolderClient):
         """
         with classify_errors():
             named_groups = None if label_groups is None else format_label_groups(label_groups)
-            train_set, validation_set = read_task_datasets(
+            train_set, validation_set, has_text_labels = read_task_datasets(
                 train, validation, self.get_schema, label_column, group_column, excluded_columns
             )
         if model is None:
@@ -113,7 +113,8 @@ class Client(AccountHolderClient):
             positive_label=None if positive_label is None else str(positive_label),
             specificity=specificity,
         )
-        return self._transport.call_route(api_routes.CREATE_TASK, request)
+        query = {"has_text_labels": "true"} if has_text_labels else {}
+        return self._transport.call_route(api_routes.CREATE_TASK, request, query=query)
 
     def get_task(self, task_id: str) -> Task:
         """Return a stored task."""

@@ -17,8 +17,9 @@ def load_estimator(source: bytes | str | Path) -> Any:
     """Return a fitted `LogisticRegression` or `MLPClassifier` for a model file.
 
     It takes arrays in the schema's order, and data frames with their feature columns in any order.
-    Its `classes_` are sorted, as scikit-learn's metrics expect. They are integers if every class
-    name is an integer, booleans for `True` and `False`, and the names otherwise.
+    Its `classes_` are sorted, as scikit-learn's metrics expect. They are strings if the uploaded
+    labels were. Otherwise they are integers if every class name is an integer, booleans for `True`
+    and `False`, and else the names.
     """
     from lattice_exchange.client.fitted_estimators import build_estimator
 

@@ -6,6 +6,7 @@ scikit-learn ignores column names if an estimator has none, and refuses another 
 import copy
 import re
 from collections.abc import Sequence
+from contextlib import suppress
 from typing import Any
 
 import numpy as np
@@ -36,7 +37,8 @@ class MLPClassifier(neural_network.MLPClassifier):  # type: ignore[misc]
 
 def build_estimator(model: ExportedModel) -> LogisticRegression | MLPClassifier:
     """Return the fitted estimator that computes `model`."""
-    labels = _convert_labels(model.class_names)
+    names = model.class_names
+    labels = np.array(names) if model.has_text_labels else _convert_labels(names)
     order = np.argsort(labels)
     weights, biases = (array[..., order] for array in model.layers[-1])
     if len(labels) == 2:  # scikit-learn gives a binary classifier one logit.
@@ -72,6 +74,8 @@ def _convert_labels(class_names: Sequence[str]) -> NDArray[Any]:
     """Return booleans or integers only if their own spelling is each of `class_names`."""
     if set(class_names) == {"False", "True"}:
         return np.array([name == "True" for name in class_names])
-    if all(re.fullmatch(r"0|-?[1-9][0-9]{0,17}", name) for name in class_names):
-        return np.array([int(name) for name in class_names])
+    if all(re.fullmatch(r"0|-?[1-9][0-9]{0,19}", name) for name in class_names):
+        for integer_type in (np.int64, np.uint64):
+            with suppress(OverflowError):
+                return np.array([int(name) for name in class_names], integer_type)
     return np.array(class_names)

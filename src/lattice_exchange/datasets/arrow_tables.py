@@ -81,7 +81,8 @@ class BatchConverter:
             for role, index in self._role_indices.items()
         }
         self._row_count += batch.num_rows
-        return RawBlock(features, categories, progress, self._feature_names)
+        is_decimal = pa.types.is_decimal(arrays[self._role_indices["label"]].type)
+        return RawBlock(features, categories, progress, self._feature_names, is_decimal)
 
     def list_metadata_indices(self) -> list[int]:
         """Return the indices of the columns that the first batch did not select as features."""

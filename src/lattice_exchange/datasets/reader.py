@@ -50,6 +50,7 @@ def read_table(
         sites=_concatenate_optional([block.sites for block in blocks]),
         record_ids=_concatenate_optional([block.record_ids for block in blocks]),
         feature_names=blocks[0].feature_names,
+        has_text_labels=all(block.has_text_labels for block in blocks),
     )
 
 
@@ -103,7 +104,8 @@ def _read_raw_blocks(source: object, columns: ColumnNames) -> Iterator[RawBlock]
     if isinstance(source, Table):
         optional = (source.groups, source.patients, source.sites, source.record_ids)
         blocks = read_array_blocks(source.features, source.labels, *optional)
-        return (replace(block, feature_names=source.feature_names) for block in blocks)
+        names, is_untyped = source.feature_names, not source.has_text_labels
+        return (replace(x, feature_names=names, has_untyped_labels=is_untyped) for x in blocks)
     if isinstance(source, tuple | list) and len(source) in (2, 3):
         return read_array_blocks(*source, excluded_names=columns.excluded)
     if isinstance(source, Mapping):
@@ -134,8 +136,9 @@ def _read_file_blocks(path: Path, columns: ColumnNames) -> Iterator[RawBlock]:
     from lattice_exchange.datasets.arrow_tables import read_parquet_blocks
     from lattice_exchange.datasets.csv_files import read_csv_blocks
 
-    read_blocks = read_parquet_blocks if signature.startswith(b"PAR1") else read_csv_blocks
-    return read_blocks(path, columns)
+    if signature.startswith(b"PAR1"):
+        return read_parquet_blocks(path, columns)
+    return (replace(block, has_untyped_labels=True) for block in read_csv_blocks(path, columns))
 
 
 def _concatenate_optional(arrays: Sequence[NDArray[Any] | None]) -> NDArray[Any] | None:

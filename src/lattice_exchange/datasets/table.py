@@ -75,6 +75,7 @@ class Table:
         first_row_index: Index of the first row in the whole table, if this is one block.
         feature_names: The name of each feature, for `feature_order.align_features`. Empty if the
             source is an array or has numbered columns.
+        has_text_labels: The source stores its labels as strings. False for CSV, which has no types.
     """
 
     features: NDArray[np.float32]
@@ -85,6 +86,7 @@ class Table:
     record_ids: NDArray[Any] | None = None
     first_row_index: int = 0
     feature_names: tuple[str, ...] = ()
+    has_text_labels: bool = False
 
 
 @dataclass(frozen=True)
@@ -93,12 +95,14 @@ class RawBlock:
 
     Attributes:
         progress: The completed and the total amount of the source, in rows or bytes.
+        has_untyped_labels: A string label may stand for a number or a boolean, as in a CSV file.
     """
 
     features: NDArray[Any]
     categories: Mapping[Role, NDArray[Any]]
     progress: tuple[int, int]
     feature_names: tuple[str, ...] = ()
+    has_untyped_labels: bool = False
 
 
 def build_file_error(message: str) -> LatticeError:
@@ -151,6 +155,8 @@ def validate_block(block: RawBlock, first_row_index: int, expected_width: int | 
         record_ids=categories.get("record"),
         first_row_index=first_row_index,
         feature_names=block.feature_names,
+        has_text_labels=not block.has_untyped_labels
+        and all(isinstance(label, str | bytes) for label in block.categories["label"].flat),
     )
 
 

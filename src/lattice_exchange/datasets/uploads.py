@@ -26,18 +26,21 @@ def read_task_datasets(
     group_column: str | None = None,
     excluded_columns: Iterable[str] = (),
     max_value_count: int = MAX_LOADED_VALUE_COUNT,
-) -> tuple[Dataset, Dataset]:
+) -> tuple[Dataset, Dataset, bool]:
     """Read a task's two tables. Only `validation` needs `group_column`, and keeps its groups.
 
     `get_schema` is called at most once, and only if a table names its features. Both tables
     together may have `max_value_count` feature values. Four bytes of text count as one.
+
+    Returns:
+        The two datasets, and whether both sources store their labels as strings.
     """
     get_cached_schema = cache(get_schema)
-    value_count = 0
+    value_count, has_text_labels = 0, True
 
     def read_dataset(source: DataSource, columns: ColumnNames, *, has_groups: bool) -> Dataset:
         """Check the limits after each block, because a small file can decode to a huge table."""
-        nonlocal value_count
+        nonlocal value_count, has_text_labels
         features, labels = [], []
         groups: list[str] = []
         for block in stream_table(source, columns=columns):
@@ -45,6 +48,7 @@ def read_task_datasets(
             new_groups = (
                 [] if block.groups is None or not has_groups else block.groups.astype(str).tolist()
             )
+            has_text_labels &= block.has_text_labels
             labels += new_labels
             groups += new_groups
             text_bytes = sum(len(text.encode(errors="replace")) for text in new_labels + new_groups)
@@ -62,7 +66,8 @@ def read_task_datasets(
         train_columns = replace(columns, optional_roles=("group",))
         train_dataset = read_dataset(train, train_columns, has_groups=False)
     with prefix_errors("validation"):
-        return train_dataset, read_dataset(validation, columns, has_groups=True)
+        validation_dataset = read_dataset(validation, columns, has_groups=True)
+    return train_dataset, validation_dataset, has_text_labels
 
 
 def read_reference_dataset(

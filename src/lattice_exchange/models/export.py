@@ -31,11 +31,13 @@ class ExportedModel:
         class_names: The label of each output, in order.
         layers: (weights of shape (inputs, outputs), biases) for each layer.
         feature_names: The name of each input, or empty if the market's features are only numbered.
+        has_text_labels: The labels are strings, even if `class_names` spell numbers or booleans.
     """
 
     class_names: tuple[str, ...]
     layers: tuple[Layer, ...]
     feature_names: tuple[str, ...] = ()
+    has_text_labels: bool = False
 
     def compute_logits(self, features: FloatArray) -> FloatArray:
         """Return logits of shape (class_count, row_count)."""
@@ -60,6 +62,8 @@ def encode_model(model: ExportedModel) -> bytes:
     }
     if model.feature_names:
         arrays["feature_names"] = np.array(model.feature_names)
+    if model.has_text_labels:
+        arrays["has_text_labels"] = np.array(True)
     for index, (weights, biases) in enumerate(model.layers):
         arrays |= {f"weights_{index}": weights, f"biases_{index}": biases}
     buffer = io.BytesIO()
@@ -85,7 +89,9 @@ def decode_model(source: bytes | str | Path) -> ExportedModel:
             for index in range(1 + ("weights_1" in arrays))
         )
         feature_names = tuple(map(str, arrays.get("feature_names", ())))
-        model = ExportedModel(tuple(map(str, arrays["class_names"])), layers, feature_names)
+        class_names = tuple(map(str, arrays["class_names"]))
+        has_text_labels = bool(arrays.get("has_text_labels", False))
+        model = ExportedModel(class_names, layers, feature_names, has_text_labels)
         _validate_shapes(model)
     except (OSError, KeyError, TypeError, ValueError, EOFError, zipfile.BadZipFile) as error:
         raise LatticeError(ErrorCode.INVALID_FILE, f"not a model file: {error!r}") from None

@@ -83,6 +83,8 @@ class Task(msgspec.Struct, frozen=True):
         lineage_id: Tasks of one lineage share their purchases: a quote prices only the gain beyond
             them, and a delivery includes them. Lineages that `builds_on` joins keep their IDs.
         label_groups: Sorted by name, with every class listed.
+        has_text_labels: The latest upload's labels are strings, even if they spell numbers or
+            booleans. It is not part of `task_id`.
     """
 
     task_id: str
@@ -101,6 +103,7 @@ class Task(msgspec.Struct, frozen=True):
     positive_label: str | None = None
     specificity: float | None = None
     format_version: int = 1
+    has_text_labels: bool = False
 
     def get_label_names(self, class_names: Sequence[str]) -> tuple[str, ...]:
         """Return what the task's model predicts: its groups, or the schema's `class_names`."""

@@ -269,13 +269,15 @@ async def _submit_task(page: PageContext) -> Task:
     excluded_columns = str(page.form.get("excluded_columns", "")).split(",")
     max_bytes = page.call.services.config.max_upload_bytes
     async with admit_buyer_request(page.call) as buyer_id:
-        train, validation = await page.call.services.workers.run_for_buyer(
+        train, validation, has_text_labels = await page.call.services.workers.run_for_buyer(
             buyer_id, None, parse_uploads, *files, schema, excluded_columns, max_bytes
         )
     request = page.convert_form(
         TaskRequest, model=model, train=train, validation=validation, label_groups=label_groups
     )
-    return await page.call_api(api_routes.CREATE_TASK, data=request)
+    return await page.call_api(
+        api_routes.CREATE_TASK, data=request, has_text_labels=has_text_labels
+    )
 
 
 async def _read_upload(page: PageContext, parameter: str) -> bytes:

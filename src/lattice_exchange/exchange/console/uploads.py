@@ -13,7 +13,7 @@ def parse_uploads(
     schema: SchemaInfo,
     excluded_columns: list[str],
     max_feature_bytes: int,
-) -> tuple[Dataset, Dataset]:
+) -> tuple[Dataset, Dataset, bool]:
     """Read a task's two files. Formats are recognized by content, so their names are not used."""
     with tempfile.TemporaryDirectory() as directory:
         train_path, validation_path = Path(directory, "train"), Path(directory, "validation")

@@ -27,10 +27,15 @@ from lattice_exchange.protocol.signatures import SignedDocument
 
 
 @implement_route(api_routes.CREATE_TASK)
-async def create_task(call: ApiCall, data: Upload[TaskRequest]) -> Task:
-    """Store a task and train its baseline. The same request returns the same task."""
+async def create_task(
+    call: ApiCall, data: Upload[TaskRequest], has_text_labels: bool = False
+) -> Task:
+    """Store a task and train its baseline. The same body returns the same task.
+
+    `has_text_labels` states that labels such as `01` or `True` are strings.
+    """
     async with admit_buyer_request(call, is_upload=True) as buyer_id:
-        return await call.services.tasks.create_task(buyer_id, data)
+        return await call.services.tasks.create_task(buyer_id, data, has_text_labels)
 
 
 @implement_route(api_routes.LIST_TASKS)

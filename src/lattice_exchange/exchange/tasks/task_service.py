@@ -78,7 +78,9 @@ class TaskService:
         self._preparations: KeyedTasks[CachedTask] = KeyedTasks("prepare_task")
         self._creations: KeyedTasks[Task] = KeyedTasks("create_task")
 
-    async def create_task(self, buyer_id: str, request: TaskRequest) -> Task:
+    async def create_task(
+        self, buyer_id: str, request: TaskRequest, has_text_labels: bool = False
+    ) -> Task:
         """Validate, prepare and store a task. Repeating a request returns the stored task.
 
         The work outlives a caller that times out, and a retry joins it.
@@ -88,7 +90,10 @@ class TaskService:
         creation = self._creations.start_task(
             (buyer_id, task_id), self._store_task, buyer_id, task_id, request, encoded_request
         )
-        return await asyncio.shield(creation)
+        task = await asyncio.shield(creation)
+        if task.has_text_labels == has_text_labels:
+            return task
+        return await self._task_store.update_label_type(buyer_id, task_id, has_text_labels)
 
     async def get_task(self, buyer_id: str, task_id: str) -> Task:
         """Return the buyer's task, or raise `not_found`."""

@@ -83,18 +83,32 @@ class TaskStore:
             task = msgspec.structs.replace(task, expires_at=None)
         purge_at = task.expires_at and task.expires_at + self._purge_delay_seconds
         await put_blob(store, _build_request_key(task), encoded_request, expires_at=purge_at)
-        value, history_key = msgspec.msgpack.encode(task), _build_history_key(task)
+        history_key = _build_history_key(task)
         while True:
             document = await store.get_document(key)
             stored = None if document is None else document.decode(Task)
             if stored and (stored.expires_at is None or (purge_at and not is_expired(stored))):
                 return stored
+            if stored:  # Only `update_label_type` changes it.
+                task = msgspec.structs.replace(task, has_text_labels=stored.has_text_labels)
+            value = msgspec.msgpack.encode(task)
             if await store.write_documents(
                 [Put(key, value, purge_at), Put(history_key, value, purge_at)],
                 list({_build_history_key(stored or task)} - {history_key}),
                 expected_revisions={key: None if document is None else document.revision},
             ):
                 return task
+
+    async def update_label_type(self, buyer_id: str, task_id: str, has_text_labels: bool) -> Task:
+        """Set `has_text_labels` of a stored task, and return the task."""
+        store, key = await self._get_store(buyer_id), build_task_key(buyer_id, task_id)
+        while (document := await store.get_document(key)) is not None:
+            task = msgspec.structs.replace(document.decode(Task), has_text_labels=has_text_labels)
+            value = msgspec.msgpack.encode(task)
+            puts = [Put(x, value, document.expires_at) for x in (key, _build_history_key(task))]
+            if await store.write_documents(puts, [], expected_revisions={key: document.revision}):
+                break
+        return await self.get_task(buyer_id, task_id)
 
     async def retain_task(self, buyer_id: str, task_id: str) -> None:
         """Keep the task permanently, because the delivery of a purchase needs it."""
