@@ -1,5 +1,7 @@
 """A search must not report `no_gain` for candidates that are sold when a request names them."""
 
+import functools
+
 import pytest
 
 from lattice_exchange.protocol.specs import ModelSpec
@@ -7,32 +9,43 @@ from lattice_exchange.valuation.types import TaskData
 from testing.in_process_market import GaussianClasses, InProcessMarket
 
 BUDGET_CENTS = 1_000_000
+COMPLEMENTARY_IDS = ["p0", "p1", "p2"]
+
+draw_records = GaussianClasses().draw_records
 
 
 @pytest.fixture(scope="module")
-def quotes():
-    """The named quote and the search's quote for three complementary and eight small sellers."""
-    draw_records = GaussianClasses().draw_records
+def request_quote():
+    """A function that quotes three complementary and eight small sellers for one task."""
     sellers = {
-        f"p{index}": draw_records(8_000, 10 + index, range(4 * index, 4 * index + 4))
-        for index in range(3)
+        seller_id: draw_records(8_000, 10 + index, range(4 * index, 4 * index + 4))
+        for index, seller_id in enumerate(COMPLEMENTARY_IDS)
     }
     sellers |= {f"s{index}": draw_records(600, 30 + index, [0, 1]) for index in range(8)}
     market = InProcessMarket(draw_records(600, 1)).add_sellers(**sellers)
     task = TaskData(*draw_records(500, 2), *draw_records(3_000, 3), ModelSpec())
-    return market.quote_task(task), market.quote_task(task, budget_cents=BUDGET_CENTS)
+    return functools.partial(market.request_quote, market.create_valuator(task))
 
 
-def test_named_complementary_sellers_are_sold(quotes):
-    named_quote, _ = quotes
-
-    assert 0 < named_quote.price_cents < BUDGET_CENTS
+def test_named_complementary_sellers_are_sold(request_quote):
+    assert 0 < request_quote().price_cents < BUDGET_CENTS
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="an empty search falls back to single sellers only"
-)
-def test_search_finds_an_offer_if_its_named_candidates_have_one(quotes):
-    _, search_quote = quotes
+def test_search_finds_an_offer_if_its_named_candidates_have_one(request_quote):
+    assert request_quote(budget_cents=BUDGET_CENTS).lines
 
-    assert search_quote.lines
+
+def test_search_finds_the_complementary_sellers_within_a_seller_limit(request_quote):
+    quote = request_quote(max_seller_count=3)
+
+    assert [line.seller_id for line in quote.lines] == COMPLEMENTARY_IDS
+    assert len(request_quote(max_seller_count=2).lines) <= 2
+
+
+def test_complementary_sellers_beyond_the_budget_are_over_budget(request_quote):
+    quote = request_quote(budget_cents=1)
+    reasons = {seller.seller_id: seller.reason for seller in quote.omitted}
+
+    assert quote.no_sale_reason == "over_budget"
+    assert {reasons[seller_id] for seller_id in COMPLEMENTARY_IDS} == {"over_budget"}
+    assert request_quote(budget_cents=quote.cheapest_price_cents).lines

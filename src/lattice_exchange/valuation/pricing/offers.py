@@ -132,6 +132,15 @@ class OfferBuilder:
             self._fusions[key] = self.session.fusion.fuse_sellers(sellers)
         return self._fusions[key]
 
+    def compute_contributions(self, players: Sequence[SellerProfile]) -> dict[str, float]:
+        """Return the rounded Shapley value of each of `players` by ID, or 1 for a single one."""
+        values: FloatArray = np.ones(len(players))
+        if len(players) > 1:
+            score_coalition = partial(_score_coalition, self.session.fusion)
+            terms = [self.get_added_terms(_get_priced_profile(profile)) for profile in players]
+            values = compute_shapley_values(self.base_terms, terms, score_coalition)
+        return {p.seller_id: round(float(v), 2) for p, v in zip(players, values, strict=True)}
+
     def compute_shares(self, profiles: Sequence[SellerProfile]) -> dict[str, float]:
         """Return the positive Shapley values of those `profiles` that are worth selling, by ID."""
         named = sorted(profiles, key=lambda profile: profile.seller_id)
@@ -139,12 +148,7 @@ class OfferBuilder:
             return {named[0].seller_id: 1.0} if self._is_worth_selling(named) else {}
         eligible = list(filter(self._passes_solo_test, named))
         players = named if self._are_complementary(named, eligible) else eligible
-        values: FloatArray = np.ones(len(players))
-        if len(players) > 1:
-            score_coalition = partial(_score_coalition, self.session.fusion)
-            terms = [self.get_added_terms(_get_priced_profile(profile)) for profile in players]
-            values = compute_shapley_values(self.base_terms, terms, score_coalition)
-        rounded = {p.seller_id: round(float(v), 2) for p, v in zip(players, values, strict=True)}
+        rounded = self.compute_contributions(players)
         positive = {seller_id: value for seller_id, value in rounded.items() if value > 0}
         # Each seller adds fitted weights, whose optimism can exceed a small margin.
         if self._is_worth_selling([x for x in players if x.seller_id in positive]):

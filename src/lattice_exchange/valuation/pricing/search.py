@@ -11,6 +11,7 @@ from dataclasses import astuple, dataclass, replace
 
 import numpy as np
 
+from lattice_exchange.protocol.api_quotes import MAX_MIX_SIZE
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.pricing.offers import OfferBuilder
@@ -31,6 +32,8 @@ _MAX_PROPOSAL_DEFICIT = 2.0
 _LINE_COST = 0.05
 # Points of objective that a proposal loses for each point by which it seems to exceed the budget.
 _OVER_BUDGET_PENALTY = 3.0
+# Each mix of a search's fallback has this share of the previous one's sellers, rounded down.
+_NESTED_SIZE_RATIO = 0.8
 _SPLIT_COUNT = 16
 # The weight of the deliverable gain in the objective. The predicted gain has the rest.
 _MEASURED_SHARE = 0.25
@@ -47,6 +50,7 @@ class SearchResult:
         shares: Of the chosen sellers. Empty if no affordable mix gains anything.
         selection_bias: The points of their gain that the choice owes to chance.
         reasons: `no_gain` or `over_budget`, for the sellers that were priced alone and are so.
+            Without `shares`, each seller of a mix that exceeds the budget is `over_budget`.
         cheapest_price_cents: Without `shares`, the least price that the search saw and that the
             same search can obtain as its budget.
         excess_prices: The prices, in cents, of the offers that exceeded the budget.
@@ -95,7 +99,8 @@ def _search_within_budget(
     max_gain = min(affordable_gain + builder.entitlement.unpriced_gain, 100)
     ranked = sorted(candidates, key=lambda p: abs(max_gain - builder.get_proxy_gain(p)))
     shortlist = ranked[: max(_SHORTLIST_COUNT, request.max_seller_count or 0)]
-    selection = _FinalistSelection(builder, budget_cents)
+    max_seller_count = request.max_seller_count or MAX_MIX_SIZE
+    selection = _FinalistSelection(builder, budget_cents, max_seller_count)
     proposals = session.cache.get_or_compute(
         ("proposals", builder.build_cache_key(shortlist), max_gain),
         lambda: _BeamSearch(builder, shortlist, max_gain).propose_mixes(),
@@ -103,15 +108,19 @@ def _search_within_budget(
     selection.add_proposals(
         (objective, [shortlist[index] for index in members])
         for members, objective in proposals
-        if len(members) <= (request.max_seller_count or len(shortlist))
+        if len(members) <= max_seller_count
     )
     if not selection.finalists:
         # An empty quote states its cause and the cheapest price, so it has to price every seller.
         for profile in ranked:
             selection.add_mix([profile])
+        # Sellers with complementary classes gain only together, so the shortlist can miss them.
+        for profiles in _list_nested_mixes(builder, candidates):
+            selection.add_mix(profiles)
     finalists = list(selection.finalists.values())
     if not finalists:
-        return SearchResult({}, 0, 0.0, selection.reasons, None, tuple(selection.excess_prices))
+        reasons = selection.reasons | dict.fromkeys(selection.excess_ids, "over_budget")
+        return SearchResult({}, 0, 0.0, reasons, None, tuple(selection.excess_prices))
     row_values = np.array([finalist.row_values for finalist in finalists], np.float32)
     best = max(finalists, key=lambda finalist: finalist.objective)
     return SearchResult(
@@ -120,6 +129,22 @@ def _search_within_budget(
         estimate_selection_bias(row_values, session.task.scorer.row_weights),
         selection.reasons,
     )
+
+
+def _list_nested_mixes(
+    builder: OfferBuilder, candidates: Sequence[SellerProfile]
+) -> list[list[SellerProfile]]:
+    """Return all `candidates`, and ever fewer of those with the largest Shapley values."""
+    ranked, mixes = sorted(candidates, key=lambda profile: profile.seller_id), []
+    while len(ranked) > 1:
+        mixes.append(ranked)
+        values = builder.session.cache.get_or_compute(
+            ("contributions", builder.build_cache_key(ranked)),
+            functools.partial(builder.compute_contributions, ranked),
+        )
+        ranked = sorted(ranked, key=lambda profile: -values[profile.seller_id])
+        ranked = ranked[: int(_NESTED_SIZE_RATIO * len(ranked))]
+    return mixes
 
 
 def estimate_selection_bias(row_values: FloatArray, row_weights: FloatArray) -> float:
@@ -170,13 +195,16 @@ class _FinalistSelection:
     Attributes:
         reasons: See `SearchResult`.
         excess_prices: The prices, in cents, of the offers that exceed the budget.
+        excess_ids: The sellers of those offers.
     """
 
-    def __init__(self, builder: OfferBuilder, budget_cents: float) -> None:
+    def __init__(self, builder: OfferBuilder, budget_cents: float, max_seller_count: int) -> None:
         self._builder, self._budget_cents = builder, budget_cents
+        self._max_seller_count = max_seller_count
         self.finalists: dict[tuple[str, ...], _Finalist] = {}
         self.reasons: dict[str, str] = {}
         self.excess_prices: list[int] = []
+        self.excess_ids: set[str] = set()
 
     def add_proposals(self, proposals: Iterable[tuple[float, list[SellerProfile]]]) -> None:
         """Take `proposals` with their objectives by the proxy, best first."""
@@ -203,13 +231,16 @@ class _FinalistSelection:
             ("finalist", builder.build_cache_key(profiles), terms),
             lambda: _price_mix(builder, profiles),
         )
-        if finalist is not None and finalist.price_cents <= self._budget_cents:
+        if finalist is None or len(finalist.shares) > self._max_seller_count:
+            if len(profiles) == 1:
+                self.reasons[profiles[0].seller_id] = "no_gain"
+        elif finalist.price_cents <= self._budget_cents:
             self.finalists[tuple(finalist.shares)] = finalist
-            return
-        if finalist is not None:
+        else:
             self.excess_prices.append(finalist.price_cents)
-        if len(profiles) == 1:
-            self.reasons[profiles[0].seller_id] = "no_gain" if finalist is None else "over_budget"
+            self.excess_ids.update(finalist.shares)
+            if len(profiles) == 1:
+                self.reasons[profiles[0].seller_id] = "over_budget"
 
 
 class _BeamSearch:
