@@ -23,5 +23,5 @@ The restore also registers every task's training set again, because an upload to
 **Test.** `tests/ledger/test_backup_contents.py` and `tests/system/test_lost_buyer_store.py`.
 
 **Cost.** Replacing a backup reads both files once more, and holds the old file's retained keys in memory. `verify` holds a few fields of
-each payment. Neither was timed. A backup with a damaged statement row no longer restores. Documents outside the ledger have no
-checksum that `verify` reads; only the comparison with an earlier backup finds a changed one.
+each payment. Neither was timed. A backup with a damaged statement row no longer restores. Documents outside the ledger
+[got their checksums later](verify-misses-changed-documents.md).

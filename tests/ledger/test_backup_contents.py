@@ -193,14 +193,3 @@ async def test_backup_writes_through_a_symbolic_link(stores, tmp_path):
 
     assert link.is_symlink()
     assert (tmp_path / "backup").exists()
-
-
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="documents outside the ledger have no checksum"
-)
-async def test_verification_finds_a_changed_document_outside_the_ledger(stores):
-    await Directory(stores[0], "").admit_party(AdmissionRequest("b", "buyer", "Acme"))
-    (entry,) = await stores[0].scan_documents("directory/log/")
-    await stores[0].put_document(entry.key, entry.value.replace(b"Acme", b"Acne"))
-
-    assert (await verify_store(stores[0])).problems

@@ -19,16 +19,15 @@ from lattice_exchange.exchange.settlement.sold_documents import (
     repair_buyer_store,
 )
 from lattice_exchange.ledger.backup import (
-    read_backup,
     restore_backup,
     restore_buyer_store,
+    verify_backup_file,
     write_backup,
 )
 from lattice_exchange.ledger.backup_succession import describe_store
 from lattice_exchange.ledger.verification import (
     MAX_PROBLEM_COUNT,
     VerificationReport,
-    verify_documents,
     verify_store,
 )
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
@@ -51,10 +50,11 @@ BackupArgument = Annotated[Path, typer.Argument(exists=True, dir_okay=False)]
 
 @app.command("verify")
 def verify_ledger(config_file: ConfigOption, as_json: JsonOption = False) -> None:
-    """Replay the journal against the stored rows. Exits with 1 if they disagree."""
+    """Check every row against its checksum and the journal. Exits with 1 on a difference."""
 
     async def verify_stores(store: Store, buyer_stores: Mapping[str, Store]) -> VerificationReport:
-        return await _add_missing_documents(await verify_store(store), store, buyer_stores)
+        report = await verify_store(store, buyer_stores)
+        return await _add_missing_documents(report, store, buyer_stores)
 
     _print_report(_run_on_stores(config_file, verify_stores), as_json)
 
@@ -86,8 +86,8 @@ def back_up_store(
 
 @app.command("verify-backup")
 def verify_backup(backup_file: BackupArgument, as_json: JsonOption = False) -> None:
-    """Check the checksum and the ledger of a backup."""
-    _print_report(asyncio.run(verify_documents(read_backup(backup_file))), as_json)
+    """Check the checksums and the ledger of a backup."""
+    _print_report(asyncio.run(verify_backup_file(backup_file)), as_json)
 
 
 @app.command("restore")
@@ -110,8 +110,7 @@ def restore_store(
                 ErrorCode.INVALID_REQUEST, f"{config_file} lacks buyer_stores.{name}"
             )
         repair_store = partial(_repair_and_report_losses, store, name, buyer_stores[name])
-        await restore_buyer_store(store, backup_file, name, buyer_stores[name], repair_store)
-        return await verify_store(store)
+        return await restore_buyer_store(store, backup_file, name, buyer_stores[name], repair_store)
 
     _print_report(_run_on_stores(config_file, restore_stores, may_create=True), as_json)
 

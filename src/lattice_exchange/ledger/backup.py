@@ -23,7 +23,12 @@ from lattice_exchange.ledger import keys
 from lattice_exchange.ledger.backup_succession import describe_lost_document, describe_store
 from lattice_exchange.ledger.state import decode_head
 from lattice_exchange.ledger.types import LedgerHead
-from lattice_exchange.ledger.verification import VerificationReport, verify_documents
+from lattice_exchange.ledger.verification import (
+    VerificationReport,
+    add_damaged_documents,
+    verify_documents,
+    verify_store,
+)
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.files import sync_path
 from lattice_exchange.protocol.formats import require_format_version
@@ -88,7 +93,7 @@ async def write_backup(
                     file.write(frame)
             file.write(_LENGTH.pack(0) + digest.digest())
         sync_path(partial_path)
-        report = await verify_documents(read_backup(partial_path))
+        report = await verify_backup_file(partial_path)
         if _has_content(path):
             await _require_successor(partial_path, report, path)
         os.replace(partial_path, path)
@@ -112,12 +117,19 @@ async def read_backup(path: Path) -> AsyncGenerator[Document, None]:
             raise LatticeError(ErrorCode.INVALID_FILE, f"{path} does not match its checksum")
 
 
+async def verify_backup_file(path: Path) -> VerificationReport:
+    """Verify the ledger of a backup, and the checksum that each document had in its store."""
+    report = await verify_documents(read_backup(path))
+    return await add_damaged_documents(report, _read_saved_documents(path))
+
+
 async def restore_backup(
     store: Store, path: Path, buyer_stores: Mapping[str, Store] = _NO_STORES
 ) -> VerificationReport:
     """Verify a backup and load it into empty stores, or resume its interrupted restore.
 
-    Until the end, the head row has `is_restoring`, so the ledger refuses every call.
+    Until the end, the head row has `is_restoring`, so the ledger refuses every call. A damaged
+    document is loaded and reported, because the backup may be the only copy of all others.
     """
     report = await _verify_for_restore(path)
     if missing_names := await _read_store_names(path) - buyer_stores.keys():
@@ -139,7 +151,7 @@ async def restore_backup(
             await store.run_transaction(_PutRows(rows))
         await (buyer_stores[name] if name else store).put_many(puts)
     await store.run_transaction(_PutRows({keys.HEAD_KEY: head}))
-    return report
+    return await add_damaged_documents(report, _read_saved_documents(path))
 
 
 async def restore_buyer_store(
@@ -148,7 +160,7 @@ async def restore_buyer_store(
     name: str,
     buyer_store: Store,
     repair_store: Callable[[], Awaitable[None]] | None = None,
-) -> None:
+) -> VerificationReport:
     """Add what `buyer_store` lacks of its copy in a backup. The ledger's `store` does not change.
 
     Until the last step, `repair_store`, has ended, `buyer_store` has `RESTORE_MARKER_KEY`.
@@ -171,6 +183,8 @@ async def restore_buyer_store(
     if repair_store is not None:
         await repair_store()
     await buyer_store.delete_document(RESTORE_MARKER_KEY)
+    documents = (item async for item in _read_restorable_documents(path) if item[0] == name)
+    return await add_damaged_documents(await verify_store(store, {name: buyer_store}), documents)
 
 
 async def require_complete_restore(name: str, buyer_store: Store) -> None:
@@ -266,7 +280,7 @@ async def _require_successor(new_path: Path, new_report: VerificationReport, pat
     head = decode_head(await _find_value(path, keys.HEAD_KEY))
     entry_key = keys.build_sequence_key(keys.JOURNAL_PREFIX, head.journal_sequence)
     if new_report.problems:
-        cause = f"the ledger is inconsistent ({new_report.problems[0]})"
+        cause = f"the store is inconsistent ({new_report.problems[0]})"
     elif await _find_value(new_path, entry_key) != await _find_value(path, entry_key):
         cause = f"the store lacks its journal entry {head.journal_sequence}"
     elif lost_names := await _read_store_names(path) - await _read_store_names(new_path):

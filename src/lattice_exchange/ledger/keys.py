@@ -20,6 +20,7 @@ TRANSFER_OUTCOME_PREFIX = f"{IDEMPOTENCY_PREFIX}transfer:"
 # The account that first used each transfer's key.
 TRANSFER_OWNER_PREFIX = f"{TRANSACTION_PREFIX}transfer-owner/"
 STATEMENT_PREFIX = f"{TRANSACTION_PREFIX}statement/"
+LINEAGE_PREFIX = f"{TRANSACTION_PREFIX}lineage/"
 HISTORY_PREFIX = f"{TRANSACTION_PREFIX}history/"
 BUYER_HISTORY_PREFIX = f"{TRANSACTION_PREFIX}buyer-history/"
 
@@ -46,7 +47,7 @@ def build_retired_key(seller_id: str, commitment_id: str) -> str:
 
 def build_lineage_key(buyer_id: str, lineage_id: str) -> str:
     """Return the key of a buyer's purchases for one lineage of tasks."""
-    return f"{TRANSACTION_PREFIX}lineage/{_escape_identifier(buyer_id)}/{lineage_id}"
+    return f"{LINEAGE_PREFIX}{_escape_identifier(buyer_id)}/{lineage_id}"
 
 
 def build_statement_prefix(account_id: str) -> str:

@@ -105,22 +105,28 @@ def is_refunded_in_full(amount_cents: int, refund_cents: int) -> bool:
     return 0 < amount_cents == refund_cents
 
 
+def build_lineage_entry(payment: Payment) -> LineageEntry | None:
+    """Return the entry of `payment`, or None after a void or a full refund."""
+    is_refunded = is_refunded_in_full(payment.amount_cents, payment.refunded_cents)
+    if payment.status is PaymentStatus.VOIDED or is_refunded:
+        return None
+    seller_ids = tuple(
+        line.seller_id
+        for line in payment.lines
+        if not is_refunded_in_full(line.amount_cents, payment.refunds.get(line.seller_id, 0))
+    )
+    return LineageEntry(payment.payment_id, seller_ids, payment.status is PaymentStatus.SETTLED)
+
+
 def update_lineage(state: LedgerState, payment: Payment) -> None:
     """Index the current state of `payment`. A void or a full refund removes it."""
     if payment.lineage_id is None:
         return
     lineage = get_lineage(state, payment.buyer_id, payment.lineage_id)
     entries = {entry.payment_id: entry for entry in lineage.entries}
-    seller_ids = tuple(
-        line.seller_id
-        for line in payment.lines
-        if not is_refunded_in_full(line.amount_cents, payment.refunds.get(line.seller_id, 0))
-    )
-    is_refunded = is_refunded_in_full(payment.amount_cents, payment.refunded_cents)
-    if payment.status is PaymentStatus.VOIDED or is_refunded:
+    if (entry := build_lineage_entry(payment)) is None:
         entries.pop(payment.payment_id, None)
     else:
-        is_settled = payment.status is PaymentStatus.SETTLED
-        entries[payment.payment_id] = LineageEntry(payment.payment_id, seller_ids, is_settled)
+        entries[payment.payment_id] = entry
     key = keys.build_lineage_key(payment.buyer_id, payment.lineage_id)
     state.put_row(key, Lineage(tuple(entries.values()), state.head.journal_sequence))

@@ -1,11 +1,12 @@
 """Replays the journal and compares the result with the stored balances, payments and listings."""
 
 from collections import Counter
-from collections.abc import AsyncIterable, Iterable
+from collections.abc import AsyncIterable, Iterable, Mapping
 
 import msgspec
 
 from lattice_exchange.ledger import keys
+from lattice_exchange.ledger.backup_succession import SavedDocuments, describe_store
 from lattice_exchange.ledger.derived_rows import DerivedRowVerifier
 from lattice_exchange.ledger.state import decode_head, hash_journal_entry, sum_postings
 from lattice_exchange.ledger.types import (
@@ -45,9 +46,31 @@ class VerificationReport(msgspec.Struct, frozen=True):
     problems: list[str]
 
 
-async def verify_store(store: Store) -> VerificationReport:
-    """Verify one snapshot of the ledger in `store`, which may be in use."""
-    return await verify_documents(store.iterate_snapshot(TRANSACTION_PREFIX))
+async def verify_store(
+    store: Store, buyer_stores: Mapping[str, Store] | None = None
+) -> VerificationReport:
+    """Verify one snapshot of the ledger, and every checksum. The stores may be in use."""
+    report = await verify_documents(store.iterate_snapshot(TRANSACTION_PREFIX))
+    documents = (
+        (name, document)
+        for name, source in {"": store, **(buyer_stores or {})}.items()
+        async for document in source.iterate_snapshot("")
+    )
+    return await add_damaged_documents(report, documents)
+
+
+async def add_damaged_documents(
+    report: VerificationReport, documents: SavedDocuments
+) -> VerificationReport:
+    """Return `report` with a problem for each of `documents` that does not match its checksum."""
+    problems = [
+        f"{describe_store(name)} has {document.key}, which does not match its checksum"
+        async for name, document in documents
+        if document.is_damaged
+    ]
+    return msgspec.structs.replace(
+        report, problems=(problems + report.problems)[:MAX_PROBLEM_COUNT]
+    )
 
 
 async def verify_documents(documents: AsyncIterable[Document]) -> VerificationReport:
@@ -213,6 +236,7 @@ class _Verifier:
             self.report_problem(f"payment {payment_id} is {state}, which the journal does not show")
         if sum(line.amount_cents for line in payment.lines) != payment.amount_cents:
             self.report_problem(f"the lines of payment {payment_id} do not sum to its amount")
+        self._derived_rows.match_lineage_entry(payment)
         if names := self._derived_rows.list_wrong_fields(payment):
             self.report_problem(f"payment {payment_id} differs from the journal in {names}")
         if state == PaymentStatus.HELD:

@@ -1,6 +1,7 @@
 """The storage contract that SQLite and MongoDB both implement."""
 
 import secrets
+import zlib
 from abc import ABC, abstractmethod
 from collections.abc import AsyncIterator, Callable, Collection, Iterable, Mapping, Sequence
 from typing import Protocol, TypeVar
@@ -38,13 +39,20 @@ class LeaseLostError(LatticeError):
 class Document(msgspec.Struct, frozen=True):
     """A stored value. `revision` is opaque and differs after every write.
 
-    A document stays readable after `expires_at` (Unix seconds) until it is purged.
+    A document stays readable after `expires_at` (Unix seconds) until it is purged. `checksum` is
+    empty if release 0.2.0 or an earlier one wrote the document.
     """
 
     key: str
     value: bytes
     revision: str
     expires_at: float | None = None
+    checksum: str = ""
+
+    @property
+    def is_damaged(self) -> bool:
+        """Whether `key`, `value` or `expires_at` differs from what was written."""
+        return self.checksum not in ("", compute_checksum(self.key, self.value, self.expires_at))
 
     def decode(self, value_type: type[T]) -> T:
         """Decode `value` as MessagePack, and refuse an unknown `format_version`."""
@@ -146,6 +154,12 @@ class StoreStatus(msgspec.Struct, frozen=True):
 def create_revision() -> str:
     """Return a revision that no earlier write has used."""
     return secrets.token_hex(12)
+
+
+def compute_checksum(key: str, value: bytes, expires_at: float | None = None) -> str:
+    """Return the CRC-32 that is stored with a document. It detects damage, and not forgery."""
+    header = msgspec.msgpack.encode((key, None if expires_at is None else float(expires_at)))
+    return f"{zlib.crc32(value, zlib.crc32(header)):08x}"
 
 
 def compute_key_range(prefix: str, after: str | None, reverse: bool) -> tuple[str, str]:

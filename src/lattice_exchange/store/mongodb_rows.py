@@ -4,7 +4,14 @@ from collections.abc import Sequence
 
 from pymongo import DeleteMany, ReplaceOne, UpdateOne
 
-from lattice_exchange.store.base import Document, Put, RowChanges, WriteBatch, compute_key_range
+from lattice_exchange.store.base import (
+    Document,
+    Put,
+    RowChanges,
+    WriteBatch,
+    compute_checksum,
+    compute_key_range,
+)
 from lattice_exchange.store.mongodb_client import EXPIRY_FIELD, BsonDocument
 
 Operation = ReplaceOne[BsonDocument] | UpdateOne | DeleteMany
@@ -54,11 +61,14 @@ def build_row_operations(changes: RowChanges) -> list[Operation]:
     row. It too fails if its key exists.
     """
     operations: list[Operation] = [
-        ReplaceOne({"_id": key, "value": {"$exists": False}}, {"value": value}, upsert=True)
+        ReplaceOne(
+            {"_id": key, "value": {"$exists": False}}, _encode_value(key, value), upsert=True
+        )
         for key, value in changes.inserts.items()
     ]
     operations += [
-        ReplaceOne({"_id": key}, {"value": value}) for key, value in changes.updates.items()
+        ReplaceOne({"_id": key}, _encode_value(key, value))
+        for key, value in changes.updates.items()
     ]
     if changes.deletes:
         operations.append(DeleteMany({"_id": {"$in": changes.deletes}}))
@@ -72,12 +82,18 @@ def build_put_operation(put: Put, revision: str) -> ReplaceOne[BsonDocument]:
 
 def encode_put(put: Put, revision: str) -> BsonDocument:
     """Return the stored form of `put`."""
-    row: BsonDocument = {"_id": put.key, "value": bytes(put.value), "revision": revision}
-    if put.expires_at is not None:
-        row[EXPIRY_FIELD] = put.expires_at
-    return row
+    fields = _encode_value(put.key, bytes(put.value), put.expires_at)
+    return {"_id": put.key, **fields, "revision": revision}
 
 
 def decode_document(row: BsonDocument) -> Document:
     """Convert a stored row. The rows of exclusive transactions have no revision."""
-    return Document(row["_id"], row["value"], row.get("revision", ""), row.get(EXPIRY_FIELD))
+    revision, checksum = row.get("revision", ""), row.get("checksum", "")
+    return Document(row["_id"], row["value"], revision, row.get(EXPIRY_FIELD), checksum)
+
+
+def _encode_value(key: str, value: bytes, expires_at: float | None = None) -> BsonDocument:
+    fields: BsonDocument = {"value": value, "checksum": compute_checksum(key, value, expires_at)}
+    if expires_at is not None:
+        fields[EXPIRY_FIELD] = expires_at
+    return fields

@@ -25,6 +25,7 @@ from lattice_exchange.store.base import (
     StoreStatus,
     TransactionProgram,
     WriteBatch,
+    compute_checksum,
     compute_key_range,
 )
 from lattice_exchange.store.batching import Batcher, CoalescedLookup
@@ -39,11 +40,14 @@ _EVENT_POLL_SECONDS = 0.1
 _MAX_EVENT_BATCH_COUNT = 1000
 _SNAPSHOT_PAGE_SIZE = 64
 _SELECT = "SELECT key, value, revision, expires_at FROM documents"
+_INSERT = "INSERT INTO documents VALUES (?, ?, ?, ?)"
 _UPSERT = (
-    "INSERT INTO documents VALUES (?, ?, ?, ?) ON CONFLICT (key) DO UPDATE SET "
+    f"{_INSERT} ON CONFLICT (key) DO UPDATE SET "
     "value = excluded.value, revision = excluded.revision, expires_at = excluded.expires_at"
 )
 _DELETE = "DELETE FROM documents WHERE key = ?"
+# The column `revision` also holds the checksum, so that the table keeps its layout.
+_CHECKSUM_SEPARATOR = ":"
 
 
 class _ConnectionThread:
@@ -141,7 +145,7 @@ class SqliteStore(Store):
         rows = await self._reader.run_operation(
             lambda connection: connection.execute(query, (start, end, max(limit, 0))).fetchall()
         )
-        return [Document(*row) for row in rows]
+        return [_decode_row(*row) for row in rows]
 
     async def iterate_snapshot(self, prefix: str) -> AsyncIterator[Document]:
         # An open cursor pins its connection to one snapshot, so it cannot share the reader's.
@@ -156,7 +160,7 @@ class SqliteStore(Store):
                 lambda _: cursor.fetchmany(_SNAPSHOT_PAGE_SIZE)
             ):
                 for row in rows:
-                    yield Document(*row)
+                    yield _decode_row(*row)
         finally:
             await thread.close()
 
@@ -266,22 +270,30 @@ def _create_schema(connection: sqlite3.Connection) -> None:
     )
 
 
+def _encode_row(put: Put, revision: str) -> tuple[str, bytes, str, float | None]:
+    checksum = compute_checksum(put.key, put.value, put.expires_at)
+    return put.key, put.value, revision + _CHECKSUM_SEPARATOR + checksum, put.expires_at
+
+
+def _decode_row(key: str, value: bytes, stored_revision: str, expires_at: float | None) -> Document:
+    revision, _, checksum = stored_revision.partition(_CHECKSUM_SEPARATOR)
+    return Document(key, value, revision, expires_at, checksum)
+
+
 def _select_keys(connection: sqlite3.Connection, keys: Sequence[str]) -> dict[str, Document]:
     rows = connection.execute(
         f"{_SELECT} WHERE key IN (SELECT value FROM json_each(?))",
         (msgspec.json.encode(keys).decode(),),
     )
-    return {row[0]: Document(*row) for row in rows.fetchall()}
+    return {row[0]: _decode_row(*row) for row in rows.fetchall()}
 
 
 def _write_batch(connection: sqlite3.Connection, batch: WriteBatch) -> bool:
     for key, expected_revision in batch.expected_revisions.items():
         row = connection.execute("SELECT revision FROM documents WHERE key = ?", (key,)).fetchone()
-        if (row[0] if row else None) != expected_revision:
+        if (row[0].partition(_CHECKSUM_SEPARATOR)[0] if row else None) != expected_revision:
             return False
-    connection.executemany(
-        _UPSERT, [(put.key, put.value, batch.revision, put.expires_at) for put in batch.puts]
-    )
+    connection.executemany(_UPSERT, [_encode_row(put, batch.revision) for put in batch.puts])
     connection.executemany(_DELETE, [(key,) for key in batch.deletes])
     return True
 
@@ -293,9 +305,6 @@ def _run_program(connection: sqlite3.Connection, program: TransactionProgram) ->
         documents = _select_keys(connection, missing_keys)
         rows.update({key: document.value for key, document in documents.items()})
     changes = program.compute_changes(rows)
-    connection.executemany("INSERT INTO documents VALUES (?, ?, '', NULL)", changes.inserts.items())
-    connection.executemany(
-        "UPDATE documents SET value = ? WHERE key = ?",
-        [(value, key) for key, value in changes.updates.items()],
-    )
+    for statement, values in ((_INSERT, changes.inserts), (_UPSERT, changes.updates)):
+        connection.executemany(statement, [_encode_row(Put(*item), "") for item in values.items()])
     connection.executemany(_DELETE, [(key,) for key in changes.deletes])

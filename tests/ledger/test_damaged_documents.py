@@ -1,0 +1,137 @@
+"""`lattice ledger` reports a row whose stored bytes have changed."""
+
+import asyncio
+import json
+import sqlite3
+from contextlib import closing
+
+import msgspec
+import pytest
+from pymongo import WriteConcern
+
+from lattice_exchange.ledger import keys
+from lattice_exchange.ledger.types import Lineage, LineageEntry, PurchaseScope
+from lattice_exchange.ledger.verification import verify_store
+from lattice_exchange.store import mongodb_client
+from lattice_exchange.store.base import Put, RowChanges
+from lattice_exchange.store.config import SqliteConfig
+from lattice_exchange.store.sqlite import SqliteStore
+from testing.cli import call_lattice
+from tests.ledger import test_service
+from tests.ledger.test_service import AUDITED_IDS, PAYMENT_ID, RawChanges, hold_payment
+
+pytestmark = pytest.mark.anyio
+ledger = test_service.ledger
+
+LINEAGE_KEY = keys.build_lineage_key("b", "lineage")
+
+
+def execute_sql(path, statement, *parameters):
+    with closing(sqlite3.connect(path)) as connection, connection:
+        connection.execute(statement, parameters)
+
+
+async def overwrite_field(store_config, key, field_name, value):
+    """Change a stored row as a disk fault does, without the store's client."""
+    if isinstance(store_config, SqliteConfig):
+        statement = f"UPDATE documents SET {field_name} = ? WHERE key = ?"
+        execute_sql(store_config.path, statement, value, key)
+        return
+    async with mongodb_client.create_set_client(store_config.addresses, store_config.tls) as client:
+        database = client.get_database(
+            mongodb_client.DATABASE_NAME, write_concern=WriteConcern("majority")
+        )
+        collection = database[mongodb_client.COLLECTION_NAME]
+        await collection.update_one({"_id": key}, {"$set": {field_name: value}})
+
+
+async def run_ledger_command(*arguments):
+    """Return the exit code and the reported problems."""
+    process = await asyncio.to_thread(call_lattice, "ledger", *arguments, "--json")
+    return process.returncode, process.stdout and json.loads(process.stdout)["problems"]
+
+
+def write_node_config(directory):
+    directory.mkdir()
+    (path := directory / "node.toml").write_text(
+        f'store = {{kind = "sqlite", path = "{directory}/main.sqlite3"}}\n'
+        f'buyer_stores.east = {{kind = "sqlite", path = "{directory}/east.sqlite3"}}\n'
+    )
+    return path
+
+
+async def test_verification_finds_a_changed_byte_in_each_row(ledger, store, store_config):
+    await hold_payment(ledger, scope=PurchaseScope("task", "lineage"))
+    await ledger.publish_commitment("x", "x2")
+    await store.put_many([Put("blob/evidence/sketch/s", b"sketch"), Put("task/b/t", b"task")])
+    await store.write_documents([Put("directory/log/1", b"Acme"), Put("consent/x", b"policy")])
+    await store.put_if_absent("purchase/p", b"purchase")
+    await store.insert_immutable(Put("quote/b/q", b"quote", 2_000_000_000))
+    await store.flush_insertions()
+    documents = await store.scan_documents("")
+    assert not (await verify_store(store)).problems
+
+    for document in documents:
+        damaged_value = document.value[:-1] + bytes([document.value[-1] ^ 1])
+        await overwrite_field(store_config, document.key, "value", damaged_value)
+        assert document.key in " ".join((await verify_store(store)).problems)
+        await overwrite_field(store_config, document.key, "value", document.value)
+
+    await overwrite_field(store_config, "quote/b/q", "expires_at", 1.0)
+    assert (await verify_store(store)).problems == [
+        "the store has quote/b/q, which does not match its checksum"
+    ]
+
+
+@pytest.mark.parametrize("store_name", ["main", "east"])
+async def test_damaged_document_replaces_no_backup_and_prevents_no_restore(tmp_path, store_name):
+    config = ("--config", write_node_config(tmp_path / "market"))
+    for name in ("main", "east"):
+        store = await SqliteStore.open(tmp_path / f"market/{name}.sqlite3")
+        await store.put_document(f"quote/{name}", b"intact")
+        await store.close()
+    intact_path, damaged_path = tmp_path / "intact.backup", tmp_path / "damaged.backup"
+    assert await run_ledger_command("backup", "--output", intact_path, *config) == (0, [])
+    intact_content = intact_path.read_bytes()
+
+    execute_sql(tmp_path / f"market/{store_name}.sqlite3", "UPDATE documents SET value = x'00'")
+
+    exit_code, problems = await run_ledger_command("verify", *config)
+    assert (exit_code, [f"quote/{store_name}" in item for item in problems]) == (1, [True])
+    assert (await run_ledger_command("backup", "--output", intact_path, *config))[0] != 0
+    assert intact_path.read_bytes() == intact_content
+    assert await run_ledger_command("backup", "--output", damaged_path, *config) == (1, problems)
+    assert await run_ledger_command("verify-backup", damaged_path) == (1, problems)
+    restore = ("restore", damaged_path, "--config", write_node_config(tmp_path / "restored"))
+    assert await run_ledger_command(*restore) == (1, problems)
+    (tmp_path / "restored/east.sqlite3").unlink()
+    expected_result = (1, problems) if store_name == "east" else (0, [])
+    assert await run_ledger_command(*restore, "--buyer-store", "east") == expected_result
+
+
+@pytest.mark.parametrize("store_config", ["sqlite"], indirect=True)
+@pytest.mark.parametrize(
+    ("entries", "is_consistent"),
+    [
+        ([LineageEntry(PAYMENT_ID, ("y",), True)], True),
+        ([LineageEntry(PAYMENT_ID, ("x", "y"), True)], True),  # As release 0.2.0 stored it.
+        ([LineageEntry(PAYMENT_ID, ("z",), True)], False),
+        ([LineageEntry(PAYMENT_ID, ("y",), False)], False),
+        ([LineageEntry(PAYMENT_ID, ("y",), True), LineageEntry("other", ("x",), True)], False),
+        (None, False),
+    ],
+)
+async def test_verification_compares_a_lineage_with_its_payments(
+    ledger, store, entries, is_consistent
+):
+    await hold_payment(ledger, scope=PurchaseScope("task", "lineage"))
+    await ledger.settle_payment(PAYMENT_ID, AUDITED_IDS)
+    await ledger.release_credits(PAYMENT_ID, {"x": 30})
+    changes = RowChanges(deletes=[LINEAGE_KEY])
+    if entries is not None:
+        changes = RowChanges(updates={LINEAGE_KEY: msgspec.msgpack.encode(Lineage(entries))})
+
+    await store.run_transaction(RawChanges(changes))
+
+    expected_problems = [] if is_consistent else [f"{LINEAGE_KEY} differs from its payments"]
+    assert (await verify_store(store)).problems == expected_problems
