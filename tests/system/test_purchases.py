@@ -165,9 +165,9 @@ def test_a_later_task_pays_the_marginal_gain_for_a_model_from_all_purchases(
         client.settle_quote(client.request_quote(task, seller_ids[:1]))
     )
     later_task = create_buyer_task(cluster, client, train=next(unused_train_sets), builds_on=task)
-    at_once = client.request_quote(later_task, seller_ids[:2], ignore_purchases=True)
+    at_once = client.request_quote(later_task, seller_ids[::2], ignore_purchases=True)
 
-    quote = client.request_quote(later_task, seller_ids[1:2])
+    quote = client.request_quote(later_task, seller_ids[2:])
     payment = client.settle_quote(quote)
 
     assert [(x.seller_id, x.payment_id) for x in quote.purchased_sellers] == [
@@ -187,20 +187,22 @@ def test_a_later_task_pays_the_marginal_gain_for_a_model_from_all_purchases(
 def test_quotes_that_ignore_each_other_cost_together_only_their_joint_gain(
     cluster, client, task, train
 ):
+    # With any privacy noise, the two best sellers add several points to the weakest.
     seller_ids = sort_sellers(client, task)
-    quotes = [client.request_quote(task, mix) for mix in (seller_ids[:2], seller_ids[1:])]
-    at_once = client.request_quote(task, seller_ids)
+    quotes = [client.request_quote(task, mix) for mix in (seller_ids[:1], seller_ids)]
+    quoted_cents = {line.seller_id: line.amount_cents for line in quotes[1].lines}
 
     payments = list(map(client.settle_quote, quotes))
     first, second = map(client.wait_for_delivery, payments)
 
-    assert second.free_gain == first.realized_gain
-    assert second.realized_gain >= at_once.deliverable_gain - 0.11
     with cluster.create_client("b0001") as other:
         same_task = create_buyer_task(cluster, other, train=train)
-        other.wait_for_delivery(other.settle_quote(other.request_quote(same_task, seller_ids[:2])))
-        sequential_cents = other.request_quote(same_task, seller_ids[1:]).price_cents
-    assert payments[1].amount_cents - second.refunded_cents == sequential_cents
-    added_gain = second.realized_gain - first.realized_gain
-    assert max(0, added_gain - 0.21) < sequential_cents / 10_000 <= added_gain + 0.11
+        other.wait_for_delivery(other.settle_quote(other.request_quote(same_task, seller_ids[:1])))
+        sequential = other.request_quote(same_task, list(quoted_cents))
+    assert second.free_gain == first.realized_gain
+    assert second.realized_gain >= quotes[1].deliverable_gain - 0.11
+    expected_cents = sum(min(x.amount_cents, quoted_cents[x.seller_id]) for x in sequential.lines)
+    assert payments[1].amount_cents - second.refunded_cents == expected_cents
+    # A training job can add to the realized gain, and is not priced.
+    assert 0 < expected_cents / 10_000 <= second.realized_gain - first.realized_gain + 0.11
     assert second.refunded_cents > 0
