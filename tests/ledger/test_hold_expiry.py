@@ -1,10 +1,16 @@
-"""The ledger itself refuses to settle an expired hold."""
+"""The ledger itself refuses to settle an expired hold, and one wrong clock expires none."""
+
+from types import SimpleNamespace
 
 import pytest
 
+from lattice_exchange.ledger import service
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.types import PaymentLine
+from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.store import base, purge_clock
 from lattice_exchange.store.config import SqliteConfig
+from tests.ledger.test_service import hold_payment
 
 pytestmark = pytest.mark.anyio
 
@@ -33,3 +39,44 @@ async def test_settlement_voids_an_expired_hold(store, now, void_reason):
 
     assert payment.void_reason == void_reason
     assert (await ledger.get_account("buyer:b")).available_cents == (5 if void_reason else 0)
+
+
+@pytest.fixture
+def clock(monkeypatch):
+    """One node's wall and monotonic clocks. The wall clock starts at 1,000 s."""
+    clock = SimpleNamespace(time=lambda: 1000.0, monotonic=lambda: 0.0)
+    for module in (service, purge_clock):
+        monkeypatch.setattr(module, "time", clock)
+    monkeypatch.setattr(base, "_PURGE_CLOCK", purge_clock.PurgeClock())
+    return clock
+
+
+async def hold_for_ten_minutes(ledger):
+    await ledger.record_deposit("buyer:b", 5, idempotency_key="wire")
+    await ledger.publish_commitment("s", "c")
+    lines = [PaymentLine("s", "c", 5)]
+    return await hold_payment(ledger, quote_expires_at=1e10, amount_cents=5, lines=lines)
+
+
+async def test_node_whose_clock_steps_ahead_voids_no_current_hold(store, clock):
+    ledger, wrong_ledger = Ledger(store, lambda: 1000.0), Ledger(store, lambda: clock.time())
+    held = await hold_for_ten_minutes(ledger)
+    clock.time = lambda: 12_000.0
+
+    assert await wrong_ledger.void_expired_payments() == []
+    with pytest.raises(LatticeError, match="clock"):
+        await wrong_ledger.settle_payment(held.payment_id, ["c"])
+
+    assert (await ledger.settle_payment(held.payment_id, ["c"])).status == "settled"
+
+
+async def test_hold_expires_after_its_duration_while_the_clocks_disagree(store, clock):
+    """After a suspended machine resumes, its wall clock has stepped and is right."""
+    ledger = Ledger(store, lambda: clock.time())
+    clock.time = lambda: 12_000.0 + clock.monotonic()
+    held = await hold_for_ten_minutes(ledger)
+    assert await ledger.void_expired_payments() == []
+
+    clock.monotonic = lambda: 600.0
+
+    assert [item.payment_id for item in await ledger.void_expired_payments()] == [held.payment_id]

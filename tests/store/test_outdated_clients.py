@@ -138,3 +138,16 @@ def test_purge_clock_follows_a_step_that_lasts(monkeypatch):
     assert reader.read_time() == 0
     clock.monotonic = lambda: 86_400.0
     assert reader.read_time() == 1e6 + 86_400
+
+
+def test_purge_clock_confirms_a_second_step_separately(monkeypatch):
+    clock = SimpleNamespace(time=lambda: 0.0, monotonic=lambda: 0.0)
+    monkeypatch.setattr(purge_clock, "time", clock)
+    reader = purge_clock.PurgeClock()
+    clock.time = lambda: 120 + clock.monotonic()
+    assert reader.read_time() == 0
+
+    clock.time, clock.monotonic = lambda: 1e6 + clock.monotonic(), lambda: 6 * 3600.0
+    assert reader.read_time() <= 120 + 6 * 3600
+    clock.monotonic = lambda: 12 * 3600.0
+    assert reader.read_time() == 1e6 + 12 * 3600

@@ -165,7 +165,10 @@ class _PaymentCommand(msgspec.Struct, frozen=True):
 
 
 class SettlePayment(_PaymentCommand, frozen=True):
-    """Pay the sellers from escrow, or void the payment if it expired or a party is ineligible."""
+    """Pay the sellers from escrow, or void the payment if a party is ineligible.
+
+    A payment that has expired by this node's clock stays held, because that clock may be wrong.
+    """
 
     audited_commitment_ids: frozenset[str]
     scope: PurchaseScope | None = None
@@ -188,7 +191,7 @@ class SettlePayment(_PaymentCommand, frozen=True):
         except LatticeError as refusal:
             return _void_payment(state, payment, refusal.code.value, refusal.seller_id)
         if state.now >= payment.expires_at:
-            return _void_payment(state, payment, EXPIRY_VOID_REASON, None)
+            return payment
         _require_unpaused(state)
         self._require_audits(payment)
         postings = [Posting(buyer_account_id, held_cents=-payment.amount_cents)] + [

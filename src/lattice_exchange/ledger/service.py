@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -31,11 +31,15 @@ from lattice_exchange.ledger.types import (
     Listing,
     Payment,
     PaymentLine,
+    PaymentStatus,
     PurchaseScope,
     Transfer,
 )
-from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.store.base import Store
+
+# A smaller difference between two clocks may be the delay of reading them.
+_CLOCK_TOLERANCE_SECONDS = 2.0
 
 
 class Ledger(LedgerReader):
@@ -51,6 +55,8 @@ class Ledger(LedgerReader):
         self._committer = Committer(store, clock)
         self._catalogue_reader = CatalogueReader(store)
         self._earlier_transfer_keys: set[str] | None = None
+        # By payment ID, the monotonic time of the first sweep that found the payment held.
+        self._observation_times: dict[str, float] = {}
 
     async def close(self) -> None:
         """Cancel pending calls. The store stays open."""
@@ -128,15 +134,24 @@ class Ledger(LedgerReader):
     ) -> Payment:
         """Credit the sellers of a held payment, whose credits stay pending until delivery.
 
-        The result is voided instead if a commitment is no longer listed, a party is suspended, or
-        a purchase that `scope` builds on was refunded.
+        The result is voided instead if it has expired, a commitment is no longer listed, a party is
+        suspended, or a purchase that `scope` builds on was refunded.
 
         Raises:
             LatticeError: `SETTLEMENT_PAUSED`, or `AUDIT_FAILED` if a line's commitment is not in
-                `audited_commitment_ids`. The payment stays held.
+                `audited_commitment_ids`, or `UNAVAILABLE` if it has expired only by this node's
+                clock. The payment stays held.
         """
         command = SettlePayment(payment_id, frozenset(audited_commitment_ids), scope)
-        return await self._committer.submit_command(command)
+        payment = await self._committer.submit_command(command)
+        if payment.status is not PaymentStatus.HELD:
+            return payment
+        if not await self._confirm_expiry([payment]):
+            raise LatticeError(
+                ErrorCode.UNAVAILABLE,
+                f"payment {payment_id} has expired only by this node's clock, which may be wrong",
+            )
+        return await self.void_payment(payment_id, EXPIRY_VOID_REASON)
 
     async def void_payment(
         self, payment_id: str, reason: str, seller_id: str | None = None
@@ -153,8 +168,12 @@ class Ledger(LedgerReader):
 
     async def void_expired_payments(self) -> list[Payment]:
         """Void the held payments past `expires_at`, and return them. Needs no lease."""
-        now = self._clock()
-        expired = [item for item in await self.list_held_payments() if item.expires_at <= now]
+        now, held = self._clock(), await self.list_held_payments()
+        self._observation_times = {
+            item.payment_id: self._observation_times.get(item.payment_id, time.monotonic())
+            for item in held
+        }
+        expired = await self._confirm_expiry([item for item in held if item.expires_at <= now])
         results: list[Payment] = []
         for start in range(0, len(expired), MAX_BATCH_SIZE):
             results += await asyncio.gather(
@@ -164,6 +183,25 @@ class Ledger(LedgerReader):
                 ]
             )
         return [payment for payment in results if payment.void_reason == EXPIRY_VOID_REASON]
+
+    async def _confirm_expiry(self, payments: Sequence[Payment]) -> list[Payment]:
+        """Return those of `payments`, all expired by this node's clock, for which another agrees.
+
+        The monotonic clock ends a hold if it is the store's clock that is wrong.
+        """
+        if not payments:
+            return []
+        lead_seconds = time.time() - await self._store.read_purge_time()
+        if lead_seconds <= _CLOCK_TOLERANCE_SECONDS:
+            return list(payments)
+        store_time, now = self._clock() - lead_seconds, time.monotonic()
+        return [
+            item
+            for item in payments
+            if item.expires_at <= store_time
+            or now - self._observation_times.get(item.payment_id, now)
+            >= item.expires_at - item.created_at
+        ]
 
     async def release_credits(
         self, payment_id: str, refunds: Mapping[str, int] | None = None

@@ -153,7 +153,9 @@ class PaymentService:
             expired_ids = {payment.payment_id for payment in await ledger.void_expired_payments()}
             is_paused = (await ledger.get_head()).is_paused
             for payment in stalled:
-                if not is_paused and payment.payment_id not in expired_ids:
+                # This clock may be the only one by which a payment that is still held has expired.
+                is_expired = payment.payment_id in expired_ids or time.time() >= payment.expires_at
+                if not is_paused and not is_expired:
                     self.start_settlement(payment)
             await asyncio.gather(*map(self.deliveries.cancel_job, expired_ids))
             await asyncio.gather(*map(self._void_if_declined, stalled))

@@ -1,0 +1,21 @@
+# One node's clock voided the market's holds, and a second step purged early
+
+**Found by** an independent model that read [the fix of the purge](one-clock-purges-open-quotes.md). Both were reproduced in one
+process with a replaced clock, and not on a cluster.
+
+**How it showed.** A node whose clock had stepped three hours ahead voided a hold of ten minutes that another node had just
+placed. Separately, a step of 12 days was followed at once if it came six hours after a harmless one of two minutes.
+
+**Cause.** The sweep and `SettlePayment` voided by one clock. `PurgeClock` timed the first step, and then accepted whichever offset it saw.
+
+**Fix.** Each step of the offset starts its own six hours. A node voids an expired hold only if the purge's clock agrees, or if it has
+itself seen the hold for its whole duration on the monotonic clock. Without that second condition, a suspended machine or
+a primary whose clock is behind would keep funds held for hours.
+
+Settling the hold in that case was rejected: the node cannot tell which clock is right, and an expired hold must never settle.
+
+**Tests.** `test_node_whose_clock_steps_ahead_voids_no_current_hold`, `test_hold_expires_after_its_duration_while_the_clocks_disagree` and
+`test_purge_clock_confirms_a_second_step_separately`.
+
+**Cost.** One command and one more transaction when a settlement meets an expired hold. While the clocks disagree, a stalled hold can last
+twice its duration. As for the purge, a node that starts with a wrong clock on SQLite has no second clock to ask.
