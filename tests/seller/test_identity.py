@@ -7,8 +7,9 @@ import pytest
 from lattice_exchange.datasets.table import ColumnNames
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.seller.records.ingestion import ingest_file
+from lattice_exchange.seller.records.projection import ExactProjection
 from lattice_exchange.seller.records.record_index import NO_BUDGET
-from lattice_exchange.seller.records.record_store import RecordStore
+from lattice_exchange.seller.records.record_store import RecordStore, load_schema
 from lattice_exchange.seller.records.source_file import SourceFile
 from lattice_exchange.seller.records.tokens import TokenHasher, fit_token_scaling
 from lattice_exchange.seller.state.documents import SketchScope
@@ -16,7 +17,6 @@ from lattice_exchange.seller.state.sketch_accountant import SketchAccountant
 from tests.seller.harness import (
     FEATURES,
     LABELS,
-    ROWS,
     SCHEMA,
     add_selection,
     erase_selection,
@@ -37,7 +37,9 @@ def list_budget_ids(state):
 
 def list_stored_indices(state, row_count=20):
     stored_bytes = read_stored_bytes(state.directory)
-    return [index for index in range(row_count) if ROWS[index].tobytes() in stored_bytes]
+    # A fixture's transform was fitted on another processor, which may choose other axes.
+    rows = ExactProjection(load_schema(state).transform).quantize_features(FEATURES[:row_count])
+    return [index for index, row in enumerate(rows) if row.tobytes() in stored_bytes]
 
 
 def release_counts(state, *batch_ids):
