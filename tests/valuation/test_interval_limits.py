@@ -40,8 +40,12 @@ def test_interval_holds_for_an_ordinary_seller():
     assert measure_seller_miss(draw_records(10_000, 10)) == 0
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="evidence has only clipped rows")
-@pytest.mark.parametrize("defect", ["scaled", "outliers"])
+CLIPPED_OUTLIERS = pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="a listed table has only clipped rows"
+)
+
+
+@pytest.mark.parametrize("defect", ["scaled", pytest.param("outliers", marks=CLIPPED_OUTLIERS)])
 def test_interval_holds_for_a_seller_with_large_row_norms(defect):
     features, labels = draw_records(10_000, 10)
     if defect == "scaled":

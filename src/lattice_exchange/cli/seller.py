@@ -71,6 +71,10 @@ WithoutPatientsOption = Annotated[
 NeverReleasedOption = Annotated[
     bool, typer.Option("--never-released", help="After a restore: no lost batch had these records.")
 ]
+ExtremeRowsOption = Annotated[
+    bool,
+    typer.Option("--clip-extreme-rows", help="Scale down rows far from all others, not refuse."),
+]
 SpellingOption = Annotated[
     bool | None,
     typer.Option(
@@ -142,6 +146,7 @@ def add_file(
     is_never_released: NeverReleasedOption = False,
     has_exact_ids: SpellingOption = None,
     merges_patients: MergeOption = None,
+    clips_extreme_rows: ExtremeRowsOption = False,
     config: ConfigOption = DEFAULT_CONFIG,
     as_json: JsonOption = False,
 ) -> None:
@@ -159,6 +164,7 @@ def add_file(
         is_never_released,
         has_exact_ids,
         merges_patients,
+        clips_extreme_rows,
     )
     read_file = ingestion.check_file if context.info_name == "check" else ingestion.ingest_file
     with _open_clinic(config) as clinic:

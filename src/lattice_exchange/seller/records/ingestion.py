@@ -1,18 +1,19 @@
 """Adds a file: its new records as one batch, and its corrections to stored ones."""
 
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import msgspec
 import numpy as np
 
 from lattice_exchange.audit.parameters import MAX_ROW_COUNT
 from lattice_exchange.datasets.table import build_file_error
-from lattice_exchange.protocol.arrays import BoolArray, IntArray
+from lattice_exchange.protocol.arrays import BoolArray, FloatArray, IntArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.seller_messages import MAX_BATCH_COUNT
 from lattice_exchange.seller.records import patient_links
 from lattice_exchange.seller.records.delisting import DelistingReporter
+from lattice_exchange.seller.records.extreme_rows import describe_extreme_rows
 from lattice_exchange.seller.records.matching import (
     find_new_identities,
     match_records,
@@ -65,6 +66,7 @@ class IngestionOptions:
             them, unless the files show which is true.
         merges_patients: True lets the file unite any stored patients, and False leaves each stored
             record with its patient. None refuses an implausible union.
+        clips_extreme_rows: Store new rows that `describe_extreme_rows` would refuse.
     """
 
     max_records_per_patient: int | None = None
@@ -73,6 +75,7 @@ class IngestionOptions:
     is_never_released: bool = False
     has_exact_ids: bool | None = None
     merges_patients: bool | None = None
+    clips_extreme_rows: bool = False
 
     def __post_init__(self) -> None:
         limit = self.max_records_per_patient
@@ -172,6 +175,7 @@ class _Ingestion:
             np.isin(self._matches.patients[self._matches.is_known], new_keys).any()
         )
         self._is_kept = self._select_records(units)
+        self._distance_warnings = self._check_row_distances()
         has_new_forms |= self._add_identities()
         if self._matches.is_known.any() and identities["patient"].any():
             patient_links.reassign_identities(self._index, identities, corrected_ids)
@@ -188,9 +192,10 @@ class _Ingestion:
                 ErrorCode.EMPTY_DATASET,
                 f"the file adds nothing: {report.known_count} rows are in earlier batches, "
                 f"{report.erased_count} were erased, and {report.surplus_count} are past their "
-                "patient's limit",
+                "patient's limit" + "".join(f". {warning}" for warning in self._distance_warnings),
             )
         self._validate_size()
+        report.warnings += self._distance_warnings
         if report.record_count and report.privacy_unit == "record" and not options.has_no_patients:
             report.warnings.append(
                 "found no patient column, so the ceiling holds for each record and not for each "
@@ -350,6 +355,34 @@ class _Ingestion:
         report.surplus_count = int((is_new & ~is_kept).sum())
         report.erased_count = int((is_first & is_erased).sum())
         return is_kept
+
+    def _check_row_distances(self) -> list[str]:
+        """Refuse new extreme rows, and return a warning if stored rows are extreme."""
+        if self._options.clips_extreme_rows:
+            return []
+        distances = self._records.summary.measure_distances(self._read_labelled_blocks())
+        if description := describe_extreme_rows(distances, self._is_kept):
+            raise build_file_error(
+                f"{description}, as from corrupt images or another preprocessing. Quotes cannot "
+                "predict training on them: correct or remove them, or pass --clip-extreme-rows "
+                "to list them scaled down"
+            )
+        row_indices = self._matches.row_indices
+        is_stored = row_indices >= 0
+        is_stored[is_stored] = self._index.metadata["label"][row_indices[is_stored]] != NO_LABEL
+        if description := describe_extreme_rows(distances, is_stored):
+            return [f"{description}. They are stored scaled down; `erase --records` removes them"]
+        return []
+
+    def _read_labelled_blocks(self) -> Iterator[tuple[FloatArray, IntArray]]:
+        """Read the features again, with the class indices of the first pass."""
+        labels, stop_index = self._records.labels, 0
+        for block in replace(self._source, report_progress=None).read_blocks(self._store.schema):
+            if (stop_index := stop_index + len(block.features)) > len(labels):
+                break
+            yield block.features, labels[block.first_row_index : stop_index]
+        if stop_index != len(labels):
+            raise build_file_error(f"{self._source.path} changed while it was read")
 
     def _add_identities(self) -> bool:
         """Remember each new form of a record. Return whether any adds to a known record."""

@@ -15,6 +15,7 @@ from lattice_exchange.datasets.reader import stream_table
 from lattice_exchange.datasets.schema import Schema
 from lattice_exchange.datasets.table import MISSING_CATEGORY, ColumnNames, Table
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.seller.records.extreme_rows import FeatureSummary
 from lattice_exchange.seller.records.fingerprints import fingerprint_records
 from lattice_exchange.seller.records.projection import ExactProjection
 from lattice_exchange.seller.records.record_index import (
@@ -71,6 +72,7 @@ class FileRecords:
     Attributes:
         ids: The file's ID columns. Their keys in `identities` start as those of `find_keys`.
         other_tokens: The tokens under each of the node's scalings but the file's own.
+        summary: Empty if the labels were not read.
     """
 
     rows: Rows
@@ -78,6 +80,7 @@ class FileRecords:
     identities: Entries
     ids: dict[IdRole, SpelledIds]
     other_tokens: list[Keys]
+    summary: FeatureSummary
 
 
 def read_records(
@@ -89,6 +92,7 @@ def read_records(
     row_bytes, label_bytes, identity_bytes, token_bytes = (bytearray() for _ in range(4))
     hashers: list[TokenHasher] = []
     id_hashers: dict[IdRole, IdHasher] = {}
+    summary = FeatureSummary(schema.input_width)
     for block in source.read_blocks(schema):
         if not hashers:
             scalings = index.token_scalings if len(index.identities) else index.token_scalings[:0]
@@ -98,6 +102,7 @@ def read_records(
             offset = block.first_row_index
             labels = encode_labels(block.labels, schema.class_names, first_row_index=offset)
             label_bytes += labels.astype(np.int8).tobytes()
+            summary.add_block(block.features, labels)
         row_bytes += projection.quantize_features(block.features).tobytes()
         identity_bytes += _identify_records(block, hashers[0], key).tobytes()
         if tokens := [
@@ -122,6 +127,7 @@ def read_records(
         identities,
         ids,
         list(np.frombuffer(token_bytes, np.uint64).reshape(token_shape).swapaxes(0, 1)),
+        summary,
     )
 
 

@@ -7,7 +7,7 @@ from typing import NamedTuple, Self
 import numpy as np
 
 from lattice_exchange.protocol.arrays import FloatArray
-from lattice_exchange.valuation.estimation.classifiers import Classifiers, Stage
+from lattice_exchange.valuation.estimation.classifiers import FINAL_STAGES, Classifiers, Stage
 from lattice_exchange.valuation.estimation.constants import StageConstants
 from lattice_exchange.valuation.estimation.covariates import describe_mix
 from lattice_exchange.valuation.estimation.error_sources import TaskNoise
@@ -28,6 +28,8 @@ from lattice_exchange.valuation.types import MAX_ERASED_SHARE
 
 # A pilot starts from the sketch. On this many rows, it corrects about half of an outdated one.
 _HALF_CORRECTION_ROW_COUNT = 2_500
+# The share of the score that training loses on rows of 10 times the scale is at most about this.
+_UNKNOWN_SCALE_LOSS = 0.5
 
 
 @dataclass(frozen=True)
@@ -93,6 +95,9 @@ def estimate_gain(
     pilots = (pilot for profile in mix.profiles for pilot in profile.pilots.get_models().values())
     half_width = prediction.compute_half_width(constants.intervals[scorer.metric])
     max_score = max(prediction.score, task.baseline_score / 100)
+    if classifiers.stage in FINAL_STAGES.values():  # A price is for the clipped rows.
+        saturated_share = mix.loss_shares @ [profile.saturated_share for profile in mix.profiles]
+        half_width = math.hypot(half_width, _UNKNOWN_SCALE_LOSS * saturated_share * max_score)
     return Estimate(
         predicted_gain=gain,
         half_width=100 * math.hypot(half_width, _compute_outdated_share(mix) * max_score),

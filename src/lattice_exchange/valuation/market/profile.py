@@ -29,7 +29,11 @@ from lattice_exchange.valuation.statistics.distance import Embedding, embed_mome
 from lattice_exchange.valuation.statistics.fingerprints import Fingerprint, build_fingerprint
 from lattice_exchange.valuation.statistics.moments import ClassMeans, ClassMoments
 from lattice_exchange.valuation.statistics.segments import TableSplit, build_table_splits
-from lattice_exchange.valuation.statistics.sketch import decode_sketch, denoise_moments
+from lattice_exchange.valuation.statistics.sketch import (
+    decode_sketch,
+    denoise_moments,
+    measure_saturation,
+)
 from lattice_exchange.valuation.statistics.surrogate import train_surrogate
 from lattice_exchange.valuation.types import ReleasedSketch
 
@@ -52,6 +56,7 @@ class SellerProfile:
         sketch_noise: The deviation of the privacy noise in a covariance entry of a typical row's
             class.
         erased_share: See `ReleasedSketch`.
+        saturated_share: The share of the rows in segments that `measure_saturation` marks.
         sketch_error_rate: The share of the sketch's Gaussians that the linear teacher mislabels.
         teachers: The label distribution that an estimate uses, by the kind of the task's model.
         error_rates: Unproven. None without label counts.
@@ -73,6 +78,7 @@ class SellerProfile:
     class_row_counts: FloatArray
     sketch_noise: float
     erased_share: float
+    saturated_share: float
     sketch_error_rate: float
     embedding: Embedding
     density: SiteDensity
@@ -127,6 +133,7 @@ def build_seller_profile(
         class_row_counts=class_row_counts,
         sketch_noise=float(moments.shares @ np.sqrt(noisy.covariance_variances)),
         erased_share=sketch.erased_share,
+        saturated_share=_compute_saturated_share([item for _, item in segments] or [sketch]),
         sketch_error_rate=measure_error_rate(teachers["logistic_regression"], moments),
         embedding=embed_moments(moments),
         density=SiteDensity.from_moments(moments),
@@ -143,6 +150,11 @@ def build_seller_profile(
         pilots=seller_pilots,
         sketch_model=sketch_model,
     )
+
+
+def _compute_saturated_share(segments: Sequence[ReleasedSketch]) -> float:
+    row_counts = [segment.counts.sum() for segment in segments]
+    return float(np.average(list(map(measure_saturation, segments)), weights=row_counts))
 
 
 def _remove_constant_pilots(pilots: SellerPilots, class_means: FloatArray) -> SellerPilots:

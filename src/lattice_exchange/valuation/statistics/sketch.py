@@ -13,6 +13,11 @@ from lattice_exchange.valuation.types import ReleasedSketch
 
 # Model inputs have unit variance. A floor keeps every density and preconditioner finite.
 MIN_VARIANCE = 0.02
+# A table's mean squared row norm is below its bound by this share: about 0.3 for the reference set,
+# under the first value if every row is clipped, and over the second at up to 1.5 times its scale.
+_CLIPPED_HEADROOM, _UNCLIPPED_HEADROOM = 0.01, 0.025
+# With a larger deviation of that share, a sketch cannot tell both cases apart.
+_MAX_HEADROOM_DEVIATION = 0.03
 
 
 @dataclass(frozen=True)
@@ -54,6 +59,22 @@ def decode_sketch(sketch: ReleasedSketch) -> NoisyMoments:
         covariance_variances=sketch.moment_noise_variance * (scale**2 * inverse_counts) ** 2,
         sample_counts=sketch.sample_counts,
     )
+
+
+def measure_saturation(sketch: ReleasedSketch) -> float:
+    """Return 1 if every row of `sketch` may have been clipped, and 0 if many were not.
+
+    The rows of a saturated table have lost their scale, which no release then bounds.
+    """
+    row_count, dimension = float(sketch.sample_counts.sum()), sketch.sums.shape[1]
+    max_trace = max(row_count, 1) * MAX_ROW_NORM**2
+    # A diagonal entry has twice the noise variance of another.
+    variance = 2 * dimension * np.sum(sketch.moment_noise_variance * (sketch.sample_counts > 0))
+    if (deviation := float(np.sqrt(variance)) / max_trace) > _MAX_HEADROOM_DEVIATION:
+        return 0.0
+    headroom = 1 - float(np.einsum("cii->", sketch.second_moments, dtype=float)) / max_trace
+    limits = (_CLIPPED_HEADROOM, _UNCLIPPED_HEADROOM)
+    return float(np.interp(headroom - 2 * deviation, limits, (1, 0))) if row_count else 0.0
 
 
 def clip_inputs(inputs: FloatArray) -> FloatArray:

@@ -1,0 +1,61 @@
+"""A table whose rows were all clipped has an unknown scale, which widens its interval."""
+
+import numpy as np
+import pytest
+
+from lattice_exchange.protocol.specs import ModelSpec
+from lattice_exchange.simulation.evidence import simulate_sketch
+from lattice_exchange.simulation.tables import build_table
+from lattice_exchange.valuation.market.profile import build_seller_profile
+from lattice_exchange.valuation.statistics.segments import add_sketches
+from lattice_exchange.valuation.statistics.sketch import measure_saturation
+from lattice_exchange.valuation.types import TaskData
+from testing.cheating.fabrication import Records
+from testing.in_process_market import GaussianClasses, InProcessMarket
+
+draw_records = GaussianClasses().draw_records
+MARKET = InProcessMarket(draw_records(600, 1))
+
+
+def sketch_scaled_table(row_count, scale, seed):
+    features, labels = draw_records(row_count, seed)
+    table = build_table(MARKET.context.transform, scale * features, labels)
+    return simulate_sketch(table, MARKET.context.class_count, np.random.default_rng(seed))
+
+
+@pytest.mark.parametrize("row_count", [1_000, 1_500, 5_000, 20_000])
+@pytest.mark.parametrize("scale", [0.1, 1, 1.1])
+def test_ordinary_table_is_not_saturated(row_count, scale):
+    assert not any(measure_saturation(sketch_scaled_table(row_count, scale, x)) for x in range(20))
+
+
+def test_scaled_segment_counts_with_its_share_of_the_rows():
+    context = MARKET.context
+    segments = [sketch_scaled_table(24_000, 1, seed=2), sketch_scaled_table(8_000, 10, seed=3)]
+
+    profile = build_seller_profile(
+        context,
+        context.reference_moments,
+        seller_id="s",
+        commitment_id="s",
+        listing_sequence=0,
+        sketch=add_sketches(segments),
+        pilots=[],
+        segments=list(enumerate(segments)),
+    )
+
+    assert profile.saturated_share == pytest.approx(0.25, abs=0.03)
+
+
+def test_saturation_widens_the_interval_but_keeps_the_price():
+    task = TaskData(*draw_records(200, 2), *draw_records(3_000, 3), ModelSpec())
+    features, labels = draw_records(10_000, 10)
+
+    ordinary, scaled = (
+        MARKET.add_sellers(clinic=Records(scale * features, labels)).quote_task(task)
+        for scale in (1, 10)
+    )
+
+    assert np.ptp(ordinary.gain_interval) < 3
+    assert np.ptp(scaled.gain_interval) > 30
+    assert scaled.price_cents == pytest.approx(ordinary.price_cents, rel=0.1)
