@@ -1,4 +1,4 @@
-# The SDK takes some faults for overload
+# The SDK took some faults for overload
 
 **Found by.** An independent model tester of the SDK's fixes.
 
@@ -9,10 +9,17 @@ deadline got no retry.
 **Cause.** Overload is inferred from one node and two peers, and suppresses connection tests and hedges. An
 advancing upload starts no probe, and does not extend the call's deadline.
 
-**Fix.** Not attempted yet. The first three come from the fixes of the collapse and of the duplicated upload, which
-stay because those bugs stopped all work. Probing the remaining nodes before confirming overload should end the
-first.
+**Fix.**
 
-**Test.** Expected failures in `tests/client/test_failover_delays.py`.
+- If a node and two peers are silent for 1 s, the check probes further peers, tripling their number each second.
+- A short outage cannot be told from an overload while it lasts. So the limit on the delay between checks starts at 1 s
+  and doubles with each check, instead of starting at 20 s.
+- An advancing upload compares its node with one peer, without changing their health. If the node is late twice while the
+  peer is prompt, the uplink is not the bottleneck, and the peer gets one copy.
+- The call's deadline counts from the first attempt's last chunk. Retries do not extend it, so an upload that is always
+  reset still ends.
 
-**Cost.** None yet.
+**Test.** `tests/client/test_failover_delays.py`, on a simulated clock.
+
+**Cost.** At the start of an overload, a client sends a few more probes. An upload sends two probes a second. It stays on a
+node whose probes time out, because its own traffic can cause that.

@@ -35,7 +35,6 @@ def simulate_uploads(market, get_seconds, results):
     market.send_request = send_request
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="three silent nodes mean overload")
 def test_call_leaves_a_silent_site_of_three_nodes(runner, monkeypatch):
     monkeypatch.setattr(health.random, "sample", lambda peers, count: peers[:count])
     latencies = []
@@ -48,7 +47,6 @@ def test_call_leaves_a_silent_site_of_three_nodes(runner, monkeypatch):
     assert max(latencies) < 10
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a short outage means overload")
 def test_call_resumes_after_a_short_outage_that_drops_its_connection(runner):
     market = SimulatedMarket(runner)
     market.run_load(1)
@@ -58,7 +56,6 @@ def test_call_resumes_after_a_short_outage_that_drops_its_connection(runner):
     assert market.run(market.measure_call()) < 10
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="an advancing upload never moves")
 def test_upload_leaves_a_node_with_a_slow_link(runner):
     latencies = []
     for index in range(8):
@@ -70,9 +67,27 @@ def test_upload_leaves_a_node_with_a_slow_link(runner):
     assert max(latencies) < 10
 
 
-@pytest.mark.xfail(raises=UnavailableError, strict=True, reason="progress extends no deadline")
 def test_long_upload_is_retried_after_a_reset(runner):
     market = SimulatedMarket(runner)
     simulate_uploads(market, lambda _: 200, [Failure(ErrorCode.UNAVAILABLE, "reset")])
 
     assert market.run(market.measure_call(0, CREATE_TASK)) > 200
+
+
+def test_upload_on_a_full_uplink_is_not_copied(runner):
+    market = SimulatedMarket(runner)
+    market.update_nodes(delay_seconds=1.0)
+    simulate_uploads(market, lambda _: 60, [])
+
+    market.run(market.measure_call(0, CREATE_TASK))
+
+    assert sum(node.unreported_count for node in market.dispatcher.nodes) == 1
+
+
+def test_upload_that_is_always_reset_fails(runner):
+    market = SimulatedMarket(runner)
+    failures = 20 * [Failure(ErrorCode.UNAVAILABLE, "reset")]
+    simulate_uploads(market, lambda _: 200, failures)
+
+    with pytest.raises(UnavailableError, match="reset"):
+        market.run(market.measure_call(0, CREATE_TASK))

@@ -60,6 +60,7 @@ _LOCAL_REFUSAL = Failure(
 # Under overload, probes time out at working nodes too. A call leaves one only after this silence.
 _OVERLOAD_HEDGE_DELAY_SECONDS = 15.0
 _MAX_REMEMBERED_TASK_COUNT = 1_024
+_LINK_COMPARISON_INTERVAL_SECONDS = 1.0
 
 
 class Dispatcher:
@@ -159,12 +160,16 @@ class _Call:
         self._quote_slot: asyncio.Future[None] | None = None
         self._attempts: dict[asyncio.Task[Response | Failure], _Attempt] = {}
         self._last_attempt_at = -math.inf
+        self._attempt_count = 0
+        self._max_seconds = max_seconds
         self._round_failures: dict[Node, Failure] = {}
         self._last_failure = Failure(ErrorCode.UNAVAILABLE, "timeout_seconds elapsed")
         self._is_ambiguous = False
         self._backoff_delays = iterate_backoff_delays(INITIAL_BACKOFF_SECONDS, MAX_BACKOFF_SECONDS)
 
     async def run(self) -> bytes:
+        is_upload = self._request.route.is_upload
+        link_watcher = asyncio.create_task(self._hedge_slow_link()) if is_upload else None
         try:
             if self._request.route is CREATE_QUOTE:
                 await self._acquire_quote_slot()
@@ -177,6 +182,7 @@ class _Call:
                     timeout=self._dispatcher.compute_poll_interval(),
                     return_when=asyncio.FIRST_COMPLETED,
                 )
+                self._extend_upload_deadline()
                 for task in done:
                     attempt, result = self._attempts.pop(task), task.result()
                     if result.queue_seconds is not None:
@@ -189,10 +195,35 @@ class _Call:
                     self._hedge_attempts()
             raise self._build_error()
         finally:
+            if link_watcher is not None:
+                link_watcher.cancel()
             for task in self._attempts:
                 task.cancel()
             if self._quote_slot is not None:
                 self._dispatcher.quote_limiter.release_slot(self._quote_slot)
+
+    def _extend_upload_deadline(self) -> None:
+        """Count `max_seconds` from the first attempt's latest chunk. Retries extend nothing."""
+        if self._attempt_count == 1:
+            deadline = self._request.upload_progress.advanced_at + self._max_seconds
+            self._deadline = self._retry_deadline = max(self._deadline, deadline)
+
+    async def _hedge_slow_link(self) -> None:
+        """Copy an advancing upload once, if its node's link limits it and the client's does not."""
+        monitor, progress = self._dispatcher.monitor, self._request.upload_progress
+
+        def can_hedge() -> bool:
+            is_advancing = len(self._attempts) == 1 and progress.is_advancing(get_loop_time())
+            return is_advancing and not monitor.overload.is_suspected()
+
+        while True:
+            await asyncio.sleep(_LINK_COMPARISON_INTERVAL_SECONDS)
+            if can_hedge() and (peer := self._select_unused_node()):
+                (attempt,), attempt_count = self._attempts.values(), self._attempt_count
+                is_slower = await monitor.has_slower_link(attempt.node, peer)
+                if is_slower and can_hedge() and self._attempt_count == attempt_count:
+                    self._start_attempt(peer)
+                    return
 
     async def _acquire_quote_slot(self) -> None:
         """Exchange any held slot for a new one. Wait for it while other quotes are being served."""
@@ -316,6 +347,7 @@ class _Call:
                 reuse_connection=reuse_connection and not self._request.route.is_upload,
             )
         )
+        self._attempt_count += 1
         node.request_count += 1
         node.unreported_count += 1
         task.add_done_callback(release_node)

@@ -28,6 +28,8 @@ MIN_DISCARD_INTERVAL_SECONDS = 10.0
 _MIN_CONNECTION_TEST_INTERVAL_SECONDS = 5.0
 # After a longer stall of the node or the client, the order of two responses proves nothing.
 _CONNECTION_TEST_TIMEOUT_SECONDS = 0.75
+# Silent peers may have failed with the checked node. After this time, further peers are probed.
+_PEER_SILENCE_SECONDS = 1.0
 
 # Its result is the latency in seconds, or None if the node is not ready.
 _Probe = asyncio.Task[float | None]
@@ -103,6 +105,26 @@ class HealthMonitor:
                 self._discard_connections(node.api_url)
         node.health = health
 
+    async def has_slower_link(self, node: Node, peer: Node) -> bool:
+        """Return whether `node` answers two consecutive probes late, while `peer` is prompt.
+
+        This changes no state, because an upload that fills the client's uplink delays both.
+        """
+
+        async def measure_probe(api_url: str) -> float:
+            started_at = get_loop_time()
+            is_ready = await self._probe_node(api_url, True)
+            return get_loop_time() - started_at if is_ready else math.inf
+
+        for _ in range(2):
+            seconds, peer_seconds = await asyncio.gather(
+                measure_probe(node.api_url), measure_probe(peer.api_url)
+            )
+            is_late = PROMPT_RESPONSE_SECONDS + 2 * peer_seconds < seconds < math.inf
+            if not (is_late and peer_seconds < PROMPT_RESPONSE_SECONDS):
+                return False
+        return True
+
     async def close(self) -> None:
         """Cancel the running checks."""
         tasks = [*self._checks.values(), *self._probes.values()]
@@ -134,9 +156,17 @@ class HealthMonitor:
             return False
         peers = [x for x in self._nodes if x is not node and x.health is NodeHealth.HEALTHY]
         # Two peers, because one may have failed together with `node`.
-        peer_probes = set(map(self._start_probe, random.sample(peers, min(2, len(peers)))))
+        peers = random.sample(peers, len(peers))
+        peer_probes, probed_count = set(map(self._start_probe, peers[:2])), 2
         while peer_probes and not probe.done():
-            done, _ = await asyncio.wait([probe, *peer_probes], return_when=asyncio.FIRST_COMPLETED)
+            done, _ = await asyncio.wait(
+                [probe, *peer_probes],
+                timeout=_PEER_SILENCE_SECONDS,
+                return_when=asyncio.FIRST_COMPLETED,
+            )
+            if not (done or self.overload.is_confirmed()):
+                peer_probes.update(map(self._start_probe, peers[probed_count : 3 * probed_count]))
+                probed_count *= 3
             peer_probes -= done
             for task in done:
                 if (latency_seconds := task.result()) is not None:

@@ -16,6 +16,8 @@ _CHECK_TOKENS_PER_SUCCESS = 0.5
 # Under overload, the delay before the next check is up to this multiple of a probe's latency.
 _CHECK_DELAY_FACTOR = 10
 _MAX_CHECK_DELAY_SECONDS = 20.0
+# A short outage delays all probes too, so the limit starts here, and doubles with each check.
+_INITIAL_CHECK_DELAY_SECONDS = 1.0
 _LATE_PROBE_MEMORY_SECONDS = 2 * _MAX_CHECK_DELAY_SECONDS
 # Each successful call shortens that delay, so the rate of probes follows the throughput.
 _CHECK_ADVANCE_SECONDS = 0.25
@@ -38,6 +40,7 @@ class OverloadDetector:
         self.check_budget = RetryBudget(_MAX_CHECK_TOKEN_COUNT, _CHECK_TOKENS_PER_SUCCESS)
         self._tolerance_seconds = tolerance_seconds
         self._link_seconds = _MAX_LINK_SECONDS
+        self._max_delay_seconds = _INITIAL_CHECK_DELAY_SECONDS
         self._pending_start_times: list[float] = []
         self._late_probe_started_at = self._prompt_response_at = self._next_check_at = -math.inf
 
@@ -73,7 +76,7 @@ class OverloadDetector:
                 self.check_budget.return_token()
         if self._is_late(latency_seconds) and started_at > self._prompt_response_at:
             self._late_probe_started_at = started_at
-            delay_seconds = min(_CHECK_DELAY_FACTOR * latency_seconds, _MAX_CHECK_DELAY_SECONDS)
+            delay_seconds = min(_CHECK_DELAY_FACTOR * latency_seconds, self._max_delay_seconds)
             due_at = get_loop_time() + delay_seconds * random.uniform(0.5, 1.0)
             self._next_check_at = max(self._next_check_at, due_at)
         return is_ready
@@ -81,15 +84,19 @@ class OverloadDetector:
     def admit_check(self, *, is_healthy: bool) -> bool:
         """Return whether a node's check may start, and spend a token if it needs one."""
         now = get_loop_time()
-        if self.is_confirmed():
-            return now >= self._next_check_at and self.check_budget.acquire_token(now)
-        return not is_healthy or self.check_budget.acquire_token(now)
+        if not self.is_confirmed():
+            return not is_healthy or self.check_budget.acquire_token(now)
+        if now < self._next_check_at or not self.check_budget.acquire_token(now):
+            return False
+        self._max_delay_seconds = min(2 * self._max_delay_seconds, _MAX_CHECK_DELAY_SECONDS)
+        return True
 
     def _record_latency(self, latency_seconds: float) -> None:
         link_seconds = _NEW_CONNECTION_ROUND_TRIP_COUNT * latency_seconds
         self._link_seconds = min(self._link_seconds, link_seconds)
         if not self._is_late(latency_seconds):
             self._prompt_response_at, self._next_check_at = get_loop_time(), -math.inf
+            self._max_delay_seconds = _INITIAL_CHECK_DELAY_SECONDS
 
     def _is_late(self, latency_seconds: float) -> bool:
         return latency_seconds >= self._link_seconds + self._tolerance_seconds
