@@ -18,7 +18,7 @@ from playwright.sync_api import sync_playwright
 from lattice_exchange import ErrorCode, ModelSpec
 from lattice_exchange.client import AccessError, InputError, PaymentError
 from lattice_exchange.exchange.audits.reports import build_report_puts
-from lattice_exchange.protocol.api_operator import AuditReport, SettingsUpdate
+from lattice_exchange.protocol.api_operator import AuditReport, Quota, SettingsUpdate
 from lattice_exchange.protocol.formatting import format_cents
 from lattice_exchange.protocol.tls import create_anonymous_context
 from lattice_exchange.store.config import load_store_config, open_store
@@ -30,10 +30,6 @@ from testing.clusters import (
     reissue_commitment,
 )
 from testing.waiting import wait_until
-
-
-def expect_failure(reason):
-    return pytest.mark.xfail(raises=AssertionError, strict=True, reason=reason)
 
 
 @pytest.fixture(scope="module")
@@ -268,7 +264,6 @@ def test_upload_errors_name_only_what_the_form_and_the_schema_have(cluster, page
     assert "could both be the label: remove one." in texts[1]
 
 
-@expect_failure("the body is refused before any field is read")
 def test_oversized_upload_keeps_the_form(cluster, page):
     url, (cookie,) = httpx.URL(cluster.state.api_urls[0]), page.context.cookies()
     headers = {
@@ -284,6 +279,30 @@ def test_oversized_upload_keeps_the_form(cluster, page):
         response = connection.getresponse()
 
         assert (response.status, b"Lesions" in response.read()) == (413, True)
+
+
+def test_browser_keeps_every_field_of_an_oversized_upload(page, tmp_path):
+    with (path := tmp_path / "table.npz").open("wb") as file:
+        file.truncate(2**27)
+    page.goto("/console/tasks/new")
+    page.get_by_label("Specificity").fill("0.85")
+    for label in ("Training set", "Validation set"):
+        page.get_by_label(label).set_input_files(path)
+
+    assert "exceeds" in submit_form(page, "Create task")
+    assert page.get_by_label("Specificity").input_value() == "0.85"
+
+
+def test_pause_and_quota_are_refused_for_the_other_role(operator):
+    with pytest.raises(InputError, match="is a buyer"):
+        operator.update_party("b0000", paused=True)
+    with pytest.raises(InputError, match="is a seller"):
+        operator.update_party("s0000", quota=Quota())
+
+
+def test_download_to_a_path_with_a_nul_raises_an_input_error(client, quote, tmp_path):
+    with pytest.raises(InputError, match="null"):
+        client.download_model(client.settle_quote(quote), f"{tmp_path}/model\0.npz")
 
 
 def test_reinstating_keeps_the_note_and_clears_earlier_failures(cluster, operator, page):
@@ -321,7 +340,9 @@ def test_reinstating_keeps_the_note_and_clears_earlier_failures(cluster, operato
     assert page.get_by_role("button", name="Uphold").count() == 0
 
 
-def test_new_quote_keeps_the_limits_of_a_search(cluster, task, page):
+def test_new_quote_keeps_the_limits_of_a_search(cluster, client, task, page):
+    options = {"budget_cents": 90_000_050, "max_seller_count": 2, "ignore_purchases": True}
+    sdk_quote = client.request_quote(task, ["s0000"], **options)
     page.goto(f"/console/tasks/{task.task_id}")
     page.get_by_label("Budget").fill("900,000")
     page.get_by_label("s0000").check()
@@ -333,6 +354,11 @@ def test_new_quote_keeps_the_limits_of_a_search(cluster, task, page):
     page.get_by_role("link", name="Request a new quote").click()
 
     assert page.get_by_label("Budget").input_value() == "900,000"
+    page.goto(f"/console/quotes/{sdk_quote.quote_id}")
+    page.get_by_role("link", name="Request a new quote").click()
+    assert page.get_by_label("Budget").input_value() == "900,000.50"
+    assert page.get_by_label("Most sellers").input_value() == "2"
+    assert page.get_by_label("Ignore earlier purchases").is_checked()
 
 
 def test_ranking_keeps_the_budget_in_the_form(task, page):

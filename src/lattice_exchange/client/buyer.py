@@ -339,6 +339,8 @@ class Client(AccountHolderClient):
             write_private_file(Path(path).resolve(), content)
         except OSError as error:
             raise InputError(ErrorCode.INVALID_FILE, f"{path}: {error.strerror}") from None
+        except (ValueError, RuntimeError) as error:  # A NUL character, or a loop of symbolic links.
+            raise InputError(ErrorCode.INVALID_FILE, f"path {str(path)!r}: {error}") from None
         return delivery
 
     def fetch_estimator(self, payment: Payment | str) -> Any:

@@ -1,5 +1,6 @@
 """The heartbeats of the exchange nodes. They are for display, and trust the nodes' clocks."""
 
+import math
 import time
 from dataclasses import dataclass
 from pathlib import Path
@@ -22,6 +23,8 @@ CERTIFICATE_CHECK_INTERVAL_SECONDS = 3_600.0
 
 _NODE_PREFIX = "node/"
 _HEARTBEAT_TIMEOUT_SECONDS = 10.0
+# A longer gap between this node's own heartbeats may be an outage of the store.
+_MIN_OUTAGE_SECONDS = 2.5 * HEARTBEAT_INTERVAL_SECONDS
 _OFFLINE_RETENTION_SECONDS = 7 * 86_400
 _CERTIFICATE_WARNING_SECONDS = 60 * 86_400
 
@@ -39,6 +42,8 @@ class NodeRegistry:
     clock: Clock = time.time
 
     def __post_init__(self) -> None:
+        self._published_at = self._outage_started_at = math.inf
+        self._outage_ended_at = -math.inf
         # The process keeps the certificates that it started with, even if their files change.
         self._expires_at, self._expiring_file = min(
             (get_expiry_time(Path(file)), file) for file in _list_certificate_files(self.config)
@@ -52,7 +57,7 @@ class NodeRegistry:
     async def list_nodes(self) -> tuple[list[NodeStatus], list[NodeStatus]]:
         """Return the nodes with a recent heartbeat, and those that have gone silent."""
         documents = await self.store.scan_documents(_NODE_PREFIX, allow_stale=True)
-        min_heartbeat_at = self.clock() - _HEARTBEAT_TIMEOUT_SECONDS
+        min_heartbeat_at = self._get_observation_time() - _HEARTBEAT_TIMEOUT_SECONDS
         nodes = [document.decode(NodeStatus) for document in documents]
         live_nodes = [node for node in nodes if node.heartbeat_at > min_heartbeat_at]
         return live_nodes, [node for node in nodes if node.heartbeat_at <= min_heartbeat_at]
@@ -78,6 +83,18 @@ class NodeRegistry:
             status,
             expires_at=status.heartbeat_at + _OFFLINE_RETENTION_SECONDS,
         )
+        now = self.clock()
+        if now - self._published_at > _MIN_OUTAGE_SECONDS:
+            self._outage_started_at, self._outage_ended_at = self._published_at, now
+        self._published_at = now
+
+    def _get_observation_time(self) -> float:
+        """Return the start of an outage until every node has had time to publish, or else now."""
+        now = self.clock()
+        if now - self._published_at > _MIN_OUTAGE_SECONDS:
+            return self._published_at
+        is_recovering = now - self._outage_ended_at < _HEARTBEAT_TIMEOUT_SECONDS
+        return self._outage_started_at if is_recovering else now
 
     def _find_certificate_warning(self) -> str | None:
         if self._expires_at - self.clock() > _CERTIFICATE_WARNING_SECONDS:

@@ -245,6 +245,8 @@ class Quote(msgspec.Struct, frozen=True, kw_only=True):
         delivered_payment_ids: Those of them that were delivered. If any other payment of the
             lineage settles before this quote, the quote is priced again at its delivery.
         cents_per_point: The tariff of this quote, with `reserve_share`.
+        budget_cents: The request's, as are `max_seller_count` and `ignore_purchases`. Release
+            0.2.0 did not record them.
     """
 
     EARLIER_VERSIONS: ClassVar[tuple[int, ...]] = (1,)
@@ -286,6 +288,9 @@ class Quote(msgspec.Struct, frozen=True, kw_only=True):
     delivered_payment_ids: list[str] = []
     cents_per_point: int | None = None
     reserve_share: float | None = None
+    budget_cents: int | None = None
+    max_seller_count: int | None = None
+    ignore_purchases: bool = False
 
     def list_included_sellers(self) -> list[QuoteLine | PurchasedSeller]:
         """Return each seller whose commitment must still be listed for a payment to settle."""

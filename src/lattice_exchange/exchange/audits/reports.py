@@ -60,7 +60,10 @@ async def count_failures(store: Store, seller_id: str) -> int:
 
 async def list_cleared_ids(store: Store, reports: list[AuditReport]) -> set[str]:
     """Return the IDs of those failed `reports` that a reinstatement has stopped counting."""
-    reinstated = [report for report in reports if report.review_decision == "reinstate"]
+    reinstated = []
+    if any(report.kind == "outcome" for report in reports):
+        failures = [x.decode(_StoredReport) async for x in store.iterate_documents(_FAILURE_PREFIX)]
+        reinstated = [x.report for x in failures if x.report.review_decision == "reinstate"]
     audit_ids = {
         _build_counted_prefix(report.seller_id) + report.audit_id: report.audit_id
         for report in reports

@@ -6,7 +6,6 @@ import uuid
 from collections.abc import Sequence
 from contextlib import suppress
 from typing import Any
-from urllib.parse import urlencode
 
 from litestar import Response, Router, get, post
 from litestar.datastructures import UploadFile
@@ -78,6 +77,8 @@ async def show_task_form(page: PageContext) -> Response[str]:
 @post("/tasks", opt={"route": api_routes.CREATE_TASK})
 async def create_task(page: PageContext) -> Response[Any]:
     """Create a task from the uploaded files."""
+    if page.upload_error is not None:
+        return await _render_task_form(page, page.upload_error)
     try:
         task = await _submit_task(page)
     except LatticeError as error:
@@ -105,10 +106,7 @@ async def create_quote(page: PageContext, task_id: str) -> Response[Any]:
         signed = await page.call_api(api_routes.CREATE_QUOTE, data=request)
     except LatticeError as error:
         return await _render_task(page, task_id, selected_ids, error=error)
-    # A quote does not store its limits, so its address carries them back to the form.
-    limits = {x: page.form[x] for x in ("budget", "max_seller_count") if page.form.get(x)}
-    query = f"?{urlencode(limits)}" if limits else ""
-    return build_redirect(f"/quotes/{decode_document(signed, Quote).quote_id}{query}")
+    return build_redirect(f"/quotes/{decode_document(signed, Quote).quote_id}")
 
 
 @get("/quotes/{quote_id:str}")
@@ -150,15 +148,19 @@ async def show_payment(page: PageContext, payment_id: str) -> Response[str]:
     """Show a payment and its delivery. The page reloads itself until both are final."""
     page.require_access(api_routes.GET_DELIVERY)
     payment = await page.call_api(api_routes.GET_PAYMENT, payment_id=payment_id)
-    delivery = None
+    delivery = quote = None
     if payment.status == "settled":
         delivery = await page.call_api(api_routes.GET_DELIVERY, payment_id=payment_id)
+    elif payment.status == "voided":
+        with suppress(LatticeError):  # The quote of a voided payment is purged.
+            quote = await _get_quote(page, payment.quote_id)
     receipt = payment.receipt and decode_document(payment.receipt, Receipt)
     return page.render_page(
         "payment.html",
         payment=payment,
         delivery=delivery,
         receipt=receipt,
+        quote=quote,
         task_names=await _get_task_names(page, [payment]),
     )
 

@@ -1,6 +1,8 @@
 """What a page handler gets: the signed-in party, its forms, and the API on its behalf."""
 
+import asyncio
 import hmac
+from contextlib import suppress
 from http import HTTPStatus
 from typing import Any, TypeVar, cast
 from urllib.parse import parse_qsl, urlencode
@@ -34,6 +36,8 @@ PAGE_SIZE = 25
 _MAX_FIELD_COUNT = MAX_CANDIDATE_COUNT + 100
 # Other decoders, such as that of punycode, can take quadratic time.
 _FORM_CHARSETS = ("utf-8", "us-ascii", "iso-8859-1")
+_LEADING_FIELDS_TIMEOUT_SECONDS = 5.0
+_MAX_LEADING_FIELD_COUNT = 100
 
 _HANDLERS = {endpoint.route: endpoint.handler for endpoint in ENDPOINTS}
 
@@ -43,17 +47,26 @@ class PageContext:
 
     Attributes:
         form: The submitted fields of a POST request, whose CSRF token was verified.
+        upload_error: Why an upload was not read. Its `form` is unverified, and only for display.
     """
 
     def __init__(self, request: AnyRequest, call: ApiCall, session_token: str) -> None:
         self.call = call
         self.session_token = session_token
         self.form = FormMultiDict()
+        self.upload_error: LatticeError | None = None
         self._request = request
 
-    async def read_form(self) -> None:
+    async def read_form(self, *, is_upload: bool) -> None:
         """Set `form`, or raise `forbidden` unless a page of this session submitted it."""
-        self.form = await read_verified_form(self._request, self.session_token)
+        max_bytes = self.call.services.config.max_upload_bytes
+        if is_upload and (self._request.content_length or 0) > max_bytes:
+            require_same_origin(self._request)
+            self.form = await _read_leading_fields(self._request)
+            message = f"the body exceeds {max_bytes} bytes"
+            self.upload_error = LatticeError(ErrorCode.BODY_TOO_LARGE, message)
+        else:
+            self.form = await read_verified_form(self._request, self.session_token)
 
     def require_access(self, route: Route[Any]) -> None:
         """Raise `forbidden` unless the signed-in role may call `route`."""
@@ -175,6 +188,29 @@ async def _read_multipart_fields(request: AnyRequest) -> FormMultiDict:
         raise LatticeError(ErrorCode.INVALID_REQUEST, f"invalid multipart form: {error}") from None
     finally:
         request.receive = receive
+
+
+async def _read_leading_fields(request: AnyRequest) -> FormMultiDict:
+    """Return the text fields that precede a multipart form's first file, and read no further."""
+    values: dict[str, bytearray] = {}
+    with suppress(TimeoutError, MultipartError):
+        boundary, byte_count = request.content_type[1].get("boundary", ""), 0
+        parser = PushMultipartParser(boundary, max_segment_count=_MAX_LEADING_FIELD_COUNT)
+        async with asyncio.timeout(_LEADING_FIELDS_TIMEOUT_SECONDS):
+            while byte_count < MAX_JSON_BODY_BYTES:
+                message = await request.receive()
+                if message["type"] != "http.request" or not (chunk := message.get("body")):
+                    break
+                byte_count += len(chunk)
+                for part in parser.parse(chunk):
+                    if isinstance(part, MultipartSegment):
+                        value = values[part.name or ""] = bytearray()
+                        if part.filename is not None:
+                            byte_count = MAX_JSON_BODY_BYTES
+                            break
+                    elif part:
+                        value += part
+    return FormMultiDict({name: value.decode(errors="replace") for name, value in values.items()})
 
 
 def _require_form_size(byte_count: int) -> None:

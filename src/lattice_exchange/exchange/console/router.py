@@ -66,7 +66,7 @@ async def open_page(request: AnyRequest, call: ApiCall) -> PageContext:
     if route := request.route_handler.opt.get("route"):
         page.require_access(route)
     if request.method == "POST":
-        await page.read_form()
+        await page.read_form(is_upload=bool(route and route.is_upload))
         await call.services.directory.authenticate_key(api_key)  # The form may have arrived late.
     return page
 

@@ -44,6 +44,7 @@ from lattice_exchange.protocol.api_operator import (
     TransferRequest,
 )
 from lattice_exchange.protocol.api_payments import Account, StatementEntry
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 
 Precondition = Annotated[
     int | None,
@@ -105,6 +106,12 @@ async def update_party(
     request_id: RequestId = None,
 ) -> Party:
     """Suspend, reactivate, revoke or pause a party, or set its quota, on every node at once."""
+    if data.paused or data.quota is not None:
+        await call.services.directory.refresh_state()
+        role = call.services.directory.require_party(party_id).role
+        if data.paused if role == "buyer" else data.quota is not None:
+            message = f"{party_id=} is a {role}; paused applies to sellers, and quota to buyers"
+            raise LatticeError(ErrorCode.INVALID_REQUEST, message)
     party = await call.services.directory.update_party(
         party_id, data, directory_version, hash_request(request_id, party_id, data)
     )
