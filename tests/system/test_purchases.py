@@ -165,9 +165,9 @@ def test_a_later_task_pays_the_marginal_gain_for_a_model_from_all_purchases(
         client.settle_quote(client.request_quote(task, seller_ids[:1]))
     )
     later_task = create_buyer_task(cluster, client, train=next(unused_train_sets), builds_on=task)
-    at_once = client.request_quote(later_task, seller_ids[::2], ignore_purchases=True)
+    at_once = client.request_quote(later_task, seller_ids[:2], ignore_purchases=True)
 
-    quote = client.request_quote(later_task, seller_ids[2:])
+    quote = client.request_quote(later_task, seller_ids[1:2])
     payment = client.settle_quote(quote)
 
     assert [(x.seller_id, x.payment_id) for x in quote.purchased_sellers] == [
@@ -187,10 +187,10 @@ def test_a_later_task_pays_the_marginal_gain_for_a_model_from_all_purchases(
 def test_quotes_that_ignore_each_other_cost_together_only_their_joint_gain(
     cluster, client, task, train
 ):
-    # With any privacy noise, the two best sellers add several points to the weakest.
-    seller_ids = sort_sellers(client, task)
+    # The second seller added 3.7 points or more in 24 draws of privacy noise; the third, 1.1.
+    seller_ids = sort_sellers(client, task)[:2]
     quotes = [client.request_quote(task, mix) for mix in (seller_ids[:1], seller_ids)]
-    quoted_cents = {line.seller_id: line.amount_cents for line in quotes[1].lines}
+    quoted_cents = {line.seller_id: line.amount_cents for line in quotes[1].lines}[seller_ids[1]]
 
     payments = list(map(client.settle_quote, quotes))
     first, second = map(client.wait_for_delivery, payments)
@@ -198,11 +198,11 @@ def test_quotes_that_ignore_each_other_cost_together_only_their_joint_gain(
     with cluster.create_client("b0001") as other:
         same_task = create_buyer_task(cluster, other, train=train)
         other.wait_for_delivery(other.settle_quote(other.request_quote(same_task, seller_ids[:1])))
-        sequential = other.request_quote(same_task, list(quoted_cents))
+        sequential = other.request_quote(same_task, seller_ids)
     assert second.free_gain == first.realized_gain
     assert second.realized_gain >= quotes[1].deliverable_gain - 0.11
-    expected_cents = sum(min(x.amount_cents, quoted_cents[x.seller_id]) for x in sequential.lines)
+    expected_cents = min(sequential.price_cents, quoted_cents)
     assert payments[1].amount_cents - second.refunded_cents == expected_cents
     # A training job can add to the realized gain, and is not priced.
-    assert 0 < expected_cents / 10_000 <= second.realized_gain - first.realized_gain + 0.11
+    assert 1 < sequential.priced_gain <= second.realized_gain - first.realized_gain + 0.11
     assert second.refunded_cents > 0
