@@ -30,5 +30,5 @@ is measured with 32 pending quotes, so a share can exceed 100%.
 
 **Cost.** While no node is prompt, a call leaves a silent node only after 15 s or more. An outage that delays all probes
 looks like overload, and without a prompt call the client notices its end up to 20 s late. In one simulation, a refused
-quote therefore took 20 s to move to a free node. Failover times on separate machines were not measured again. The API
-still does not pace handshakes, so clients of 0.2.0 can still cause the collapse.
+quote therefore took 20 s to move to a free node. Failover times on separate machines were not measured again. Later changes
+[shortened these delays](faults-taken-for-overload.md) and [paced the API's handshakes](old-clients-collapse-cluster.md).

@@ -10,9 +10,10 @@ import socket
 import ssl
 from collections import Counter
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 
 from lattice_exchange.exchange.http.connection import HEADER_TIMEOUT_SECONDS, HttpConnection
+from lattice_exchange.exchange.http.handshake_queue import HandshakeQueue
 
 _ACCEPT_BATCH_SIZE = 32
 _ACCEPT_RETRY_SECONDS = 0.1
@@ -37,6 +38,7 @@ class LimitedListener:
         descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
         self._max_connection_count = min(max_connection_count, descriptor_limit // 2)
         self._tasks: dict[HttpConnection, asyncio.Task[None]] = {}
+        self._handshake_queue = HandshakeQueue()
 
     async def accept_connections(self, listening_socket: socket.socket) -> None:
         """Accept until cancelled. The accepted connections stay open."""
@@ -85,7 +87,13 @@ class LimitedListener:
         with suppress(OSError):
             client.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
         try:
-            with suppress(OSError):
+            with suppress(OSError), ExitStack() as ownership:
+                ownership.enter_context(client)
+                if not await self._handshake_queue.wait_for_admission(
+                    client, HEADER_TIMEOUT_SECONDS
+                ):
+                    return
+                ownership.pop_all()  # The transport closes the socket, also after a failure.
                 await asyncio.get_running_loop().connect_accepted_socket(
                     lambda: connection,
                     client,
