@@ -7,7 +7,7 @@ No step has to happen, which covers pauses and partitions. It also covers a cras
 steps: the replica does nothing until a round, a rejoin or a disk fault discards its `Process`.
 Configurations and log entries spread separately and one replica at a time, and a deposed primary
 continues until it learns of a later term. Elections and initial copies are atomic.
-One write is tracked, and one disk at a time is old, empty or damaged. Spools are not modelled.
+One write is tracked, and one disk at a time is old, empty or damaged. See also `spool_model`.
 """
 
 import argparse

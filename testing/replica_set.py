@@ -12,6 +12,7 @@ from typing import Self
 import psutil
 from bson import Timestamp
 from pymongo import MongoClient, WriteConcern
+from pymongo.errors import OperationFailure
 
 from lattice_exchange.simulation.cluster.ports import LOOPBACK_HOST, reserve_port
 from lattice_exchange.store.base import Put, StoreError
@@ -33,6 +34,8 @@ from testing.waiting import wait_until
 
 REPLICA_INDEXES = (0, 1, 2)
 SUPERVISOR_ARGUMENTS = ("-m", "lattice_exchange.store.replication")
+
+_FREEZE_SECONDS = 3600
 
 
 def create_loopback_endpoints(count: int) -> list[ReplicaEndpoint]:
@@ -165,10 +168,10 @@ class ReplicaSet:
     def count_log_events(self, index: int, event: str) -> int:
         return (self.directory / f"supervisor-{index}.log").read_text().count(f'"{event}"')
 
-    def run_command(self, index: int, name: str) -> dict:
+    def run_command(self, index: int, name: str, value: object = 1) -> dict:
         """Run an administrative command on one replica's server."""
         with self._connect_directly(index) as client:
-            return client.admin.command(name)
+            return client.admin.command(name, value)
 
     def get_statuses(self) -> dict[int, SupervisorStatus]:
         config = load_replica_config(self.files.replica_config_files[0])
@@ -179,6 +182,23 @@ class ReplicaSet:
             return [index for index, status in self.get_statuses().items() if status.is_serving]
 
         return wait_until(find_primary, "a replica is primary")[0]
+
+    def pin_primary(self) -> int:
+        """Return the primary of a healthy set. No other replica can win until that restarts."""
+
+        def freeze_secondaries() -> list[int]:
+            self.wait_until_healthy()
+            leader = self.wait_for_primary()
+            # A primary or a candidate refuses this command.
+            with contextlib.suppress(OperationFailure):
+                self.run_command(leader, "replSetFreeze", 0)
+            with contextlib.suppress(OperationFailure):
+                for index in {*REPLICA_INDEXES} - {leader}:
+                    self.run_command(index, "replSetFreeze", _FREEZE_SECONDS)
+                return [leader]
+            return []
+
+        return wait_until(freeze_secondaries, "both secondaries are frozen")[0]
 
     def list_voters(self) -> list[int]:
         return [index for index, item in self.get_statuses().items() if item.phase is Phase.VOTING]

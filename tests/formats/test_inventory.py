@@ -63,7 +63,7 @@ RAW_DECODER_COUNTS = {
     # Audit messages: `tests/audit/test_parsers.py`.
     "audit.encoding": 2,
     # Messages between supervisors: `tests/store/test_rejoin.py`.
-    "store.replication.spool_transfer": 1,
+    "store.replication.spool_transfer": 2,
     "store.replication.transport": 2,
     # No version: a pipe to a child process, a cache keyed by code or version, or package data.
     "exchange.market.profile_cache": 2,

@@ -3,6 +3,7 @@
 import pytest
 
 from testing.recovery_model import Bounds, list_initial_states, sample_walks, search_states
+from testing.spool_model import find_violations
 
 ONE_ROUND = Bounds(election_count=1, reconfiguration_count=1)
 
@@ -33,3 +34,8 @@ def test_each_safeguard_is_necessary(safeguard, expected_violation):
     _, trace = search_after_exclusion(ONE_ROUND._replace(**{safeguard: False}))
 
     assert trace[-1] == expected_violation
+
+
+def test_spooled_row_survives_every_round_only_if_a_quarantine_retains_it():
+    assert find_violations(retains_rows=True) == set()
+    assert "durability" in find_violations(retains_rows=False)

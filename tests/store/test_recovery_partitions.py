@@ -13,7 +13,7 @@ from lattice_exchange.store.base import StoreError
 from lattice_exchange.store.config import open_store
 from testing.replica_network import run_replica_network
 from testing.replica_set import REPLICA_INDEXES
-from testing.waiting import wait_until
+from testing.waiting import await_with_timeout, wait_until
 
 
 @pytest.fixture(scope="module")
@@ -134,9 +134,14 @@ async def test_old_disk_and_excluded_replica_are_no_read_quorum(network, replica
     key = min(replica_set.acknowledged_keys - earlier_keys)
     store = await open_store(msgspec.structs.replace(replica_set.store_config, timeout_seconds=12))
 
+    async def read_until_answered():
+        while True:  # The pause of one of two voters can be followed by an election.
+            with contextlib.suppress(StoreError):
+                return await store.get_monotonic(key)
+
     async with contextlib.AsyncExitStack() as stack:
         stack.push_async_callback(store.close)
-        assert await store.get_monotonic(key)
+        assert await await_with_timeout(read_until_answered())
         await asyncio.to_thread(restore_disk_until_planned, replica_set, restored_index)
         await asyncio.to_thread(stack.enter_context, crash_intact_replica(network, intact_index))
 

@@ -14,6 +14,15 @@ from testing.replica_set import REPLICA_INDEXES
 from testing.waiting import wait_until
 
 STORE_TIMEOUT_SECONDS = 45.0
+RUN_CHANGED_SUPERVISOR = """
+import asyncio, runpy
+from lattice_exchange.store.replication import crashes, server
+{}
+runpy.run_module("lattice_exchange.store.replication", run_name="__main__")
+"""
+# Two crashes with another cause make intact files count as damaged.
+SUSPECT_FILES = "crashes.CrashHistory.crash_count = 2"
+STALL_BEFORE_IMPORT = "server.MongodServer.store_fence = lambda *_: asyncio.Event().wait()"
 
 
 @pytest.fixture(scope="module")
@@ -25,10 +34,9 @@ def network(tmp_path_factory):
 
 @pytest.fixture
 def roles(network, monkeypatch):
-    """The indexes of the two secondaries, and of a primary that the clients never depose."""
+    """The indexes of a primary that no election replaces, and of the two secondaries."""
     monkeypatch.setattr(replica_group, "find_suspected_address", lambda *_: None)
-    network.replica_set.wait_until_healthy()
-    leader = network.replica_set.wait_for_primary()
+    leader = network.replica_set.pin_primary()
     yield leader, *sorted({*REPLICA_INDEXES} - {leader})
     network.heal_links()
 
@@ -95,6 +103,37 @@ def test_source_takes_over_the_spool_of_the_replica_that_stays_stopped(network, 
 
     wait_until(lambda: {*replica_set.list_voters()} >= {leader, erased_index}, "two replicas vote")
     assert replica_set.list_spooled_keys(erased_index) >= {put.key for put in puts}
+    assert_documents_exist(network, puts)
+
+
+def test_partner_keeps_its_spool_if_it_quarantines_intact_files(network, roles):
+    """The other copy is on an old disk, and both starters crash before they import a row."""
+    source_index, partner_index, restored_index = roles
+    replica_set, puts = network.replica_set, [Put("quote/quarantined", b"quote")]
+    replica_set.pause_replicas(restored_index)
+    replica_set.save_disk(restored_index)
+    replica_set.resume_replicas(restored_index)
+    spool_documents(network, source_index, puts)
+    network.heal_links()
+    replica_set.set_fail_point("stopReplProducer", "alwaysOn", partner_index)
+    replica_set.wait_for_keepalives(4)
+    replica_set.kill_all()
+    replica_set.restore_disk(restored_index)
+    network.reject_links(source_index, restored_index)
+
+    for index, changes in {
+        source_index: STALL_BEFORE_IMPORT,
+        partner_index: f"{STALL_BEFORE_IMPORT}; {SUSPECT_FILES}",
+        restored_index: "",
+    }.items():
+        replica_set.start_replicas(index, arguments=["-c", RUN_CHANGED_SUPERVISOR.format(changes)])
+    database_path = replica_set.files.data_directories[partner_index] / "db"
+    wait_until(lambda: not database_path.exists(), "the partner has quarantined its files")
+    replica_set.kill_all()
+    network.heal_links()
+    replica_set.start_replicas(*REPLICA_INDEXES)
+
+    replica_set.wait_until_healthy()
     assert_documents_exist(network, puts)
 
 

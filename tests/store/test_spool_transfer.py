@@ -1,13 +1,15 @@
-"""The coordinator's transfer of spools over a slow link."""
+"""The transfer of spools over a slow link, and from a damaged file."""
 
 import asyncio
 
+import bson
 import pytest
 
 from lattice_exchange.store.replication import messages
 from lattice_exchange.store.replication.config import load_replica_config
 from lattice_exchange.store.replication.provisioning import provision_replica_set
 from lattice_exchange.store.replication.recovery import run_round
+from lattice_exchange.store.replication.spool_transfer import SpoolTransfer
 from lattice_exchange.store.replication.transport import SupervisorClient
 from testing.replica_set import REPLICA_INDEXES, create_loopback_endpoints
 
@@ -40,3 +42,13 @@ async def test_round_stays_active_during_a_slow_spool_transfer(tmp_path, monkeyp
     await run_round(client, REPLICA_INDEXES, 0, lambda _: messages.RecoveryPlan((0, 1)))
 
     assert chunks == {0: b"rows", 1: b"rows"}
+
+
+def test_truncated_retained_rows_send_no_partial_row(tmp_path):
+    row = bson.encode({"_id": "quote/q", "value": b"quote"})
+    (tmp_path / "spool.retained").write_bytes(row + row[:-3])
+    transfer = SpoolTransfer(tmp_path)
+
+    transfer.reset_files()
+
+    assert transfer.read_chunk(0) == row

@@ -145,7 +145,7 @@ class MongodServer:
 
         The server stays there until `stop`, so that `store_fence` need not repeat the recovery.
         """
-        self.spool_transfer.delete_files()
+        self.spool_transfer.reset_files()
         if self._directory.is_empty():
             return DiskReport()
         try:
@@ -174,10 +174,10 @@ class MongodServer:
             await self._retry_after_disconnection(
                 lambda: self.spool_transfer.import_rows(self._get_client())
             )
-            self.spool_transfer.delete_files()
             await self._retry_after_disconnection(
                 lambda: self._run_checkpoint_call(write_documents())
             )
+            self.spool_transfer.delete_files()
         finally:
             await self.stop()
 

@@ -1,12 +1,15 @@
 """Carries the spools of a round's participants to its starters, as files of BSON rows."""
 
+import contextlib
 import itertools
 from collections.abc import AsyncIterator
 from pathlib import Path
 
 import bson
+from bson.errors import InvalidBSON
 from pymongo import ReadPreference, WriteConcern
 
+from lattice_exchange.protocol.files import write_private_file
 from lattice_exchange.store.mongodb_client import (
     SPOOL_COLLECTION_NAME,
     BsonDocument,
@@ -37,20 +40,38 @@ async def iterate_spool_pages(client: MongoClient) -> AsyncIterator[list[BsonDoc
 
 
 class SpoolTransfer:
-    """One supervisor's outgoing and incoming rows. Each round starts with `delete_files`."""
+    """One supervisor's outgoing and incoming rows. Each round starts with `reset_files`."""
 
     def __init__(self, directory: Path) -> None:
         self._outgoing_path = directory / "spool.outgoing"
         self._incoming_path = directory / "spool.incoming"
+        self._retained_path = directory / "spool.retained"
 
-    def delete_files(self) -> None:
-        """Discard the rows of the previous round, which their own spools still have."""
+    def reset_files(self) -> None:
+        """Discard the previous round's rows, which their own spools or `retain_rows` still have."""
         self._outgoing_path.unlink(missing_ok=True)
         self._incoming_path.unlink(missing_ok=True)
+        if self._retained_path.exists():
+            with (
+                self._retained_path.open("rb") as source,
+                self._outgoing_path.open("wb") as target,
+                contextlib.suppress(InvalidBSON),  # Then this is the one damaged disk.
+            ):
+                target.writelines(map(bson.encode, bson.decode_file_iter(source)))
+
+    def retain_rows(self) -> None:
+        """Keep the outgoing rows through a crash, before the files with their spool are removed."""
+        if self._outgoing_path.exists():
+            write_private_file(self._retained_path, self._outgoing_path.read_bytes())
+
+    def delete_files(self) -> None:
+        """Discard all rows, once they are durable in the server's spool or are replicated."""
+        self._retained_path.unlink(missing_ok=True)
+        self.reset_files()
 
     async def export_rows(self, client: MongoClient) -> None:
-        """Copy the server's spool for `read_chunk`."""
-        with self._outgoing_path.open("wb") as file:
+        """Add the server's spool to the rows for `read_chunk`."""
+        with self._outgoing_path.open("ab") as file:
             async for rows in iterate_spool_pages(client):
                 file.writelines(map(bson.encode, rows))
 
@@ -68,11 +89,10 @@ class SpoolTransfer:
             file.write(chunk)
 
     async def import_rows(self, client: MongoClient) -> None:
-        """Add the incoming rows to the server's spool. The caller makes them durable."""
-        if not self._incoming_path.exists():
-            return
+        """Add the rows of both directions to the server's spool. The caller makes them durable."""
         spool = client.local.get_collection(SPOOL_COLLECTION_NAME, write_concern=WriteConcern(1))
-        with self._incoming_path.open("rb") as file:
-            incoming_rows = bson.decode_file_iter(file)
-            while rows := list(itertools.islice(incoming_rows, _PAGE_SIZE)):
-                await run_driver_call(insert_absent_rows(spool, rows), _PAGE_TIMEOUT_SECONDS)
+        for path in filter(Path.exists, (self._incoming_path, self._outgoing_path)):
+            with path.open("rb") as file:
+                file_rows = bson.decode_file_iter(file)
+                while rows := list(itertools.islice(file_rows, _PAGE_SIZE)):
+                    await run_driver_call(insert_absent_rows(spool, rows), _PAGE_TIMEOUT_SECONDS)

@@ -306,6 +306,8 @@ class Supervisor:
         if is_damaged or self._is_too_stale:
             _logger.warning("resynchronizing", cause="damaged" if is_damaged else "too stale")
             await self._server.stop()
+            # The files may be intact, and hold the only copy of a spooled row.
+            self._server.spool_transfer.retain_rows()
             self._directory.quarantine_database()
             self._server.crashes = CrashHistory()
             self._is_too_stale = self._was_unreadable = False
