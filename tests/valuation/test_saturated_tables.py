@@ -59,3 +59,32 @@ def test_saturation_widens_the_interval_but_keeps_the_price():
     assert np.ptp(ordinary.gain_interval) < 3
     assert np.ptp(scaled.gain_interval) > 30
     assert scaled.price_cents == pytest.approx(ordinary.price_cents, rel=0.1)
+
+
+def test_table_that_an_offset_saturates_keeps_its_interval():
+    def draw_site_records(row_count, seed, offset):
+        features, labels = draw_records(row_count, seed)
+        return Records(features + offset, labels)
+
+    market = InProcessMarket(draw_site_records(600, 1, offset=3))
+    records = draw_site_records(10_000, 10, offset=1.5)
+
+    market.add_sellers(shifted=records, scaled=Records(10 * records.features, records.labels))
+
+    assert measure_saturation(market.evidence["shifted"][0]) == 1
+    assert market.snapshot.profiles["shifted"].saturated_share == 0
+    assert market.snapshot.profiles["scaled"].saturated_share == 1
+
+
+def test_table_on_the_scale_of_the_buyers_rows_keeps_its_interval():
+    train, validation, records = (
+        Records(2 * features, labels)
+        for features, labels in map(draw_records, (200, 3_000, 10_000), (2, 3, 10))
+    )
+
+    quote = MARKET.add_sellers(clinic=records).quote_task(
+        TaskData(*train, *validation, ModelSpec())
+    )
+
+    assert MARKET.snapshot.profiles["clinic"].saturated_share > 0.9
+    assert np.ptp(quote.gain_interval) < 4

@@ -23,6 +23,7 @@ from lattice_exchange.valuation.estimation.untested_rows import (
     estimate_untested_rows,
 )
 from lattice_exchange.valuation.market.mix import Mix
+from lattice_exchange.valuation.statistics.sketch import compute_clipping_scales
 from lattice_exchange.valuation.tasks.task import PreparedTask
 from lattice_exchange.valuation.types import MAX_ERASED_SHARE
 
@@ -30,6 +31,8 @@ from lattice_exchange.valuation.types import MAX_ERASED_SHARE
 _HALF_CORRECTION_ROW_COUNT = 2_500
 # The share of the score that training loses on rows of 10 times the scale is at most about this.
 _UNKNOWN_SCALE_LOSS = 0.5
+# Between these median clipping factors of the validation rows, a saturated table becomes ordinary.
+_VALIDATION_CLIPPING_FACTORS = (0.7, 0.9)
 
 
 @dataclass(frozen=True)
@@ -96,8 +99,8 @@ def estimate_gain(
     half_width = prediction.compute_half_width(constants.intervals[scorer.metric])
     max_score = max(prediction.score, task.baseline_score / 100)
     if classifiers.stage in FINAL_STAGES.values():  # A price is for the clipped rows.
-        saturated_share = mix.loss_shares @ [profile.saturated_share for profile in mix.profiles]
-        half_width = math.hypot(half_width, _UNKNOWN_SCALE_LOSS * saturated_share * max_score)
+        scale_loss = _UNKNOWN_SCALE_LOSS * _compute_unknown_scale_share(task, mix)
+        half_width = math.hypot(half_width, scale_loss * max_score)
     return Estimate(
         predicted_gain=gain,
         half_width=100 * math.hypot(half_width, _compute_outdated_share(mix) * max_score),
@@ -118,6 +121,14 @@ def _compute_outdated_share(mix: Mix) -> float:
         for profile, loss_share in zip(mix.profiles, mix.loss_shares, strict=True)
         if profile.erased_share > MAX_ERASED_SHARE
     )
+
+
+def _compute_unknown_scale_share(task: PreparedTask, mix: Mix) -> float:
+    """Return the share of the predicted training whose rows may be far larger than the buyer's."""
+    if not (share := mix.loss_shares @ [profile.saturated_share for profile in mix.profiles]):
+        return 0.0
+    factor = np.median(compute_clipping_scales(task.validation_inputs[:, :-1]))
+    return float(share * np.interp(factor, _VALIDATION_CLIPPING_FACTORS, (0, 1)))
 
 
 def _adjust_row_values(row_values: FloatArray, row_weights: FloatArray, score: float) -> FloatArray:

@@ -6,7 +6,9 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from lattice_exchange.datasets.transform import MAX_ROW_NORM
 from lattice_exchange.models.full_width import FullWidthModel
+from lattice_exchange.models.input_map import get_input_scale
 from lattice_exchange.models.network import compute_logits
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.specs import ModelKind
@@ -38,6 +40,8 @@ from lattice_exchange.valuation.statistics.surrogate import train_surrogate
 from lattice_exchange.valuation.types import ReleasedSketch
 
 _MIN_LOGIT_RANGE = 0.01
+# In units of the row norm's bound. Between them, a shift towards zero rules out a larger scale.
+_SHIFTS = (0.05, 0.15)
 
 
 @dataclass(frozen=True)
@@ -56,7 +60,7 @@ class SellerProfile:
         sketch_noise: The deviation of the privacy noise in a covariance entry of a typical row's
             class.
         erased_share: See `ReleasedSketch`.
-        saturated_share: The share of the rows in segments that `measure_saturation` marks.
+        saturated_share: The share of the rows in segments that may have a far larger scale.
         sketch_error_rate: The share of the sketch's Gaussians that the linear teacher mislabels.
         teachers: The label distribution that an estimate uses, by the kind of the task's model.
         error_rates: Unproven. None without label counts.
@@ -133,7 +137,7 @@ def build_seller_profile(
         class_row_counts=class_row_counts,
         sketch_noise=float(moments.shares @ np.sqrt(noisy.covariance_variances)),
         erased_share=sketch.erased_share,
-        saturated_share=_compute_saturated_share([item for _, item in segments] or [sketch]),
+        saturated_share=_compute_saturated_share(context, [x for _, x in segments] or [sketch]),
         sketch_error_rate=measure_error_rate(teachers["logistic_regression"], moments),
         embedding=embed_moments(moments),
         density=SiteDensity.from_moments(moments),
@@ -152,9 +156,20 @@ def build_seller_profile(
     )
 
 
-def _compute_saturated_share(segments: Sequence[ReleasedSketch]) -> float:
-    row_counts = [segment.counts.sum() for segment in segments]
-    return float(np.average(list(map(measure_saturation, segments)), weights=row_counts))
+def _compute_saturated_share(context: MarketContext, segments: Sequence[ReleasedSketch]) -> float:
+    """Exclude segments whose mean is nearer to zero features than the reference set's.
+
+    Another site's offset saturates a table too, but a larger scale moves its mean away from zero.
+    """
+    origin = context.project_features(np.zeros((1, context.transform.input_width), np.float32))[0]
+    direction = origin / max(float(np.linalg.norm(origin)), 1e-9)
+    radius, saturated_count = MAX_ROW_NORM * get_input_scale(context.dimension), 0.0
+    for segment in segments:
+        if saturation := measure_saturation(segment):
+            offsets = decode_sketch(segment).means - context.reference_table_moments.means
+            shift = np.average(offsets @ direction, weights=segment.counts) / radius
+            saturated_count += saturation * segment.counts.sum() * np.interp(shift, _SHIFTS, (1, 0))
+    return float(saturated_count / sum(segment.counts.sum() for segment in segments))
 
 
 def _remove_constant_pilots(pilots: SellerPilots, class_means: FloatArray) -> SellerPilots:
