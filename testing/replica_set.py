@@ -249,6 +249,20 @@ class ReplicaSet:
         with self._connect_directly(index) as client:
             return set(client.local[SPOOL_COLLECTION_NAME].distinct("_id"))
 
+    @contextlib.contextmanager
+    def hide_readiness(self) -> Iterator[None]:
+        """Remove the servers' markers meanwhile. The supervisors of release 0.2.0 wrote none."""
+        with contextlib.ExitStack() as stack:
+            for index in REPLICA_INDEXES:
+                client = stack.enter_context(self._connect_directly(index))
+                spool = client.local.get_collection(
+                    SPOOL_COLLECTION_NAME, write_concern=WriteConcern(1)
+                )
+                marker = spool.find_one({"_id": {"$type": "objectId"}})
+                spool.delete_one(marker)
+                stack.callback(spool.insert_one, marker)
+            yield
+
     def get_oplog_bounds(self) -> list[Timestamp]:
         """Return the times of the primary's first and last log entry, after a checkpoint."""
         with self._connect_directly(self.wait_for_primary()) as client:
@@ -308,7 +322,8 @@ class ReplicaSet:
     def _connect_directly(self, index: int) -> MongoClient:
         config = load_replica_config(self.files.replica_config_files[index])
         address = config.endpoint.database_address
-        return MongoClient(address, directConnection=True, **build_client_options(config.tls))
+        options = build_client_options(config.tls)
+        return MongoClient(address, directConnection=True, retryWrites=False, **options)
 
     def _get_saved_disk_path(self, index: int) -> Path:
         return self.directory / f"saved-disk-{index}"

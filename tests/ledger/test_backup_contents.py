@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from contextlib import nullcontext
 
 import msgspec
 import pytest
@@ -114,20 +115,28 @@ async def test_backup_does_not_replace_intact_evidence_with_damaged_evidence(sto
         await write_backup(stores[0], tmp_path / "backup")
 
 
-async def test_backup_has_a_quote_that_is_only_in_the_spools(replica_set, stores, tmp_path):
+@pytest.mark.parametrize("is_earlier_release", [False, True])
+async def test_backup_has_a_quote_that_is_only_in_the_spools(
+    replica_set, stores, tmp_path, is_earlier_release
+):
     config = msgspec.structs.replace(replica_set.store_config, timeout_seconds=120.0)
-    node_store, backup_store = await open_store(config), await open_store(config)
+    node_store, prefix = await open_store(config), f"quote/{is_earlier_release}/"
     try:
         node_store._spool._replicate_rows = lambda _: asyncio.Event().wait()
-        await node_store.insert_immutable(Put("quote/b/q", b"signed"))
-        await write_backup(backup_store, tmp_path / "backup")
+        await node_store.insert_immutable(Put(f"{prefix}q", b"signed"))
     finally:
         await node_store.close()
-        await backup_store.close()
+    await asyncio.to_thread(replica_set.wait_until_healthy)
+    with replica_set.hide_readiness() if is_earlier_release else nullcontext():
+        backup_store = await open_store(config)
+        try:
+            await write_backup(backup_store, tmp_path / "backup")
+        finally:
+            await backup_store.close()
 
     await restore_backup(stores[0], tmp_path / "backup")
 
-    assert [item.value for item in await stores[0].scan_documents("quote/")] == [b"signed"]
+    assert [item.value for item in await stores[0].scan_documents(prefix)] == [b"signed"]
 
 
 @pytest.mark.parametrize("buyer_store_index", [1, 2])

@@ -28,6 +28,7 @@ EVENT_COLLECTION_NAME = "events"
 SPOOL_COLLECTION_NAME = "lattice_spool"
 HEALTH_COLLECTION_NAME = "lattice_health"
 EXPIRY_FIELD = "expires_at"
+UNAUTHORIZED = 13
 SNAPSHOT_TOO_OLD = 239
 JOURNAL_FLUSH_INTERVAL_MILLISECONDS = 30
 
@@ -39,7 +40,7 @@ _DUPLICATE_KEY = 11000
 # By MongoDB's error code. A replica that is copying the data also knows no certificate.
 _FAILURE_CAUSES = {
     11: "the replicas do not know the client certificate in `tls`",
-    13: "the replicas do not authorize the client certificate in `tls`",
+    UNAUTHORIZED: "the replicas do not authorize the client certificate in `tls`",
     18: "the replicas rejected the client certificate in `tls`",
     SNAPSHOT_TOO_OLD: "the read outlasted the replicas' snapshot_window_seconds",
 }

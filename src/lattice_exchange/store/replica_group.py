@@ -12,7 +12,7 @@ from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.store.base import StoreError
 from lattice_exchange.store.config import MongoConfig
 from lattice_exchange.store.hedging import Hedger
-from lattice_exchange.store.mongodb_client import QUORUM_SIZE, MongoClient
+from lattice_exchange.store.mongodb_client import QUORUM_SIZE, REPLICA_COUNT, MongoClient
 from lattice_exchange.store.replica_health import PROBE_INTERVAL_SECONDS, find_suspected_address
 from lattice_exchange.store.replica_link import ReplicaLink, ServerProcess, VoterView
 
@@ -110,6 +110,21 @@ class ReplicaGroup:
             if not omitted_links:  # One replica has yet to learn that the other votes again.
                 await asyncio.sleep(_RETRY_DELAY_SECONDS)
         raise self._build_timeout_error()
+
+    async def call_all(self, call: ReplicaCall[T]) -> list[T]:
+        """Return the results of `call` on all three replicas, whether or not they have caught up.
+
+        Of the two disks that have a write, at most one can have lost it.
+        """
+
+        async def call_and_read_address(link: ReplicaLink) -> tuple[str, T]:
+            return (await link.read_voters()).address, await call(link)
+
+        links = self.rank_links().values()
+        replies = await asyncio.gather(*(x.run_call(call_and_read_address(x)) for x in links))
+        if len({address for address, _ in replies} - {""}) < REPLICA_COUNT:
+            raise StoreError(ErrorCode.UNAVAILABLE, "not every store replica has answered")
+        return [result for _, result in replies]
 
     async def close(self) -> None:
         """Stop the probes and close the links."""

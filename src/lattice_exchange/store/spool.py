@@ -11,10 +11,13 @@ from collections.abc import Awaitable, Callable, Coroutine
 from functools import partial
 from typing import Any
 
+from pymongo.errors import OperationFailure
+
 from lattice_exchange.store.base import Document, StoreError
 from lattice_exchange.store.batching import Batcher, OverlappingBatcher
 from lattice_exchange.store.hedging import Hedger
 from lattice_exchange.store.mongodb_client import (
+    UNAUTHORIZED,
     BsonDocument,
     delete_local_rows,
     insert_absent_rows,
@@ -43,6 +46,7 @@ class Spool:
             self._write_rows, min_interval_seconds=_WRITE_INTERVAL_SECONDS
         )
         self._hedger = Hedger(_MIN_HEDGE_DELAY_SECONDS)
+        self._page_hedger = Hedger(_MIN_HEDGE_DELAY_SECONDS)
         self._insertions = Batcher(self._insert_groups, max_batch_size=_MAX_BATCH_SIZE)
         self._deletions = Batcher(
             self._delete_groups,
@@ -91,8 +95,20 @@ class Spool:
 
     async def _read_page(self, prefix: str, after: str | None) -> Rows:
         key_filter = build_prefix_filter(prefix, after)
-        pages = await self._replicas.call_voters(
-            lambda link: link.spool.find(key_filter, limit=_MAX_BATCH_SIZE).sort("_id").to_list()
+
+        async def read_rows(link: ReplicaLink) -> Rows:
+            try:
+                cursor = link.spool.find(key_filter, limit=_MAX_BATCH_SIZE)
+                return await cursor.sort("_id").to_list()
+            except OperationFailure as error:
+                if error.code != UNAUTHORIZED or link.process is not None:
+                    raise
+                return []  # Under release 0.1.0, no client can write a spool either.
+
+        # The supervisors of earlier releases do not report that a server has caught up.
+        pages = await self._page_hedger.get_first_result(
+            partial(self._replicas.call_voters, read_rows),
+            partial(self._replicas.call_all, read_rows),
         )
         rows = {row["_id"]: row for page in pages for row in page}
         return [rows[key] for key in sorted(rows)[:_MAX_BATCH_SIZE]]
