@@ -74,9 +74,9 @@ def test_another_processor_stays_within_the_stated_bounds(tmp_path):
         lower, upper = first.gain_interval
         assert abs(first.predicted_gain - second.predicted_gain) <= (upper - lower) / 4
         # An offer at the minimum price may be absent on the other node, and then has no gains.
-        assert abs(first.priced_gain - second.priced_gain) < 0.55
+        assert round(abs(first.priced_gain - second.priced_gain), 6) <= 0.5
         if {x.seller_id for x in first.lines} == {x.seller_id for x in second.lines}:
-            assert abs(first.deliverable_gain - second.deliverable_gain) < 0.25
+            assert round(abs(first.deliverable_gain - second.deliverable_gain), 6) <= 0.2
     for name in ("predicted_gain", "priced_gain"):
         assert np.mean([abs(getattr(x, name) - getattr(y, name)) for x, y in pairs]) <= 0.05
 

@@ -298,11 +298,12 @@ def test_a_crafted_set_that_passes_the_checks_pays_for_the_gain_that_its_model_i
     features, labels = VALIDATION
     draws = np.random.default_rng(0).random(len(labels))
 
-    share, cheapest = 0.0, None
-    for step in 0.5 ** np.arange(2, 10):  # Bisect for the most crafted labels that are still sold.
-        crafted_labels = np.where(draws < share + step, model.predict(features), labels)
-        if (valuation := value_crafted_task(market, features, crafted_labels)).lines:
-            share, cheapest = share + step, valuation
+    # The sale ends near a share of 0.27, and not monotonically, so a bisection can miss the end.
+    valuations = (
+        value_crafted_task(market, features, np.where(draws < x, model.predict(features), labels))
+        for x in np.arange(0.22, 0.32, 0.01)
+    )
+    cheapest = min((x for x in valuations if x.lines), key=lambda x: x.priced_gain)
 
     assert cheapest.validation_defect is None
     assert cheapest.price_cents > 2 * cheapest.priced_gain * TARIFF.cents_per_point
