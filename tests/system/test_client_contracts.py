@@ -172,7 +172,6 @@ def test_label_type_follows_the_latest_upload_and_changes_no_id(cluster, client)
     assert labels == ([0, 1], ["0", "1"], [0, 1])
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="rankings use a coarser estimate")
 def test_mlp_ranking_offers_the_gain_of_the_quote(cluster, client):
     task = create_buyer_task(cluster, client, model=ModelSpec("mlp", 16))
     sellers = client.rank_sellers(task).sellers

@@ -1,6 +1,7 @@
 """The reason of an empty quote, and the defect of a validation set, must be true."""
 
 from dataclasses import replace
+from operator import attrgetter
 
 import numpy as np
 import pytest
@@ -42,6 +43,20 @@ def test_named_mix_is_sold_if_one_of_its_sellers_has_an_offer():
             unsold_prices += list_solo_prices(market, valuator)
 
     assert set(unsold_prices) == {0}
+
+
+@pytest.mark.parametrize("model", [ModelSpec(), ModelSpec("mlp", hidden_units=64)])
+def test_ranking_states_the_offer_of_each_sellers_quote(model):
+    sellers = {f"c{index}": draw_records(4_000, 10 + index) for index in range(3)}
+    market = InProcessMarket(REFERENCE).add_sellers(**sellers)
+    task = TaskData(*draw_records(240, 3), *draw_records(1_000, 4), model)
+    get_offer = attrgetter("offered_gain", "offered_interval", "priced_gain", "price_cents")
+
+    ranking = market.create_valuator(task).rank_sellers(market.snapshot, list(sellers), Tariff())
+
+    quotes = [market.quote_task(task, [seller_id]) for seller_id in sellers]
+    assert all(quote.lines for quote in quotes)
+    assert list(map(get_offer, ranking)) == list(map(get_offer, quotes))
 
 
 def test_empty_search_has_priced_the_sellers_beyond_the_nearest(monkeypatch):

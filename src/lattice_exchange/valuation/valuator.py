@@ -58,7 +58,11 @@ class Valuator:
         tariff: Tariff,
         ownership: Ownership = NO_OWNERSHIP,
     ) -> list[Valuation]:
-        """Value each seller alone with the screening estimate, in the order of `seller_ids`."""
+        """Value each seller alone, in the order of `seller_ids`.
+
+        An offer equals that of a quote. `predicted_gain`, which orders a ranking, is the screening
+        estimate, so no unproven release raises a seller's rank.
+        """
         _require_listed(market, seller_ids)
         builder = OfferBuilder(self.session, market, tariff, ownership)
         return [
@@ -79,7 +83,7 @@ class Valuator:
         reasons = builder.find_ineligible_sellers(request.seller_ids)
         eligible = [profile for profile in profiles if profile.seller_id not in reasons]
         shares = builder.compute_shares(eligible)
-        offer = builder.build_offer(shares, is_final=is_final)
+        offer = builder.build_offer(shares, is_final=True)
         valuation = self._describe_offer(builder, offer)
         if offer and is_final:
             valuation = self._add_delivery(valuation, offer)
