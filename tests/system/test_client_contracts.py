@@ -219,8 +219,8 @@ def test_pages_say_which_sellers_and_estimate_a_gain_describes(task, quote, page
     assert "sold or not" in page.locator("section", has_text="Recall gain by class").inner_text()
 
     page.goto(f"/console/tasks/{task.task_id}?rank=true")
-    assert page.get_by_role("columnheader", name="Screening gain").count() == 1
-    assert page.get_by_role("columnheader", name="Offered gain").count() == 0
+    assert page.get_by_role("columnheader", name="Predicted gain").count() == 1
+    assert page.get_by_role("columnheader", name="Offered gain").count() == 1
 
 
 def test_refusal_shows_prices_and_a_transfer_links_only_to_parties(cluster, operator, quote, page):
