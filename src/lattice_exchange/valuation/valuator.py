@@ -214,7 +214,7 @@ def _add_omissions(
     unsold_ids = set(request.seller_ids) - {line.seller_id for line in valuation.lines}
     counts = Counter(sorted(reason for key, reason in reasons.items() if key in unsold_ids))
     counts += Counter({default_reason: len(unsold_ids) - counts.total()})
-    purchased_ids = builder.entitlement.profiles.keys()
+    purchased_ids = builder.entitlement.purchased_ids
     omitted = tuple(
         OmittedSeller(key, reasons.get(key, default_reason))
         for key in sorted(unsold_ids & purchased_ids if request.is_whole_market else unsold_ids)

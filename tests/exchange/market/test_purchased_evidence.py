@@ -15,6 +15,7 @@ from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.signatures import decode_document
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.valuation.pilots import fusion, planning
+from lattice_exchange.valuation.pricing import offers
 from tests.exchange.market import purchase_harness
 from tests.exchange.market.harness import BUYER_ID, NO_PILOTS, run_with_market
 from tests.exchange.market.purchase_harness import (
@@ -124,6 +125,28 @@ async def test_append_is_sold_by_its_seller_alone(market, monkeypatch):
     assert buyer.included_evidence[delivery.payment_id] == expected_evidence
     repeat = await buyer.request_quote(task, FIRST_ID, THIRD_ID)
     assert repeat.no_sale_reason == "already_purchased"
+
+
+@run_with_market()
+async def test_seller_that_replaced_its_purchased_segment_must_add_the_resale_gain(
+    market, monkeypatch
+):
+    first_classes = purchase_harness.SEGMENT_CLASSES[FIRST_ID][0]
+    monkeypatch.setitem(purchase_harness.SEGMENT_CLASSES, FIRST_ID, (first_classes, range(12)))
+    (seller,), buyer = await add_sellers(market, 1), market.buyer
+    task = await buyer.create_task()
+    delivery, _ = await buyer.purchase_sellers(task, FIRST_ID)
+    await append_segment(market, seller)
+    await publish_segments(market, seller, seller.segments[1:])
+    offer = await buyer.request_quote(task, FIRST_ID)
+    assert offer.lines
+    margin = offer.deliverable_gain - offer.free_gain
+    monkeypatch.setattr(offers, "_MIN_RESALE_GAIN", margin + 0.5)
+
+    quote = await buyer.request_quote(task, FIRST_ID)
+
+    assert quote.no_sale_reason == "already_purchased"
+    assert [seller.payment_id for seller in quote.omitted] == [delivery.payment_id]
 
 
 @run_with_market()

@@ -240,7 +240,7 @@ def _add_purchases(
     quote: Quote, purchases: Sequence[EarlierPurchase], sellers: list[PurchasedSeller]
 ) -> Quote:
     """Name the payments that the price of `quote` accounts for, and the evidence of `sellers`."""
-    payment_ids = {seller.seller_id: seller.payment_id for seller in sellers}
+    payment_ids = {x.seller_id: x.payment_id for purchase in purchases for x in purchase.sellers}
     return replace(
         quote,
         omitted=[replace(x, payment_id=payment_ids.get(x.seller_id)) for x in quote.omitted],

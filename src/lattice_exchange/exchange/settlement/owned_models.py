@@ -115,7 +115,9 @@ class OwnedModels:
         files = await self.market_cache.load_profile_files(sellers, snapshot)
         sellers = [seller for seller in sellers if seller.seller_id in files]
         gains = {x.payment_id: x.gain for x in purchases if x.gain is not None}
-        return Ownership(gains, ProfileFiles(files), find_extended_ids(sellers, offered)), sellers
+        extended_ids = find_extended_ids(sellers, offered)
+        replaced_ids = frozenset(seller.seller_id for seller in kept).difference(files)
+        return Ownership(gains, ProfileFiles(files), extended_ids, replaced_ids), sellers
 
     async def get_model_file(self, task: Task, payment_id: str) -> bytes:
         """Return the model of a delivered payment, with the label names of `task`."""

@@ -18,11 +18,13 @@ class Ownership:
         model_gains: The gain of each purchased model on the task, by payment ID, oldest first.
         profiles: By seller ID, the purchased evidence that the seller still lists.
         extended_ids: The sellers in `profiles` that also list evidence that was not purchased.
+        replaced_ids: The purchased sellers that list none of the purchased evidence any more.
     """
 
     model_gains: Mapping[str, float] = field(default_factory=dict)
     profiles: Mapping[str, SellerProfile] = field(default_factory=dict)
     extended_ids: Set[str] = frozenset()
+    replaced_ids: Set[str] = frozenset()
 
 
 NO_OWNERSHIP = Ownership()
@@ -35,6 +37,7 @@ class Entitlement:
     Attributes:
         profiles: The purchased evidence that every offer includes at no charge, by seller ID.
         extended_ids: See `Ownership`.
+        purchased_ids: All purchased sellers, also those without evidence in `profiles`.
         deliverable: The model from `profiles` alone.
         unpriced_gain: An offer is priced by its gain beyond this.
         operator_gain: The largest of any purchased seller. The buyer has paid its reserve.
@@ -43,6 +46,7 @@ class Entitlement:
     free_alternative: FreeAlternative
     profiles: dict[str, SellerProfile]
     extended_ids: Set[str]
+    purchased_ids: Set[str]
     deliverable: Fusion
     unpriced_gain: float
     operator_gain: float
@@ -62,6 +66,13 @@ def assess_entitlement(session: TaskSession, ownership: Ownership = NO_OWNERSHIP
     deliverable = session.fusion.fuse_sellers(profiles.values()) if profiles else ensemble
     operator_gain = max((profile.operator_gain for profile in profiles.values()), default=0.0)
     unpriced_gain = max(free.gain, deliverable.gain)
+    purchased_ids = profiles.keys() | ownership.replaced_ids
     return Entitlement(
-        free, profiles, ownership.extended_ids, deliverable, unpriced_gain, operator_gain
+        free,
+        profiles,
+        ownership.extended_ids,
+        purchased_ids,
+        deliverable,
+        unpriced_gain,
+        operator_gain,
     )

@@ -96,7 +96,7 @@ class OfferBuilder:
 
     def find_ineligible_sellers(self, seller_ids: Iterable[str]) -> dict[str, str]:
         """Return the reason for each of `seller_ids` that no offer can contain."""
-        summary, purchased_ids = self.market.summary, self.entitlement.profiles.keys()
+        summary, purchased_ids = self.market.summary, self.entitlement.purchased_ids
         named_ids = set(seller_ids)
         ids_by_reason = {
             "duplicate": set(summary.original_ids),
