@@ -152,6 +152,7 @@ class ReplicaMaintenance:
             await self._run_primary_step(members, voter_indexes)
         elif state == "SECONDARY":
             await self._restore_sync_source(status)
+            await self._abandon_silent_source(members.get(status["syncSourceId"]))
             if not self.is_voter:
                 await self._seek_admission(position)
             elif self.has_primary:
@@ -247,6 +248,11 @@ class ReplicaMaintenance:
         self._lacked_sync_source = lacks_sync_source and not is_persistent
         if is_persistent:
             await self._server.run_command("replSetSyncFrom", primaries[0])
+
+    async def _abandon_silent_source(self, source: BsonDocument | None) -> None:
+        """End the 20 s for which a secondary waits to connect to the source that it has chosen."""
+        if self.has_primary and source is not None and _is_silent(source):
+            await self._server.run_command("dropConnections", hostAndPort=[source["name"]])
 
     async def _seek_admission(self, durable_position: Position) -> None:
         if self._barrier is not None:

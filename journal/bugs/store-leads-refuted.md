@@ -1,0 +1,17 @@
+# Two suspicions about the store that no longer apply
+
+**Found by** an independent model that read release 0.2.0. Both were checked against the code and the model, and not with real processes.
+
+**A reused election term makes the driver reject the new primary.** An old disk had forgotten its vote, and could vote twice in one term.
+Each starter now stores [the highest term of any participant](old-disk-elects-excluded-replica.md), and one of a term's two voters has an intact disk. The invariant `unique_term` of
+`testing/recovery_model.py` checks it. After `force-recovery`, a term can recur; a node that then rejects the primary gives no wrong
+answer, and the manual requires its restart.
+
+**A replica that is too stale, or that does not crash, reaches [the loss after a quarantine](quarantined-disk-elects-excluded-replica.md).**
+Both causes of a quarantine run one function, and the fence is stored after it in either case. The model lets any step be omitted, so it covers
+the runs without a crash. It quarantines only damaged files, though. A quarantine of intact ones
+[did lose a spooled quote](quarantine-loses-spooled-quote.md).
+
+The other suspicions were bugs: [the `KeyError`](journal-statistics-key-error.md), [misjudged crashes](crash-cause-misjudged.md),
+[repeated elections](minority-of-nodes-deposes-primary.md), [`voting` too early](old-disk-in-read-quorum.md) and
+[a node that was not restarted](node-resumes-on-lost-catalogue.md).

@@ -1,0 +1,41 @@
+# Writes stall behind a silent primary, or a paused SQLite writer
+
+**Found by** the project's own [fault tests](../replica-failover.md). Only the first of these three stalls is fixed.
+
+## A secondary chooses a silent source
+
+**How it showed.** With replication held by a fail point while the primary was paused, the next write took 20 s in 6 of 10 trials,
+30 s in 3, and under 3 s in one. (Eight of those ran with the first, ineffective attempt below.)
+
+**Cause.** The secondary asks its candidate for a log entry, and acknowledges nothing meanwhile. The two durations
+fit MongoDB's timeouts of 20 s for a new connection, and 30 s for a request on an open one.
+
+| Attempt on the waiting secondary | Result |
+| --- | --- |
+| `replSetSyncFrom` the new primary | Still 20 s, in 2 of 2 trials |
+| `replSetMaintenance` on and off | Still 20 s, in 2 of 2 |
+| `replSetStepUp` | The election fails, in 2 of 2 |
+| `dropConnections`, when the status shows no source | No effect: the status already names the candidate |
+| `dropConnections` to a silent source | Ends the wait of 20 s, and not that of 30 s |
+
+**Fix.** A secondary's supervisor drops the connections to a silent source once there is a new primary. Of 22 trials, 19 then took under 3 s, and 3 took 30 s.
+
+Restarting the server would end the other wait. But every start is untrusted, and needs two other voters or a round with the silent replica.
+
+**Tests.** `test_secondary_stops_connecting_only_to_a_silent_source`, without processes.
+`test_write_commits_if_the_primary_goes_silent_while_a_source_is_chosen` remains an expected failure.
+
+**Cost.** One command in each supervisor step while the source is silent.
+
+## A paused SQLite writer
+
+**Cause.** The lock is the kernel's, and ends only with its process. SQLite does not check it again before the commit.
+
+**Attempt.** A second process took the lock over by deleting the `-shm` file, and committed. The holder then resumed and committed too.
+Both reported success, and the second process's row was gone, in 3 of 3 trials.
+
+A separate writer process can be paused just as well. Killing the holder is safe for the data, but would end
+another node, or an operator's restore, because it is slow. Taking a lock away needs a server that can refuse its former holder,
+which is what the replicated store is.
+
+**Test.** `test_write_commits_while_another_sqlite_writer_is_paused` remains an expected failure.
