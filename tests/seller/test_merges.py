@@ -348,3 +348,58 @@ def test_no_bfloat16_copy_escapes_an_erasure(state):
     )
 
     assert (report.unmatched_count, report.remaining_count) == (0, 0)
+
+
+@pytest.mark.parametrize("erased_id", [0, 50, 98])
+@pytest.mark.parametrize("keeps_erased_rows", [False, True])
+def test_renumbered_export_erases_no_other_patient(state, erased_id, keeps_erased_rows):
+    patients = np.arange(200) // 2
+    add_selection(state, np.arange(200), patients=patients)
+    erase_selection(state, patient_ids=[str(erased_id)])
+    indices = np.flatnonzero((patients != erased_id) | keeps_erased_rows)
+    renumbered_ids = np.arange(len(indices)) // 2 - keeps_erased_rows
+
+    with pytest.raises(LatticeError, match="erased patient"):
+        add_selection(state, indices, patients=renumbered_ids)
+
+    assert len(list_stored_indices(state, 200)) == 198
+
+
+@pytest.mark.parametrize(("merges_patients", "expected_indices"), [(True, [2]), (False, [1, 2])])
+def test_clinic_decides_whether_a_stored_patient_is_an_erased_one(
+    state, merges_patients, expected_indices
+):
+    add_selection(state, [0, 1], patients=["P-12", "P-21"])
+    erase_selection(state, patient_ids=["P-12"])
+    with pytest.raises(LatticeError, match=r"erased patient.*data row 1"):
+        add_selection(state, [1, 2], patients=["P-12", "C"])
+
+    add_selection(state, [1, 2], {"merges_patients": merges_patients}, patients=["P-12", "C"])
+
+    assert list_stored_indices(state) == expected_indices
+
+
+def test_corrected_id_completes_an_erasure_that_matched_nothing(state):
+    add_selection(state, [0, 1], patients=["typo", "B"])
+    erase_selection(state, patient_ids=["A"])
+
+    add_selection(state, [0, 1], patients=["A", "B"])
+
+    assert list_stored_indices(state) == [1]
+
+
+def test_renumbered_record_ids_erase_no_other_record(state):
+    add_selection(state, [0, 1, 2], record_id=[1, 2, 3])
+    erase_selection(state, record_ids=["2"])
+
+    with pytest.raises(LatticeError, match=r"data row 2 .* ID of an erased record"):
+        add_selection(state, [0, 2], record_id=[1, 2])
+
+    assert list_stored_indices(state) == [0, 2]
+
+
+def test_id_is_corrected_by_an_export_that_omits_an_erased_record(state):
+    add_selection(state, [0, 1, 2], patients=["typo", "typo", "B"])
+    erase_selection(state, [0])
+
+    assert add_selection(state, [1, 2], patients=["A", "B"]).linked_count == 1

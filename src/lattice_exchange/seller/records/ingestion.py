@@ -18,6 +18,7 @@ from lattice_exchange.seller.records.matching import (
     find_new_identities,
     match_records,
     require_distinct_record_ids,
+    require_unerased_record_ids,
 )
 from lattice_exchange.seller.records.projection import ExactProjection
 from lattice_exchange.seller.records.record_index import (
@@ -164,7 +165,9 @@ class _Ingestion:
         require_distinct_record_ids(identities)
         self.report = FileReport(len(self._records.labels))
         self._batch = self._create_batch()
-        units, corrected_ids = self._link_patients()
+        require_unerased_record_ids(identities, self._matches, self._index.identities)
+        old_units, erased_ids = self._index.metadata["patient"].copy(), self._list_erased_ids()
+        units, corrected_ids = self._link_patients(old_units)
         has_new_forms = patient_links.confirm_patients(
             self._index, identities["patient"], self._matches
         )
@@ -179,6 +182,8 @@ class _Ingestion:
         has_new_forms |= self._add_identities()
         if self._matches.is_known.any() and identities["patient"].any():
             patient_links.reassign_identities(self._index, identities, corrected_ids)
+        if options.merges_patients is None and identities["patient"].any():
+            patient_links.require_no_linked_erasure(self._index, old_units, identities, erased_ids)
         changed_count, report = self._erase_linked_records() + self._correct_labels(), self.report
         has_links = report.linked_count > 0 or has_new_forms
         # An update must not show whether a label differed, or whether a new ID was an erased one.
@@ -282,10 +287,14 @@ class _Ingestion:
             max_records_per_patient=limit if has_patients else None,
         )
 
-    def _link_patients(self) -> tuple[Keys, Keys]:
+    def _list_erased_ids(self) -> Keys:
+        """Return the erased patient IDs under which the node has seen a record."""
+        erased_ids = self._index.list_erased_patients()
+        return erased_ids[find_first_indices(erased_ids, self._index.identities["patient"]) >= 0]
+
+    def _link_patients(self, old_units: Keys) -> tuple[Keys, Keys]:
         """Return the unit of each row, and the stored patient IDs that the file corrects."""
         index, matches, patients = self._index, self._matches, self._records.identities["patient"]
-        old_units = index.metadata["patient"].copy()
         if self._options.merges_patients is False and patients.any():
             patients[:] = np.where(matches.patients != NO_PATIENT, matches.patients, patients)
         if self._options.merges_patients is None and (

@@ -150,6 +150,25 @@ def require_distinct_record_ids(identities: Entries) -> None:
         )
 
 
+def require_unerased_record_ids(identities: Entries, matches: Matches, known: Entries) -> None:
+    """Raise `invalid_file` if a stored record's ID is replaced by that of an erased record."""
+    if not identities["record_id"].any():
+        return
+    has_id = known["record_id"] != NO_RECORD_ID
+    # An erased ID that matched nothing is its own fingerprint.
+    is_erased = (known["row_index"] == ERASED_ROW) & (known["fingerprint"] != known["record_id"])
+    is_refused = np.isin(identities["record_id"], known["record_id"][has_id & is_erased])
+    is_refused &= np.isin(
+        matches.row_indices, known["row_index"][has_id & (known["row_index"] >= 0)]
+    )
+    if is_refused.any():
+        raise build_file_error(
+            f"data row {is_refused.argmax() + 1} is stored under another record ID, and now has "
+            "the ID of an erased record: use IDs that are unique across all files, or remove the "
+            "column. If both IDs name one image, `erase` the stored one first"
+        )
+
+
 def find_new_identities(identities: Entries, matches: Matches, known: Entries) -> BoolArray:
     """Return which `identities` of a matched file add tokens, a patient ID or a record ID."""
     keys, known_keys = (

@@ -8,6 +8,7 @@ from lattice_exchange.protocol.arrays import BoolArray, IntArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.seller.records.matching import Matches
 from lattice_exchange.seller.records.record_index import (
+    ERASED_ROW,
     NO_BUDGET,
     NO_LABEL,
     NO_PATIENT,
@@ -171,6 +172,10 @@ def require_reexport(
         or shown_count > _CUMULATIVE_SHARE * (index.metadata["label"] != NO_LABEL).sum()
     ):
         is_absent = find_first_indices(known["fingerprint"], file_identities["fingerprint"]) < 0
+        # An export is expected to omit the erased records of a patient who remains.
+        is_absent &= (known["row_index"] != ERASED_ROW) | np.isin(
+            known["patient"], index.list_erased_patients()
+        )
         doubtful_ids = np.intersect1d(corrected_ids, known["patient"][is_absent])
     if (is_refused := np.isin(matches.patients, doubtful_ids)).any():
         raise LatticeError(
@@ -178,6 +183,50 @@ def require_reexport(
             f"{is_refused.sum()} rows, first data row {is_refused.argmax() + 1}, are stored under "
             "another patient ID, of which the file has nothing else: pass --merge-patients if that "
             "ID was corrected, or --keep-patients if two patients share the image",
+        )
+
+
+def require_no_linked_erasure(
+    index: RecordIndex, old_units: Keys, file_identities: Entries, old_erased_ids: Keys
+) -> None:
+    """Refuse a file whose links would erase the stored records of a patient who was not erased.
+
+    One link is accepted: an ID that the file lacks becomes an erased ID that had no record. That
+    completes an erasure which had missed a mistyped ID.
+
+    Args:
+        index: Has the file's links and identities.
+        old_units: Each earlier row's unit before the file.
+        old_erased_ids: The erased patient IDs that had a record before the file.
+    """
+    known, erased_ids = index.identities, index.list_erased_patients()
+    if not len(erased_ids):
+        return
+    owners = look_up(erased_ids, index.patients["patient"], index.patients["owner"], erased_ids)
+    established_ids = erased_ids[np.isin(owners, owners[np.isin(erased_ids, old_erased_ids)])]
+    stored = known[["row_index", "fingerprint"]][
+        (known["row_index"] >= 0) & (known["row_index"] < len(old_units))
+    ]
+
+    def select_records_of(patients: Keys) -> BoolArray:
+        fingerprints = known["fingerprint"][np.isin(known["patient"], patients)]
+        return find_first_indices(stored["fingerprint"], fingerprints) >= 0
+
+    units = old_units[stored["row_index"]]
+    is_still_named = np.isin(units, index.find_units(file_identities["patient"]))
+    is_refused = select_records_of(erased_ids) & is_still_named & ~np.isin(units, erased_ids)
+    is_refused |= select_records_of(established_ids)
+    is_refused &= (units != NO_PATIENT) & ~np.isin(units, old_erased_ids)
+    if is_refused.any():
+        is_shown = np.isin(file_identities["fingerprint"], stored["fingerprint"][is_refused])
+        is_shown |= ~is_shown.any() & np.isin(file_identities["patient"], erased_ids)
+        raise LatticeError(
+            ErrorCode.INVALID_REQUEST,
+            f"the file would erase {len(np.unique(stored['row_index'][is_refused]))} stored "
+            "records of other patients, because it links them to an erased patient, first in "
+            f"data row {is_shown.argmax() + 1}. If its patients were renumbered or an ID is "
+            "mistyped, correct the file. Otherwise pass --merge-patients to erase those records, "
+            "or --keep-patients to leave stored records with their patients",
         )
 
 
