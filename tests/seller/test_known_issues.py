@@ -3,7 +3,6 @@
 import numpy as np
 import pytest
 
-from tests.exchange.market.harness import run_with_market
 from tests.seller.harness import add_new_records, add_selection, build_open_request, erase_selection
 from tests.seller.test_migration import open_migrated_state
 
@@ -79,15 +78,3 @@ def test_small_class_loses_its_weight_when_it_is_erased(node, gateway):
         clinic.wait_for_listing(300)
 
     assert gateway.list_credited_counts() < credited_counts
-
-
-@expect_failure("the prior is refitted only when the market grows")
-@run_with_market()
-async def test_withdrawn_sketch_leaves_the_market_prior(market):
-    seller, _ = [await market.add_listed_seller() for _ in range(2)]
-    cache = market.nodes[0].market_cache
-    sample_id = (await cache.refresh_snapshot()).prior.sample_id
-
-    await seller.publish_segments(())
-
-    assert (await cache.refresh_snapshot()).prior.sample_id != sample_id

@@ -65,9 +65,6 @@ def test_interval_allows_for_the_outdated_sketch(quotes):
     assert quote.gain_interval[0] < -10 < first_quote.gain_interval[0]
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="the segment's outdated sketch outweighs new pilots"
-)
 def test_quote_follows_the_erasure_of_most_of_a_segment(quotes):
     first_quote, _, quote = quotes
 

@@ -240,3 +240,18 @@ async def test_segment_with_the_rows_of_an_earlier_one_is_not_credited(market):
     status = await market.get_status(seller)
     assert (status.segment_count, status.copied_segment_count) == (2, 1)
     assert await wait_for_pilot_ids(market, seller) == pilot_ids == tuple(seller.opened_sessions)
+
+
+@run_with_market()
+async def test_erasing_much_of_one_class_is_a_large_erasure(market):
+    seller, evidence = await market.add_listed_seller(), market.nodes[0].evidence
+    earlier_id = await append_segment(seller)
+    first, appended = seller.segments
+    erased_count = int(0.39 * appended.version.header.tested_counts[1])
+    seller.segments = [first, await asyncio.to_thread(appended.erase_rows, [], (0, erased_count))]
+    await seller.send_request(messages.SegmentUpdate(seller.segments[1].update))
+
+    commitment_id = await seller.publish_segments(seller.segments)
+
+    assert evidence.get_row_count(commitment_id) > 0.8 * evidence.get_row_count(earlier_id)
+    assert evidence.has_large_erasure(earlier_id, commitment_id)

@@ -18,6 +18,7 @@ from lattice_exchange.protocol.api_operator import PartyUpdate
 from lattice_exchange.protocol.api_quotes import PurchasedSeller
 from lattice_exchange.protocol.seller_messages import Policy
 from tests.exchange.market.harness import BUYER_ID, NO_PILOTS, run_with_market, wait_until
+from tests.exchange.market.test_listings import append_segment
 
 
 def count_jobs(node, crashing_name=None):
@@ -81,7 +82,7 @@ async def test_a_replaced_commitment_rebuilds_one_profile_and_deletes_the_old_fi
     old_path = Path((await node.market_cache.refresh_snapshot()).profiles["seller-0"].file)
     counts = count_jobs(node)
 
-    commitment_id = await sellers[0].enroll_table()
+    commitment_id = await append_segment(sellers[0])
     snapshot = await node.market_cache.refresh_snapshot()
     gc.collect()
 
@@ -161,7 +162,7 @@ async def test_a_reissue_runs_no_job_and_keeps_every_file(market):
 
 
 async def replace_shared_table(market):
-    """Replace a table once all nodes share profiles. Return the nodes, its owner first."""
+    """Extend a table once all nodes share profiles. Return the nodes, its owner first."""
     seller = await market.add_listed_seller()
     for node in market.nodes:
         await node.market_cache.refresh_snapshot()
@@ -171,7 +172,7 @@ async def replace_shared_table(market):
             {len(x.presence.rank_nodes(key, version)) for x in market.nodes} == {len(market.nodes)}
         )
     )
-    await seller.enroll_table()
+    await append_segment(seller)
     urls = market.nodes[0].presence.rank_nodes(key)
     return sorted(market.nodes, key=lambda node: urls.index(node.config.gateway_url))
 

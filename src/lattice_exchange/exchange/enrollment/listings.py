@@ -18,7 +18,7 @@ from lattice_exchange.exchange.audits import reports
 from lattice_exchange.exchange.audits.locks import delist_if_locked, is_locked
 from lattice_exchange.exchange.background import Clock
 from lattice_exchange.exchange.market import market_jobs
-from lattice_exchange.exchange.market.evidence import CommitmentEntry, EvidenceStore
+from lattice_exchange.exchange.market.evidence import CommitmentEntry, EvidenceStore, SegmentClasses
 from lattice_exchange.exchange.market.market_cache import MarketCache
 from lattice_exchange.exchange.market_config import MarketConfig
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
@@ -123,15 +123,19 @@ class ListingService:
         credited = [version for version in versions if version.segment_id not in copied_ids]
         if not (row_count := sum(version.credited_row_count for version in credited)):
             raise RefusedError(RefusalCode.INVALID_REQUEST)
+        erased_counts = tuple(
+            (item.segment_id, item.erased_counts) for item in credited if any(item.erased_counts)
+        )
         return CommitmentEntry(
             commitment_id=secrets.token_hex(32),  # A restored store must not repeat a lost ID.
             segments=segments,
             row_count=row_count,
             copied_segment_ids=copied_ids,
-            erased_counts=tuple(
-                (item.segment_id, item.erased_counts)
+            erased_counts=erased_counts,
+            segment_classes=tuple(
+                SegmentClasses(item.segment_id, item.header.class_ids, item.header.tested_counts)
                 for item in credited
-                if any(item.erased_counts)
+                if erased_counts
             ),
         )
 

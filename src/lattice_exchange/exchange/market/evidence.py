@@ -3,12 +3,12 @@
 Each is stored once, never changes, and is then announced in a numbered log, so one scan past the
 last known record tells a node what is new. Sketches are keyed by segment. A pilot names the table
 ID of the segments that it trained on, and is evidence for each commitment that has all of them
-and has erased at most `MAX_ERASED_SHARE` of their rows since.
+and has made no large erasure from them since.
 """
 
 import asyncio
 import hashlib
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 from itertools import dropwhile
 from typing import Literal
@@ -36,6 +36,8 @@ PilotKind = Literal["solo", "joint", "outcome", "training_job"]
 LOG_PREFIX = "evidence/log/"
 # A table that has grown still matches a copy of at least this share of its rows.
 _MIN_COPIED_SHARE = 1 / 3
+# A class outdates evidence beyond both. The noise of an erased count stays below the row count.
+_MAX_ERASED_CLASS_SHARE, _MAX_ERASED_CLASS_ROW_COUNT = 1 / 3, 250
 _MAX_RECORD_ENTRY_COUNT = 256
 _BACKOFF_SECONDS = (0.02, 1.0)
 
@@ -67,6 +69,14 @@ class PilotEntry(msgspec.Struct, frozen=True, tag="pilot"):
     result_hash: str = ""
 
 
+class SegmentClasses(msgspec.Struct, frozen=True):
+    """The `ManifestHeader` fields that a segment's erased counts refer to."""
+
+    segment_id: str
+    class_ids: tuple[int, ...]
+    tested_counts: tuple[int, ...]
+
+
 class CommitmentEntry(msgspec.Struct, frozen=True, tag="commitment"):
     """The segment versions that a commitment ID names, oldest first.
 
@@ -74,6 +84,8 @@ class CommitmentEntry(msgspec.Struct, frozen=True, tag="commitment"):
         row_count: The credited size.
         copied_segment_ids: The segments that repeat earlier ones. They have no size or weight.
         erased_counts: The ID and `SegmentVersion.erased_counts` of each segment that has any.
+        segment_classes: Those of each credited segment, if there are `erased_counts`. Release 0.2.0
+            stored none.
     """
 
     commitment_id: str
@@ -82,6 +94,7 @@ class CommitmentEntry(msgspec.Struct, frozen=True, tag="commitment"):
     copied_segment_ids: tuple[str, ...] = ()
     erased_counts: tuple[tuple[str, tuple[int, ...]], ...] = ()
     format_version: int = 2
+    segment_classes: tuple[SegmentClasses, ...] = ()
 
     @property
     def segment_ids(self) -> list[str]:
@@ -188,19 +201,34 @@ class EvidenceStore:
                 break
         return self._segment_sequences[segment_id]
 
-    def compute_erased_share(self, earlier_id: str, commitment_id: str) -> float:
-        """Return the share of the rows of `earlier_id` that `commitment_id` has erased since."""
+    def has_large_erasure(self, earlier_id: str, commitment_id: str) -> bool:
+        """Return whether `commitment_id` has erased much of `earlier_id`, or of one of its classes.
+
+        A class that is wholly erased does not count, because a profile ignores it.
+        """
         earlier, later = map(self._estimate_erased_rows, (earlier_id, commitment_id))
         segment_ids = self.get_segment_ids(earlier_id)
         erased_count = sum(later.get(key, 0) - earlier.get(key, 0) for key in segment_ids)
-        return erased_count / max(self.get_row_count(earlier_id), 1)
+        if erased_count > MAX_ERASED_SHARE * max(self.get_row_count(earlier_id), 1):
+            return True
+        commitment = self.find_commitment(commitment_id)
+        classes = commitment.segment_classes if commitment else ()
+        classes = tuple(item for item in classes if item.segment_id in segment_ids)
+        counts, remaining_counts = (
+            self._count_class_rows(key, classes) for key in (earlier_id, commitment_id)
+        )
+        return any(
+            erased_count > max(_MAX_ERASED_CLASS_SHARE * counts[label], _MAX_ERASED_CLASS_ROW_COUNT)
+            for label, erased_count in (counts - remaining_counts).items()
+            if erased_count < counts[label]
+        )
 
     def is_pilot_outdated(self, pilot_id: str, commitment_id: str) -> bool:
         """Return whether `commitment_id` has erased too many of the rows of an ended pilot."""
         if (entry := self._pilots.get(pilot_id)) is None or not entry.commitment_ids:
             return False
         earlier_id = entry.listed_commitment_id or entry.commitment_ids[0]
-        return self.compute_erased_share(earlier_id, commitment_id) > MAX_ERASED_SHARE
+        return self.has_large_erasure(earlier_id, commitment_id)
 
     def get_pilot_entry(self, pilot_id: str) -> PilotEntry | None:
         """Return the log entry of `pilot_id`, or None if that pilot has not ended."""
@@ -356,6 +384,18 @@ class EvidenceStore:
         enrolled_count = sum(map(self.get_row_count, commitment.credited_segment_ids))
         factor = (enrolled_count - commitment.row_count) / sum(counts.values())
         return {key: factor * count for key, count in counts.items()}
+
+    def _count_class_rows(
+        self, commitment_id: str, segments: Iterable[SegmentClasses]
+    ) -> Counter[int]:
+        """Return the tested rows that a commitment retains of `segments`, by class ID."""
+        commitment, counts = self.find_commitment(commitment_id), Counter[int]()
+        erased_counts = dict(commitment.erased_counts if commitment else ())
+        for item in segments:
+            erased = erased_counts.get(item.segment_id) or [0] * len(item.class_ids)
+            for index, label in enumerate(item.class_ids):
+                counts[label] += max(item.tested_counts[index] - erased[index], 0)
+        return counts
 
     def _collect_segment_ids(self, commitment_ids: Iterable[str]) -> set[str]:
         return {key for item in commitment_ids for key in self.get_segment_ids(item)}

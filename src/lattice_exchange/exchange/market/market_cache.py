@@ -44,10 +44,15 @@ _MAX_PURCHASED_PROFILE_COUNT = 512
 
 
 class _PriorSample(msgspec.Struct, frozen=True):
-    """The commitments that the prior is fitted on. It is stored so that all nodes quote alike."""
+    """The commitments that the prior is fitted on. It is stored so that all nodes quote alike.
+
+    Attributes:
+        catalogue_version: That of the catalogue in which all their segments were listed.
+    """
 
     commitment_ids: tuple[str, ...] = ()
     format_version: int = 1
+    catalogue_version: int = 0
 
 
 class MarketCache:
@@ -80,7 +85,6 @@ class MarketCache:
         self._context_file: CacheFile | None = None
         self._context_lock = asyncio.Lock()
         self._prior: LazyPrior | None = None
-        self._is_prior_final = False
         self._profiles: dict[str, CachedProfile] = {}
         self._purchased_profiles: LRUCache[tuple[object, ...], CachedProfile] = LRUCache(
             _MAX_PURCHASED_PROFILE_COUNT
@@ -186,13 +190,10 @@ class MarketCache:
         return self.snapshot
 
     async def _update_prior(self, catalogue: Catalogue) -> LazyPrior:
-        if self._prior is not None and self._is_prior_final:
-            return self._prior
         commitment_ids = (await self._select_prior_sample(catalogue)).commitment_ids
         sample_id = hashlib.sha256(repr(commitment_ids).encode()).hexdigest()
         if self._prior is None or self._prior.sample_id != sample_id:
             self._prior = self._create_prior(sample_id, commitment_ids)
-        self._is_prior_final = _PRIOR_REFIT_GROWTH * len(commitment_ids) >= _MAX_PRIOR_SAMPLE_SIZE
         return self._prior
 
     def _create_prior(self, sample_id: str, commitment_ids: tuple[str, ...]) -> LazyPrior:
@@ -264,16 +265,29 @@ class MarketCache:
             profile.file.set_retained(False)
 
     async def _select_prior_sample(self, catalogue: Catalogue) -> _PriorSample:
-        """Return the stored sample, replacing it by a larger one if the market has grown."""
+        """Return the stored sample, without ended segments, or a larger one after growth."""
         listings = sorted(catalogue.listings.values(), key=lambda item: item.listing_sequence)
         proposal = _PriorSample(
-            tuple(item.commitment_id for item in listings[:_MAX_PRIOR_SAMPLE_SIZE])
+            tuple(item.commitment_id for item in listings[:_MAX_PRIOR_SAMPLE_SIZE]),
+            catalogue_version=catalogue.version,
         )
+        get_segment_ids = self._evidence.get_segment_ids
+        listed_ids = {key for item in listings for key in get_segment_ids(item.commitment_id)}
 
         def choose_sample(stored: _PriorSample | None) -> _PriorSample:
             stored_size = len(stored.commitment_ids) if stored else 0
             has_grown = len(proposal.commitment_ids) > _PRIOR_REFIT_GROWTH * stored_size
-            return proposal if has_grown or stored is None else stored
+            if stored is not None and stored.catalogue_version > catalogue.version:
+                return stored
+            if has_grown or stored is None:
+                return proposal
+            # The rest is not refilled, so that one seller cannot cause refit after refit.
+            kept_ids = tuple(
+                key for key in stored.commitment_ids if listed_ids.issuperset(get_segment_ids(key))
+            )
+            if len(kept_ids) == stored_size:
+                return stored
+            return _PriorSample(kept_ids, catalogue_version=catalogue.version)
 
         stored = await self._store.get_object(_PRIOR_SAMPLE_KEY, _PriorSample)
         if stored is not None and choose_sample(stored) is stored:

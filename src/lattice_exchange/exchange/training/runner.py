@@ -35,7 +35,6 @@ from lattice_exchange.store.base import Fence, Store, StoreError
 from lattice_exchange.store.leases import LeaseManager
 from lattice_exchange.valuation.pilots import coordinator as pilots
 from lattice_exchange.valuation.pilots.planning import PilotCandidate
-from lattice_exchange.valuation.types import MAX_ERASED_SHARE
 
 _LEASE_SECONDS = 4.0
 _RETRY_DELAY_SECONDS = 0.5
@@ -192,8 +191,8 @@ class PilotRunner:
         """A small erasure is ignored, so that a later generation never has the smaller size."""
         table_id = job.plan.participants[0].commitment_id
         listed_id = job.listed_commitment_id or table_id
-        is_small = self.evidence.compute_erased_share(table_id, listed_id) <= MAX_ERASED_SHARE
-        return await self.evidence.get_sketch(table_id if is_small else listed_id)
+        is_large = self.evidence.has_large_erasure(table_id, listed_id)
+        return await self.evidence.get_sketch(listed_id if is_large else table_id)
 
     async def _initialize_plan(self, job: PilotJob) -> pilots.PilotPlan:
         plan, sketch, earlier_results = job.plan, None, []

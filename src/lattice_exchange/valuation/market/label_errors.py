@@ -27,11 +27,12 @@ class ErrorRates(NamedTuple):
 def estimate_error_rates(pilots: SellerPilots) -> ErrorRates | None:
     """Return the lowest rates of any of `pilots`, or None if none has label counts."""
     counts = (pilot.label_counts for pilot in pilots.get_models().values())
-    rates = [_read_histogram(histogram) for histogram in counts if histogram is not None]
+    rates = [read_histogram(histogram) for histogram in counts if histogram is not None]
     return ErrorRates(*np.min(rates, axis=0).tolist()) if rates else None
 
 
-def _read_histogram(histogram: LabelCounts) -> ErrorRates:
+def read_histogram(histogram: LabelCounts) -> ErrorRates:
+    """Return the rates of the pilot that `histogram` was counted for."""
     # Without the threshold, the positive noise of empty cells would count as errors.
     counts = np.maximum(histogram.decode_counts().astype(float) - histogram.noise_deviation / 2, 0)
     row_counts, error_counts = counts.sum(axis=1), counts[:, 1:].sum(axis=1)

@@ -14,7 +14,12 @@ from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.specs import ModelKind
 from lattice_exchange.valuation.market.label_errors import ErrorRates, estimate_error_rates
 from lattice_exchange.valuation.market.synthetic_table import QuantizedTable, draw_synthetic_table
-from lattice_exchange.valuation.market.teachers import Teacher, build_teachers, measure_error_rate
+from lattice_exchange.valuation.market.teachers import (
+    Teacher,
+    build_pilot_teachers,
+    build_teachers,
+    measure_error_rate,
+)
 from lattice_exchange.valuation.pilots.consistency import compute_share_error
 from lattice_exchange.valuation.pilots.coordinator import PilotResult
 from lattice_exchange.valuation.pilots.models import (
@@ -37,7 +42,7 @@ from lattice_exchange.valuation.statistics.sketch import (
     measure_saturation,
 )
 from lattice_exchange.valuation.statistics.surrogate import train_surrogate
-from lattice_exchange.valuation.types import ReleasedSketch
+from lattice_exchange.valuation.types import MAX_ERASED_SHARE, ReleasedSketch
 
 _MIN_LOGIT_RANGE = 0.01
 # In units of the row norm's bound. Between them, a shift towards zero rules out a larger scale.
@@ -121,6 +126,14 @@ def build_seller_profile(
     solo_results = [result for result in pilots if result.seller_ids == (seller_id,)]
     seller_pilots = _remove_constant_pilots(build_seller_pilots(solo_results), moments.means)
     teachers = build_teachers(moments, weights, seller_pilots)
+    error_rates = estimate_error_rates(seller_pilots)
+    sketch_error_rate = measure_error_rate(teachers["logistic_regression"], moments)
+    if (
+        sketch.erased_share > MAX_ERASED_SHARE
+        and error_rates is not None
+        and (pilot_teachers := build_pilot_teachers(moments, weights, seller_pilots))
+    ):
+        teachers, sketch_error_rate = pilot_teachers, error_rates.overall
     sketch_model = train_sketch_model(context, noisy)
     linear_models = [sketch_model, *filter(None, [seller_pilots.linear])]
     class_row_counts = sketch.counts.astype(np.float64)
@@ -138,14 +151,14 @@ def build_seller_profile(
         sketch_noise=float(moments.shares @ np.sqrt(noisy.covariance_variances)),
         erased_share=sketch.erased_share,
         saturated_share=_compute_saturated_share(context, [x for _, x in segments] or [sketch]),
-        sketch_error_rate=measure_error_rate(teachers["logistic_regression"], moments),
+        sketch_error_rate=sketch_error_rate,
         embedding=embed_moments(moments),
         density=SiteDensity.from_moments(moments),
         teachers=teachers,
         synthetic_table=draw_synthetic_table(
             moments, class_row_counts, teachers["logistic_regression"]
         ),
-        error_rates=estimate_error_rates(seller_pilots),
+        error_rates=error_rates,
         operator_gain=measure_operator_gain(context, linear_models, moments.counts),
         pilot_share_errors={
             kind: compute_share_error(moments, pilot.architecture, pilot.parameters)

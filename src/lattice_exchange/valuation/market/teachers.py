@@ -6,19 +6,22 @@ towards frequent classes. Rows drawn from the sketch restore the temperature and
 
 import math
 from dataclasses import dataclass
+from typing import Self
 
 import numpy as np
 
 from lattice_exchange.models.column_blocks import BlockedRows, FixedPointRows
-from lattice_exchange.models.full_width import FullWidthModel
+from lattice_exchange.models.full_width import FullWidthModel, linearize_model
 from lattice_exchange.models.network import (
     Architecture,
+    InputRows,
     compute_softmax,
     split_layers,
 )
 from lattice_exchange.models.stacking import fit_stack
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.protocol.specs import ModelKind
+from lattice_exchange.valuation.market.label_errors import read_histogram
 from lattice_exchange.valuation.pilots.models import SellerPilots
 from lattice_exchange.valuation.statistics.gaussian import draw_fixed_rows, sample_systematically
 from lattice_exchange.valuation.statistics.moments import ClassMoments
@@ -34,6 +37,10 @@ _HALF_SHARE_ROW_COUNT = 300
 # Gaussians understate an MLP's accuracy, so its scale is the geometric mean of theirs and this.
 _TYPICAL_MLP_SCALE = 0.7
 _MIN_SCALE = 1e-3
+# With a valid sketch, the linear pilot's error rates rarely exceed the sketch model's by more.
+_MAX_ERROR_RATE_EXCESS = 0.07
+_ERROR_RATE_NOISE = 0.05
+_MAX_LOGIT_DEVIATION, _BISECTION_COUNT, _INTERCEPT_UPDATE_COUNT = 10.0, 10, 8
 
 
 @dataclass(frozen=True)
@@ -69,16 +76,9 @@ def build_teachers(
     Args:
         sketch_weights: The logistic model of `moments`, of shape (class_count, dimension + 1).
     """
-    class_count, dimension = moments.means.shape
-    labels = sample_systematically(moments.counts, _SAMPLE_ROW_COUNT)
-    offsets = np.where(moments.counts > 0, 0, _ABSENT_CLASS_LOGIT).astype(np.float32)[:, None]
-    rows = BlockedRows.from_rows(draw_fixed_rows(moments, labels))
-    sample = _SketchSample(rows, labels, moments.shares, offsets)
-    linear = FullWidthModel(
-        Architecture(dimension, 0, class_count),
-        sketch_weights.T.ravel(),
-        np.zeros((0, class_count), np.float32),
-    )
+    sample = _SketchSample.from_moments(moments)
+    offsets = sample.class_offsets
+    linear = _build_linear_model(sketch_weights)
     if pilots.linear is not None:
         pilot = sample.normalize_model(pilots.linear, _LINEAR_PILOT_SHARE)
         sketch = sample.normalize_model(linear, 1 - _LINEAR_PILOT_SHARE)
@@ -98,6 +98,39 @@ def build_teachers(
     return {"logistic_regression": Teacher((linear,), offsets), "mlp": Teacher(mlp_models, offsets)}
 
 
+def build_pilot_teachers(
+    moments: ClassMoments, sketch_weights: FloatArray, pilots: SellerPilots
+) -> dict[ModelKind, Teacher] | None:
+    """Return teachers that ignore the labels of an outdated sketch, if the listed rows refute it.
+
+    The linear pilot starts from the sketch. If the listed rows differ, it either errs on them or
+    moves away from the sketch. The teachers then follow the better pilot, at its error rate.
+    """
+    linear_pilot, mlp_pilot = pilots.linear, pilots.mlp
+    if linear_pilot is None or linear_pilot.label_counts is None:
+        return None
+    sample = _SketchSample.from_moments(moments)
+    sketch_rate, moved_rate = (
+        measure_error_rate(Teacher((model,), sample.class_offsets), moments)
+        for model in (_build_linear_model(sketch_weights), linear_pilot)
+    )
+    error_rate, pilot = read_histogram(linear_pilot.label_counts).overall, linear_pilot
+    if max(error_rate, moved_rate) <= sketch_rate + _MAX_ERROR_RATE_EXCESS:
+        return None
+    if mlp_pilot is not None and mlp_pilot.label_counts is not None:
+        mlp_rate = read_histogram(mlp_pilot.label_counts).overall
+        # At about equal rates, the MLP pilot has kept less of its start.
+        if mlp_rate < error_rate + _ERROR_RATE_NOISE:
+            error_rate, pilot = mlp_rate, mlp_pilot
+    inputs = draw_fixed_rows(moments, sample.labels)
+    linear = linearize_model(pilot, InputRows(inputs, inputs[:, :0]))
+    models: dict[ModelKind, FullWidthModel] = {"logistic_regression": linear, "mlp": pilot}
+    return {
+        kind: Teacher((sample.match_error_rate(model, error_rate),), sample.class_offsets)
+        for kind, model in models.items()
+    }
+
+
 def measure_error_rate(teacher: Teacher, moments: ClassMoments) -> float:
     """Return the error rate of `teacher` on rows drawn from `moments`."""
     labels = sample_systematically(moments.counts, _SAMPLE_ROW_COUNT)
@@ -113,6 +146,28 @@ class _SketchSample:
     labels: IntArray
     class_shares: FloatArray
     class_offsets: FloatArray
+
+    @classmethod
+    def from_moments(cls, moments: ClassMoments) -> Self:
+        labels = sample_systematically(moments.counts, _SAMPLE_ROW_COUNT)
+        offsets = np.where(moments.counts > 0, 0, _ABSENT_CLASS_LOGIT).astype(np.float32)[:, None]
+        rows = BlockedRows.from_rows(draw_fixed_rows(moments, labels))
+        return cls(rows, labels, moments.shares, offsets)
+
+    def match_error_rate(self, model: FullWidthModel, error_rate: float) -> FullWidthModel:
+        """Scale `model` to expect `error_rate` and the class shares. It reads no row's label."""
+        logits, scale = self._standardize_logits(model)
+        log_shares = np.log(self.class_shares + 1e-9)
+        intercepts, lower, upper = log_shares, _MIN_SCALE, _MAX_LOGIT_DEVIATION
+        for _ in range(_BISECTION_COUNT):
+            deviation = (lower + upper) / 2
+            for _ in range(_INTERCEPT_UPDATE_COUNT):
+                offsets = intercepts[:, None] + self.class_offsets
+                probabilities = compute_softmax((deviation * logits + offsets).astype(np.float32))
+                intercepts = intercepts + log_shares - np.log(probabilities.mean(axis=1) + 1e-9)
+            is_confident = probabilities.max(axis=0).mean() > 1 - error_rate
+            lower, upper = (lower, deviation) if is_confident else (deviation, upper)
+        return self.scale_model(model, deviation * scale, intercepts)
 
     def scale_model(
         self, model: FullWidthModel, scale: float, intercepts: FloatArray | float = 0.0
@@ -140,6 +195,15 @@ class _SketchSample:
         logits = _compute_logits(self.scale_model(model, 1), self.rows)
         scale = 1 / math.sqrt(self.class_shares @ logits.var(axis=1, dtype=np.float64) + 1e-2)
         return logits * np.float32(scale), scale
+
+
+def _build_linear_model(weights: FloatArray) -> FullWidthModel:
+    class_count, dimension = len(weights), weights.shape[1] - 1
+    return FullWidthModel(
+        Architecture(dimension, 0, class_count),
+        weights.T.ravel(),
+        np.zeros((0, class_count), np.float32),
+    )
 
 
 def _compute_logits(model: FullWidthModel, rows: BlockedRows) -> FloatArray:
