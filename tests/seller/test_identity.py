@@ -60,6 +60,48 @@ def test_rounded_export_gets_no_budget_and_erases_the_stored_records(state, tmp_
         add_selection(state, [3, 4], features=FEATURES[[3, 4]].astype(np.float16))
 
 
+def fix_fingerprint_key(state):
+    with state.edit_settings() as settings:
+        settings.fingerprint_key = bytes(32)
+
+
+@pytest.mark.parametrize("is_first_file_rounded", [False, True])
+def test_export_that_is_rounded_by_under_1_percent_stores_nothing_again(
+    state, is_first_file_rounded
+):
+    fix_fingerprint_key(state)
+    exports = [FEATURES, (FEATURES * 50).round() / 50]  # They differ by 0.6%.
+    first, second = exports[::-1] if is_first_file_rounded else exports
+    add_selection(state, np.arange(2_000), features=first[:2_000])
+    erase_selection(state, sources=[write_selection(state, range(1_000), features=first[:1_000])])
+
+    report = add_selection(state, np.arange(3_000), features=second)
+
+    assert (report.erased_count, report.known_count, report.record_count) == (1_000, 1_000, 1_000)
+
+
+def test_coarsely_rounded_export_is_refused_only_if_it_has_known_records(state):
+    fix_fingerprint_key(state)
+    add_selection(state, np.arange(1_000))
+    erase_selection(state, np.arange(1_000))
+    rounded = FEATURES.round(1)
+
+    with pytest.raises(LatticeError, match="export more decimals"):
+        add_selection(state, np.arange(2_000), features=rounded[:2_000])
+
+    for stop in (2_000, 3_000):
+        report = add_selection(state, np.arange(1_000, stop), features=rounded[1_000:stop])
+        assert report.record_count == 1_000
+
+
+def test_similar_records_stay_distinct(state):
+    fix_fingerprint_key(state)
+    similar = FEATURES[:1_000] + np.random.default_rng(0).normal(scale=0.2, size=(1_000, 16))
+    add_selection(state, np.arange(1_000))
+
+    assert add_selection(state, np.arange(1_000), features=similar).record_count == 1_000
+
+
 def test_rounded_copy_in_the_same_file_is_a_duplicate(state):
     features = np.concatenate([FEATURES[:100], FEATURES[:100].round(5)])
 

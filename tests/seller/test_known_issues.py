@@ -3,7 +3,13 @@
 import numpy as np
 import pytest
 
-from tests.seller.harness import add_new_records, add_selection, build_open_request, erase_selection
+from tests.seller.harness import (
+    FEATURES,
+    add_new_records,
+    add_selection,
+    build_open_request,
+    erase_selection,
+)
 from tests.seller.test_migration import open_migrated_state
 
 
@@ -33,6 +39,15 @@ def test_upgrade_completes_an_erasure_of_format_1(tmp_path):
 
     with open_migrated_state(tmp_path / "data", [first, second]) as state:
         assert erase_selection(state, patient_ids=["erased"], is_dry_run=True).erased_count == 0
+
+
+@expect_failure("neighboring cells are searched only for the records of earlier files")
+def test_coarsely_rounded_copy_in_the_same_file_is_a_duplicate(state):
+    features = np.concatenate([FEATURES, (FEATURES * 40).round() / 40])  # They differ by 0.7%.
+
+    report = add_selection(state, np.arange(6_000) % 3_000, features=features)
+
+    assert report.record_count == 3_000
 
 
 @expect_failure("nothing outside the machine has seen the erasure")

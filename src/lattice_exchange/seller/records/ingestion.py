@@ -41,6 +41,7 @@ from lattice_exchange.seller.records.record_store import (
 from lattice_exchange.seller.records.recovery import commit_index, open_store_for_writing
 from lattice_exchange.seller.records.segment_store import find_segment_rows
 from lattice_exchange.seller.records.source_file import SourceFile, read_records
+from lattice_exchange.seller.records.token_probes import require_sufficient_precision
 from lattice_exchange.seller.records.undo import ChangeRecorder
 from lattice_exchange.seller.records.unit_counts import recount_units
 from lattice_exchange.seller.state.accountant import Accountant
@@ -162,6 +163,9 @@ class _Ingestion:
             self._records, self._index, store.map_rows(), has_exact_ids=options.has_exact_ids
         )
         identities = self._records.identities
+        require_sufficient_precision(
+            self._records.nearby_tokens, self._matches.is_known, self._records.rounding_error
+        )
         require_distinct_record_ids(identities)
         self.report = FileReport(len(self._records.labels))
         self._batch = self._create_batch()

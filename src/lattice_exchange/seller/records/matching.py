@@ -28,6 +28,7 @@ from lattice_exchange.seller.records.record_index import (
 from lattice_exchange.seller.records.record_store import Rows
 from lattice_exchange.seller.records.source_file import FileRecords
 from lattice_exchange.seller.records.spellings import assign_keys
+from lattice_exchange.seller.records.token_probes import select_agreeing_tokens
 
 # A rounded export changes few entries of a table row, so some group of its columns stays equal.
 _MAX_COLUMN_GROUP_COUNT = 8
@@ -93,6 +94,9 @@ def match_records(
     is_certain = entry_indices >= 0
     for tokens in records.other_tokens:
         has_common_token |= _match_tokens(entry_indices, tokens, records, known, stored_rows)
+    if records.nearby_tokens.any():
+        tokens = select_agreeing_tokens(records.nearby_tokens, known, records.rounding_error)
+        _match_tokens(entry_indices, tokens, records, known, stored_rows)
     _match_table_rows(entry_indices, records.rows, known, stored_rows, has_common_token)
     _separate_false_copies(entry_indices, is_certain, identities, known)
     has_known_features = entry_indices >= 0
@@ -269,7 +273,7 @@ def _match_tokens(
         verify_pairs = partial(_verify_token_matches, queries, records, known, stored_rows)
         if is_by_patient:
             queries, keys = combine_keys(queries, patients), combine_keys(keys, known["patient"])
-        indices = np.flatnonzero(entry_indices < 0)
+        indices = np.flatnonzero((entry_indices < 0) & (tokens[:, column] != 0))
         entry_indices[indices] = _find_verified_indices(queries, keys, indices, verify_pairs)
         open_queries = queries[entry_indices < 0]
         candidates = np.flatnonzero(

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
+from itertools import compress
 from pathlib import Path
 
 import numpy as np
@@ -28,7 +29,12 @@ from lattice_exchange.seller.records.record_index import (
 )
 from lattice_exchange.seller.records.record_store import RecordStore, Rows
 from lattice_exchange.seller.records.spellings import IdHasher, SpelledIds, find_keys
-from lattice_exchange.seller.records.tokens import TokenHasher, update_token_scalings
+from lattice_exchange.seller.records.token_probes import TokenProber
+from lattice_exchange.seller.records.tokens import (
+    TokenHasher,
+    select_similar_scalings,
+    update_token_scalings,
+)
 
 RECORD_ID_COLUMN = "record_id"
 # Duplicates and surplus records of a patient are dropped, so a file may exceed a table's limit.
@@ -72,6 +78,8 @@ class FileRecords:
     Attributes:
         ids: The file's ID columns. Their keys in `identities` start as those of `find_keys`.
         other_tokens: The tokens under each of the node's scalings but the file's own.
+        nearby_tokens: See `TokenProber.find_nearby_tokens`. Empty if the node knows no record.
+        rounding_error: See `TokenHasher.estimate_rounding_error`. It is the largest of all blocks.
         summary: Empty if the labels were not read.
     """
 
@@ -80,6 +88,8 @@ class FileRecords:
     identities: Entries
     ids: dict[IdRole, SpelledIds]
     other_tokens: list[Keys]
+    nearby_tokens: Keys
+    rounding_error: float
     summary: FeatureSummary
 
 
@@ -93,18 +103,27 @@ def read_records(
     hashers: list[TokenHasher] = []
     id_hashers: dict[IdRole, IdHasher] = {}
     summary = FeatureSummary(schema.input_width)
+    nearby_bytes, rounding_error, prober = bytearray(), 0.0, None
     for block in source.read_blocks(schema):
         if not hashers:
             scalings = index.token_scalings if len(index.identities) else index.token_scalings[:0]
             index.token_scalings = update_token_scalings(scalings, block.features)
             hashers = [TokenHasher(key, scaling) for scaling in index.token_scalings]
+            if len(index.identities):
+                is_similar = select_similar_scalings(index.token_scalings)
+                prober = TokenProber(index.identities, list(compress(hashers, is_similar)))
         if reads_labels:
             offset = block.first_row_index
             labels = encode_labels(block.labels, schema.class_names, first_row_index=offset)
             label_bytes += labels.astype(np.int8).tobytes()
             summary.add_block(block.features, labels)
         row_bytes += projection.quantize_features(block.features).tobytes()
-        identity_bytes += _identify_records(block, hashers[0], key).tobytes()
+        entries = _identify_records(block, hashers[0], key)
+        identity_bytes += entries.tobytes()
+        if prober is not None:
+            nearby_bytes += prober.find_nearby_tokens(block.features, entries["tokens"]).tobytes()
+            error = hashers[0].estimate_rounding_error(block.features)
+            rounding_error = max(rounding_error, error)
         if tokens := [
             hasher.compute_tokens(block.features, covers_bfloat16=True) for hasher in hashers[1:]
         ]:
@@ -127,6 +146,8 @@ def read_records(
         identities,
         ids,
         list(np.frombuffer(token_bytes, np.uint64).reshape(token_shape).swapaxes(0, 1)),
+        np.frombuffer(nearby_bytes, np.uint64).reshape(-1, TOKEN_COUNT),
+        rounding_error,
         summary,
     )
 

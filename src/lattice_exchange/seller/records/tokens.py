@@ -27,6 +27,8 @@ _MAX_OFFSET_DEVIATIONS = 2
 _MAX_ROUNDED_OFFSET = 4
 _OUTLIER_LIMIT = 8.0
 _BLOCK_ROW_COUNT = 1024
+_PROBED_BOUNDARY_COUNT = 6
+_MAX_ROUNDED_DECIMAL_COUNT = 6
 
 
 def fit_token_scaling(features: FloatArray) -> NDArray[np.float64]:
@@ -63,6 +65,14 @@ def update_token_scalings(
     if min(distortions, default=np.inf) > 1 and len(scalings) < _MAX_SCALING_COUNT:
         return np.stack([fitted, *scalings])
     return scalings[np.argsort(np.maximum(distortions, 1), kind="stable")]
+
+
+def select_similar_scalings(scalings: NDArray[np.float64]) -> list[bool]:
+    """Return which `scalings` tell records apart about as well as the first."""
+    return [
+        _measure_distortion(add_outlier_limits(scaling[:2]), scalings[0]) <= 1
+        for scaling in scalings
+    ]
 
 
 def add_outlier_limits(
@@ -129,7 +139,43 @@ class TokenHasher:
             )
         return np.concatenate(blocks)
 
+    def compute_probes(self, features: FloatArray) -> Keys:
+        """Return the tokens of each row's cell and its neighbors, by token, row and neighbor.
+
+        The neighbors lie beyond each subset of the `_PROBED_BOUNDARY_COUNT` nearest boundaries.
+        """
+        coordinates = self._compute_coordinates(features, 0, TOKEN_COUNT)
+        offsets = coordinates - np.floor(coordinates) - 0.5
+        nearest = np.argsort(-np.abs(offsets), axis=2)[:, :, :_PROBED_BOUNDARY_COUNT]
+        signs = np.where(np.take_along_axis(offsets, nearest, axis=2) < 0, -1, 1).view(np.uint64)
+        own_digests = self._compute_digests(coordinates, 0, TOKEN_COUNT)
+        digests = np.empty((TOKEN_COUNT, len(features), 2**_PROBED_BOUNDARY_COUNT, 2), "<u8")
+        for word in range(2):
+            steps = signs * self._coefficients[np.arange(TOKEN_COUNT)[:, None], word, nearest]
+            sums = own_digests[None, :, :, word]
+            for step in np.moveaxis(steps, 2, 0):
+                sums = np.concatenate([sums, sums + step])
+            digests[..., word] = sums.T
+        return self._encrypt_digests(digests)
+
+    def estimate_rounding_error(self, features: FloatArray) -> float:
+        """Return the relative error of a typical row if all values have few decimals, or 0."""
+        for decimal_count in range(_MAX_ROUNDED_DECIMAL_COUNT + 1):
+            rounded = features.astype(np.float64).round(decimal_count).astype(features.dtype)
+            if np.array_equal(rounded, features):
+                norms = np.linalg.norm((features - self._offsets) / self._scales, axis=1)
+                error = 10.0**-decimal_count / np.sqrt(12) * np.linalg.norm(1 / self._scales)
+                # Integers are taken for counts, which are exact.
+                return float(error / max(np.median(norms), error)) if decimal_count else 0.0
+        return 0.0
+
     def _hash_block(self, features: FloatArray, start_token: int, stop_token: int) -> Keys:
+        coordinates = self._compute_coordinates(features, start_token, stop_token)
+        return self._encrypt_digests(self._compute_digests(coordinates, start_token, stop_token))
+
+    def _compute_coordinates(
+        self, features: FloatArray, start_token: int, stop_token: int
+    ) -> FloatArray:
         span = slice(start_token * _PROJECTIONS_PER_TOKEN, stop_token * _PROJECTIONS_PER_TOKEN)
         centered = (features - self._offsets) / self._scales
         if np.abs(centered).max() > self._outlier_limit:
@@ -137,14 +183,19 @@ class TokenHasher:
         norms = np.maximum(np.linalg.norm(centered, axis=1, keepdims=True), np.finfo(float).tiny)
         # The direction and the logarithm of the norm both change by the relative rounding error.
         coordinates = np.hstack([centered / norms, np.log(norms)]) @ self._projections[:, span]
-        cells = np.floor(coordinates + self._shifts[span]).astype(np.int64).view(np.uint64)
-        cells = cells.reshape(len(features), -1, _PROJECTIONS_PER_TOKEN)
-        digests = np.einsum(
-            "itp,twp->itw", cells, self._coefficients[start_token:stop_token]
-        ).astype("<u8")
+        shifted: FloatArray = coordinates + self._shifts[span]
+        return shifted.reshape(len(features), -1, _PROJECTIONS_PER_TOKEN)
+
+    def _compute_digests(self, coordinates: FloatArray, start_token: int, stop_token: int) -> Keys:
+        cells = np.floor(coordinates).astype(np.int64).view(np.uint64)
+        coefficients = self._coefficients[start_token:stop_token]
+        digests: Keys = np.einsum("itp,twp->itw", cells, coefficients).astype("<u8")
+        return digests
+
+    def _encrypt_digests(self, digests: Keys) -> Keys:
         # Lattice reduction could invert the linear digests. Half of each encrypted one is one-way.
         encrypted = np.frombuffer(self._cipher.encryptor().update(digests.tobytes()), "<u8")
-        tokens: Keys = encrypted[::2].reshape(len(features), -1) | np.uint64(1)
+        tokens: Keys = encrypted[::2].reshape(digests.shape[:-1]) | np.uint64(1)
         return tokens
 
 

@@ -1,0 +1,36 @@
+# A rounded export stored erased records again
+
+**Found by** an independent model tester of the clinic's commands and readers.
+
+A CSV export of unit-norm features with three decimals changes a row by 0.5%. `add` stored 46 of 1,000 erased records again,
+and 236 of 5,000 stored ones a second time, with a second budget.
+
+**Cause.** A token is the cell of 24 projections. At 0.5% a record leaves each cell half of the time, and all six 3% of the time.
+The earlier measurements stopped at four decimals.
+
+**Fix.** Stored tokens cannot change, and an erased record has nothing else. So a row that has no known token also looks up the
+64 cells beyond its six nearest boundaries, for each token. That would also match distinct records a few percent apart, so two
+tokens must name one record. One is enough if 90% of the file's nearby rows have two, as only in a re-export.
+
+Rows stored again, of 50,000 Gaussian rows of 64 features of which half were erased (one run each):
+
+| Distance | Before | Two tokens | With the rule for re-exports |
+| --- | --- | --- | --- |
+| 0.3% | 176 | 0 | 0 |
+| 0.5% | 1,511 | 0 | 0 |
+| 1% | 13,156 | 47 | 6 |
+| 2% | 39,399 | 14,649 | 14,835 |
+| 3% | 47,842 | 41,878 | 42,216 |
+| 5% | 49,945 | 49,897 | 49,906 |
+
+Beyond 1% nothing tells a copy from a similar record. If the file's decimals imply such an error, and at least 3 and 1% of
+its new rows have a nearby token, `add` refuses it.
+
+**Tests.** `test_export_that_is_rounded_by_under_1_percent_stores_nothing_again`,
+`test_coarsely_rounded_export_is_refused_only_if_it_has_known_records`.
+
+**Cost.** Checking 500,000 new rows against 500,000 known ones takes 31 s instead of 6 s (one run on a busy machine). A first
+file and an unchanged re-export probe nothing. More distinct records at 1 to 3% count as one.
+
+**Open.** Copies within one file are compared only by their own tokens. Probing them would need a second pass over every first
+file. That was not tried.
