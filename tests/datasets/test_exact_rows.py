@@ -298,3 +298,83 @@ def test_title_of_column_numbers_and_fractional_row_names_are_no_data(tmp_path):
     text = ",".join(map(str, range(1, WIDTH + 2))) + "\n" + frame.to_csv(index_label=False)
 
     assert_equal_rows(read_text(tmp_path, text), frame)
+
+
+def build_lines(first_name, delimiter=","):
+    frame = build_frame(patient_id=[f"P{index}" for index in range(40)], image_id="a.jpg")
+    frame = frame[[first_name, *frame.columns.drop(first_name)]]
+    return frame, frame.to_csv(index=False, sep=delimiter).splitlines()
+
+
+@pytest.mark.parametrize("first_name", ["patient_id", "image_id", "label", "f0"])
+@pytest.mark.parametrize("delimiter", [",", " "])
+@pytest.mark.parametrize("row_index", [0, 7])
+def test_row_that_is_commented_out_is_skipped(tmp_path, first_name, delimiter, row_index):
+    frame, lines = build_lines(first_name, delimiter)
+    lines[row_index + 1] = f"# {lines[row_index + 1]}"
+
+    assert_equal_rows(read_text(tmp_path, "\n".join(lines)), frame.drop(index=row_index))
+
+
+def test_row_that_may_be_commented_out_is_refused(tmp_path):
+    _, lines = build_lines("patient_id")
+    lines[8] = f"#{lines[8]}"
+
+    with pytest.raises(LatticeError, match="data row 8 starts with '#'"):
+        read_text(tmp_path, "\n".join(lines))
+
+
+@pytest.mark.parametrize("comment", ["# exported", "#exported, 2024-03-01", "#checked" + "," * 14])
+@pytest.mark.parametrize("line_index", [1, 5])
+def test_comment_may_follow_the_header_or_have_a_date_or_padding(tmp_path, comment, line_index):
+    frame, lines = build_lines("patient_id")
+    lines.insert(line_index, comment)
+
+    assert_equal_rows(read_text(tmp_path, "\n".join(lines)), frame)
+
+
+def test_default_header_of_savetxt_is_read(tmp_path):
+    frame = build_frame()
+    np.savetxt(tmp_path / "table", frame, "%.9g", header=" ".join(frame))
+
+    assert_equal_rows(read_table(tmp_path / "table"), frame)
+
+
+def test_totals_row_is_refused(tmp_path):
+    frame = build_frame(label=[1] + [0] * 39)
+    frame.loc["Total"] = frame.sum().round(2)
+
+    with pytest.raises(LatticeError, match="data row 41 is the sum"):
+        read_text(tmp_path, frame.to_csv())
+
+
+def test_exponent_form_without_a_sign_is_refused_unless_the_column_has_all_digits():
+    frame = build_frame(3, patient_id=["4.1000007E7", "4.100001E7", "4e11"])
+
+    assert_equal_rows(read_table(frame), frame)
+    with pytest.raises(LatticeError, match=r"data row 1 .* may have lost digits"):
+        read_table(build_frame(2, patient_id=["4.10001E11", "4.10002E11"]))
+
+
+def test_parquet_page_with_a_wrong_checksum_is_refused(tmp_path):
+    frame, path = build_frame(), tmp_path / "table"
+    frame.to_parquet(path, write_page_checksum=True, compression=None, use_dictionary=False)
+    content = bytearray(path.read_bytes())
+    content[content.index(frame["f0"].to_numpy()[10:12].tobytes())] ^= 1
+    path.write_bytes(content)
+
+    with pytest.raises(LatticeError, match="corrupt"):
+        read_table(path)
+
+
+def test_missing_float_group_renames_no_other_group():
+    table = read_table((np.eye(3), [0, 1, 0], np.array([0, 1, np.nan])))
+
+    assert table.groups.tolist() == ["0", "1", "(missing)"]
+
+
+def test_scalar_field_beside_a_vector_field_is_no_feature(tmp_path):
+    rows = np.array([([1, 2], 0, 50)], [("features", "f4", 2), ("label", "i4"), ("age", "i4")])
+    np.save(tmp_path / "table.npy", rows)
+
+    assert read_table(tmp_path / "table.npy").features.tolist() == [[1, 2]]

@@ -168,7 +168,9 @@ def read_parquet_blocks(path: Path, columns: ColumnNames) -> Iterator[RawBlock]:
         text_paths = [item.path for item in metadata.schema if item.physical_type == "BYTE_ARRAY"]
         # A bounded buffer reads page by page, instead of loading each column of a row group.
         options = {"pre_buffer": False, "buffer_size": _PARQUET_BUFFER_BYTES}
-        with pq.ParquetFile(path, read_dictionary=text_paths, **options) as file:
+        with pq.ParquetFile(
+            path, read_dictionary=text_paths, page_checksum_verification=True, **options
+        ) as file:
             converter = BatchConverter(file.schema_arrow.names, columns)
             batch_size = limits.get_block_row_count(value_count // max(row_count, 1))
             completed_count = 0

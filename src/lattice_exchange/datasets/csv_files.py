@@ -7,10 +7,13 @@ import itertools
 import re
 from collections.abc import Iterable, Iterator
 from pathlib import Path
+from typing import Any
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.csv
+from numpy.typing import NDArray
 
 from lattice_exchange.datasets.arrow_tables import BatchConverter
 from lattice_exchange.datasets.columns import find_role_indices
@@ -30,6 +33,13 @@ _ENCODINGS_BY_MARK = {
     codecs.BOM_UTF16_LE: "utf_16",
     codecs.BOM_UTF16_BE: "utf_16",
 }
+_COMMENT_PATTERN = r"^#(\s|$)"
+_DATE_PATTERN = r"\d{1,4}([-/.])\d{1,2}\1\d{1,4}([ T]\d\d?(:\d\d){1,2})?"
+# A missing value, or a spreadsheet's error value.
+_NO_VALUE_PATTERN = r"^(|NA|#N/A|#[A-Z/0]+[!?])$"
+# With this many rows and features, no record is that close to the sum of the others by chance.
+_MIN_TOTALS_SIZE = 6
+_MAX_TOTALS_ERROR = 0.02
 
 
 def read_csv_blocks(path: Path, columns: ColumnNames) -> Iterator[RawBlock]:
@@ -41,7 +51,10 @@ def read_csv_blocks(path: Path, columns: ColumnNames) -> Iterator[RawBlock]:
     # Blocks are measured after transcoding to UTF-8.
     block_bytes = MAX_LINE_BYTES * (2 if encoding == "utf_16" else 1)
     row_count, role_indices = 0, set(find_role_indices(layout.names, columns).values())
-    for block_count, batch in enumerate(_parse_batches(path, encoding, layout), 1):
+    batches, totals = _parse_batches(path, encoding, layout), _TotalsRowCheck()
+    if not layout.starts_with_free_text:
+        batches = _refuse_ambiguous_comments(batches)
+    for block_count, batch in enumerate(batches, 1):
         progress = (min(block_count * block_bytes, text_bytes), text_bytes)
         for start in range(0, batch.num_rows, MAX_BLOCK_ROW_COUNT):
             rows = batch.slice(start, MAX_BLOCK_ROW_COUNT)
@@ -54,6 +67,43 @@ def read_csv_blocks(path: Path, columns: ColumnNames) -> Iterator[RawBlock]:
                 _require_single_encoding(block, row_count)
             row_count += rows.num_rows
             yield block
+            totals.add_rows(block.features)
+    totals.require_no_totals_row(row_count)
+
+
+class _TotalsRowCheck:
+    """Recognizes a last row that holds the sum of each feature column."""
+
+    def __init__(self) -> None:
+        self._sums = self._last_row = np.zeros(1)
+
+    def add_rows(self, features: NDArray[Any]) -> None:
+        self._sums, self._last_row = self._sums + features.sum(axis=0), features[-1]
+
+    def require_no_totals_row(self, row_count: int) -> None:
+        error = np.linalg.norm(self._sums - 2 * self._last_row)
+        is_testable = min(row_count, int(np.count_nonzero(self._last_row))) >= _MIN_TOTALS_SIZE
+        if is_testable and error < _MAX_TOTALS_ERROR * np.linalg.norm(self._last_row):
+            raise build_file_error(f"data row {row_count} is the sum of the rows above: remove it")
+
+
+def _refuse_ambiguous_comments(batches: Iterator[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
+    """Refuse a first column in which only some values start with "#", as in `#P7` among `P8`."""
+    row_count, first_indices = 0, dict[bool, int]()
+    for batch in batches:
+        is_marked = pc.starts_with(batch.column(0), "#")
+        is_value = pc.invert(pc.match_substring_regex(batch.column(0), _NO_VALUE_PATTERN))
+        for key in (False, True):
+            index = pc.index(pc.and_(pc.equal(is_marked, key), is_value), True).as_py()
+            if index >= 0:
+                first_indices.setdefault(key, row_count + index)
+        if len(first_indices) == 2:
+            raise build_file_error(
+                f"data row {first_indices[True] + 1} starts with '#' and other rows do not, so it "
+                "may be a comment: add a space after '#' if it is, or else put another column first"
+            )
+        row_count += batch.num_rows
+        yield batch
 
 
 def _require_closed_quotes(
@@ -112,7 +162,8 @@ def _parse_batches(path: Path, encoding: str, layout: Layout) -> Iterator[pa.Rec
                 ),
                 pyarrow.csv.ConvertOptions(column_types=dict.fromkeys(field_names, pa.string())),
             )
-            yield from map(_remove_empty_rows, batches)
+            for batch in batches:
+                yield _remove_rows_without_data(batch, layout)
     except (pa.ArrowException, UnicodeError):
         # Arrow's own message quotes the row.
         problems.append(
@@ -164,7 +215,11 @@ def _is_utf8(blocks: Iterable[bytes]) -> bool:
 
 def _is_comment(line: str, layout: Layout) -> bool:
     """Return whether `line` is a comment, and not a malformed row whose ID starts with "#"."""
+    if re.match(_COMMENT_PATTERN, line) and not layout.starts_with_free_text:
+        return True
     first_cell, _, other_cells = line.partition(layout.delimiter)
+    if not re.search(r"\d", first_cell):
+        other_cells = re.sub(_DATE_PATTERN, "", other_cells)
     number_count = len(re.findall(r"\d[\d.]*", other_cells))
     has_id = re.fullmatch(r"#\S+", first_cell.strip())
     is_row = number_count > 0 and (has_id or 2 * number_count >= layout.number_count)
@@ -176,10 +231,19 @@ def _remove_padded_quotes(cells: pa.Array) -> pa.Array:
     return pc.replace_substring_regex(cells, r'^ +"([^"]*)" *$', r"\1")
 
 
-def _remove_empty_rows(batch: pa.RecordBatch) -> pa.RecordBatch:
+def _remove_rows_without_data(batch: pa.RecordBatch, layout: Layout) -> pa.RecordBatch:
+    """Remove the empty rows, and the comments that have as many fields as a data row."""
+
     def find_empty_cells(column: pa.Array) -> pa.Array:
         return pc.equal(pc.utf8_trim_whitespace(column), "")
 
-    if not pc.any(find_empty_cells(batch.column(0))).as_py():
+    first_cells = batch.column(0)
+    # "#12" without other cells is a truncated row.
+    is_title = pc.match_substring_regex(first_cells, r"^#(\s|\D*$|\S+\s)")
+    is_removed = pc.or_(find_empty_cells(first_cells), is_title)
+    if not pc.any(is_removed).as_py():
         return batch
-    return batch.filter(pc.invert(functools.reduce(pc.and_, map(find_empty_cells, batch.columns))))
+    is_removed = functools.reduce(pc.and_, map(find_empty_cells, batch.columns[1:]), is_removed)
+    if not layout.starts_with_free_text:
+        is_removed = pc.or_(is_removed, pc.match_substring_regex(first_cells, _COMMENT_PATTERN))
+    return batch.filter(pc.invert(is_removed))

@@ -30,13 +30,17 @@ Rows = list[list[str]]
 
 @dataclass(frozen=True)
 class Layout:
-    """Where the data starts, and how it is spelled. A row has up to `number_count` numbers."""
+    """Where the data starts, and how it is spelled. A row has up to `number_count` numbers.
+
+    A table `starts_with_free_text` if its first column is no feature, role, index or ID.
+    """
 
     delimiter: str
     names: list[str]
     header_line_count: int
     decimal_separator: DecimalSeparator
     number_count: int
+    starts_with_free_text: bool
 
 
 def find_layout(sample: str, columns: ColumnNames) -> Layout:
@@ -60,16 +64,28 @@ def find_layout(sample: str, columns: ColumnNames) -> Layout:
                 continue
             if any(spans_rows(name, delimiter, len(names), max_number_count) for name in names):
                 raise build_file_error("the header has an unclosed quote")
+            data_indices = [
+                later_index
+                for later_index in range(index + 1, len(rows))
+                if not rows[later_index][0].startswith("#")
+                or 2 * number_counts[later_index] >= max_number_count
+                or _is_longer_header(rows[later_index], names, columns)
+            ]
+            data_rows = [rows[data_index] for data_index in data_indices]
             if data_rows and _is_title(names, data_rows):
                 problems.append(
                     f"line {line_counts[index]} names a label column, but line "
-                    f"{line_counts[index + 1]} is not a row of numbers: remove any row between "
-                    "the header and the data"
+                    f"{line_counts[data_indices[0]]} is not a row of numbers: remove any row "
+                    "between the header and the data"
                 )
                 continue
+            data_rows = [cells for cells in data_rows if cells[0] != "#"]
             field_names = _align_names(names, data_rows, columns) if data_rows else names
             separator = _find_decimal_separator(field_names, data_rows, columns, delimiter)
-            return Layout(delimiter, field_names, line_counts[index], separator, max_number_count)
+            is_text = _starts_with_free_text(field_names, data_rows, columns)
+            return Layout(
+                delimiter, field_names, line_counts[index], separator, max_number_count, is_text
+            )
     problems.append(
         f"no header row above numeric data in the first {_MAX_HEADER_ROW_COUNT} rows; "
         + describe_missing_column("label", columns)
@@ -119,6 +135,16 @@ def _is_numbered_header(cells: list[str], next_rows: Rows, columns: ColumnNames)
     )
 
 
+def _is_longer_header(cells: list[str], names: list[str], columns: ColumnNames) -> bool:
+    return len(cells) >= len(names) and any(is_label_name(cell, columns) for cell in cells)
+
+
+def _starts_with_free_text(names: list[str], rows: Rows, columns: ColumnNames) -> bool:
+    role_indices = find_role_indices(names, columns)
+    is_candidate = 0 in list_feature_indices(names, role_indices, replace(columns, excluded=()))
+    return is_candidate and not _count_numbers([cells[0] for cells in rows])
+
+
 def _is_title(names: list[str], next_rows: Rows) -> bool:
     """Return whether `names`, which mentions a label name, is text above the real header."""
     usual_field_count = statistics.median(sum(map(bool, cells)) for cells in next_rows)
@@ -128,6 +154,8 @@ def _is_title(names: list[str], next_rows: Rows) -> bool:
 def _align_names(names: list[str], rows: Rows, columns: ColumnNames) -> list[str]:
     """Give the header one name for each field of the data `rows`."""
     field_count = len(rows[0])
+    if names[0] == "#" and len(names) == field_count + 1 and names[-1]:
+        return names[1:]  # numpy.savetxt separates its comment mark from the first name.
     if field_count != len(names) + 1:
         return names[:-1] if len(names) == field_count + 1 and not names[-1] else names
     # R writes row names without a header field; other writers end each row with a delimiter.

@@ -162,6 +162,8 @@ def _split_fields(rows: NDArray[Any], columns: ColumnNames, progress: tuple[int,
         for index in list_feature_indices(names, role_indices, columns)
         if rows.dtype[index].base.kind in "biuf"
     ]
+    # Beside a field of vectors, scalar fields are metadata.
+    numeric_indices = [i for i in numeric_indices if rows.dtype[i].shape] or numeric_indices
     field_names = [names[index] for index in sort_feature_indices(names, numeric_indices)]
     fields = [rows[name].reshape(len(rows), -1) for name in field_names]
     features = np.hstack(fields) if fields else np.empty((len(rows), 0))

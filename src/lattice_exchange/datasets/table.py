@@ -32,6 +32,7 @@ _MISSING_IDS = [
     for spell in (str, str.lower, str.upper, str.capitalize)
 ]
 _EXPONENT_FORM_PATTERN = re.compile(r"[+-]?\d(?:[.,](\d+))?[eE]\+(\d{1,3})")
+_UNSIGNED_EXPONENT_FORM_PATTERN = re.compile(r"\d[.,](\d+)[eE](\d{1,3})")
 # A float64 holds every integer of up to 15 digits, and a spreadsheet prints up to 11 in full.
 _MAX_EXACT_EXPONENT = 14
 _MAX_UNROUNDED_EXPONENT = 10
@@ -189,14 +190,19 @@ def _convert_categories(values: NDArray[Any], role: Role, first_row_index: int) 
     if is_float and role in ID_ROLES:
         is_rounded = np.abs(values) >= 2.0 ** (np.finfo(values.dtype).nmant + 1)
         _refuse_rounded_ids(np.flatnonzero(is_rounded).tolist(), role, first_row_index)
-    if is_float and ((np.abs(values) < np.float64(2**53)) & (values == np.trunc(values))).all():
+    if is_float and _find_integers(values).all():
         return values.astype(np.int64)
     if is_float and role in ID_ROLES:
         values = np.array([np.format_float_positional(value, trim="-") for value in values])
+    elif is_float:  # An integer is spelled as in a block that has only integers.
+        is_integer = _find_integers(values)
+        integers = np.where(is_integer, values, 0).astype(np.int64)
+        values = np.where(is_integer, integers.astype(str), values.astype(str))
     text = _convert_to_text(values, role)
     spellings: Sequence[str] = _MISSING_LABELS if role == "label" else _MISSING_CATEGORIES
     if role in ID_ROLES:
-        _refuse_rounded_ids(_find_rounded_ids(text), role, first_row_index)
+        rounded_indices = _find_rounded_ids(text) + _find_rounded_unsigned_ids(text)
+        _refuse_rounded_ids(rounded_indices, role, first_row_index)
         spellings = _MISSING_IDS
     is_missing: BoolArray = np.isin(text, spellings)
     if values.dtype.kind == "O":
@@ -209,6 +215,28 @@ def _convert_categories(values: NDArray[Any], role: Role, first_row_index: int) 
         ErrorCode.UNKNOWN_LABEL if role == "label" else ErrorCode.INVALID_REQUEST,
         f"data row {first_row_index + int(is_missing.argmax()) + 1} has no {role}",
     )
+
+
+def _find_integers(values: NDArray[Any]) -> BoolArray:
+    is_integer: BoolArray = (np.abs(values) < np.float64(2**53)) & (values == np.trunc(values))
+    return is_integer
+
+
+def _find_rounded_unsigned_ids(text: NDArray[np.str_]) -> list[int]:
+    """Return the indices of the IDs such as 4.10001E11, unless one of them has all its digits.
+
+    Java writes exact values in this form, and omits only their trailing zeros.
+    """
+    has_separator = (np.strings.find(text, ".") == 1) | (np.strings.find(text, ",") == 1)
+    matches = {
+        index: match
+        for index in np.flatnonzero(has_separator).tolist()
+        if (match := _UNSIGNED_EXPONENT_FORM_PATTERN.fullmatch(text[index]))
+    }
+    is_exact = any(int(match[2]) <= len(match[1]) for match in matches.values())
+    return [
+        i for i, match in matches.items() if not is_exact or int(match[2]) > _MAX_EXACT_EXPONENT
+    ]
 
 
 def _find_rounded_ids(text: NDArray[np.str_]) -> list[int]:

@@ -1,0 +1,19 @@
+# A commented CSV row was a record, and other misread files
+
+**Found by** an independent model tester of the clinic's commands and readers.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| `# P7,...` moved a stored record to patient `# P7`, so `erase --patient P7` left it | Only a row with a wrong field count could be a comment | `#` and a space start a comment. `#P7` among IDs without `#` is refused |
+| A comment below the header, with a date or padded with delimiters was refused, and so was `numpy.savetxt`'s header | The layout took comments for data, and a date for numbers | Both skip them |
+| A totals row was a record | Nothing checked | A last row within 2% of the sum of the others is refused |
+| IDs such as `4.10001E11` united patients | The check needed a plus sign | They are refused, unless one ID of the block has all its digits, as when Java writes exact doubles |
+| A Parquet page with a wrong checksum was read | Arrow verifies none by default | It is turned on |
+| One NaN split group `0` into `0` and `0.0` | Only a block without NaN was converted to integers | Each value is |
+| A scalar NPY field beside a vector field was a feature | Only the Arrow reader had that rule | Both have it |
+
+**Limit.** In a first column of free text, `# none` is a valid note, and the property test writes it. Such a row stays data.
+
+**Tests.** The last eight tests of `tests/datasets/test_exact_rows.py`, from `test_row_that_is_commented_out_is_skipped`.
+
+**Cost.** IDs that start with `#` and a space, or of which only some start with `#`, cannot be the first column of a CSV file.
