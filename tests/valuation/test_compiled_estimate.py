@@ -29,7 +29,7 @@ def labelled_classifiers(request):
     models = {name: np.float32(log_softmax(values, axis=0)) for name, values in models.items()}
     counts = SimpleNamespace(pooled=np.full(request.param, 1_000.0))
     influence = random.random(ROW_COUNT, np.float32)
-    return Classifiers("mlp", models, counts, influence, 0.0), np.sort(labels)
+    return Classifiers("mlp", models, counts, influence, 0.0, None, None), np.sort(labels)
 
 
 def test_row_statistics_equal_their_definitions(labelled_classifiers):

@@ -7,6 +7,11 @@ import pytest
 
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.simulation.sites import draw_buyer_site
+from lattice_exchange.valuation.estimation.class_shift import estimate_class_shift
+from lattice_exchange.valuation.estimation.classifiers import ClassifierBuilder
+from lattice_exchange.valuation.market.mix import Mix
+from lattice_exchange.valuation.result_cache import LocalResultCache
+from lattice_exchange.valuation.tasks.task import prepare_task
 from lattice_exchange.valuation.types import TaskData
 from testing.cheating.fabrication import Records, jitter_copies
 from testing.cheating.populations import Population
@@ -21,6 +26,7 @@ from testing.in_process_market import (
 MAX_MISS = 0.5
 
 draw_records = GaussianClasses().draw_records
+draw_binary_records = GaussianClasses(2, width=128, separation=0.1).draw_records
 REFERENCE = draw_records(600, 1)
 TASK = TaskData(*draw_records(200, 2), *draw_records(3_000, 3), ModelSpec())
 
@@ -78,42 +84,56 @@ def test_declared_duplicates_add_no_information_to_the_prediction():
     assert measure_interval_miss(quote.gain_interval, measure_task_gain(task, [records])) < MAX_MISS
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="AUROC is biased for a rare class")
-@pytest.mark.parametrize("classes", [[0], [1] + [0] * 70], ids=["absent", "rare"])
-def test_auroc_interval_holds_for_a_seller_with_few_positives(classes):
-    draw_binary_records = GaussianClasses(2, width=128, separation=0.1).draw_records
+def measure_rare_class_miss(records):
     train, validation = (
         draw_binary_records(row_count, seed, [1] + [0] * 49)
         for row_count, seed in ((1_000, 2), (10_000, 3))
     )
-
-    miss = measure_seller_miss(
-        draw_binary_records(20_000, 10, classes),
+    return measure_seller_miss(
+        records,
         TaskData(*train, *validation, ModelSpec(), "auroc"),
         reference=draw_binary_records(2_000, 1, [0, 0, 0, 1]),
     )
 
-    assert miss < MAX_MISS
+
+@pytest.mark.parametrize("classes", [[0], [1] + [0] * 70], ids=["absent", "rare"])
+def test_auroc_interval_holds_for_a_seller_with_few_positives(classes):
+    assert measure_rare_class_miss(draw_binary_records(20_000, 10, classes)) < MAX_MISS
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a shift by class widens no interval")
-def test_interval_holds_for_a_seller_whose_classes_come_from_different_cameras():
-    classes = GaussianClasses(10, width=128, separation=2 / 128**0.5)
+def test_auroc_interval_holds_for_a_seller_whose_few_positives_are_mislabelled():
+    features, labels = draw_binary_records(20_000, 10, [0])
+    labels[:200] = 1
+
+    assert measure_rare_class_miss(Records(features, labels)) < MAX_MISS
+
+
+def draw_camera_records(row_count, seed, select_cameras=lambda labels, cameras: cameras):
+    features, labels = GaussianClasses(10, 128, 2 / 128**0.5).draw_records(row_count, seed)
+    cameras = np.random.default_rng(seed + 99).integers(8, size=row_count)
     camera_offsets = 0.5 * np.random.default_rng(5).normal(size=(8, 128))
+    features += camera_offsets[select_cameras(labels, cameras)]
+    return Records(features, labels)
 
-    def draw_camera_records(row_count, seed, *, is_confounded=False):
-        features, labels = classes.draw_records(row_count, seed)
-        cameras = np.random.default_rng(seed + 99).integers(8, size=row_count)
-        features += camera_offsets[labels % 4 * 2 + cameras % 2 if is_confounded else cameras]
-        return Records(features, labels)
 
-    miss = measure_seller_miss(
-        draw_camera_records(8_000, 10, is_confounded=True),
-        TaskData(*draw_camera_records(500, 2), *draw_camera_records(3_000, 3), ModelSpec()),
-        reference=draw_camera_records(2_000, 1),
-    )
+CAMERA_TASK = TaskData(*draw_camera_records(500, 2), *draw_camera_records(3_000, 3), ModelSpec())
 
-    assert miss < MAX_MISS
+
+def test_interval_holds_for_a_seller_whose_classes_come_from_different_cameras():
+    records = draw_camera_records(8_000, 10, lambda labels, cameras: labels % 4 * 2 + cameras % 2)
+
+    assert measure_seller_miss(records, CAMERA_TASK, draw_camera_records(2_000, 1)) < MAX_MISS
+
+
+@pytest.mark.parametrize("camera_count", [1, 8])
+def test_cameras_that_all_classes_share_need_no_correction(camera_count):
+    records = draw_camera_records(8_000, 10, lambda _, cameras: cameras % camera_count)
+    market = InProcessMarket(draw_camera_records(2_000, 1)).add_sellers(clinic=records)
+    task = prepare_task(market.context, CAMERA_TASK)
+    mix = Mix.from_profiles(market.snapshot.profiles.values(), len(task.train.labels))
+    classifiers = ClassifierBuilder(task, LocalResultCache()).build_classifiers(mix, "logistic")
+
+    assert estimate_class_shift(task, mix, classifiers) == pytest.approx((0, 0), abs=0.002)
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="the MLP's gain is overestimated")

@@ -75,6 +75,8 @@ class Classifiers:
             reference set. An MLP task also has `linear`, the logistic surrogate.
         buyer_influence: For each row, from 0 among sellers' rows to 1 far from all of them.
         dropped_signal: See `DroppedColumns`.
+        linear_weights: See `LogisticSurrogate.get_weights`.
+        free_weights: See `LogisticSurrogate.free_weights`.
     """
 
     stage: Stage
@@ -82,6 +84,8 @@ class Classifiers:
     counts: ClassCounts
     buyer_influence: FloatArray
     dropped_signal: float
+    linear_weights: FloatArray
+    free_weights: FloatArray
 
     @property
     def voters(self) -> tuple[FloatArray, ...]:
@@ -121,7 +125,8 @@ class ClassifierBuilder:
         sellers = [self._get_seller_predictions(profile) for profile in mix.profiles]
         teachers, influence = _mix_teachers(mix, sellers, weights)
         residual_logits = _average_residual_logits(counts, sellers, dropped_columns.logits)
-        linear = self._logistic_surrogate.predict_logits(mix, weights)
+        linear_weights = self._logistic_surrogate.get_weights(mix, weights)
+        linear = self._logistic_surrogate.predict_logits(linear_weights)
         linear += residual_logits
         log_priors = np.log((counts.pooled + 1) * weights, dtype=np.float32)
         models = {
@@ -139,7 +144,8 @@ class ClassifierBuilder:
                 baseline = pack_floats(task.baseline_probabilities[0])
                 logits = _blend_without_training(teachers, baseline, models["linear"], influence)
             models["surrogate"] = _normalize_logits(pack_floats(logits))
-        return Classifiers(stage, models, counts, influence, dropped_columns.signal)
+        coefficients = linear_weights, self._logistic_surrogate.free_weights
+        return Classifiers(stage, models, counts, influence, dropped_columns.signal, *coefficients)
 
     @cached_property
     def _logistic_surrogate(self) -> LogisticSurrogate:

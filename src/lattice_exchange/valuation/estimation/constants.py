@@ -21,8 +21,8 @@ from lattice_exchange.valuation.estimation.row_model import SETTING_NAMES
 from lattice_exchange.valuation.estimation.scores import RANKING_METRICS
 
 CONSTANTS_FILE_NAME = "constants.json"
-METHOD_VERSION = 5
-"""Increase it with any change to the code that needs new constants."""
+METHOD_VERSION = 6
+"""Increase it with any change to the code that changes estimates or needs new constants."""
 
 # Scores saturate here, so that a few extreme mixes do not determine a covariate's effect.
 _MAX_STANDARD_SCORE = 3.0

@@ -7,11 +7,18 @@ from typing import NamedTuple, Self
 import numpy as np
 
 from lattice_exchange.protocol.arrays import FloatArray
-from lattice_exchange.valuation.estimation.classifiers import FINAL_STAGES, Classifiers, Stage
+from lattice_exchange.valuation.estimation.class_shift import estimate_class_shift
+from lattice_exchange.valuation.estimation.classifiers import (
+    FINAL_STAGES,
+    SURROGATE,
+    Classifiers,
+    Stage,
+)
 from lattice_exchange.valuation.estimation.constants import StageConstants
 from lattice_exchange.valuation.estimation.covariates import describe_mix
 from lattice_exchange.valuation.estimation.error_sources import TaskNoise
 from lattice_exchange.valuation.estimation.prediction import predict_score
+from lattice_exchange.valuation.estimation.rare_classes import estimate_rare_classes
 from lattice_exchange.valuation.estimation.row_model import (
     measure_baseline_accuracies,
     predict_rows,
@@ -75,9 +82,10 @@ def estimate_gain(
 ) -> Estimate:
     """Predict the gain of training with the full tables of `mix`."""
     untested = estimate_untested_rows(task, mix)
+    class_shift = estimate_class_shift(task, mix, classifiers)
     classifiers = add_unlisted_classes(classifiers, untested)
     description, scorer = describe_mix(task, mix, classifiers, untested), task.scorer
-    scores, surrogate_values = score_classifiers(scorer, classifiers, description)
+    scores, voter_values = score_classifiers(scorer, classifiers, description)
     standard_scores = constants.standardize_covariates(description.covariates)
     settings = constants.settings.compute_settings(standard_scores)
     row_accuracies, row_means = predict_rows(
@@ -91,13 +99,24 @@ def estimate_gain(
         covariates=description.covariates,
         noise=baseline.noise,
     )
-    row_values = row_accuracies
+    rare_classes = estimate_rare_classes(
+        task,
+        mix,
+        classifiers,
+        description=description,
+        untested=untested,
+        voter_values=voter_values,
+    )
+    score = min(max(prediction.score + class_shift.shift + rare_classes.shift, 0.0), 1.0)
     if scorer.metric in RANKING_METRICS:
-        row_values = _adjust_row_values(surrogate_values, scorer.row_weights, prediction.score)
-    gain = 100 * prediction.score - task.baseline_score
+        row_values = _adjust_row_values(voter_values[SURROGATE], scorer.row_weights, score)
+    else:
+        row_values = row_accuracies = _adjust_row_values(row_accuracies, scorer.row_weights, score)
+    gain = 100 * score - task.baseline_score
     pilots = (pilot for profile in mix.profiles for pilot in profile.pilots.get_models().values())
     half_width = prediction.compute_half_width(constants.intervals[scorer.metric])
-    max_score = max(prediction.score, task.baseline_score / 100)
+    half_width = math.hypot(half_width, class_shift.half_width, rare_classes.half_width)
+    max_score = max(score, task.baseline_score / 100)
     if classifiers.stage in FINAL_STAGES.values():  # A price is for the clipped rows.
         scale_loss = _UNKNOWN_SCALE_LOSS * _compute_unknown_scale_share(task, mix)
         half_width = math.hypot(half_width, scale_loss * max_score)

@@ -69,12 +69,20 @@ class LogisticSurrogate:
         """Take a free linear model's validation logits, for classes of equal frequency."""
         self._task, self._cache, self._free_logits = task, cache, free_logits
 
-    def predict_logits(self, mix: Mix, class_weights: FloatArray) -> FloatArray:
-        """Return the logits on the projected validation rows. `mix` determines `class_weights`."""
+    def get_weights(self, mix: Mix, class_weights: FloatArray) -> FloatArray:
+        """Return shape (class_count, dimension + 1). `mix` determines `class_weights`."""
         key = ("logistic_surrogate", mix.key)
-        weights = self._cache.get_or_compute(key, lambda: self._fit_weights(mix, class_weights))
+        return self._cache.get_or_compute(key, lambda: self._fit_weights(mix, class_weights))
+
+    def predict_logits(self, weights: FloatArray) -> FloatArray:
+        """Return the logits of `get_weights` on the projected validation rows."""
         blocks = self._task.validation_blocks.blocks
         return _compute_clipped_logits(weights, blocks, self._buyer.validation_scales)
+
+    @property
+    def free_weights(self) -> FloatArray:
+        """See `_BuyerTerms`. The shape is that of `get_weights`."""
+        return self._buyer.free_weights
 
     @cached_property
     def _buyer(self) -> _BuyerTerms:

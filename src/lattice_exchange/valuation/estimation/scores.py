@@ -59,7 +59,7 @@ class ClassifierScores:
 def score_classifiers(
     scorer: Scorer, classifiers: Classifiers, description: MixDescription
 ) -> tuple[ClassifierScores, FloatArray]:
-    """Return the scores of `classifiers`, and the surrogate's value of the metric for each row."""
+    """Return the scores of `classifiers`, and each one's value of the metric for each row."""
     models, weights, labels = classifiers.log_probabilities, scorer.row_weights, scorer.labels
     classes, presence = description.classes, description.presence
     values = description.rows.outcomes[: len(models)]
@@ -72,7 +72,7 @@ def score_classifiers(
         compute_sampling_variance(values[SURROGATE], weights),
         *_average_classes(labels, weights, classes.privacy_noise, classes.unlisted_share, presence),
     )
-    return scores, values[SURROGATE]
+    return scores, values
 
 
 def _score_ranking(scorer: Scorer, log_probabilities: FloatArray) -> FloatArray:

@@ -6,6 +6,7 @@ and Lim, 2019). It is Euclidean in (mean, root), so it needs no transport plan a
 """
 
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 
@@ -25,6 +26,29 @@ class Embedding:
 
     points: FloatArray
     squared_norms: FloatArray
+
+
+class Transport(NamedTuple):
+    """The optimal translation of each class. Its cost is the distance's term for the means.
+
+    Attributes:
+        class_displacements: Shape (class_count, dimension). Each class's translation, minus the
+            one that is common to all.
+        class_squared_distance: The cost of those. With `common_squared_distance`, it sums to that
+            term of the squared distance.
+    """
+
+    class_displacements: FloatArray
+    class_squared_distance: float
+    common_squared_distance: float
+
+
+def compute_transport(mean_differences: FloatArray, class_shares: FloatArray) -> Transport:
+    """Split `mean_differences` of shape (class_count, dimension). A class of share 0 stays."""
+    common = class_shares @ mean_differences
+    displacements = (mean_differences - common) * (class_shares > 0)[:, None]
+    class_cost = class_shares @ np.vecdot(displacements, displacements)
+    return Transport(displacements, float(class_cost), float(common @ common))
 
 
 def embed_moments(moments: ClassMoments) -> Embedding:

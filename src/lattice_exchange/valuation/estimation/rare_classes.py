@@ -1,0 +1,142 @@
+"""Corrects for a class that is a very small share of the pooled rows, such as 2% positives.
+
+If no seller lists it, the free model stands for it, although training has none of the reference
+set's rows. If one does, its pilot learns little from the class, even if the labels are right.
+The factors are fitted: see journal/bugs/rare-class-is-misestimated.md.
+"""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.protocol.specs import Metric
+from lattice_exchange.valuation.estimation.classifiers import BASELINE, FREE, SURROGATE, Classifiers
+from lattice_exchange.valuation.estimation.correction import Correction
+from lattice_exchange.valuation.estimation.covariates import MixDescription
+from lattice_exchange.valuation.estimation.scores import ABSENT_CLASS_VALUES, RANKING_METRICS
+from lattice_exchange.valuation.estimation.untested_rows import UntestedRows
+from lattice_exchange.valuation.market.mix import Mix
+from lattice_exchange.valuation.tasks.task import PreparedTask
+
+# Rarity falls from 1 to 0 between these ratios of a class's rows to those of the mean class.
+_LOG_RARE_SIZES = math.log(0.04), math.log(0.5)
+# The prior of a class's label purity has the mean 1.
+_PURITY_DEVIATION = 0.5
+# Shifts of a ranking metric.
+_ABSENT_GAIN_SHARE, _HIDDEN_GAP_SHARE, _HIDDEN_SPREAD_SHARE = 0.8, 0.65, 0.1
+_IMPURE_SPREAD_SHARE = 0.9
+# Its half-widths.
+_ABSENT_GAIN_WIDTH, _ABSENT_SPREAD_WIDTH = 0.6, 0.35
+_HIDDEN_GAP_WIDTH, _HIDDEN_SPREAD_WIDTH, _IMPURE_WIDTH = 0.3, 0.4, 0.3
+# The half-widths of the other metrics: for an absent class's spread, and a listed one's range.
+_RECALL_WIDTHS: dict[Metric, tuple[float, float]] = {
+    "accuracy": (0.2, 1.2),
+    "balanced_accuracy": (0.7, 0.2),
+}
+
+
+class _RareClasses(NamedTuple):
+    """Arrays with an entry for each class. The first two are weighted by its share of the metric.
+
+    Attributes:
+        absent: Its rarity, times the probability that only the buyer has rows of it.
+        hidden: Its rarity, times `ClassCovariates.privacy_noise`.
+        purity: See `_measure_purity`.
+    """
+
+    absent: FloatArray
+    hidden: FloatArray
+    purity: FloatArray
+
+
+def estimate_rare_classes(
+    task: PreparedTask,
+    mix: Mix,
+    classifiers: Classifiers,
+    *,
+    description: MixDescription,
+    untested: UntestedRows,
+    voter_values: FloatArray,
+) -> Correction:
+    """Take the row values of `score_classifiers` as `voter_values`."""
+    counts, scorer = classifiers.counts, task.scorer
+    sizes = counts.pooled + untested.margin_counts + untested.unlisted_counts + 1
+    rarity = np.interp(np.log(sizes / sizes.mean()), _LOG_RARE_SIZES, (1, 0))
+    if not rarity.any():
+        return Correction()
+    is_buyers_only = (counts.buyer > 0) & ~counts.sellers.any(axis=0)
+    absent = rarity * is_buyers_only * (1 - untested.unlisted_probabilities)
+    hidden = rarity * description.classes.privacy_noise
+    weights, *totals = (
+        np.bincount(scorer.labels, scorer.row_weights * values, task.class_count)
+        for values in (1, *voter_values[[SURROGATE, FREE, BASELINE]])
+    )
+    # Two classes have one boundary, which the evidence about the rare one determines.
+    indices = np.full(2, sizes.argmin()) if task.class_count == 2 else slice(None)
+    purity = _measure_purity(task, mix, classifiers.free_weights)[indices]
+    classes = _RareClasses(weights * absent[indices], weights * hidden[indices], purity)
+    class_values = np.clip(totals / np.maximum(weights, 1e-12), 0, 1)
+    if scorer.metric in RANKING_METRICS:
+        return _correct_ranking(classes, class_values, ABSENT_CLASS_VALUES[scorer.metric])
+    return _widen_recalls(classes, class_values, scorer.metric)
+
+
+def _correct_ranking(classes: _RareClasses, values: FloatArray, chance_value: float) -> Correction:
+    """Move an absent class towards the baseline, and a pure listed one towards the free model."""
+    (absent, hidden, purity), (surrogate, free, baseline) = classes, values
+    gap, spread = np.maximum(free - surrogate, 0), surrogate * (1 - surrogate)
+    impure = hidden * (1 - purity) ** 2
+    shift = (
+        hidden * purity**2 @ (_HIDDEN_GAP_SHARE * gap + _HIDDEN_SPREAD_SHARE * spread)
+        - _IMPURE_SPREAD_SHARE * impure @ (surrogate - chance_value).clip(0, spread)
+        - _ABSENT_GAIN_SHARE * absent @ np.maximum(surrogate - baseline, 0)
+    )
+    half_width = math.hypot(
+        _ABSENT_GAIN_WIDTH * absent @ np.maximum(free - baseline, 0),
+        _ABSENT_SPREAD_WIDTH * absent @ (baseline * (1 - baseline)),
+        _HIDDEN_GAP_WIDTH * hidden @ gap,
+        _HIDDEN_SPREAD_WIDTH * hidden @ spread,
+        _IMPURE_WIDTH * impure.sum(),
+    )
+    return Correction(float(shift), half_width)
+
+
+def _widen_recalls(classes: _RareClasses, recalls: FloatArray, metric: Metric) -> Correction:
+    """A rare class's threshold is uncertain, most where some classifier has half of its rows."""
+    lowest, highest = recalls.min(axis=0), recalls.max(axis=0)
+    central = np.clip(0.5, lowest, highest)
+    spread, (absent_width, range_width) = central * (1 - central), _RECALL_WIDTHS[metric]
+    half_width = math.hypot(
+        absent_width * classes.absent @ spread,
+        range_width * classes.hidden @ (highest - lowest),
+        _HIDDEN_SPREAD_WIDTH * classes.hidden @ spread,
+    )
+    return Correction(0.0, half_width)
+
+
+def _measure_purity(task: PreparedTask, mix: Mix, free_weights: FloatArray) -> FloatArray:
+    """Estimate the share of the sellers' rows of each class that belong to it.
+
+    It is the free model's margin between the class's mean and the other rows' mean, relative to
+    that on the validation rows. In that one direction, a released mean has little noise.
+    """
+    directions = free_weights[:, :-1] - free_weights[:, :-1].mean(axis=0)
+
+    def measure_margins(counts: FloatArray, means: FloatArray) -> FloatArray:
+        sums = task.merge_classes(np.einsum("sc,scd->cd", counts, means))
+        totals = task.merge_classes(counts.sum(axis=0))[:, None]
+        others = (sums.sum(axis=0) - sums) / np.maximum(totals.sum() - totals, 1)
+        return np.asarray(np.vecdot(directions, sums / np.maximum(totals, 1) - others))
+
+    released, moments = [x.fingerprint.means for x in mix.profiles], task.validation_moments
+    counts = np.array([profile.class_row_counts for profile in mix.profiles])
+    margins = measure_margins(counts, np.array([x.values[:, 0] for x in released]))
+    expected = measure_margins(moments.counts[None], moments.means[None]).clip(min=0)
+    variances = task.merge_classes(np.sum(counts**2 * [x.variances[:, 0] for x in released], 0))
+    variances = variances / np.maximum(task.merge_classes(counts.sum(axis=0)), 1) ** 2
+    variances += task.design_effect / np.maximum(task.merge_classes(moments.counts), 1)
+    prior_weights = variances * np.vecdot(directions, directions) / _PURITY_DEVIATION**2 + 1e-12
+    purity = (margins * expected + prior_weights) / (expected**2 + prior_weights)
+    return np.asarray(purity.clip(0, 1))
