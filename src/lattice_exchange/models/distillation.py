@@ -18,6 +18,8 @@ from lattice_exchange.protocol.arrays import FloatArray
 
 _STEP_COUNT = 3_000
 _LEARNING_RATE_AT_UNIT_WIDTH = 0.16
+# Adam moves every output weight by the learning rate, so a wider student needs a lower one.
+_MAX_FULL_RATE_HIDDEN_UNITS, _MIN_RATE_FACTOR = 128, 0.25
 _MAX_REAL_ROW_COUNT = 16_384
 _BLOCK_ROW_COUNT, _MAX_BLOCK_COUNT = 4_096, 24
 _MAX_SYNTHETIC_VALUE_COUNT = 2**26
@@ -62,13 +64,14 @@ def distill_network(
     batches = rng.integers(len(inputs), size=(_STEP_COUNT, BATCH_SIZE))
     batches[:, :_SCORED_BATCH_SIZE] %= len(tables[0])
     architecture = Architecture(len(center), hidden_units, len(targets))
+    rate_factor = min(max(_MAX_FULL_RATE_HIDDEN_UNITS / hidden_units, _MIN_RATE_FACTOR), 1)
     parameters = train_on_batches(
         initialize_parameters(architecture, rng),
         architecture,
         inputs,
         targets,
         batches=batches,
-        learning_rate=_LEARNING_RATE_AT_UNIT_WIDTH / math.sqrt(len(center)),
+        learning_rate=rate_factor * _LEARNING_RATE_AT_UNIT_WIDTH / math.sqrt(len(center)),
         weight_decay=0.0,  # Decay would align the student's units with the teacher's.
     )
     (weights, biases), output_layer = split_layers(parameters, architecture)

@@ -1,0 +1,18 @@
+# Three tests depended on the privacy noise or on the processor
+
+**Found by** a failed CI run, and by the first run of the suite on a processor with AVX-512.
+
+| Test | Cause | Change |
+| --- | --- | --- |
+| `test_quotes_that_ignore_each_other_cost_together_only_their_joint_gain` | It bounded the price by the realized gain from both sides. A training job adds unpriced gain, and the reserve exceeded the added gain in 4 of 48 quotes | It buys the two weakest sellers, and asserts the exact cents of a sequential purchase |
+| `test_a_crafted_set_that_passes_the_checks_pays_for_the_gain_that_its_model_implies` | It bisected a sale that is not monotonic | It scans, with the same assertion |
+| `test_clinic_can_confirm_that_two_ids_were_rightly_merged` | It refitted a fixture's transform | It reads the stored one |
+
+`fit_transform` picks other axes under other BLAS kernels, so on another processor a seeded test sees other noise. Run a new
+numerical test with `OPENBLAS_CORETYPE=Haswell` too, and on several seeds.
+
+To find such tests, we recorded both sides of every inequality in the assertions over repeated runs, and compared each margin
+with its deviation. That found [a real bug](wide-student-loses-gain.md).
+
+**Cost.** The cluster test no longer pays for two mixes that each have a seller of their own.
+`test_each_segment_is_paid_for_once_and_delivered_only_if_paid` does.
