@@ -104,6 +104,7 @@ class ValuationLine:
     """One seller that is sold. `weight` is its share of the training loss.
 
     `reserve_cents` is its part of the mix's reserve, and is included in `amount_cents`.
+    `pilot_ids` are the pilots in the priced model.
     """
 
     seller_id: str
@@ -112,6 +113,7 @@ class ValuationLine:
     distance: float
     amount_cents: int
     reserve_cents: int
+    pilot_ids: tuple[str, ...] = ()
 
 
 @dataclass(frozen=True)

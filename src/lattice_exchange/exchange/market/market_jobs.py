@@ -19,13 +19,15 @@ from lattice_exchange.exchange.workers.cache_files import (
     save_object,
 )
 from lattice_exchange.protocol.api import Dataset
+from lattice_exchange.protocol.seller_messages import derive_table_id
 from lattice_exchange.valuation.market.market import CopyPairs, summarize_market, update_copy_pairs
 from lattice_exchange.valuation.market.prior import fit_market_prior
 from lattice_exchange.valuation.market.profile import SellerProfile, build_seller_profile
 from lattice_exchange.valuation.market.profile_blocks import ProfileBlock
 from lattice_exchange.valuation.pilots.coordinator import PilotResult
 from lattice_exchange.valuation.statistics.context import build_context
-from lattice_exchange.valuation.statistics.segments import find_copied_segments
+from lattice_exchange.valuation.statistics.segments import add_sketches, find_copied_segments
+from lattice_exchange.valuation.types import ReleasedSketch
 
 
 def write_context(schema: Schema, reference: Dataset, output_file: FilePath) -> None:
@@ -75,6 +77,7 @@ def write_profile(
         sketch=build_released_sketch(sketch, context.class_count),
         pilots=solo_pilots,
         segments=list(zip(sketch.segment_sequences, segments, strict=False)),
+        pilot_sketches=_build_pilot_sketches(sketch, segments, solo_pilots),
     )
     save_object(profile, output_file)
     return _get_class_indices(profile)
@@ -106,6 +109,20 @@ def write_market(
     copy_pairs = update_copy_pairs(previous_pairs, changed_ids, profiles, blocks)
     save_object((summarize_market(profiles, blocks, copy_pairs), paths), output_file)
     return copy_pairs
+
+
+def _build_pilot_sketches(
+    sketch: ListingSketch, segments: Sequence[ReleasedSketch], pilots: Sequence[PilotResult]
+) -> dict[str, ReleasedSketch]:
+    """Return, by pilot ID, the sum of the oldest `segments` if a pilot trained only on those."""
+    segment_ids = [segment.commitment_id for segment in sketch.segments]
+    counts = {derive_table_id(segment_ids[:count]): count for count in range(1, len(segments))}
+    return {
+        pilot.pilot_id: add_sketches(segments[: counts[table_id]])
+        for pilot in pilots
+        for table_id in pilot.commitment_ids
+        if table_id in counts and any(x.counts.any() for x in segments[: counts[table_id]])
+    }
 
 
 def _get_class_indices(profile: SellerProfile) -> tuple[int, ...]:

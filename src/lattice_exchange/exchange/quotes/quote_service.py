@@ -211,7 +211,7 @@ class QuoteService:
                 replace(
                     QuoteLine(**vars(x)),
                     commitment_id=selection.get_commitment_id(x.seller_id),
-                    pilot_ids=selection.get_pilot_ids(x.seller_id),
+                    pilot_ids=selection.get_pilot_ids(x.seller_id) if x.pilot_ids else (),
                 )
                 for x in valuation.lines
             ],

@@ -57,11 +57,11 @@ class ModelSource:
 
     @classmethod
     def from_profile(cls, profile: SellerProfile) -> Self:
-        """Take the model of a seller's sketch, and the pilots that it has."""
-        models = (profile.sketch_model, profile.pilots.linear, profile.pilots.mlp)
+        """Take the model of a seller's sketch, and the pilots that are sold with it."""
+        models = (profile.sketch_model, *profile.get_sold_pilots().get_models().values())
         # Only `row_count` is discounted for declared duplicates.
         class_counts = profile.row_count * profile.moments.shares
-        return cls(profile.evidence_id, class_counts, tuple(filter(None, models)))
+        return cls(profile.evidence_id, class_counts, models)
 
 
 @dataclass(frozen=True)

@@ -1,7 +1,7 @@
 """Everything known about one commitment, in the form that valuations read."""
 
 import hashlib
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -20,7 +20,7 @@ from lattice_exchange.valuation.market.teachers import (
     build_teachers,
     measure_error_rate,
 )
-from lattice_exchange.valuation.pilots.consistency import compute_share_error
+from lattice_exchange.valuation.pilots.consistency import MAX_SHARE_ERROR, compute_share_error
 from lattice_exchange.valuation.pilots.coordinator import PilotResult
 from lattice_exchange.valuation.pilots.models import (
     PilotModel,
@@ -99,6 +99,15 @@ class SellerProfile:
     pilots: SellerPilots
     sketch_model: FullWidthModel
 
+    def get_sold_pilots(self) -> SellerPilots:
+        """Return the pilots that are priced and delivered: none if one contradicts the sketch."""
+        is_consistent = max(self.pilot_share_errors.values(), default=0.0) <= MAX_SHARE_ERROR
+        return self.pilots if is_consistent else SellerPilots()
+
+    def get_sold_operator_gain(self) -> float:
+        """Return `operator_gain`, or 0 if it comes from pilots that are not sold."""
+        return self.operator_gain if self.get_sold_pilots() is self.pilots else 0.0
+
 
 def build_seller_profile(
     context: MarketContext,
@@ -110,10 +119,12 @@ def build_seller_profile(
     sketch: ReleasedSketch,
     pilots: Sequence[PilotResult],
     segments: Sequence[tuple[int, ReleasedSketch]] = (),
+    pilot_sketches: Mapping[str, ReleasedSketch] | None = None,
 ) -> SellerProfile:
     """Denoise `sketch` and attach the best pilot of each kind that ran on this commitment alone.
 
-    `segments` are the parts of `sketch`. See `build_table_splits`.
+    `segments` are the parts of `sketch`. See `build_table_splits`. `pilot_sketches` has, by pilot
+    ID, the part of `sketch` that a pilot from before an append trained on.
 
     Raises:
         LatticeError: `numerical_failure` if the sketch gives no finite model.
@@ -160,10 +171,7 @@ def build_seller_profile(
         ),
         error_rates=error_rates,
         operator_gain=measure_operator_gain(context, linear_models, moments.counts),
-        pilot_share_errors={
-            kind: compute_share_error(moments, pilot.architecture, pilot.parameters)
-            for kind, pilot in seller_pilots.get_models().items()
-        },
+        pilot_share_errors=_compute_share_errors(seller_pilots, moments, prior, pilot_sketches),
         pilots=seller_pilots,
         sketch_model=sketch_model,
     )
@@ -183,6 +191,20 @@ def _compute_saturated_share(context: MarketContext, segments: Sequence[Released
             shift = np.average(offsets @ direction, weights=segment.counts) / radius
             saturated_count += saturation * segment.counts.sum() * np.interp(shift, _SHIFTS, (1, 0))
     return float(saturated_count / sum(segment.counts.sum() for segment in segments))
+
+
+def _compute_share_errors(
+    pilots: SellerPilots,
+    moments: ClassMoments,
+    prior: ClassMoments,
+    pilot_sketches: Mapping[str, ReleasedSketch] | None,
+) -> dict[ModelKind, float]:
+    errors: dict[ModelKind, float] = {}
+    for kind, pilot in pilots.get_models().items():
+        sketch = (pilot_sketches or {}).get(pilot.pilot_id)
+        trained = moments if sketch is None else denoise_moments(decode_sketch(sketch), prior)
+        errors[kind] = compute_share_error(trained, pilot.architecture, pilot.parameters)
+    return errors
 
 
 def _remove_constant_pilots(pilots: SellerPilots, class_means: FloatArray) -> SellerPilots:

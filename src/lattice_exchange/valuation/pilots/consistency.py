@@ -12,6 +12,9 @@ from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.valuation.statistics.gaussian import draw_gaussian_rows
 from lattice_exchange.valuation.statistics.moments import ClassMoments
 
+# A pilot is not sold if the class shares that it predicts differ this much from its sketch's.
+MAX_SHARE_ERROR = 0.15
+
 _SAMPLE_COUNT = 4_096
 
 

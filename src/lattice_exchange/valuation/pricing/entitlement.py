@@ -64,7 +64,7 @@ def assess_entitlement(session: TaskSession, ownership: Ownership = NO_OWNERSHIP
             free = FreeAlternative(gain, payment_id=payment_id)
     profiles = {key: ownership.profiles[key] for key in sorted(ownership.profiles)}
     deliverable = session.fusion.fuse_sellers(profiles.values()) if profiles else ensemble
-    operator_gain = max((profile.operator_gain for profile in profiles.values()), default=0.0)
+    operator_gain = max((x.get_sold_operator_gain() for x in profiles.values()), default=0.0)
     unpriced_gain = max(free.gain, deliverable.gain)
     purchased_ids = profiles.keys() | ownership.replaced_ids
     return Entitlement(

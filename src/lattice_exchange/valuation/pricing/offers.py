@@ -1,7 +1,7 @@
 """Which sellers of a mix are sold, and for how much."""
 
 from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from functools import partial
 
 import numpy as np
@@ -15,7 +15,6 @@ from lattice_exchange.valuation.estimation.task_fusion import Fusion, TaskFusion
 from lattice_exchange.valuation.market.market import Market
 from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.pilots.fusion import combine_terms
-from lattice_exchange.valuation.pilots.models import SellerPilots
 from lattice_exchange.valuation.pricing.entitlement import (
     NO_OWNERSHIP,
     Ownership,
@@ -38,8 +37,6 @@ CAP_SHARE = 0.45
 _MAX_REPAIRABLE_LOSS = 5.0
 # Sellers that harm alone, such as those with few classes, are sold if together they add this much.
 _MIN_COMPLEMENT_GAIN = 1.5
-# A pilot is not priced if the class shares that it predicts differ this much from its sketch's.
-_MAX_SHARE_ERROR = 0.15
 # A purchased seller's new segments and pilots are for sale once they add this many points.
 _MIN_RESALE_GAIN = 1.0
 
@@ -137,7 +134,7 @@ class OfferBuilder:
         values: FloatArray = np.ones(len(players))
         if len(players) > 1:
             score_coalition = partial(_score_coalition, self.session.fusion)
-            terms = [self.get_added_terms(_get_priced_profile(profile)) for profile in players]
+            terms = list(map(self.get_added_terms, players))
             values = compute_shapley_values(self.base_terms, terms, score_coalition)
         return {p.seller_id: round(float(v), 2) for p, v in zip(players, values, strict=True)}
 
@@ -175,13 +172,9 @@ class OfferBuilder:
         ]
         margin = self._measure_margin(profiles)
         priced_gain = max(compute_priced_gain(margin, estimate) for estimate in estimates)
-        priced = list(map(_get_priced_profile, profiles))
+        deliverable = self.fuse_sellers(profiles)
         reserve_gain = compute_reserve_gain(
-            self.session,
-            priced,
-            self.fuse_sellers(priced),
-            self.entitlement,
-            self.tariff.reserve_share,
+            self.session, profiles, deliverable, self.entitlement, self.tariff.reserve_share
         )
         amounts = compute_line_amounts(
             priced_gain,
@@ -199,10 +192,13 @@ class OfferBuilder:
                 weights[profile.seller_id],
                 round_figure(self.session.get_distance(profile)),
                 *amount,
+                pilot_ids=tuple(
+                    pilot.pilot_id for pilot in profile.get_sold_pilots().get_models().values()
+                ),
             )
             for profile, amount in zip(profiles, amounts, strict=True)
         )
-        return Offer(lines, entry, self.fuse_sellers(profiles), margin, priced_gain)
+        return Offer(lines, entry, deliverable, margin, priced_gain)
 
     def _add_purchased(self, profiles: Iterable[SellerProfile]) -> list[SellerProfile]:
         return list((self.entitlement.profiles | {x.seller_id: x for x in profiles}).values())
@@ -225,13 +221,10 @@ class OfferBuilder:
         )
 
     def _measure_margin(self, profiles: Sequence[SellerProfile]) -> float:
-        """Return the gain beyond the entitlement that new rows will show, from priced evidence."""
-        fusions = map(self.fuse_sellers, (profiles, map(_get_priced_profile, profiles)))
-        owned = self.entitlement.deliverable
-        return min(
-            fusion.gain
-            - max(owned.gain + fusion.optimism - owned.optimism, self.entitlement.unpriced_gain)
-            for fusion in fusions
+        """Return the gain beyond the entitlement that new rows will show."""
+        fusion, owned = self.fuse_sellers(profiles), self.entitlement.deliverable
+        return fusion.gain - max(
+            owned.gain + fusion.optimism - owned.optimism, self.entitlement.unpriced_gain
         )
 
     def _passes_solo_test(self, profile: SellerProfile) -> bool:
@@ -281,15 +274,3 @@ def _score_coalition(fusion: TaskFusion, summed_terms: FloatArray) -> float:
     normalize_logits(logits, np.empty_like(logits))
     score = float(rank_in_histograms(logits, scorer.labels) @ scorer.row_weights)
     return 100 * score - fusion.task.baseline_score
-
-
-def _get_priced_profile(profile: SellerProfile) -> SellerProfile:
-    """Return `profile`, without its pilots if they do not fit its audited sketch."""
-    if max(profile.pilot_share_errors.values(), default=0.0) <= _MAX_SHARE_ERROR:
-        return profile
-    return replace(
-        profile,
-        evidence_id=f"{profile.evidence_id}-sketch",
-        pilots=SellerPilots(),
-        operator_gain=0.0,
-    )

@@ -54,7 +54,7 @@ def compute_reserve_gain(
     """Return the points that `profiles` cost at least, in one purchase or over several."""
     operator_gain, paid_gain = (
         min(gain, _MAX_OPERATOR_GAIN)
-        for gain in (max(x.operator_gain for x in profiles), entitlement.operator_gain)
+        for gain in (max(x.get_sold_operator_gain() for x in profiles), entitlement.operator_gain)
     )
     expected_margin = session.fusion.compute_expected_margin(deliverable, entitlement.deliverable)
     expected_margin -= entitlement.unpriced_gain - entitlement.deliverable.gain
