@@ -161,7 +161,7 @@ class ScriptedGateway:
     def __init__(self, directory):
         self.authority = CertificateAuthority.load_or_create(directory / "authority")
         self._files = self.authority.issue_files(directory / "gateway", "exchange", "e0")
-        self.frames, self.manifests, self.errors = [], [], []
+        self.frames, self.manifests, self.errors, self.policy_requests = [], [], [], []
         self.channel = self.heartbeat = self.checkpoint = self.commitment_id = None
         self.versions, self.segments = {}, ()
         self.stores_checkpoints, self.is_locked = True, False
@@ -332,6 +332,8 @@ class ScriptedGateway:
                 return messages.IssuedCertificate("s0", certificate)
             case messages.StatementRequest():
                 return messages.Statement(available_cents=120, held_cents=30)
+            case messages.ApplyPolicy():
+                self.policy_requests.append(message)
             case messages.Heartbeat():
                 self.heartbeat = message
             case messages.ManifestOffer() | messages.PublishListing() if self.is_locked:

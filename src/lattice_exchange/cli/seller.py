@@ -101,6 +101,10 @@ NoWaitOption = Annotated[
 DEFAULT_CONFIG = Path(CONFIG_FILE_NAME)
 DEFAULT_TIMEOUT_SECONDS = 900.0
 UPDATE_TIMEOUT_SECONDS = 120.0
+_PENDING_POLICY_WARNING = (
+    "the change applies to every new payment, but the exchange has not confirmed it: until the "
+    "node reaches the exchange, a held payment whose audit the node has answered can still settle"
+)
 
 
 @app.command("join")
@@ -330,6 +334,7 @@ def approve_uses(
         list[str] | None,
         typer.Option("--purpose", help="Approve only these: pilot, training, or none."),
     ] = None,
+    timeout_seconds: TimeoutOption = 30.0,
     config: ConfigOption = DEFAULT_CONFIG,
     as_json: JsonOption = False,
 ) -> None:
@@ -345,19 +350,23 @@ def approve_uses(
         changes["approved_buyer_ids"] = sorted(set(buyer_ids)) if buyer_ids else None
     if purposes:
         changes["approved_purposes"] = sorted(set(purposes) - {"none"})
-    _update_policy(config, as_json, **changes)
+    with _open_clinic(config) as clinic:
+        clinic.update_policy(**changes)
+        if not clinic.wait_for_policy(timeout_seconds):
+            _print_warnings([_PENDING_POLICY_WARNING])
+        _print_report(clinic.get_status(), as_json)
 
 
 @app.command("pause")
 def pause_node(config: ConfigOption = DEFAULT_CONFIG, as_json: JsonOption = False) -> None:
     """Stop quotes, training and enrollment. Audits are still answered."""
-    _update_policy(config, as_json, paused=True)
+    _set_paused(config, as_json, is_paused=True)
 
 
 @app.command("resume")
 def resume_node(config: ConfigOption = DEFAULT_CONFIG, as_json: JsonOption = False) -> None:
     """Undo `pause`."""
-    _update_policy(config, as_json, paused=False)
+    _set_paused(config, as_json, is_paused=False)
 
 
 @app.command("ceiling")
@@ -534,9 +543,9 @@ def _print_plan(plan: CommitPlan) -> None:
         print()
 
 
-def _update_policy(config_file: Path, as_json: bool, **changes: object) -> None:
-    with _open_clinic(config_file, is_resuming=changes.get("paused") is False) as clinic:
-        clinic.update_policy(**changes)
+def _set_paused(config_file: Path, as_json: bool, *, is_paused: bool) -> None:
+    with _open_clinic(config_file, is_resuming=not is_paused) as clinic:
+        clinic.update_policy(paused=is_paused)
         _print_report(clinic.get_status(), as_json)
 
 

@@ -277,6 +277,7 @@ class ExchangeNode:
             listings=self.listings,
             challenger=self.challenger,
             consents=self.presence_feed.consents,
+            void_declined_payments=lambda key: self.payments.void_declined_payments(key),
         )
         self.seller_statuses = SellerStatusReader(
             config=self.config.market,

@@ -242,6 +242,12 @@ class Heartbeat(Message, frozen=True, forbid_unknown_fields=False):
     sequence_number: Count = 0
 
 
+class ApplyPolicy(Message, frozen=True):
+    """Store `heartbeat`, and void the held payments that it excludes. Reply: `Acknowledgement`."""
+
+    heartbeat: Heartbeat
+
+
 class ManifestOffer(Message, frozen=True):
     """Start or resume the enrollment of a segment. Reply: `Acknowledgement`.
 
@@ -379,6 +385,7 @@ AnyMessage = (
     | Hello
     | Welcome
     | Heartbeat
+    | ApplyPolicy
     | ManifestOffer
     | SegmentUpdate
     | PublishListing

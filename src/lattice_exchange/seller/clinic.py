@@ -155,6 +155,7 @@ class Clinic:
             except msgspec.ValidationError as error:
                 raise LatticeError(ErrorCode.INVALID_REQUEST, str(error)) from None
             settings.decision_count += 1
+            settings.is_policy_pending |= changes.keys() != {"paused"}
             if not settings.policy.paused:
                 settings.pause_reason = None
 
@@ -229,6 +230,16 @@ class Clinic:
                 "see its log and `lattice seller status`",
             )
         return self.get_status()
+
+    def wait_for_policy(self, timeout_seconds: float) -> bool:
+        """Wait while the node is connected, and return whether the exchange has its approvals."""
+
+        def is_finished() -> bool:
+            is_connected = read_connection_status(self.state.directory).gateway_url is not None
+            return not (is_connected and self.state.get_settings().is_policy_pending)
+
+        self._wait_for_node(is_finished, timeout_seconds)
+        return not self.state.get_settings().is_policy_pending
 
     def fetch_statement(self, timeout_seconds: float) -> StoredStatement:
         """Return a new statement, or the latest stored one if the node cannot fetch it in time."""

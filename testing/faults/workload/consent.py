@@ -11,17 +11,19 @@ from testing.faults.workload.context import LOGISTIC_MODEL, TrafficContext
 from testing.faults.workload.operator import AMPLE_DEPOSIT_CENTS
 from testing.faults.workload.tasks import TaskSupply, is_payable
 
+# A payment must obey a policy even if it starts before the exchange has confirmed that policy.
+APPROVE = ["approve", "--timeout-seconds", "0"]
 # A policy, and the arguments of the `lattice seller` commands that set it and that undo it.
 RESTRICTIONS = (
     (
         Policy(approved_buyer_ids=("another-buyer",)),
-        ["approve", "--buyer", "another-buyer"],
-        ["approve", "--all-buyers"],
+        [*APPROVE, "--buyer", "another-buyer"],
+        [*APPROVE, "--all-buyers"],
     ),
     (
         Policy(approved_purposes=()),
-        ["approve", "--purpose", "none"],
-        ["approve", "--purpose", "pilot", "--purpose", "training"],
+        [*APPROVE, "--purpose", "none"],
+        [*APPROVE, "--purpose", "pilot", "--purpose", "training"],
     ),
     (Policy(paused=True), ["pause"], ["resume"]),
 )

@@ -1,6 +1,7 @@
 """A seller's newest policy holds on every node, whatever happens to its connections."""
 
 import asyncio
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
@@ -168,3 +169,29 @@ async def test_seller_behind_the_stored_sequence_number_is_greeted_again(market)
 
     assert seller.welcome.sequence_number == 7
     assert market.nodes[0].presence.get_policy(seller.seller_id) == EXCLUDING_POLICY
+
+
+@run_with_market(node_count=2)
+async def test_applied_policy_voids_a_payment_that_has_passed_its_checks(market, monkeypatch):
+    seller, other = await market.add_listed_seller(), await market.add_listed_seller()
+    node, is_released, checked_ids = market.nodes[1], asyncio.Event(), set()
+    settle_payment = node.ledger.settle_payment
+
+    async def settle_after_release(payment_id, *arguments):
+        checked_ids.add(payment_id)
+        await is_released.wait()
+        return await settle_payment(payment_id, *arguments)
+
+    for item in market.nodes:
+        monkeypatch.setattr(item.ledger, "settle_payment", settle_after_release)
+        monkeypatch.setattr(item.payments, "_void_if_declined", AsyncMock())
+    payments = [await market.hold_payment([item], node_index=1) for item in (seller, other)]
+    await wait_until(lambda: len(checked_ids) == 2)
+
+    seller.is_sending_heartbeats = False
+    heartbeat = build_heartbeat(EXCLUDING_POLICY, 1, seller.commitment_id)
+    await seller.send_request(messages.ApplyPolicy(heartbeat))
+    is_released.set()
+
+    reasons = [(await market.wait_for_payment(payment)).void_reason for payment in payments]
+    assert reasons == ["buyer_not_approved", None]

@@ -45,6 +45,7 @@ from lattice_exchange.protocol.message_types import Message
 from lattice_exchange.protocol.seller_channel import Channel, Handler, RefusedError
 from lattice_exchange.protocol.seller_handshake import ConnectionRefusal
 from lattice_exchange.protocol.seller_messages import (
+    ApplyPolicy,
     GatewayNotice,
     Heartbeat,
     Hello,
@@ -390,6 +391,8 @@ class Gateway:
             return None
         if not self._request_tokens[session.seller_id].try_take_token():
             raise RefusedError(RefusalCode.RATE_LIMITED, retry_after_seconds=1.0)
+        if isinstance(message, ApplyPolicy):
+            await self._handle_seller_message(session, message.heartbeat)
         return await self.handle_request(session, message)
 
     async def _handle_peer_request(self, request: Message) -> Message:

@@ -169,6 +169,17 @@ class PaymentService:
             await self.deliveries.cancel_job(payment_id)
         return payment
 
+    async def void_declined_payments(self, seller_id: str) -> None:
+        """Void the held payments that the policy of `seller_id` excludes.
+
+        A settlement may have read the previous policy, so only the ledger can order the two.
+        """
+        for payment in await self.ledger.list_held_payments():
+            if all(line.seller_id != seller_id for line in payment.lines):
+                continue
+            if cause := await self._check_policies(payment, [seller_id]):
+                await self.void_payment(payment.payment_id, *cause)
+
     async def close(self) -> None:
         """Stop driving payments, which another node resumes."""
         await self._settlements.close()
@@ -187,8 +198,7 @@ class PaymentService:
         seller_ids = [line.seller_id for line in payment.lines]
         if not all(seller_id in view.consents for seller_id in seller_ids):
             return  # After an upgrade, a seller may only not have connected yet.
-        is_declined = any(view.has_declined_buyer(x, payment.buyer_id) for x in seller_ids)
-        is_declined = is_declined or await self._check_purposes(payment) is not None
+        is_declined = await self._check_policies(payment, seller_ids) is not None
         if is_declined and (cause := await self._check_parties(payment)):
             await self.void_payment(payment.payment_id, *cause)
 
@@ -282,15 +292,14 @@ class PaymentService:
         for seller_id in (None, *seller_ids):
             if self.directory.require_party(seller_id or payment.buyer_id).status != "active":
                 return _VoidCause(ErrorCode.ACCOUNT_SUSPENDED, seller_id)
+        return await self._check_policies(payment, seller_ids)
+
+    async def _check_policies(self, payment: Payment, seller_ids: list[str]) -> _VoidCause | None:
+        """Return a cause if one of `seller_ids` excludes the buyer, or the pilots that it sells."""
         for seller_id in seller_ids:
             if self.presence_feed.view.has_declined_buyer(seller_id, payment.buyer_id):
                 return _VoidCause("buyer_not_approved", seller_id)
-        return await self._check_purposes(payment)
-
-    async def _check_purposes(self, payment: Payment) -> _VoidCause | None:
-        """Return a cause if the quote sells the pilots of a clinic that does not approve them."""
         get_policy = self.presence_feed.view.get_policy
-        seller_ids = (line.seller_id for line in payment.lines)
         if withheld_ids := {
             x for x in seller_ids if "pilot" not in get_policy(x).approved_purposes
         }:

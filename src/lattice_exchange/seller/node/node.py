@@ -22,7 +22,7 @@ from lattice_exchange.seller.node.enrollment import OFFER_INTERVAL_SECONDS, Enro
 from lattice_exchange.seller.node.heartbeats import HeartbeatSequencer, get_reported_policy
 from lattice_exchange.seller.node.keepalive import compute_tick_delay
 from lattice_exchange.seller.node.listing import ListingService
-from lattice_exchange.seller.node.outbox import Outbox
+from lattice_exchange.seller.node.outbox import REQUEST_TIMEOUT_SECONDS, Outbox
 from lattice_exchange.seller.node.record_lock import lock_records
 from lattice_exchange.seller.node.replicator import SpendingReplicator
 from lattice_exchange.seller.node.signals import ChangeSignal
@@ -76,7 +76,12 @@ class SellerNode:
         """Serve until cancelled."""
         self._checkpoint_file.synchronize_state()
         self.enroller.recover_enrollment()
-        steps = (self._advance_enrollment, self._update_listing, self._run_maintenance)
+        steps = (
+            self._apply_policy,
+            self._advance_enrollment,
+            self._update_listing,
+            self._run_maintenance,
+        )
         try:
             await self._recover_records()
             async with asyncio.TaskGroup() as tasks:
@@ -99,7 +104,8 @@ class SellerNode:
                 return self.training.close_session(request)
             case messages.PossessionChallenge():
                 answer = await self.listing.answer_challenge(request)
-                await self._send_current_policy(channel)
+                # The payments of this audit are checked against the heartbeat's policy.
+                await channel.send_notification(await self._wait_for_heartbeat(channel))
                 return answer
             case messages.EnrollmentChallenge():
                 return await self.enroller.answer_challenge(request, channel)
@@ -119,11 +125,11 @@ class SellerNode:
             has_enrollment_problem=settings.enrollment_problem is not None and not is_enrolling,
         )
 
-    async def _send_current_policy(self, channel: Outbox) -> None:
-        """Send a heartbeat now, so that the payments of an audit are checked against its policy."""
+    async def _wait_for_heartbeat(self, channel: Outbox) -> messages.Heartbeat:
+        """Return a heartbeat with the current policy, as soon as one may be sent."""
         while (heartbeat := self._heartbeats.refresh_heartbeat()) is None:
             await self.replicator.confirm_checkpoint(channel)
-        await channel.send_notification(heartbeat)
+        return heartbeat
 
     async def _recover_records(self) -> None:
         """Complete an interrupted erasure or migration, retrying until it succeeds."""
@@ -207,6 +213,17 @@ class SellerNode:
             if self.state.get_version() != state_version:
                 self._changes.notify_waiters()
             await self._changes.wait_for_change(version, due_seconds)
+
+    async def _apply_policy(self, channel: Outbox) -> None:
+        """Have the exchange void the held payments that changed approvals exclude."""
+        if not (earlier := self.state.get_settings()).is_policy_pending:
+            return
+        request = messages.ApplyPolicy(await self._wait_for_heartbeat(channel))
+        await channel.send_request(
+            request, messages.Acknowledgement, timeout_seconds=REQUEST_TIMEOUT_SECONDS
+        )
+        with self.state.edit_settings() as settings:
+            settings.is_policy_pending = settings.decision_count != earlier.decision_count
 
     async def _advance_enrollment(self, channel: Outbox) -> float | None:
         if not self.listing.has_unpublished_segment():

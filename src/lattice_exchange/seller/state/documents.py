@@ -36,6 +36,7 @@ class Settings(msgspec.Struct):
         is_locked_out: The exchange has refused the last `commit` until the operator acts.
         has_unreported_pause: No command has shown `pause_reason` to the clinic yet.
         first_release_batch_ids: Those that release 0.1.0 had sketched and left without a listing.
+        is_policy_pending: The exchange has not acknowledged the approvals in `policy`.
     """
 
     fingerprint_key: bytes
@@ -51,6 +52,7 @@ class Settings(msgspec.Struct):
     is_locked_out: bool = False
     has_unreported_pause: bool = False
     first_release_batch_ids: frozenset[int] = frozenset()
+    is_policy_pending: bool = False
 
 
 class StoreVersion(msgspec.Struct):
