@@ -154,6 +154,17 @@ def get_renewal_time(certificate_file: Path) -> float:
     return (issue_time.timestamp() + certificate.not_valid_after_utc.timestamp()) / 2
 
 
+def get_start_time(certificate_file: Path) -> float:
+    """Return the Unix time from which the certificate is valid."""
+    certificate = x509.load_pem_x509_certificate(certificate_file.read_bytes())
+    return certificate.not_valid_before_utc.timestamp()
+
+
+def get_previous_file(certificate_file: Path) -> Path:
+    """Return where a renewal keeps the certificate that it replaces."""
+    return certificate_file.with_suffix(".previous.pem")
+
+
 def get_expiry_time(certificate_file: Path) -> float:
     """Return the Unix time at which the certificate expires."""
     certificate = x509.load_pem_x509_certificate(certificate_file.read_bytes())

@@ -57,8 +57,14 @@ def explain_dial_failure(config: SellerConfig, gateway_url: str, error: BaseExce
 
 
 def find_certificate_problem(config: SellerConfig) -> str | None:
-    """Report an expired certificate, which a gateway refuses without stating a cause."""
-    expires_at = certificates.get_expiry_time(Path(config.tls.certificate_file))
+    """Report a certificate outside its validity, which a gateway refuses without stating a cause."""
+    certificate_file = Path(config.tls.certificate_file)
+    if time.time() < (starts_at := certificates.get_start_time(certificate_file)):
+        return (
+            f"the node's certificate is not valid before {format_time(starts_at)}; if this "
+            f"machine's clock is right, the gateway's was ahead: {NEW_TOKEN_ADVICE}"
+        )
+    expires_at = certificates.get_expiry_time(certificate_file)
     if time.time() < expires_at:
         return None
     return f"the node's certificate expired at {format_time(expires_at)}; {NEW_TOKEN_ADVICE}"

@@ -7,9 +7,12 @@ import time
 from collections import deque
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from pathlib import Path
 
-from websockets.exceptions import InvalidMessage
+from msgspec.structs import replace
+from websockets.exceptions import InvalidMessage, WebSocketException
 
+from lattice_exchange.protocol import certificates
 from lattice_exchange.protocol.backoff import iterate_backoff_delays
 from lattice_exchange.protocol.seller_handshake import FAILOVER_CLOSE_CODE, SECOND_NODE_MESSAGE
 from lattice_exchange.protocol.seller_messages import GatewayNotice
@@ -149,9 +152,20 @@ class Dialer:
         except Exception as error:
             problem = diagnosis.explain_dial_failure(self._config, url, error)
             if isinstance(error, InvalidMessage | ConnectionResetError):
+                if outbox := await self._dial_with_previous_certificate(url):
+                    return outbox
                 problem = diagnosis.find_certificate_problem(self._config) or problem
             self._record_problem(url, problem)
             return None
+
+    async def _dial_with_previous_certificate(self, url: str) -> Outbox | None:
+        """A gateway whose clock was ahead has issued a certificate that is not valid yet."""
+        tls = self._config.tls
+        previous_file = certificates.get_previous_file(Path(tls.certificate_file))
+        with suppress(OSError, WebSocketException):
+            context = create_client_context(replace(tls, certificate_file=str(previous_file)))
+            return await open_outbox(self._config, self._state, url, context)
+        return None
 
     def _record_problem(self, url: str, problem: str) -> None:
         if self._dial_problems.get(url) != problem:

@@ -1,5 +1,6 @@
 """A node's standing in the market: its certificate, the schema and its account statement."""
 
+import asyncio
 import itertools
 import logging
 import time
@@ -50,13 +51,20 @@ async def start_session(state: SellerState, channel: Channel) -> Welcome:
 
 
 async def renew_certificate(files: TlsFiles, channel: Outbox) -> float:
-    """Renew the certificate if it is due by the gateway's clock; return the seconds until then."""
-    certificate_file = Path(files.certificate_file)
-    if channel.get_gateway_time() >= certificates.get_renewal_time(certificate_file):
+    """Renew the certificate if it is due by the gateway's clock; return the seconds until then.
+
+    The node cannot tell which clock is wrong, so it keeps the replaced certificate as a fallback.
+    """
+    certificate_file, gateway_time = Path(files.certificate_file), channel.get_gateway_time()
+    has_started = gateway_time >= certificates.get_start_time(certificate_file)
+    if not has_started or gateway_time >= certificates.get_renewal_time(certificate_file):
         request = RenewCertificate(certificates.create_signing_request(Path(files.key_file)))
         issued = await channel.send_request(
             request, IssuedCertificate, timeout_seconds=REQUEST_TIMEOUT_SECONDS
         )
+        if has_started:
+            content = await asyncio.to_thread(certificate_file.read_bytes)
+            write_private_file(certificates.get_previous_file(certificate_file), content)
         certificates.install_certificate(files, issued.certificate)
         _logger.info("renewed certificate_file=%s", certificate_file)
     return certificates.get_renewal_time(certificate_file) - channel.get_gateway_time()
