@@ -57,7 +57,7 @@ def explain_dial_failure(config: SellerConfig, gateway_url: str, error: BaseExce
 
 
 def find_certificate_problem(config: SellerConfig) -> str | None:
-    """Report a certificate outside its validity, which a gateway refuses without stating a cause."""
+    """Report an expired or premature certificate, which a gateway refuses without a cause."""
     certificate_file = Path(config.tls.certificate_file)
     if time.time() < (starts_at := certificates.get_start_time(certificate_file)):
         return (
