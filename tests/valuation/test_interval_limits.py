@@ -136,6 +136,18 @@ def test_cameras_that_all_classes_share_need_no_correction(camera_count):
     assert estimate_class_shift(task, mix, classifiers) == pytest.approx((0, 0), abs=0.002)
 
 
+def test_logistic_gain_is_that_of_a_linear_boundary_between_label_groups():
+    draw_class_records, groups = GaussianClasses(24, 48, 0.55).draw_records, np.arange(24) % 3
+    train, validation, records = map(draw_class_records, (600, 3_000, 20_000), (2, 3, 10))
+    grouped = [(features, groups[labels]) for features, labels in (train, validation, records)]
+    task = TaskData(*grouped[0], *grouped[1], ModelSpec(), class_groups=groups)
+
+    market = InProcessMarket(draw_class_records(2_000, 1)).add_sellers(clinic=records)
+
+    true_gain = measure_task_gain(task, grouped[2:])
+    assert market.quote_task(task).predicted_gain == pytest.approx(true_gain, abs=2)
+
+
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="the MLP's gain is overestimated")
 def test_mlp_interval_holds_with_a_nearly_constant_training_feature():
     scales = np.array([1e-4] + [1] * 31, np.float32)

@@ -23,6 +23,7 @@ from lattice_exchange.models.kernels import (
     compute_probabilities,
     normalize_logits,
 )
+from lattice_exchange.models.metrics import Scorer
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.specs import ModelKind
 from lattice_exchange.valuation.estimation.class_counts import ClassCounts, count_classes
@@ -62,6 +63,9 @@ _INFLUENCE_TEMPERATURE = 3.0
 # An MLP fits a rare class's rows individually, so their weight moves its boundary less.
 _MLP_CLASS_WEIGHT_EXPONENT = 0.8
 _SCREENING_LINEAR_SHARE = 0.35
+# In accuracy. The row model was calibrated on label groups with about this advantage or less.
+_MAX_GROUPED_ADVANTAGE = 0.08
+_BISECTION_COUNT = 10
 
 
 @dataclass(frozen=True)
@@ -144,6 +148,8 @@ class ClassifierBuilder:
                 baseline = pack_floats(task.baseline_probabilities[0])
                 logits = _blend_without_training(teachers, baseline, models["linear"], influence)
             models["surrogate"] = _normalize_logits(pack_floats(logits))
+        elif task.class_count < len(task.class_groups):
+            models["teachers"] = _limit_advantage(teachers, models["surrogate"], task.scorer)
         coefficients = linear_weights, self._logistic_surrogate.free_weights
         return Classifiers(stage, models, counts, influence, dropped_columns.signal, *coefficients)
 
@@ -211,6 +217,25 @@ def _mix_teachers(
     # Up-weighted rows are memorized, so their reach grows more slowly than their weight.
     buyer_density = mix.buyer_row_count * math.sqrt(mix.buyer_row_weight)
     return mixture, _normalize_mixture(mixture, class_weights, buyer_density)
+
+
+def _limit_advantage(teachers: FloatArray, surrogate: FloatArray, scorer: Scorer) -> FloatArray:
+    """Blend `teachers` with the logistic `surrogate` until it is only slightly more accurate.
+
+    A teacher scores a label group by the sum of its classes, which no linear model can imitate.
+    """
+
+    def blend_logits(share: float) -> FloatArray:
+        return surrogate + np.float32(share) * (teachers - surrogate)
+
+    max_accuracy = scorer.find_correct_rows(surrogate).mean() + _MAX_GROUPED_ADVANTAGE
+    if scorer.find_correct_rows(teachers).mean() <= max_accuracy:
+        return teachers
+    share = 0.0
+    for step in 0.5 ** np.arange(1, _BISECTION_COUNT + 1):
+        if scorer.find_correct_rows(blend_logits(share + step)).mean() <= max_accuracy:
+            share += step
+    return _normalize_logits(pack_floats(blend_logits(share)))
 
 
 @compile_kernel
