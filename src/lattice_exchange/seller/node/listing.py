@@ -12,6 +12,7 @@ from lattice_exchange.protocol.seller_messages import (
     PossessionChallenge,
     PublishListing,
     RefusalCode,
+    SegmentReference,
     Segments,
     SegmentUpdate,
     Welcome,
@@ -213,19 +214,25 @@ class ListingService:
         key = (channel, segments.list_offered_references(self._state))
         if key != self._retransmission_key:
             listed = self._state.get_listing().published.segments
+            known_references, unconfirmed_segments = set(listed), []
             try:
-                self._unconfirmed_segments = [
-                    segment
-                    for segment in self._state.list_segments("verified")
-                    if segment.reference not in listed
-                    and not await self.retransmitter.retransmit_segment(segment, channel)
-                ]
+                for segment in self._state.list_segments("verified"):
+                    if segment.reference in listed:
+                        continue
+                    if not await self.retransmitter.retransmit_segment(segment, channel):
+                        unconfirmed_segments.append(segment)
+                    elif (
+                        segment.reference and segment.sent_version_number == segment.version_number
+                    ):
+                        known_references.add(segment.reference)
             except RefusedError as error:
                 if error.code is not RefusalCode.NOT_APPROVED:
+                    is_paused = error.code is RefusalCode.PAUSED
+                    await self._publish_known_segments(channel, known_references, is_paused)
                     raise
                 self._handle_refusal(error)
             else:
-                self._retransmission_key = key
+                self._retransmission_key, self._unconfirmed_segments = key, unconfirmed_segments
             return
         if refused_segment is None and not self._unconfirmed_segments:
             self._retransmission_key = None
@@ -235,6 +242,30 @@ class ListingService:
         problem = f"segment {number} ended: the exchange has lost it, and cannot verify it again"
         _logger.error(problem)
         segments.end_segment(self._state, number, problem)
+
+    async def _publish_known_segments(
+        self, channel: Channel, known_references: set[SegmentReference], is_paused: bool
+    ) -> None:
+        """Replace an outdated commitment while the segments that the exchange lacks must wait.
+
+        A short refusal does so only for a withdrawn segment. An empty list delists the node.
+        """
+        with self._state.edit_listing() as listing:
+            published, offered = listing.published, segments.list_offered_references(self._state)
+            offered_ids = {reference.segment_id for reference in offered}
+            is_withdrawn = any(item.segment_id not in offered_ids for item in published.segments)
+            is_replaced = published.commitment_id in listing.replaced_ids
+            if not (is_withdrawn or (is_paused and is_replaced)):
+                return
+            listing.is_confirmed = False  # So that the node does not take it for a delisting.
+        references = tuple(reference for reference in offered if reference in known_references)
+        self.record_listing(
+            await channel.send_request(
+                PublishListing(published.commitment_id, references),
+                ListingState,
+                timeout_seconds=REQUEST_TIMEOUT_SECONDS,
+            )
+        )
 
     def _handle_refusal(self, error: RefusedError) -> None:
         if error.code in TRANSIENT_REFUSALS:

@@ -62,9 +62,9 @@ def is_enrolling(state: SellerState) -> bool:
     """Return whether a segment is requested, awaits its verdict, or is about to be listed."""
     settings, listing = state.get_settings(), state.get_listing()
     is_pending = settings.is_enrollment_requested or bool(state.list_segments(*PENDING_STATES))
-    return (
-        is_pending and listing.is_offered and not settings.is_locked_out
-    ) or not listing.is_confirmed
+    # A paused node repeats no enrollment that the exchange has lost.
+    is_unconfirmed = not (listing.is_confirmed or settings.policy.paused)
+    return (is_pending and listing.is_offered and not settings.is_locked_out) or is_unconfirmed
 
 
 def select_reported_batches(state: SellerState) -> dict[int, int]:

@@ -1,0 +1,49 @@
+"""What a paused node lists after the exchange has lost its latest segment."""
+
+import pytest
+
+from lattice_exchange.protocol import seller_messages as messages
+from lattice_exchange.protocol.seller_channel import RefusedError
+from tests.seller.harness import add_new_records, erase_selection
+
+
+@pytest.mark.parametrize("withdraws_evidence", [False, True])
+def test_paused_node_replaces_a_restored_commitment(
+    node, gateway, commitment_id, monkeypatch, withdraws_evidence
+):
+    restored_state = gateway.commitment_id, gateway.segments, dict(gateway.versions)
+    publish_listing = gateway._publish_listing
+
+    def publish_known_segments(request):
+        if any(reference.version_id not in gateway.versions for reference in request.segments):
+            raise RefusedError(messages.RefusalCode.UNKNOWN_COMMITMENT)
+        return publish_listing(request)
+
+    with node.open_clinic() as clinic:
+        add_new_records(clinic.state, 9_000, seed=2)
+        clinic.request_commit()
+        gateway.enroll_node(2)
+        if withdraws_evidence:
+            erase_selection(clinic.state, batch_ids=[1], withdraws_evidence=True)
+        clinic.update_policy(paused=True)
+        clinic.wait_for_listing(300)
+        node.kill()
+        final_segments, final_versions = gateway.segments, gateway.versions
+        gateway.commitment_id, gateway.segments, gateway.versions = restored_state
+        gateway.rejects_updates = True  # It lacks the version that they follow.
+        monkeypatch.setattr(gateway, "_publish_listing", publish_known_segments)
+        offered_count = len(gateway.manifests)
+
+        node.start()
+
+        gateway.wait_for_heartbeat(lambda _: gateway.commitment_id != restored_state[0])
+        assert gateway.segments == (() if withdraws_evidence else restored_state[1])
+        assert (len(gateway.manifests), gateway.heartbeat.is_enrolling) == (offered_count, False)
+
+        node.kill()
+        gateway.versions, gateway.rejects_updates = final_versions, False
+        clinic.update_policy(paused=False)
+        node.start()
+        gateway.wait_for_heartbeat(
+            lambda heartbeat: heartbeat.commitment_id and gateway.segments == final_segments
+        )
