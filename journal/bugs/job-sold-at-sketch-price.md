@@ -6,8 +6,8 @@
 
 **Cause.** Withheld pilots left the price, but did not count as unpriced, so a job still ran.
 
-**Fix.** Any pilot that a line does not sell prevents its job. A clinic that never approved pilots still trains at
-its sketch's price, as in earlier releases.
+**Fix.** Any pilot that a line does not sell prevents its job. A clinic that never approved pilots still trained at
+its sketch's price, until a [later fix](erasure-gave-job-away.md).
 
 **Test.** `test_quote_without_the_withheld_pilots_gets_no_training_job`.
 

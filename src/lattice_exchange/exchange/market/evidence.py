@@ -57,6 +57,7 @@ class PilotEntry(msgspec.Struct, frozen=True, tag="pilot"):
         listed_commitment_id: The commitment for which a solo pilot was planned. None stands for the
             enrolled versions of its segments.
         result_hash: Tells results apart in caches, since a restored store can repeat a `pilot_id`.
+        job_commitment_ids: Those for which a training job was planned. Release 0.2.0 stored none.
     """
 
     pilot_id: str
@@ -67,6 +68,7 @@ class PilotEntry(msgspec.Struct, frozen=True, tag="pilot"):
     format_version: int = 1
     listed_commitment_id: str | None = None
     result_hash: str = ""
+    job_commitment_ids: tuple[str, ...] = ()
 
 
 class SegmentClasses(msgspec.Struct, frozen=True):
@@ -230,6 +232,16 @@ class EvidenceStore:
         earlier_id = entry.listed_commitment_id or entry.commitment_ids[0]
         return self.has_large_erasure(earlier_id, commitment_id)
 
+    def is_job_outdated(self, job: PilotEntry, commitment_ids: Sequence[str]) -> bool:
+        """Return whether one of `commitment_ids` has erased too many of a training job's rows."""
+        planned_ids = {self.get_table_id(key): key for key in job.job_commitment_ids}
+        return any(
+            self.has_large_erasure(planned_ids.get(table_id, table_id), commitment_id)
+            for table_id in job.commitment_ids
+            for commitment_id in commitment_ids
+            if self.is_evidence_for(table_id, commitment_id)
+        )
+
     def get_pilot_entry(self, pilot_id: str) -> PilotEntry | None:
         """Return the log entry of `pilot_id`, or None if that pilot has not ended."""
         return self._pilots.get(pilot_id)
@@ -247,13 +259,14 @@ class EvidenceStore:
             not segment_ids.isdisjoint(self.get_segment_ids(key)) for key in filter(None, later_ids)
         )
 
-    def list_training_jobs(self, commitment_ids: Iterable[str]) -> list[PilotEntry]:
+    def list_training_jobs(self, commitment_ids: Sequence[str]) -> list[PilotEntry]:
         """Return the usable training jobs that ran only on these commitments, oldest first."""
         segment_ids = self._collect_segment_ids(commitment_ids)
         return [
             job
             for job in self._training_jobs
             if self._collect_segment_ids(job.commitment_ids) <= segment_ids
+            and not self.is_job_outdated(job, commitment_ids)
         ]
 
     def has_outcome_pilot(self, commitment_id: str) -> bool:
@@ -355,6 +368,7 @@ class EvidenceStore:
         result: PilotResult,
         fence: Fence,
         listed_commitment_id: str | None = None,
+        job_commitment_ids: tuple[str, ...] = (),
     ) -> None:
         """Store `result`, unless its pilot already has one."""
         key = _build_result_key(result.pilot_id)
@@ -368,6 +382,7 @@ class EvidenceStore:
             has_checkpoints=bool(result.checkpoints),
             listed_commitment_id=listed_commitment_id,
             result_hash=hashlib.sha256(msgspec.msgpack.encode(result)).hexdigest()[:32],
+            job_commitment_ids=job_commitment_ids,
         )
         await self._appends.submit_request(entry)
 

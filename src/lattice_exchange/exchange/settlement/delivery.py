@@ -27,7 +27,7 @@ from lattice_exchange.exchange.settlement.stall_detector import StallDetector
 from lattice_exchange.exchange.settlement.training_jobs import (
     TrainingJobService,
 )
-from lattice_exchange.exchange.training.runner import PilotRunner
+from lattice_exchange.exchange.training.runner import PilotJob, PilotRunner
 from lattice_exchange.exchange.training.slots import MAX_HOLD_SECONDS
 from lattice_exchange.exchange.workers.worker_pool import WorkerPool
 from lattice_exchange.ledger.service import Ledger
@@ -133,11 +133,11 @@ class DeliveryService:
             current = await self.ledger.get_payment(payment_id)
             if current is not None and current.is_released:
                 return False
+        elif not await self._are_final(payment.earlier_payment_ids):
+            return False  # They decide its lines and its free alternative. The sweep requeues it.
         elif purchase.job is not None and await self.jobs.is_job_pending(purchase.job):
             self._job_queue.add_payments([payment])
             return False
-        elif not await self._are_final(payment.earlier_payment_ids):
-            return False  # Its model must beat theirs. The sweep requeues it.
         return await self.leases.run_exclusively(
             f"delivery/{payment_id}", lambda _: self._complete_purchase(payment), _LEASE_SECONDS
         )
@@ -151,10 +151,21 @@ class DeliveryService:
         purchase = await self._purchases.get_purchase(payment.payment_id)
         if purchase.job is not None and not purchase.is_final:
             async with self._count_failure(payment):
-                if not await self.jobs.train_mix(purchase.job):
+                job = await self._remove_unsold_participants(payment, purchase)
+                if job is not None and not await self.jobs.train_mix(job):
                     return False
         self._build_queue.add_payments([payment])
         return True
+
+    async def _remove_unsold_participants(
+        self, payment: Payment, purchase: Purchase
+    ) -> PilotJob | None:
+        """Return the job without the sellers that refund their line of an outdated quote."""
+        job, earlier_ids = purchase.job, payment.earlier_payment_ids
+        if job is None or not earlier_ids or await self.jobs.is_job_started(job):
+            return job
+        seller_ids = await self.builder.list_sold_seller_ids(purchase.decode_quote(), earlier_ids)
+        return (await self._purchases.restrict_job(payment.payment_id, seller_ids)).job
 
     async def _complete_purchase(self, payment: Payment) -> None:
         payment_id = payment.payment_id

@@ -42,12 +42,14 @@ class DeliveryTerms(NamedTuple):
         mixes: The candidates for the delivered model. The first has all included evidence.
         segment_ids: The segments of the first of `mixes`.
         commitment_ids: Those of the signed quote's lines that are sold or already owned.
+        included_commitment_ids: Those of all sellers in the first of `mixes`.
     """
 
     quote: Quote
     mixes: list[ProfileFiles]
     segment_ids: list[str]
     commitment_ids: list[str]
+    included_commitment_ids: list[str]
 
 
 @dataclass(kw_only=True)
@@ -173,4 +175,5 @@ def _build_terms(
 ) -> DeliveryTerms:
     segment_ids = [key for seller in sellers for key in seller.segment_ids]
     commitment_ids = [x.commitment_id for x in lines if set(x.segment_ids).issubset(segment_ids)]
-    return DeliveryTerms(quote, mixes, segment_ids, commitment_ids)
+    included_ids = [seller.commitment_id for seller in sellers]
+    return DeliveryTerms(quote, mixes, segment_ids, commitment_ids, included_ids)

@@ -80,6 +80,15 @@ class ModelBuilder:
         )
         return result, model_file
 
+    async def list_sold_seller_ids(
+        self, quote: Quote, earlier_payment_ids: Sequence[str]
+    ) -> list[str]:
+        """Return the sellers whose lines `build_model` will not refund in full by repricing."""
+        task = await self.tasks.get_task(quote.buyer_id, quote.task_id)
+        earlier = await self.owned_models.find_purchases(task, earlier_payment_ids)
+        terms = await self.terms_resolver.resolve_terms(quote, earlier)
+        return [line.seller_id for line in terms.quote.lines]
+
     async def _select_model(
         self, task: Task, terms: DeliveryTerms, job_ids: Sequence[str]
     ) -> SelectedModel:
@@ -101,6 +110,11 @@ class ModelBuilder:
         line_jobs = await self.jobs.list_finished_jobs(terms.commitment_ids, width)
         included_jobs = self.evidence.list_training_jobs(terms.segment_ids)
         owned_ids = {purchase.job_id for purchase in earlier}
-        job_ids = [job.pilot_id for job in included_jobs if job.pilot_id in owned_ids]
+        job_ids = [
+            job.pilot_id
+            for job in included_jobs
+            if job.pilot_id in owned_ids
+            and not self.evidence.is_job_outdated(job, terms.included_commitment_ids)
+        ]
         job_ids += [job.pilot_id for job in line_jobs if self.jobs.is_job_priced(job, quote)]
         return list(dict.fromkeys(job_ids))[-_MAX_SCORED_JOB_COUNT:]

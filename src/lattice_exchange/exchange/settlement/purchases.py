@@ -2,6 +2,7 @@
 
 import asyncio
 import hashlib
+from collections.abc import Container
 
 import msgspec
 from cachetools import LRUCache
@@ -134,6 +135,20 @@ class PurchaseStore:
             return msgspec.structs.replace(purchase, job=job)
 
         return await self._store.update_object(_build_key(payment_id), Purchase, add_job)
+
+    async def restrict_job(self, payment_id: str, seller_ids: Container[str]) -> Purchase:
+        """Remove the participants outside `seller_ids` from a job that has not started."""
+
+        def remove_participants(stored: Purchase | None) -> Purchase:
+            purchase = _require_purchase(payment_id, stored)
+            if purchase.is_final or purchase.job is None:
+                return purchase
+            job = purchase.job.select_participants(seller_ids)
+            return msgspec.structs.replace(purchase, job=job)
+
+        return await self._store.update_object(
+            _build_key(payment_id), Purchase, remove_participants
+        )
 
     async def confirm_purchase(self, payment_id: str) -> Purchase:
         """Record that the audits have passed, which makes the purchase permanent."""

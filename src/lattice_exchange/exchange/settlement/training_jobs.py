@@ -6,7 +6,7 @@ void affects no other payment. Jobs of one mix start under one lease, and only w
 
 import asyncio
 import hashlib
-from collections.abc import Iterable
+from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import partial
 
@@ -47,15 +47,14 @@ class TrainingJobService:
             return None
         schema = self.schemas.get_schema()
         hidden_units = await self.get_job_width(quote)
-        finished = await self.list_finished_jobs(
-            (x.commitment_id for x in quote.lines), hidden_units
-        )
+        commitment_ids = tuple(line.commitment_id for line in quote.lines)
+        finished = await self.list_finished_jobs(commitment_ids, hidden_units)
         if any(len(job.commitment_ids) == len(quote.lines) for job in finished):
             return None  # Budgets only shrink, so a second job on this mix would be no better.
         for line in quote.lines:
             presence = self.presence.sellers.get(line.seller_id)
             is_piloting = presence and presence.has_pilots_due and line.pilot_ids is not None
-            if is_piloting or self._has_unpriced_pilots(line, line.commitment_id):
+            if is_piloting or self._lacks_pilot_price(line, line.commitment_id, hidden_units):
                 return None
         candidates = [
             self.runner.build_candidate(line.seller_id, line.commitment_id, "training")
@@ -66,14 +65,16 @@ class TrainingJobService:
         plan = await asyncio.to_thread(
             plan_training_job, payment_id, candidates, architecture, weights
         )
-        return None if plan is None else PilotJob("training_job", plan, quote.buyer_id)
+        if plan is None:
+            return None
+        return PilotJob("training_job", plan, quote.buyer_id, job_commitment_ids=commitment_ids)
 
     async def get_job_width(self, quote: Quote) -> int:
         """Return the hidden units of a job for the task of `quote`; 0 for logistic regression."""
         return get_pilot_width((await self.tasks.get_task(quote.buyer_id, quote.task_id)).model)
 
     async def list_finished_jobs(
-        self, commitment_ids: Iterable[str], hidden_units: int
+        self, commitment_ids: Sequence[str], hidden_units: int
     ) -> list[PilotEntry]:
         """Return the jobs with `hidden_units` that ran on no other commitments, oldest first."""
         await self.evidence.refresh_index()
@@ -86,17 +87,22 @@ class TrainingJobService:
         No quote includes the job of a seller that has withdrawn its approval of training.
         """
         return not any(
-            self._has_unpriced_pilots(line, table_id) or self._has_declined_training(line)
+            self._lacks_pilot_price(line, table_id, job.hidden_units)
+            or self._has_declined_training(line)
             for line in quote.lines
             for table_id in job.commitment_ids
             if self.evidence.is_evidence_for(table_id, line.commitment_id)
         )
 
+    async def is_job_started(self, job: PilotJob) -> bool:
+        """Return whether `job` has been submitted, and has not ended."""
+        return await self.store.get_document(job.key) is not None
+
     async def is_job_pending(self, job: PilotJob) -> bool:
         """Return whether `job` is under way, or no job has ended on all its reachable sellers."""
         plan, presences = job.plan, self.presence.sellers
-        commitment_ids = [participant.commitment_id for participant in plan.participants]
-        is_started = await self.store.get_document(job.key) is not None
+        commitment_ids = job.job_commitment_ids or [x.commitment_id for x in plan.participants]
+        is_started = await self.is_job_started(job)
         finished = await self.list_finished_jobs(commitment_ids, plan.architecture.hidden_units)
         if self.evidence.get_pilot_entry(plan.pilot_id) is not None:
             return False
@@ -116,10 +122,16 @@ class TrainingJobService:
         heartbeat = self.presence.find_heartbeat(line.seller_id)
         return heartbeat is not None and "training" not in heartbeat.policy.approved_purposes
 
-    def _has_unpriced_pilots(self, line: QuoteLine, table_id: str) -> bool:
-        """A job would deliver the gain of such pilots, at a price that does not include it."""
+    def _lacks_pilot_price(self, line: QuoteLine, table_id: str, hidden_units: int) -> bool:
+        """Return whether `line` omits a pilot of `table_id`, or sells none of a job's model kind.
+
+        The job would deliver the gain of such a pilot, at a price that does not include it.
+        """
         if line.pilot_ids is None:
             return False
+        entries = filter(None, map(self.evidence.get_pilot_entry, line.pilot_ids))
+        if not any(bool(entry.hidden_units) == bool(hidden_units) for entry in entries):
+            return True
         return not all(
             key in line.pilot_ids or self.evidence.is_pilot_outdated(key, line.commitment_id)
             for key in self.evidence.get_solo_pilot_ids(table_id)

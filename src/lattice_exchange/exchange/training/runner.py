@@ -6,6 +6,7 @@ from its stored update at no further privacy cost.
 """
 
 import asyncio
+from collections.abc import Container
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import partial
@@ -34,7 +35,7 @@ from lattice_exchange.protocol.message_types import TrainingPurpose
 from lattice_exchange.store.base import Fence, Store, StoreError
 from lattice_exchange.store.leases import LeaseManager
 from lattice_exchange.valuation.pilots import coordinator as pilots
-from lattice_exchange.valuation.pilots.planning import PilotCandidate
+from lattice_exchange.valuation.pilots.planning import PilotCandidate, compute_quorum
 
 _LEASE_SECONDS = 4.0
 _RETRY_DELAY_SECONDS = 0.5
@@ -57,6 +58,7 @@ class PilotJob(msgspec.Struct, frozen=True):
     Attributes:
         remainder: For a solo pilot, see `credit_pilot`.
         listed_commitment_id: For a solo pilot, see `PilotEntry`.
+        job_commitment_ids: For a training job, see `PilotEntry`.
     """
 
     kind: PilotKind
@@ -65,12 +67,22 @@ class PilotJob(msgspec.Struct, frozen=True):
     format_version: int = 1
     remainder: PilotCandidate | None = None
     listed_commitment_id: str | None = None
+    job_commitment_ids: tuple[str, ...] = ()
 
     @property
     def key(self) -> str:
         """The job's key in the store, which exists until the job has ended."""
         seller_id = self.plan.participants[0].seller_id if self.kind == "solo" else None
         return _build_job_prefix(self.kind, seller_id) + self.plan.pilot_id
+
+    def select_participants(self, seller_ids: Container[str]) -> "PilotJob | None":
+        """Return the job of `seller_ids` alone, if it has any. Their reservations stay valid."""
+        if not (participants := [x for x in self.plan.participants if x.seller_id in seller_ids]):
+            return None
+        plan = msgspec.structs.replace(
+            self.plan, participants=tuple(participants), quorum=compute_quorum(len(participants))
+        )
+        return msgspec.structs.replace(self, plan=plan)
 
 
 @dataclass(kw_only=True)
@@ -230,7 +242,9 @@ class PilotRunner:
                     raise SellerUnresponsiveError(f"no update for round {state.round_index}")
                 is_interrupted = federation.has_lost_session()
                 result = msgspec.structs.replace(result, is_interrupted=is_interrupted)
-            await evidence.record_pilot(job.kind, result, fence, job.listed_commitment_id)
+            await evidence.record_pilot(
+                job.kind, result, fence, job.listed_commitment_id, job.job_commitment_ids
+            )
             _logger.info(
                 "pilot_ended",
                 pilot_id=plan.pilot_id,

@@ -155,6 +155,11 @@ def plan_training_job(
     return plan if effective_size >= _MIN_JOB_SIZE_RATIO * row_count else None
 
 
+def compute_quorum(participant_count: int) -> int:
+    """Return the least number of participants whose updates complete a round."""
+    return (participant_count + 1) // 2
+
+
 def _plan_training(
     name: str,
     purpose: Literal["pilot", "training"],
@@ -204,7 +209,7 @@ def _plan_training(
         clip_norm=clip_factor * math.sqrt(architecture.dimension),
         learning_rate=step_length / clip_factor,
         weight_decay=total_decay * clip_factor / (step_length * step_count),
-        quorum=(len(participants) + 1) // 2,
+        quorum=compute_quorum(len(participants)),
         label_step_count=label_step_count,
     )
 
