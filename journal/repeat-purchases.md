@@ -23,7 +23,7 @@ a seller purchased cheaply on one task would be free on every task that builds o
 The lineage first hashed the sums of the features' bits. The same rows, exported to CSV with six decimals, were then
 charged 380.00 for a model worse than the owned one. It now hashes the row count and two ordinal statistics. Of 1,000
 tables of 300 by 64, none changed its lineage at six decimals, and one each at three decimals and in float16. Two different
-tables from one site and of one size collide 0.3% of the time, which acts as `builds_on`. One row less is still a new lineage.
+tables from one site and of one size collide 0.3% of the time, which acts as `builds_on`. One row less was a new lineage, until a [later fix](bugs/one-row-split-lineage.md).
 
 ## Quotes that do not know each other
 

@@ -28,6 +28,13 @@ def create_buyer_task(cluster, client, buyer_id="b0000", **options):
     return client.create_task(**files | options)
 
 
+def shift_training_set(features, seed):
+    """Add twice the sampling error of a bootstrap mean to each row, which gives another lineage."""
+    features = features.astype(np.float32)
+    sample = np.random.default_rng(seed).choice(features, len(features))
+    return features + 2 * (sample.mean(axis=0) - features.mean(axis=0))
+
+
 def get_seller_status(cluster, seller_id):
     """Return the exchange's view of one seller."""
     with cluster.create_seller_client(seller_id) as client:

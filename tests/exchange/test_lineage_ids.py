@@ -62,3 +62,15 @@ def test_summaries_of_independent_standardized_tables_differ():
 
     for summary in summaries:
         assert sum(summary.has_same_rows(other.encoded_means) for other in summaries) == 1
+
+
+@pytest.mark.parametrize(("row_count", "change"), [(24, 1), (500, 1), (500, 10), (5_000, 100)])
+def test_summary_ignores_a_few_added_or_removed_rows(row_count, change):
+    features, other_features = np.random.default_rng(0).standard_normal((2, row_count + change, 64))
+    summary = summarize_table(features[:row_count])
+
+    for rows in (slice(None), slice(change, row_count)):
+        variant, other = summarize_table(features[rows]), summarize_table(other_features[rows])
+        assert summary.shape_id in variant.nearby_shape_ids
+        assert variant.has_same_rows(summary.encoded_means)
+        assert not other.has_same_rows(summary.encoded_means)

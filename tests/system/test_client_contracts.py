@@ -28,6 +28,7 @@ from testing.clusters import (
     create_test_cluster,
     get_seller_status,
     reissue_commitment,
+    shift_training_set,
 )
 from testing.waiting import wait_until
 
@@ -193,7 +194,7 @@ def test_quote_whose_sellers_were_bought_since_is_not_shown_as_open(client, task
 
 def test_quote_is_blocked_only_while_its_sellers_are_in_escrow(cluster, client, operator, page):
     with np.load(cluster.market.get_buyer_path("b0000", "train")) as table:
-        train = table["features"][1:], table["labels"][1:]
+        train = shift_training_set(table["features"], seed=0), table["labels"]
     task = create_buyer_task(cluster, client, train=train)
     first_quote, held_quote = (client.request_quote(task, ["s0000"]) for _ in range(2))
     page.goto(f"/console/quotes/{first_quote.quote_id}")

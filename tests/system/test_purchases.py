@@ -14,7 +14,12 @@ from lattice_exchange.protocol.formatting import format_cents
 from lattice_exchange.protocol.tls import create_anonymous_context
 from lattice_exchange.simulation.market_directory import write_table
 from testing.cli import run_lattice
-from testing.clusters import create_buyer_task, create_test_cluster, reissue_commitment
+from testing.clusters import (
+    create_buyer_task,
+    create_test_cluster,
+    reissue_commitment,
+    shift_training_set,
+)
 
 SELLER_IDS = ["s0000", "s0001", "s0002"]
 HARMFUL_ID = "s0003"
@@ -47,7 +52,7 @@ def client(cluster):
 @pytest.fixture(scope="module")
 def unused_train_sets(cluster):
     features, labels = read_rows(cluster.market.get_buyer_path("b0000", "train"))
-    return ((features[start:], labels[start:]) for start in range(len(labels)))
+    return ((shift_training_set(features, seed), labels) for seed in range(len(labels)))
 
 
 @pytest.fixture

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from lattice_exchange import LatticeError, ModelSpec
 from lattice_exchange.protocol.api_quotes import QuoteRequest, Task
+from testing.clusters import shift_training_set
 from testing.faults.checker.access import SUSPENSION_CODES, TRANSIENT_CODES
 from testing.faults.checker.quotes import decode_quote
 from testing.faults.history import Call
@@ -80,9 +81,8 @@ class TaskSupply:
     ) -> Task:
         cluster = self._context.cluster
         with np.load(cluster.market.get_buyer_path(buyer_id, "train")) as arrays:
-            # Training sets with different row counts share purchases only through `builds_on`.
-            indices = np.arange(len(arrays["labels"]) + task_number) % len(arrays["labels"])
-            features, labels = arrays["features"][indices], arrays["labels"][indices]
+            # These training sets share purchases only through `builds_on`.
+            features, labels = shift_training_set(arrays["features"], task_number), arrays["labels"]
         validation_file = cluster.market.get_buyer_path(buyer_id, "validation")
         with cluster.create_client(buyer_id) as client:
             return client.create_task(

@@ -1,5 +1,7 @@
 """Which tasks share their purchases, and the tasks that those purchases earn."""
 
+import asyncio
+
 import pytest
 from msgspec.structs import replace
 
@@ -83,20 +85,27 @@ async def test_purged_task_is_recreated_without_the_task_that_it_builds_on(marke
         await buyer.create_task(5, builds_on=earlier.task_id)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a row count identifies a lineage")
 @run_with_market()
-async def test_seller_is_not_sold_again_for_a_training_set_with_one_row_less(market):
+async def test_seller_is_not_sold_again_for_a_training_set_with_one_row_more_or_less(market):
     await add_sellers(market, 1)
-    buyer, (features, labels) = market.buyer, purchase_harness.generate_table(60, seed=3)
-    task, shorter_task = [
-        await buyer.create_task(train=encode_dataset(features[start:], labels[start:]))
-        for start in (0, 1)
-    ]
+    buyer, (features, labels) = market.buyer, purchase_harness.generate_table(120, seed=3)
+
+    async def create_task(start, stop):
+        train = encode_dataset(features[start:stop], labels[start:stop])
+        return await buyer.create_task(train=train)
+
+    task, shorter_task = await asyncio.gather(create_task(0, 60), create_task(1, 60))
+    open_quote = await buyer.request_quote(shorter_task, FIRST_ID)
     await buyer.purchase_sellers(task, FIRST_ID)
 
-    quote = await buyer.request_quote(shorter_task, FIRST_ID)
-
-    assert quote.no_sale_reason == "already_purchased"
+    with pytest.raises(LatticeError, match="already_purchased"):
+        await buyer.hold_payment(open_quote)
+    for later_task in (shorter_task, await create_task(0, 61)):
+        quote = await buyer.request_quote(later_task, FIRST_ID)
+        assert quote.no_sale_reason == "already_purchased"
+    assert (await buyer.request_quote(shorter_task, FIRST_ID, ignore_purchases=True)).lines
+    other_quote = await buyer.request_quote(await create_task(61, 120), FIRST_ID)
+    assert (len(other_quote.lines), other_quote.purchased_sellers) == (1, [])
 
 
 @pytest.mark.parametrize("cents_per_point", [1_000, 100_000])

@@ -15,20 +15,30 @@ _MAX_SUMMARY_COLUMN_COUNT = 128
 _SCORE_FREQUENCY = 3
 # In standard errors. Independent samples of one site differ by 1.4, and a rounded export by 0.01.
 _MAX_MEAN_DISTANCE = 0.25
+# One of n rows moves the means by up to 2.5 / sqrt(n), which is allowed up to the second value.
+_MAX_ROW_DISTANCE, _MAX_SMALL_TABLE_DISTANCE = 2.5, 0.4
+# Adding or removing this share of the rows moves the means by about 0.2 standard errors.
+_MAX_ROW_COUNT_CHANGE_SHARE = 0.03
+# Each other row count is one more key to read.
+_MAX_ROW_COUNT_CHANGE = 100
 
 
 class TrainingSummary(NamedTuple):
-    """Identifies a training set in any row order, and after an export that rounds its values.
+    """Identifies a training set in any row order, after rounding, and after a change of few rows.
 
     Attributes:
         shape_id: A hash of the model's kind, the partition of the classes, and the table's shape.
         means: Those of evenly spaced feature columns, and of a cosine of their standard scores.
         standard_errors: Those of `means`.
+        max_distance: The distance of `means`, in standard errors, up to which two sets are equal.
+        nearby_shape_ids: The `shape_id` of the table with a few rows more or fewer.
     """
 
     shape_id: str
     means: FloatArray
     standard_errors: FloatArray
+    max_distance: float
+    nearby_shape_ids: tuple[str, ...]
 
     @property
     def encoded_means(self) -> bytes:
@@ -36,13 +46,13 @@ class TrainingSummary(NamedTuple):
         return self.means.astype("<f8").tobytes()
 
     def has_same_rows(self, encoded_means: bytes) -> bool:
-        """Compare with the `encoded_means` of a summary with the same `shape_id`."""
+        """Compare with the `encoded_means` of a summary with the same or a nearby `shape_id`."""
         differences = self.means - np.frombuffer(encoded_means, "<f8")
         if not (is_variable := self.standard_errors > 0).any():
             return not differences.any()
         distances = np.abs(differences[is_variable]) / self.standard_errors[is_variable]
         # Rounding can move a nearly constant column by many standard errors.
-        return bool(np.quantile(distances, 0.75) <= _MAX_MEAN_DISTANCE)
+        return bool(np.quantile(distances, 0.75) <= self.max_distance)
 
     def derive_new_lineage_id(self) -> str:
         """Return the ID of the lineage that this training set starts."""
@@ -63,17 +73,26 @@ def summarize_training_set(
     The names, the penalty, the metric and the validation set barely change the delivered model.
     """
     features = decode_features(request.train, "train")
-    partition = get_partition(label_groups)
-    content = msgspec.msgpack.encode([request.model.kind, partition, features.shape])
+    partition, (row_count, width) = get_partition(label_groups), features.shape
+
+    def derive_shape_id(count: int) -> str:
+        content = msgspec.msgpack.encode([request.model.kind, partition, (count, width)])
+        return hashlib.sha256(content).hexdigest()[:32]
+
+    max_change = min(math.ceil(_MAX_ROW_COUNT_CHANGE_SHARE * row_count), _MAX_ROW_COUNT_CHANGE)
+    nearby_counts = range(row_count - max_change, row_count + max_change + 1)
     columns = features[:, :: math.ceil(features.shape[1] / _MAX_SUMMARY_COLUMN_COUNT)]
     # All centered or standardized tables have equal means, but not those of this function.
     deviations = np.maximum(columns.std(axis=0, dtype=float), np.finfo(np.float32).tiny)
     scores = (columns - columns.mean(axis=0, dtype=float)) / deviations
     columns = np.hstack([columns, np.cos(_SCORE_FREQUENCY * scores, dtype=np.float32)])
+    row_distance = _MAX_ROW_DISTANCE / math.sqrt(row_count)
     return TrainingSummary(
-        hashlib.sha256(content).hexdigest()[:32],
+        derive_shape_id(row_count),
         columns.mean(axis=0, dtype=float),
         columns.std(axis=0, dtype=float) / math.sqrt(len(columns)),
+        max(_MAX_MEAN_DISTANCE, min(row_distance, _MAX_SMALL_TABLE_DISTANCE)),
+        tuple(derive_shape_id(count) for count in nearby_counts if count != row_count),
     )
 
 

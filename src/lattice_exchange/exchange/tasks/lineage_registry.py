@@ -142,9 +142,17 @@ class LineageRegistry:
             return sets if sets.list_lineage_ids(summary) else _TrainingSets((*sets.entries, entry))
 
         store = await self._get_buyer_store(buyer_id)
-        key = f"training-sets/{buyer_id}/{summary.shape_id}"
-        sets = await store.update_object(key, _TrainingSets, add_entry)
-        return [*filter(None, [lineage_id]), *sets.list_lineage_ids(summary)]
+        key = _build_sets_key(buyer_id, summary.shape_id)
+        records = [await store.update_object(key, _TrainingSets, add_entry)]
+        # Read after the write, so that one of two concurrent uploads sees the other.
+        keys = [_build_sets_key(buyer_id, shape_id) for shape_id in summary.nearby_shape_ids]
+        records += [item.decode(_TrainingSets) for item in (await store.get_many(keys)).values()]
+        lineage_ids = [key for sets in records for key in sets.list_lineage_ids(summary)]
+        return [*filter(None, [lineage_id]), *lineage_ids]
+
+
+def _build_sets_key(buyer_id: str, shape_id: str) -> str:
+    return f"training-sets/{buyer_id}/{shape_id}"
 
 
 def _build_assignment_key(buyer_id: str, task_id: str) -> str:
