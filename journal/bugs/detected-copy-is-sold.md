@@ -16,5 +16,4 @@ displace an original that has doubled, which the clone test still matches.
 `tests/exchange/market/test_enrollment_order.py`.
 
 **Cost.** A false detection now excludes a clinic from every quote. An original that withdraws its rows and enrolls them
-again becomes the later table. Offsets by class still hide a copy. No format changed: the order is that of the evidence
-log.
+again becomes the later table. No format changed: the order is that of the evidence log.

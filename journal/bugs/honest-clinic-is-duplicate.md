@@ -12,17 +12,33 @@
 results once affected only requests with both sellers. Excluding a copy from every request extended them.
 
 **Fix.** For the first case, a profile has fingerprints of the rows before and after each append. The earlier table is
-the copy if only its later rows match what the other seller had enrolled by then. For the second, a table is no copy if
-the original has erased at least half as many rows as that table has.
+the copy if only its later rows match what the other seller had enrolled by then.
 
-**Still open.** The third case. Sketches do not tell own rows from jittered padding, so exempting larger tables would
-sell every padded copy. That was not tried. The earlier fix stays: without it, every copy is sold when named alone.
+For the other two, `repeats_listed_rows` tests the honest explanation. Tables of a and b rows that share s differ by
+`1 - 2s / (a + b)` of the sampling variance of independent ones. The clone test runs again with that variance, by class,
+and the table is a copy only if it still agrees three deviations too well. For the second case, s is what the original has
+erased. For the third, it is all of the original's rows: own rows add sampling error, and padding adds only its jitter's.
 
-**Test.** `tests/valuation/test_copy_attribution.py`. `test_table_with_a_majority_of_own_rows_is_no_duplicate` is the
-expected failure of the third case.
+**What failed.** The first fix exempted every table of up to twice the erased rows, which sold copies of the remaining
+ones. It also left the third case open, on the wrong belief that sketches cannot tell own rows from padding. Comparing a
+point estimate of s with the erased rows excluded 3 of 120 honest transfers.
 
-**Cost.** The exchange knows how many rows were erased, but not which. So a copy of an original's remaining rows is sold
-once the original has erased half as many other rows, even beside that original. The expected failure
-`test_partial_copy_stays_a_duplicate_after_its_original_erases_other_rows` shows it. This harms less than the exclusion
-of an honest clinic, because a copier cannot cause the erasure. A cached profile grows by two fingerprints for each
-append, and a market summary loads the profiles of matching pairs. Neither was measured. No stored format changed.
+| Of 20 seeds, the tables that count as copies | Fashion-MNIST | `dermatology` | `teacher` |
+| --- | --- | --- | --- |
+| Honest: the original's 10,000 rows, and 11,000 or 14,000 own (of 40) | 1 | 0 | 0 |
+| Honest: 10,000 transferred rows, and 0 or 4,000 own (of 40) | 0 | 0 | 0 |
+| 12,000 copied rows, after the original erased 7,000 of 20,000 | 20 | 20 | 3 |
+| 10,000 copied rows, padded to 21,000 with a jitter of 0.3 | 20 | 19 | 20 |
+| With a jitter of 0.5; in parentheses, those that match | 19 (20) | 17 (19) | 8 (18) |
+| Padded to 100,000 | 20 | 19 (19) | 20 |
+
+**Test.** `tests/valuation/test_copy_attribution.py`.
+
+**Still open.** An erasure releases only counts. An original that erased the n rows that another table lists, and one that
+erased n other rows of the same classes, release the same data, so no rule separates them. The exchange sells the table,
+because a copier cannot cause the erasure. `test_copy_stays_a_duplicate_after_its_original_erases_as_many_other_rows` is
+the expected failure.
+
+**Cost.** Heavily jittered padding to just over twice the original now often passes for own rows, as the table shows. A
+table with mostly own rows is sold beside the seller whose rows it contains, and shares their credit. A cached profile grows
+by two fingerprints for each append. No stored format changed.

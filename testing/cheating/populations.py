@@ -8,12 +8,13 @@ from lattice_exchange.datasets.transform import fit_transform, quantize_rows
 from lattice_exchange.simulation import sites
 from lattice_exchange.simulation.evidence import Table, simulate_sketch
 from lattice_exchange.simulation.families import FAMILIES
-from lattice_exchange.valuation.statistics.clones import find_copy_pairs
+from lattice_exchange.valuation.statistics.clones import find_copy_pairs, find_offset_copy_pairs
 from lattice_exchange.valuation.statistics.context import build_context
 from lattice_exchange.valuation.statistics.fingerprints import (
     Fingerprint,
     MomentEstimates,
     build_fingerprint,
+    pool_covariances,
 )
 from lattice_exchange.valuation.statistics.sketch import decode_sketch, denoise_moments
 from testing.cheating.fabrication import Records, jitter_copies, shift_records
@@ -50,12 +51,15 @@ class Population:
     def build_table_fingerprint(self, table: Table) -> Fingerprint:
         """Sketch `table` with privacy noise. The reference set is the prior."""
         released = decode_sketch(simulate_sketch(table, self.context.class_count, self.random))
-        return build_fingerprint(
-            released, denoise_moments(released, self.context.reference_moments)
-        )
+        reference = self.context.reference_moments
+        return build_fingerprint(released, denoise_moments(released, reference), reference)
 
 
 def list_copy_pairs(fingerprints: list[Fingerprint]) -> list[tuple[int, int]]:
     """Test all pairs of `fingerprints`."""
     means = MomentEstimates.concatenate_tables([item.means for item in fingerprints])
-    return sorted(find_copy_pairs(means, np.arange(len(fingerprints)), fingerprints.__getitem__))
+    pooled = MomentEstimates.concatenate_tables(list(map(pool_covariances, fingerprints)))
+    arguments = np.arange(len(fingerprints)), fingerprints.__getitem__
+    return sorted(
+        {*find_copy_pairs(means, *arguments), *find_offset_copy_pairs(pooled, *arguments)}
+    )

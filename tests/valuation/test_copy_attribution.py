@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 
+import numpy as np
 import pytest
 
 from lattice_exchange.simulation.evidence import simulate_sketch
@@ -9,6 +10,7 @@ from lattice_exchange.simulation.tables import build_table
 from lattice_exchange.valuation.market.market import build_market
 from lattice_exchange.valuation.market.profile import build_seller_profile
 from lattice_exchange.valuation.statistics.segments import add_sketches
+from testing.cheating.fabrication import Records, concatenate_records, jitter_copies
 from testing.in_process_market import GaussianClasses, InProcessMarket
 
 draw_records = GaussianClasses().draw_records
@@ -76,15 +78,42 @@ def test_whole_copy_stays_a_duplicate_after_a_partial_erasure_of_its_original():
     assert find_original_ids(*enrollments, erased_share=0.3) == {"copier": "clinic"}
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a match excludes the whole table")
 def test_table_with_a_majority_of_own_rows_is_no_duplicate():
     subset = ALL_ROWS.select_rows(slice(24_000))
 
     assert find_original_ids(("earlier", subset), ("clinic", ALL_ROWS)) == {}
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="erased rows are only counted")
+@pytest.mark.parametrize("row_count", [50_000, 200_000])
+def test_padding_does_not_count_as_own_rows(row_count):
+    subset = ALL_ROWS.select_rows(slice(20_000))
+    padded = jitter_copies(subset, row_count, 0.3, np.random.default_rng(0))
+
+    assert find_original_ids(("clinic", subset), ("copier", padded)) == {"copier": "clinic"}
+
+
+def test_transferred_rows_with_a_few_own_ones_are_no_duplicate():
+    records = concatenate_records(SHARED_ROWS, draw_records(8_000, 11))
+
+    assert find_original_ids(("earlier", ALL_ROWS), ("clinic", records), erased_share=0.6) == {}
+
+
+def test_appended_copy_with_offsets_by_class_does_not_displace_its_original():
+    offsets = np.random.default_rng(7).normal(0, 0.05, (12, 32)).astype(np.float32)
+    copy = Records(ALL_ROWS.features + offsets[ALL_ROWS.labels], ALL_ROWS.labels)
+    enrollments = ("copier", draw_records(10_000, 11)), ("clinic", ALL_ROWS), ("copier", copy)
+
+    assert find_original_ids(*enrollments) == {"copier": "clinic"}
+
+
 def test_partial_copy_stays_a_duplicate_after_its_original_erases_other_rows():
     enrollments = ("clinic", ALL_ROWS), ("copier", SHARED_ROWS)
 
     assert find_original_ids(*enrollments, erased_share=0.4) == {"copier": "clinic"}
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="erased rows are only counted")
+def test_copy_stays_a_duplicate_after_its_original_erases_as_many_other_rows():
+    enrollments = ("clinic", ALL_ROWS), ("copier", ALL_ROWS.select_rows(slice(24_000)))
+
+    assert find_original_ids(*enrollments, erased_share=0.52) == {"copier": "clinic"}

@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Mapping, Sequence, Set
 from dataclasses import dataclass
 from functools import cached_property
+from itertools import chain
 
 import numpy as np
 
@@ -12,10 +13,11 @@ from lattice_exchange.valuation.market.profile_blocks import ProfileBlock, split
 from lattice_exchange.valuation.statistics.clones import (
     are_copies,
     find_copy_pairs,
+    find_offset_copy_pairs,
     group_clones,
-    has_mostly_shared_classes,
+    repeats_listed_rows,
 )
-from lattice_exchange.valuation.statistics.fingerprints import MomentEstimates
+from lattice_exchange.valuation.statistics.fingerprints import Fingerprint, MomentEstimates
 
 CopyPairs = frozenset[tuple[str, str]]
 """Pairs of sellers whose tables were made from the same records, each in the order of the IDs."""
@@ -83,10 +85,15 @@ def update_copy_pairs(
     new_indices = np.flatnonzero([seller_id in changed_ids for seller_id in seller_ids])
     if not len(new_indices):
         return kept_pairs
-    index_pairs = find_copy_pairs(
-        MomentEstimates.concatenate_tables([block.means for block in blocks]),
-        new_indices,
-        lambda index: profiles[seller_ids[index]].fingerprint,
+
+    def get_fingerprint(index: int) -> Fingerprint:
+        return profiles[seller_ids[index]].fingerprint
+
+    means = MomentEstimates.concatenate_tables([block.means for block in blocks])
+    pooled = MomentEstimates.concatenate_tables([block.pooled_covariances for block in blocks])
+    index_pairs = chain(
+        find_copy_pairs(means, new_indices, get_fingerprint),
+        find_offset_copy_pairs(pooled, new_indices, get_fingerprint),
     )
     id_pairs = ((seller_ids[first], seller_ids[second]) for first, second in index_pairs)
     return kept_pairs | {(min(pair), max(pair)) for pair in id_pairs}
@@ -130,14 +137,9 @@ def _has_appended_copy(profile: SellerProfile, source: SellerProfile) -> bool:
 
 
 def _repeats_listed_rows(copy: SellerProfile, original: SellerProfile) -> bool:
-    """Return False if most rows of `copy` may be ones that `original` erased or has no class for.
-
-    A sketch still describes its erased rows, so it matches a table to which they were transferred.
-    """
-    counts, original_counts = copy.class_row_counts, original.class_row_counts
-    erased_count = original_counts.sum() * original.erased_share / (1 - original.erased_share)
-    is_transfer_possible = 2 * erased_count >= counts.sum()
-    return not is_transfer_possible and has_mostly_shared_classes(counts, original_counts)
+    erased_share = original.erased_share
+    erased_count = original.class_row_counts.sum() * erased_share / (1 - erased_share)
+    return repeats_listed_rows(copy.fingerprint, original.fingerprint, erased_count)
 
 
 def _list_seller_ids(blocks: Sequence[ProfileBlock]) -> list[str]:

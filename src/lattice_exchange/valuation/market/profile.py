@@ -35,6 +35,7 @@ from lattice_exchange.valuation.statistics.density import SiteDensity
 from lattice_exchange.valuation.statistics.distance import Embedding, embed_moments
 from lattice_exchange.valuation.statistics.fingerprints import Fingerprint, build_fingerprint
 from lattice_exchange.valuation.statistics.moments import ClassMeans, ClassMoments
+from lattice_exchange.valuation.statistics.reference_span import is_within_spans
 from lattice_exchange.valuation.statistics.segments import TableSplit, build_table_splits
 from lattice_exchange.valuation.statistics.sketch import (
     decode_sketch,
@@ -131,7 +132,7 @@ def build_seller_profile(
     """
     noisy = decode_sketch(sketch)
     moments = denoise_moments(noisy, prior)
-    fingerprint = build_fingerprint(noisy, moments)
+    fingerprint = build_fingerprint(noisy, moments, context.reference_moments)
     operator_task = context.operator_task
     weights = train_surrogate(moments, operator_task.train, operator_task.baseline_weights)
     solo_results = [result for result in pilots if result.seller_ids == (seller_id,)]
@@ -156,8 +157,9 @@ def build_seller_profile(
         row_count=sketch.credited_row_count,
         moments=ClassMeans(moments.counts, moments.means),
         fingerprint=fingerprint,
-        table_splits=build_table_splits(segments, moments),
-        is_reference_copy=is_reference_copy(fingerprint, context.reference_table_moments),
+        table_splits=build_table_splits(segments, moments, context.reference_moments),
+        is_reference_copy=is_reference_copy(fingerprint, context.reference_table_moments)
+        or is_within_spans(noisy, context.reference_spans),
         class_row_counts=class_row_counts,
         sketch_noise=float(moments.shares @ np.sqrt(noisy.covariance_variances)),
         erased_share=sketch.erased_share,

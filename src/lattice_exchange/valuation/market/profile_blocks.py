@@ -13,7 +13,7 @@ import numpy as np
 
 from lattice_exchange.valuation.market.profile import SellerProfile
 from lattice_exchange.valuation.statistics.distance import Embedding
-from lattice_exchange.valuation.statistics.fingerprints import MomentEstimates
+from lattice_exchange.valuation.statistics.fingerprints import MomentEstimates, pool_covariances
 
 ItemT = TypeVar("ItemT")
 
@@ -34,6 +34,7 @@ class ProfileBlock:
     listing_sequences: tuple[int, ...]
     embeddings: Embedding
     means: MomentEstimates
+    pooled_covariances: MomentEstimates
     reference_copy_ids: frozenset[str]
 
     @classmethod
@@ -49,6 +50,9 @@ class ProfileBlock:
                 np.stack([profile.embedding.squared_norms for profile in profiles]),
             ),
             means=MomentEstimates.concatenate_tables([p.fingerprint.means for p in profiles]),
+            pooled_covariances=MomentEstimates.concatenate_tables(
+                [pool_covariances(profile.fingerprint) for profile in profiles]
+            ),
             reference_copy_ids=frozenset(p.seller_id for p in profiles if p.is_reference_copy),
         )
 

@@ -4,11 +4,13 @@ Two independent samples of one population have moments that differ by sampling e
 jittered copies, interpolations and draws from a fitted generator all keep the class means of the
 records they were made from, so they differ by privacy noise and little else. A second test first
 removes the shift and scale common to all classes, with which a copy could imitate another site.
-Where the means agree but have too few entries to be significant, the covariances decide.
+Where the means agree but have too few entries to be significant, the covariances decide. A last
+test ignores the means, which an offset for each class makes those of an independent sample.
 """
 
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import replace
+from typing import NamedTuple
 
 import numpy as np
 
@@ -22,12 +24,20 @@ from lattice_exchange.valuation.statistics.fingerprints import (
 from lattice_exchange.valuation.statistics.moments import ClassMoments
 from lattice_exchange.valuation.statistics.sketch import NoisyMoments
 
-# The disagreement must be this many standard deviations below that of independent samples.
-_MIN_SIGNIFICANCE = 5.0
-# The same for the reference set, with which each table is compared only once.
-_MIN_REFERENCE_SIGNIFICANCE = 3.5
+
+class _Limits(NamedTuple):
+    """A match has a ratio below `max_ratio`, and `min_significance` deviations or more below 1."""
+
+    max_ratio: float
+    min_significance: float
+
+
 # Tables that share less than about half of their records are different tables.
-_MAX_SAMPLING_RATIO = 0.5
+_COPY_LIMITS = _Limits(0.5, 5.0)
+# For two tables that match, against the agreement that an honest overlap explains.
+_OVERLAP_LIMITS = _Limits(0.75, 3.0)
+# Each table is compared with the reference set only once, so less significance is enough.
+_MIN_REFERENCE_SIGNIFICANCE = 3.5
 # The covariances of a categorical feature only repeat its means, so they may confirm nothing weaker
 # than this ratio, which 31 independent entries reach in 7 of a million pairs.
 _MAX_CONFIRMABLE_RATIO = 0.25
@@ -35,6 +45,12 @@ _MAX_CONFIRMABLE_RATIO = 0.25
 _MAX_CANDIDATE_RATIO = 2.0
 # Below this precision of the means, their agreement is no reason to load the covariances.
 _MIN_MEAN_PRECISION = 1.0
+# Pooled covariances that differ by more than these multiples of their variances are not tested.
+_SCREEN_NOISE_FACTOR, _SCREEN_SAMPLING_FACTOR = 1.3, 0.7
+# A ratio this many deviations below 0 shows a sketch that lacks its noise, instead of a copy.
+_MAX_NOISE_DEFICIT = 3.5
+# A seller's erased counts can lag behind its erasures.
+_ERASED_COUNT_FACTOR = 1.1
 _MAX_ROW_COUNT = 256
 _MAX_PAIR_COUNT = 2_048
 
@@ -56,8 +72,33 @@ def find_copy_pairs(
         )
         for index in np.flatnonzero(_have_similar_means(differences)):
             pair = int(first[index]), int(second[index])
-            if are_copies(*map(get_fingerprint, pair)):
+            if are_copies(get_fingerprint(pair[0]), get_fingerprint(pair[1])):
                 yield min(pair), max(pair)
+
+
+def find_offset_copy_pairs(
+    pooled: MomentEstimates, new_indices: IntArray, get_fingerprint: Callable[[int], Fingerprint]
+) -> Iterator[tuple[int, int]]:
+    """Like `find_copy_pairs` for tables whose means differ, given their `pool_covariances`."""
+    (values,), is_untested = pooled.values, pooled.counts[0] > 0
+    (margins,) = values.shape[1] * (
+        _SCREEN_NOISE_FACTOR * pooled.noise_variances
+        + _SCREEN_SAMPLING_FACTOR * pooled.sampling_variances
+    )
+    new_indices = new_indices[is_untested[new_indices]]
+    if not len(new_indices):
+        return
+    # Centering keeps the small distances between large vectors exact enough in float32.
+    values = values - values[is_untested].mean(axis=0)
+    excesses = np.vecdot(values, values) - margins
+    for start in range(0, len(new_indices), _MAX_ROW_COUNT):
+        indices = new_indices[start : start + _MAX_ROW_COUNT]
+        is_candidate = excesses[indices, None] + excesses < 2 * values[indices] @ values.T
+        for row, index in zip(is_candidate, indices.tolist(), strict=True):
+            is_untested[index] = False
+            for other in np.flatnonzero(row & is_untested).tolist():
+                if _match_covariances(get_fingerprint(index), get_fingerprint(other), _COPY_LIMITS):
+                    yield min(index, other), max(index, other)
 
 
 def group_clones(
@@ -73,27 +114,34 @@ def group_clones(
     return original_ids
 
 
-def has_mostly_shared_classes(class_counts: FloatArray, original_counts: FloatArray) -> bool:
-    """Return whether most rows are in the original's classes, which alone `are_copies` compares."""
-    return bool(2 * class_counts[original_counts > 0].sum() >= class_counts.sum())
-
-
-def are_copies(first: Fingerprint, second: Fingerprint) -> bool:
+def are_copies(first: Fingerprint, second: Fingerprint, limits: _Limits = _COPY_LIMITS) -> bool:
     """Return whether two tables agree better than independent samples of one population."""
-    means = MomentDifferences.from_estimates(first.means, second.means)
-    covariances = MomentDifferences.from_estimates(first.covariances, second.covariances)
-    (covariance_ratio,), (covariance_precision,) = (
-        covariances.remove_shift_and_scale().compute_ratios()
-    )
-    covariance_precision /= max(first.anisotropy, second.anisotropy) ** 2
-    for (ratio,), (precision,) in _compute_mean_ratios(means):
-        significance = (1 - ratio) * precision**0.5
-        if ratio < _MAX_CONFIRMABLE_RATIO:
-            shortfall = precision * (1 - ratio) + covariance_precision * (1 - covariance_ratio)
-            significance = max(significance, shortfall / (precision + covariance_precision) ** 0.5)
-        if _is_similar(ratio, precision) and significance > _MIN_SIGNIFICANCE:
-            return True
-    return False
+    return any(test(first, second, limits) for test in (_match_means, _match_covariances))
+
+
+def repeats_listed_rows(copy: Fingerprint, original: Fingerprint, erased_count: float) -> bool:
+    """Return whether most rows of `copy` derive from rows that `original`, its match, still lists.
+
+    A sketch still describes its erased rows, so it matches a table to which they were transferred.
+
+    Args:
+        erased_count: The rows that `original` has erased since its release.
+    """
+    counts, original_counts = copy.sample_counts, original.sample_counts
+    if 2 * counts[original_counts > 0].sum() < counts.sum():
+        return False
+    # Each class has spare rows beyond its tested ones, so its difference is only an upper bound.
+    erased_counts = np.maximum(original_counts - original.means.counts[:, 0], 0)
+    erased_counts *= min(erased_count / max(erased_counts.sum(), 1), 1)
+    transferable_counts = np.minimum(counts, _ERASED_COUNT_FACTOR * erased_counts)
+    is_transfer_possible = 2 * transferable_counts.sum() >= counts.sum()
+    if is_transfer_possible and not _exceeds_overlap(copy, original, transferable_counts):
+        return False
+    if 2 * np.minimum(counts, original_counts - erased_counts).sum() < counts.sum():
+        # Own rows add sampling error, and further copies of the original's rows do not.
+        return _exceeds_overlap(copy, original, original_counts)
+    compared_count = (counts + original_counts)[(counts > 0) & (original_counts > 0)].sum()
+    return bool((1 - _estimate_ratio(copy, original)) * compared_count >= counts.sum())
 
 
 def is_reference_copy(fingerprint: Fingerprint, reference: ClassMoments) -> bool:
@@ -122,6 +170,60 @@ def is_reference_copy(fingerprint: Fingerprint, reference: ClassMoments) -> bool
     return bool(is_similar) or are_copies(table, source)
 
 
+def _exceeds_overlap(first: Fingerprint, second: Fingerprint, shared_counts: FloatArray) -> bool:
+    """Return whether two tables agree better than if they shared `shared_counts` rows, by class."""
+    counts = np.array([first.sample_counts, second.sample_counts])
+    ratios = 1 - 2 * np.minimum(shared_counts, counts.min(axis=0)) / counts.sum(axis=0).clip(1)
+    first, second = (item.scale_sampling_variances(ratios) for item in (first, second))
+    return are_copies(first, second, _OVERLAP_LIMITS)
+
+
+def _estimate_ratio(first: Fingerprint, second: Fingerprint) -> float:
+    """Return the least ratio of any test. It is 1 less twice the shared rows over all rows."""
+    results = _compute_mean_ratios(MomentDifferences.from_estimates(first.means, second.means))
+    left, right = first.weighted_covariances, second.weighted_covariances
+    if left and right and not _match_means(first, second, _COPY_LIMITS):
+        results += [
+            MomentDifferences.from_estimates(left.estimates, right.estimates).compute_ratios()
+        ]
+    return min((float(x) for (x,), (y,) in results if y > _MIN_MEAN_PRECISION), default=0.0)
+
+
+def _match_covariances(first: Fingerprint, second: Fingerprint, limits: _Limits) -> bool:
+    """Return whether the covariances alone show a copy, whatever the rows' distribution."""
+    if not ((left := first.weighted_covariances) and (right := second.weighted_covariances)):
+        return False
+    differences = MomentDifferences.from_estimates(left.estimates, right.estimates)
+    (ratio,), (precision,) = differences.compute_ratios()
+    precision /= max(left.anisotropy, right.anisotropy) ** 2
+    if not -_MAX_NOISE_DEFICIT / precision**0.5 < ratio < limits.max_ratio:
+        return False
+    # Categorical rows have only `rank` free entries a class. An independent pair needs a low draw
+    # of that chi-square variable, or of the other errors, so the likeliest combination decides.
+    weights = differences.compute_class_precisions()
+    freedom = min(left.rank, right.rank) * weights.sum() ** 2 / max((weights**2).sum(), 1e-30)
+    draws = np.linspace(0.01, 1, 100)
+    deviances = freedom * (draws - 1 - np.log(draws)) + precision * (draws - ratio).clip(0) ** 2
+    return bool(deviances.min() > limits.min_significance**2)
+
+
+def _match_means(first: Fingerprint, second: Fingerprint, limits: _Limits) -> bool:
+    means = MomentDifferences.from_estimates(first.means, second.means)
+    covariances = MomentDifferences.from_estimates(first.covariances, second.covariances)
+    (covariance_ratio,), (covariance_precision,) = (
+        covariances.remove_shift_and_scale().compute_ratios()
+    )
+    covariance_precision /= max(first.anisotropy, second.anisotropy) ** 2
+    for (ratio,), (precision,) in _compute_mean_ratios(means):
+        significance = (1 - ratio) * precision**0.5
+        if ratio < _MAX_CONFIRMABLE_RATIO:
+            shortfall = precision * (1 - ratio) + covariance_precision * (1 - covariance_ratio)
+            significance = max(significance, shortfall / (precision + covariance_precision) ** 0.5)
+        if _is_similar(ratio, precision, limits) and significance > limits.min_significance:
+            return True
+    return False
+
+
 def _compute_mean_ratios(means: MomentDifferences) -> list[tuple[FloatArray, FloatArray]]:
     return [means.compute_ratios(), means.remove_shift_and_scale().compute_ratios()]
 
@@ -131,8 +233,10 @@ def _have_similar_means(means: MomentDifferences) -> BoolArray:
     return _is_similar(*unshifted) | _is_similar(*shifted)
 
 
-def _is_similar(ratios: FloatArray, precisions: FloatArray) -> BoolArray:
-    return np.asarray((ratios < _MAX_SAMPLING_RATIO) & (precisions > _MIN_MEAN_PRECISION))
+def _is_similar(
+    ratios: FloatArray, precisions: FloatArray, limits: _Limits = _COPY_LIMITS
+) -> BoolArray:
+    return np.asarray((ratios < limits.max_ratio) & (precisions > _MIN_MEAN_PRECISION))
 
 
 def _iterate_candidates(

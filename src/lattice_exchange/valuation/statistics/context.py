@@ -11,6 +11,7 @@ from lattice_exchange.models.network import InputRows
 from lattice_exchange.protocol.arrays import FloatArray, IntArray
 from lattice_exchange.valuation.statistics.moments import ClassMoments, measure_moments
 from lattice_exchange.valuation.statistics.operator_task import OperatorTask, build_operator_task
+from lattice_exchange.valuation.statistics.reference_span import ClassSpan, build_class_spans
 from lattice_exchange.valuation.statistics.reserve_task import ReserveTask, build_reserve_task
 
 
@@ -47,6 +48,12 @@ class MarketContext:
         """Only a process that builds profiles needs it."""
         return build_reserve_task(self.reference_features, self.reference_labels, self.class_count)
 
+    @cached_property
+    def reference_spans(self) -> tuple[ClassSpan, ...]:
+        """Only a process that builds profiles needs them."""
+        table = _build_table_inputs(self.transform, self.reference_features)
+        return build_class_spans(table, self.reference_labels)
+
     def project_features(self, features: FloatArray) -> FloatArray:
         """Map original features to float32 model inputs. The map is affine: nothing is clipped."""
         return _project_features(self.transform, features)
@@ -71,11 +78,15 @@ def build_context(
         inputs, reference_labels, class_count, shrinkage_row_count=4 * transform.dimension
     )
     operator_task = build_operator_task(inputs, reference_labels, class_count)
-    table = quantize_rows(transform.project_rows(features)) * get_input_scale(transform.dimension)
+    table = _build_table_inputs(transform, features)
     table_moments = measure_moments(table, reference_labels, class_count)
     return MarketContext(
         transform, class_count, features, reference_labels, moments, table_moments, operator_task
     )
+
+
+def _build_table_inputs(transform: PublicTransform, features: FloatArray) -> FloatArray:
+    return quantize_rows(transform.project_rows(features)) * get_input_scale(transform.dimension)
 
 
 def _project_features(transform: PublicTransform, features: FloatArray) -> FloatArray:

@@ -13,6 +13,8 @@ from lattice_exchange.valuation.statistics.sketch import NoisyMoments
 # Covariances matter where the means have few entries, so wider tables use their leading features.
 _MAX_COVARIANCE_DIMENSION = 48
 _MIN_VARIANCE = 1e-12
+# With less, even an exact copy is under five standard deviations from an independent table.
+_MIN_WEIGHTED_PRECISION = 25.0
 
 
 @dataclass(frozen=True)
@@ -48,21 +50,60 @@ class MomentEstimates:
 
 
 @dataclass(frozen=True)
+class WeightedCovariances:
+    """One table's whole covariances, weighted towards the directions with the most variance.
+
+    Attributes:
+        anisotropy: The factor by which unequal variances of the entries raise a ratio's deviation.
+        rank: The effective number of directions in which a class's rows vary.
+    """
+
+    estimates: MomentEstimates
+    anisotropy: float
+    rank: float
+
+
+@dataclass(frozen=True)
 class Fingerprint:
     """What the clone test knows of one table.
 
     Attributes:
         anisotropy: The mean squared eigenvalue of the within-class covariance over its squared
             mean eigenvalue. Correlated features make the covariance entries less informative.
+        sample_counts: Shape (class_count,). The rows behind the moments, erased ones included.
+        weighted_covariances: None if they are too noisy to show a copy by themselves.
     """
 
     means: MomentEstimates
     covariances: MomentEstimates
     anisotropy: float
+    sample_counts: FloatArray
+    weighted_covariances: WeightedCovariances | None
+
+    def scale_sampling_variances(self, factors: FloatArray) -> Self:
+        """Multiply the sampling variances of each class by its entry of `factors`."""
+
+        def scale_estimates(item: MomentEstimates) -> MomentEstimates:
+            return replace(item, sampling_variances=item.sampling_variances * factors[:, None])
+
+        weighted = self.weighted_covariances
+        return replace(
+            self,
+            means=scale_estimates(self.means),
+            covariances=scale_estimates(self.covariances),
+            weighted_covariances=weighted
+            and replace(weighted, estimates=scale_estimates(weighted.estimates)),
+        )
 
 
-def build_fingerprint(released: NoisyMoments, denoised: ClassMoments) -> Fingerprint:
-    """Combine the `released` moments with sampling variances that are taken from `denoised`."""
+def build_fingerprint(
+    released: NoisyMoments, denoised: ClassMoments, reference: ClassMoments | None = None
+) -> Fingerprint:
+    """Combine the `released` moments with sampling variances that are taken from `denoised`.
+
+    Args:
+        reference: The reference set's moments. Without them, there are no `weighted_covariances`.
+    """
     counts, dimension = released.counts[:, None], released.means.shape[1]
     sample_counts = counts if released.sample_counts is None else released.sample_counts[:, None]
     inverse_counts = 1 / np.maximum(sample_counts, 1)
@@ -78,17 +119,72 @@ def build_fingerprint(released: NoisyMoments, denoised: ClassMoments) -> Fingerp
     squared_traces = np.einsum("cii->c", leading) ** 2
     squared_norms = np.einsum("cij,cij->c", leading, leading)
     product_variances = (squared_traces - squared_norms) / (width * (width + 1))
-    rows, columns = np.triu_indices(width)
-    # The noise on the diagonal has twice the variance.
-    scales = np.where(rows == columns, 0.5**0.5, 1).astype(np.float32)
     covariances = MomentEstimates(
-        np.ascontiguousarray(released.covariances[:, None, rows, columns] * scales),
+        _list_entries(released.covariances, width),
         counts,
         released.covariance_variances[:, None],
         product_variances[:, None] * inverse_counts,
     )
     anisotropy = width * (denoised.shares @ squared_norms) / (denoised.shares @ squared_traces)
-    return Fingerprint(means, covariances, float(anisotropy))
+    sample_counts = sample_counts[:, 0] * (released.counts > 0)
+    weighted = _weight_covariances(released, reference, sample_counts) if reference else None
+    return Fingerprint(means, covariances, float(anisotropy), sample_counts, weighted)
+
+
+def pool_covariances(fingerprint: Fingerprint) -> MomentEstimates:
+    """Average the leading covariances over all classes. The count is 0 if no test can follow."""
+    covariances, is_testable = fingerprint.covariances, bool(fingerprint.weighted_covariances)
+    shares = (covariances.counts / covariances.counts.sum()).T
+    return MomentEstimates(
+        np.tensordot(shares, covariances.values, axes=1).astype(np.float32),
+        np.array([[is_testable * covariances.counts.sum()]]),
+        shares**2 @ covariances.noise_variances,
+        shares**2 @ covariances.sampling_variances,
+    )
+
+
+def _list_entries(matrices: FloatArray, width: int) -> FloatArray:
+    """Return the upper triangles of the leading `width` features as `MomentEstimates.values`."""
+    rows, columns = np.triu_indices(width)
+    # The noise on the diagonal has twice the variance.
+    scales = np.where(rows == columns, 0.5**0.5, 1).astype(np.float32)
+    return np.ascontiguousarray(matrices[:, None, rows, columns] * scales)
+
+
+def _weight_covariances(
+    released: NoisyMoments, reference: ClassMoments, sample_counts: FloatArray
+) -> WeightedCovariances | None:
+    """Weight each direction by its variance in `reference`, which no table's noise affects.
+
+    Privacy noise can be many times the sampling error here, so neither variance uses a prior.
+    """
+    roots, weights = reference.covariance_roots, reference.covariances.astype(np.float64)
+    matrices, dimension = roots @ released.covariances @ roots, roots.shape[1]
+    weight_traces, weight_norms = np.einsum("cii->c", weights), (weights**2).sum(axis=(1, 2))
+    noise = released.covariance_variances * (weight_traces**2 + weight_norms)
+    # Subtracting the outer product of a noisy mean adds noise along that mean.
+    directions = np.einsum("cij,cj->ci", weights, released.means)
+    mean_terms = np.vecdot(directions, released.means) * weight_traces
+    noise += 2 * released.mean_variances * (mean_terms + np.vecdot(directions, directions))
+    squared_traces = np.einsum("cii->c", matrices, dtype=np.float64) ** 2 + _MIN_VARIANCE
+    squared_norms = (matrices.astype(np.float64) ** 2).sum(axis=(1, 2)) - noise
+    ranks = np.clip(squared_traces / np.maximum(squared_norms, _MIN_VARIANCE), 1, dimension)
+    sampling = squared_traces * (1 - 1 / ranks) / np.maximum(sample_counts, 1)
+    signal_shares = (sample_counts > 0) * sampling / np.maximum(sampling + noise, _MIN_VARIANCE)
+    noise_ranks = weight_traces**2 / np.maximum(weight_norms, _MIN_VARIANCE)
+    spreads = signal_shares / ranks + (1 - signal_shares) / np.maximum(noise_ranks, 1)
+    precisions = (signal_shares / spreads / 2) ** 2
+    if precisions.sum() < _MIN_WEIGHTED_PRECISION:
+        return None
+    entry_count = dimension * (dimension + 1)
+    estimates = MomentEstimates(
+        _list_entries(matrices, dimension),
+        released.counts[:, None],
+        noise[:, None] / entry_count,
+        sampling[:, None] / entry_count,
+    )
+    anisotropy = dimension * np.average(spreads, weights=signal_shares**2)
+    return WeightedCovariances(estimates, anisotropy, np.average(ranks, weights=precisions))
 
 
 @dataclass(frozen=True)
@@ -132,14 +228,18 @@ class MomentDifferences:
         The statistic is the excess of the squared difference over the privacy noise, as a share of
         the sampling variance: 0 for copies, and 1 or more for independent tables.
         """
-        entry_count = self.values.shape[2]
+        mean_squares = np.vecdot(self.values, self.values) / self.values.shape[2]
         sampling = np.maximum(self.sampling_variances, _MIN_VARIANCE)
-        mean_squares = np.vecdot(self.values, self.values) / entry_count
         ratios = (mean_squares - self.noise_variances) / sampling
-        signal_shares = sampling / (sampling + self.noise_variances)
-        precisions = self.is_shared * entry_count / 2 * signal_shares**2
+        precisions = self.compute_class_precisions()
         totals = np.maximum(precisions.sum(axis=0), _MIN_VARIANCE)
         return (precisions * ratios).sum(axis=0) / totals, totals * self.residual_shares
+
+    def compute_class_precisions(self) -> FloatArray:
+        """Return each class's weight in `compute_ratios`, of shape (class_count, pair_count)."""
+        sampling = np.maximum(self.sampling_variances, _MIN_VARIANCE)
+        signal_shares = sampling / (sampling + self.noise_variances)
+        return np.asarray(self.is_shared * self.values.shape[2] / 2 * signal_shares**2)
 
     def remove_shift_and_scale(self) -> Self:
         """Subtract from each pair's differences the best offset and factor common to all classes.

@@ -41,6 +41,11 @@ class ClassMoments(ClassMeans):
 
     covariances: FloatArray
 
+    @cached_property
+    def covariance_roots(self) -> FloatArray:
+        """The covariances' symmetric square roots."""
+        return compute_matrix_roots(self.covariances)
+
     def compute_cholesky_factors(self) -> FloatArray:
         """The covariances' lower triangular factors."""
         covariances = self.covariances.astype(np.float64)

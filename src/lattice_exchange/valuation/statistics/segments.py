@@ -24,19 +24,20 @@ class TableSplit:
 
 
 def build_table_splits(
-    segments: Sequence[tuple[int, ReleasedSketch]], moments: ClassMoments
+    segments: Sequence[tuple[int, ReleasedSketch]], moments: ClassMoments, reference: ClassMoments
 ) -> tuple[TableSplit, ...]:
     """Return one split for each appended segment, oldest first.
 
     Args:
         segments: The enrollment rank and the sketch of each segment, oldest first.
         moments: The denoised moments of the whole table.
+        reference: See `build_fingerprint`.
     """
     segments = [(sequence, sketch) for sequence, sketch in segments if sketch.counts.any()]
 
     def compute_fingerprint(indices: slice) -> Fingerprint:
         union = add_sketches([sketch for _, sketch in segments[indices]])
-        return build_fingerprint(decode_sketch(union), moments)
+        return build_fingerprint(decode_sketch(union), moments, reference)
 
     return tuple(
         TableSplit(
