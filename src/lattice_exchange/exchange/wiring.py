@@ -8,7 +8,7 @@ from pathlib import Path
 from prometheus_client import Gauge
 
 from lattice_exchange.exchange import node_registry
-from lattice_exchange.exchange.audits import possession
+from lattice_exchange.exchange.audits import possession, stalled_pilots
 from lattice_exchange.exchange.audits.challenges import Challenger
 from lattice_exchange.exchange.audits.outcome import OutcomeAuditor
 from lattice_exchange.exchange.audits.possession import PossessionAuditor
@@ -486,6 +486,9 @@ async def run_market_services(node: ExchangeNode) -> AsyncIterator[None]:
         "Sellers connected to this node.",
         registry=node.metrics.registry,
     ).set_function(lambda: len(router.sessions))
+    stalled = stalled_pilots.StalledPilotScheduler(
+        evidence=node.evidence, router=router, runner=node.runner
+    )
 
     async with AsyncExitStack() as stack:
         stack.push_async_callback(node.presence_feed.close)
@@ -510,6 +513,7 @@ async def run_market_services(node: ExchangeNode) -> AsyncIterator[None]:
             run_periodically(router.connect_to_next_peer, DIAL_INTERVAL_SECONDS),
             run_periodically(auditor.schedule_audits, possession.SCHEDULE_INTERVAL_SECONDS),
             run_periodically(solo.schedule_pilots, solo_pilots.SCHEDULE_INTERVAL_SECONDS),
+            run_periodically(stalled.schedule_pilots, stalled_pilots.SCHEDULE_INTERVAL_SECONDS),
             _run_on_one_node(node, "payments", node.run_payment_sweeps),
             run_on_change(
                 deliveries.sweep_deliveries,

@@ -8,6 +8,7 @@ from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.api_operator import AuditReview
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.protocol.seller_channel import RefusedError
+from lattice_exchange.simulation.cluster import ClusterOptions, readiness
 from tests.exchange.market.harness import BUYER_ID, reply_with, run_with_market, wait_until
 
 FALSE_ANSWER = reply_with(messages.EnrollmentAnswer(b"not a proof"))
@@ -143,3 +144,15 @@ async def test_seller_sees_the_decision_of_a_review_but_not_its_note(market):
     (seller_copy,) = (await reports.list_seller_reports(store, seller.seller_id, None, 10)).items
     assert operator_copy.review_note == "buyer b1 asked"
     assert (seller_copy.review_decision, seller_copy.review_note) == ("uphold", "")
+
+
+@run_with_market()
+async def test_paused_seller_with_an_unlisted_segment_is_not_awaited_as_enrolling(market):
+    seller = await market.add_seller(policy=messages.Policy(paused=True))
+    await seller.enroll_segment()
+    await market.wait_for_reason(seller, "paused")
+
+    status = await market.get_status(seller)
+
+    assert status.state == "admitted"
+    assert readiness._is_seller_ready(status, ClusterOptions())

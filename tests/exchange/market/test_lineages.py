@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from lattice_exchange.exchange.tasks import task_quota
+from lattice_exchange.exchange.tasks.task_store import build_task_key
 from lattice_exchange.protocol.api import encode_dataset
 from lattice_exchange.protocol.api_operator import PartyUpdate, Quota, SettingsUpdate
 from lattice_exchange.protocol.errors import LatticeError
@@ -124,3 +125,17 @@ async def test_tariff_change_keeps_the_number_of_earned_tasks(market, monkeypatc
         await node.tasks._quota.charge_quota(BUYER_ID, f"task-{index}")
     with pytest.raises(LatticeError, match=f"allowance of {expected_count} tasks"):
         await node.tasks._quota.check_quota(BUYER_ID, "another")
+
+
+@run_with_market()
+async def test_task_with_label_groups_is_quoted_after_the_purchased_task_is_lost(market):
+    await add_sellers(market, 1)
+    buyer, groups = market.buyer, {"malignant": [0, 1, 2], "benign": ["*"]}
+    task, lost_task = [await buyer.create_task(label_groups=groups, name=name) for name in "ab"]
+    delivery, _ = await buyer.purchase_sellers(lost_task, FIRST_ID)
+    await market.nodes[0].store.delete_document(build_task_key(BUYER_ID, lost_task.task_id))
+
+    quote = await buyer.request_quote(task, FIRST_ID)
+
+    assert quote.no_sale_reason == "already_purchased"
+    assert quote.free_gain == pytest.approx(delivery.realized_gain, abs=0.11)

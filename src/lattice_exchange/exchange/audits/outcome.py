@@ -146,7 +146,7 @@ class OutcomeAuditor:
         seller_ids = [
             line.seller_id
             for index, line in enumerate(lines)
-            if index < drawn_count or self.evidence.list_due_audits(line.seller_id)
+            if index < drawn_count or await self._has_due_audit(line)
         ]
         selection = await self.store.update_object(
             f"audit/selection/{payment_id}",
@@ -168,6 +168,13 @@ class OutcomeAuditor:
             if verdict in _VOID_REASONS:
                 return _VOID_REASONS[verdict], line.seller_id
         return None
+
+    async def _has_due_audit(self, line: QuoteLine) -> bool:
+        """The audit of a replaced pilot is due again if its successor is no longer sold."""
+        if not (audits := self.evidence.list_due_audits(line.seller_id)):
+            return False
+        pilot_ids = await self.list_sold_pilot_ids(line)
+        return any(audit.successor_id not in pilot_ids for audit in audits)
 
     async def _audit_line(
         self, payment: Payment, quote: Quote, line: QuoteLine, kind: ModelKind
@@ -200,7 +207,7 @@ class OutcomeAuditor:
             solo,
             await self._find_depleted_classes(line.commitment_id),
         )
-        await self._pilots.record_state(line, solo, is_due=False)
+        await self._pilots.record_score(line, solo)
         return verdict
 
     async def _find_depleted_classes(self, commitment_id: str) -> list[int]:

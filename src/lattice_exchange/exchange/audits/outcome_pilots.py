@@ -1,6 +1,6 @@
 """The pilot of an outcome audit: whether a seller must run it, and what came of it.
 
-A seller that is absent loses nothing: the pilot stays stored, and a later audit resumes it. It also
+A seller that is absent loses nothing: the pilot stays stored, and resumes when it answers. It also
 escapes nothing: each of its payments is audited until one has a verdict.
 """
 
@@ -18,7 +18,11 @@ from lattice_exchange.exchange.market_config import MarketConfig
 from lattice_exchange.exchange.training.runner import PilotJob, PilotRunner
 from lattice_exchange.protocol.api_quotes import QuoteLine
 from lattice_exchange.valuation.pilots.coordinator import PilotPlan, PilotResult
-from lattice_exchange.valuation.pilots.planning import PilotCandidate, plan_outcome_pilot
+from lattice_exchange.valuation.pilots.planning import (
+    PilotCandidate,
+    compute_earlier_rho,
+    plan_outcome_pilot,
+)
 from lattice_exchange.valuation.pilots.shortfall import is_informative
 
 # Of one payment. After a restore of the exchange, the seller refuses the IDs that the store lost.
@@ -58,13 +62,36 @@ class OutcomePilots:
         return MissingPilot.UNANSWERED
 
     async def record_state(
-        self, line: QuoteLine, solo: PilotResult, *, is_due: bool, declined_rho: float | None = None
+        self,
+        line: QuoteLine,
+        solo: PilotResult,
+        *,
+        is_due: bool,
+        declined_rho: float | None = None,
+        stalled_pilot_id: str | None = None,
     ) -> None:
         """Let every node know whether the seller still owes the repetition of `solo`."""
         table_id = self.evidence.get_table_id(line.commitment_id)
+        entry = OutcomeAuditEntry(line.seller_id, solo.pilot_id, table_id, is_due, declined_rho)
         await self.evidence.record_outcome_audit(
-            OutcomeAuditEntry(line.seller_id, solo.pilot_id, table_id, is_due, declined_rho)
+            msgspec.structs.replace(entry, stalled_pilot_id=stalled_pilot_id)
         )
+
+    async def record_score(self, line: QuoteLine, solo: PilotResult) -> None:
+        """End the audit of `solo`, which also stands for those of the pilots that it replaces."""
+        evidence = self.evidence
+        await self.record_state(line, solo, is_due=False)
+        pilot_ids = evidence.get_solo_pilot_ids(line.commitment_id)
+        later_ids = set(itertools.dropwhile(lambda key: key != solo.pilot_id, pilot_ids))
+        for audit in evidence.list_due_audits(line.seller_id):
+            entry = evidence.get_pilot_entry(audit.solo_pilot_id)
+            if (
+                entry is not None
+                and entry.pilot_id not in later_ids
+                and entry.hidden_units == solo.architecture.hidden_units
+            ):
+                successor = msgspec.structs.replace(audit, successor_id=solo.pilot_id)
+                await evidence.record_outcome_audit(successor)
 
     async def _run_attempt(self, line: QuoteLine, solo: PilotResult) -> PilotResult | MissingPilot:
         candidate = self._build_candidate(line)
@@ -76,6 +103,10 @@ class OutcomePilots:
         attempt = await self._find_attempt(plan)
         if isinstance(attempt, PilotResult):
             return attempt
+        if not is_affordable and attempt.pilot_id != plan.pilot_id:
+            attempt, is_affordable = await asyncio.to_thread(
+                _plan_repetition, candidate, solo, attempt.pilot_id
+            )
         if not is_affordable and attempt.pilot_id not in started_ids:
             due_ids = {x.solo_pilot_id for x in self.evidence.list_due_audits(line.seller_id)}
             generation_count = self.evidence.count_generations(solo.pilot_id)
@@ -89,6 +120,7 @@ class OutcomePilots:
             job = await self.runner.submit_job(PilotJob("outcome", attempt))
             await self._run_while_present(job, line.seller_id)
         except SellerUnresponsiveError:
+            await self.record_state(line, solo, is_due=True, stalled_pilot_id=attempt.pilot_id)
             return MissingPilot.UNANSWERED
         (result,) = await self.evidence.get_pilot_results([attempt.pilot_id])
         return result
@@ -134,6 +166,16 @@ class OutcomePilots:
 
     def _are_pilots_approved(self, line: QuoteLine) -> bool:
         return "pilot" in self.presence.get_policy(line.seller_id).approved_purposes
+
+
+def _plan_repetition(
+    candidate: PilotCandidate, solo: PilotResult, pilot_id: str
+) -> tuple[PilotPlan, bool]:
+    """Like `_plan_pilot`, but for the budget before the attempts that precede `pilot_id`."""
+    attempt_count = min(int(pilot_id.rpartition(".")[2]), _MAX_INTERRUPTED_ATTEMPT_COUNT)
+    earlier_rho = compute_earlier_rho(candidate.remaining_rho, attempt_count)
+    plan, is_affordable = _plan_pilot(replace(candidate, remaining_rho=earlier_rho), solo)
+    return msgspec.structs.replace(plan, pilot_id=pilot_id), is_affordable
 
 
 def _plan_pilot(candidate: PilotCandidate, solo: PilotResult) -> tuple[PilotPlan, bool]:

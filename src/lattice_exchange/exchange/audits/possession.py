@@ -31,6 +31,8 @@ SCHEDULE_INTERVAL_SECONDS = 1.0
 
 _VERDICT_WAIT_SECONDS = 2.0
 _RETRY_DELAY_SECONDS = 0.25
+# Sellers stay connected through a shorter outage of their gateway.
+_MIN_RECONNECTION_OUTAGE_SECONDS = 5.0
 
 _random = random.SystemRandom()
 
@@ -62,12 +64,15 @@ class PossessionAuditor:
     async def audit_for_payment(self, request: AuditRequest) -> AuditOutcome:
         """Return `passed`, `failed`, `replaced`, or `unresponsive` after the audit timeout.
 
-        The seller may be connected to any node, and may fail over meanwhile.
+        The seller may be connected to any node, and may fail over meanwhile. An outage of this node
+        restarts the timeout, because the seller may have to connect again after it.
         """
         deadline = time.monotonic() + self.config.audit_timeout_seconds
         while True:
             # Only an attempt that starts after the deadline gives up, so a pause of this process
             # is not taken for the seller's silence.
+            recovered_at = self.challenger.outages.get_outage_end(_MIN_RECONNECTION_OUTAGE_SECONDS)
+            deadline = max(deadline, recovered_at + self.config.audit_timeout_seconds)
             is_last_attempt = time.monotonic() >= deadline
             outcome = await self._request_verdict(request)
             if outcome == "verifying":

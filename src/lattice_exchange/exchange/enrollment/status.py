@@ -132,4 +132,5 @@ def _classify_state(
         return "delisted", listing.delisting_reason
     if presence is not None and presence.heartbeat.has_enrollment_problem:
         return "rejected", "the seller could not commit; `lattice seller status` gives the cause"
-    return ("admitted" if enrollment is None else "enrolling"), None
+    is_paused = presence is not None and presence.heartbeat.policy.paused
+    return ("admitted" if enrollment is None or is_paused else "enrolling"), None

@@ -35,7 +35,7 @@ from lattice_exchange.exchange.gateway.outages import OutageTracker
 from lattice_exchange.exchange.gateway.presence import PresenceView
 from lattice_exchange.exchange.gateway.presence_feed import MAX_LAG_SECONDS
 from lattice_exchange.exchange.gateway.router import SellerRouter, log_handler_error
-from lattice_exchange.exchange.gateway.session import SellerSession, send_request
+from lattice_exchange.exchange.gateway.session import GRACE_SECONDS, SellerSession, send_request
 from lattice_exchange.exchange.gateway.store_relay import POLL_INTERVAL_SECONDS, StoreRelayServer
 from lattice_exchange.exchange.gateway.token_bucket import TokenBucket
 from lattice_exchange.exchange.market_config import MarketConfig
@@ -162,6 +162,8 @@ class Gateway:
         upload_seconds = config.heartbeat_interval_seconds + 2 * _MONITOR_INTERVAL_SECONDS
         interval_seconds = self._monitor_timer.measure_interval()
         self._measure_isolation(interval_seconds)
+        node_timeout_seconds = NODE_TIMEOUT_FACTOR * config.presence_timeout_seconds
+        self.outages.record_tick(max(node_timeout_seconds, GRACE_SECONDS))
         is_isolated = self._isolated_seconds > _FAILOVER_ISOLATION_SECONDS
         for session, connection in list(self._connections.items()):
             self._update_grace_period(session, interval_seconds)

@@ -21,6 +21,7 @@ class OutageTracker:
     def __init__(self) -> None:
         self.written_at = -math.inf
         self._latest_outage = (-math.inf, -math.inf)
+        self._pause_deadline, self._resumed_at = math.inf, -math.inf
 
     def is_ongoing(self) -> bool:
         """Return whether a write is overdue."""
@@ -42,6 +43,22 @@ class OutageTracker:
         if start_time < ended_at + offset_seconds and started_at + offset_seconds < end_time:
             return now - ended_at
         return math.inf
+
+    def get_outage_end(self, min_seconds: float) -> float:
+        """Return the monotonic end of the latest outage, or minus infinity if it was shorter."""
+        started_at, ended_at = self._get_latest_outage()
+        return ended_at if ended_at - started_at >= min_seconds else -math.inf
+
+    def record_tick(self, min_pause_seconds: float) -> None:
+        """Note that the process runs. `min_pause_seconds` without a call count as a pause."""
+        if (now := time.monotonic()) > self._pause_deadline:
+            self._resumed_at = now
+        self._pause_deadline = now + min_pause_seconds
+
+    def measure_resumption_age(self) -> float:
+        """Return the seconds since the end of the latest such pause, or infinity."""
+        now = time.monotonic()
+        return 0.0 if now > self._pause_deadline else now - self._resumed_at
 
     def _get_latest_outage(self) -> tuple[float, float]:
         return (self.written_at, time.monotonic()) if self.is_ongoing() else self._latest_outage

@@ -97,7 +97,9 @@ class PresenceFeed:
     def require_known(self, seller_ids: Iterable[str]) -> None:
         """Raise `unavailable` if one of `seller_ids` may only not have connected yet."""
         view = self.view
-        if not view.is_initialized and any(x not in view.sellers for x in seller_ids):
+        has_resumed = self._publisher.outages.measure_resumption_age() < _REDIAL_SECONDS
+        is_waiting = has_resumed or not view.is_initialized
+        if is_waiting and any(x not in view.sellers for x in seller_ids):
             raise LatticeError(ErrorCode.UNAVAILABLE, "the node is waiting for sellers to connect")
 
     async def monitor_peers(self) -> None:

@@ -76,6 +76,8 @@ class SellerSession:
             after a heartbeat does.
         session_number: That of the seller's `Hello`, or None before it.
         overlap_seconds: Time for which another process of the seller has also been connected.
+        policy_change_count: The heartbeats that had another policy than the previous one.
+        has_missing_pilots: Its solo pilots ended without a model, so a new policy retries them.
         listing_lock: Orders the verdict on an audit answer before a later change of the listing.
         tasks: Work that ends with the connection.
     """
@@ -101,6 +103,7 @@ class SellerSession:
         self.session_number: int | None = None
         self.is_audit_overdue = self.has_pending_audit = False
         self.is_disconnected = self.is_closed = False
+        self.policy_change_count, self.has_missing_pilots = 0, False
         self._encoded_heartbeat = b""
         self.listing_lock = asyncio.Lock()
         self.tasks: KeyedTasks[None] = KeyedTasks(f"seller {seller_id}")
@@ -149,6 +152,10 @@ class SellerSession:
         if previous is not None and not previous.is_adopted and previous.heartbeat == heartbeat:
             self.update_presence(is_responsive=True)
             return
+        if previous is not None and previous.heartbeat.policy != heartbeat.policy:
+            self.policy_change_count += 1
+            if self.has_missing_pilots:
+                self.presence = msgspec.structs.replace(previous, piloted_commitment_id=None)
         known = self._presence_view.consents.get(self.seller_id)
         self.presence = self.presence or Presence(
             seller_id=self.seller_id,

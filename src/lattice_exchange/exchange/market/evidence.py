@@ -123,6 +123,8 @@ class OutcomeAuditEntry(msgspec.Struct, frozen=True, tag="outcome_audit"):
     Attributes:
         table_id: That of the audited commitment.
         declined_rho: The pilot budget that the seller reported when it declined, if it did.
+        stalled_pilot_id: The outcome pilot that the seller left unanswered, if it did.
+        successor_id: A later solo pilot of the same kind whose audit has been scored since.
     """
 
     seller_id: str
@@ -131,6 +133,8 @@ class OutcomeAuditEntry(msgspec.Struct, frozen=True, tag="outcome_audit"):
     is_due: bool
     declined_rho: float | None = None
     format_version: int = 1
+    stalled_pilot_id: str | None = None
+    successor_id: str | None = None
 
 
 _Entry = SketchEntry | PilotEntry | CommitmentEntry | ReissueEntry | OutcomeAuditEntry
@@ -276,6 +280,11 @@ class EvidenceStore:
     def list_due_audits(self, seller_id: str) -> list[OutcomeAuditEntry]:
         """Return the outcome audits of `seller_id` that have begun and have not been scored."""
         return list(self._due_audits.get(seller_id, {}).values())
+
+    def list_stalled_pilot_ids(self, seller_id: str) -> list[str]:
+        """Return the outcome pilots that `seller_id` left unanswered, and that have not ended."""
+        pilot_ids = (audit.stalled_pilot_id for audit in self.list_due_audits(seller_id))
+        return [key for key in pilot_ids if key is not None and key not in self._pilots]
 
     async def get_commitment(self, commitment_id: str) -> CommitmentEntry:
         """Return the segments of a commitment that is or was listed."""

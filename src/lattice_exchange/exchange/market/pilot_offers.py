@@ -22,12 +22,15 @@ class PilotOffers:
     heartbeats: Heartbeats
 
     def are_pilots_withheld(self, listing: Listing) -> bool:
-        """Return whether the clinic does not approve pilots, or has declined to repeat them.
+        """Return whether the clinic does not approve pilots, or has not repeated them for an audit.
 
-        A declined audit counts until the seller reports more budget, or appends to its table.
+        A declined audit counts until the seller reports more budget, or appends to its table. An
+        unanswered one counts until its pilot has ended.
         """
         if (heartbeat := self.heartbeats.find_heartbeat(listing.seller_id)) is None:
             return False  # The seller is not offered at all.
+        if self.evidence.list_stalled_pilot_ids(listing.seller_id):
+            return True
         return "pilot" not in heartbeat.policy.approved_purposes or any(
             audit.declined_rho is not None
             and heartbeat.budget.fresh_pilot_rho <= audit.declined_rho

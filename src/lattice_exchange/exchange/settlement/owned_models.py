@@ -35,6 +35,7 @@ from lattice_exchange.ledger.types import Listing
 from lattice_exchange.models.export import ExportedModel, decode_model, encode_model
 from lattice_exchange.models.network import compute_softmax
 from lattice_exchange.protocol.api_quotes import PurchasedSeller, Task, TaskRequest
+from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.protocol.formats import decode_record
 from lattice_exchange.store.base import Store
 from lattice_exchange.valuation.pricing.entitlement import Ownership
@@ -126,7 +127,15 @@ class OwnedModels:
         if task.label_groups is None:
             return model_file
         quote = (await self._purchases.get_purchase(payment_id)).decode_quote()
-        model_groups = (await self.tasks.get_task(quote.buyer_id, quote.task_id)).label_groups
+        try:
+            model_groups = (await self.tasks.get_task(quote.buyer_id, quote.task_id)).label_groups
+        except LatticeError as error:
+            # A restore has lost that task, so only equal names tell which output is which group.
+            names = list(map(normalize_label, decode_model(model_file).class_names))
+            expected_names = list(map(normalize_label, sorted(task.label_groups)))
+            if error.code is not ErrorCode.NOT_FOUND or names != expected_names:
+                raise
+            return model_file
         if model_groups is None or model_groups == task.label_groups:
             return model_file
         return await asyncio.to_thread(_rename_groups, model_file, model_groups, task.label_groups)

@@ -59,7 +59,7 @@ class SoloPilotScheduler:
                 session.tasks.start_task(_TASK_KEY, self._run_pilots, session, commitment_id)
 
     async def _run_pilots(self, session: SellerSession, commitment_id: str) -> None:
-        schema = self.schemas.get_schema()
+        schema, policy_change_count = self.schemas.get_schema(), session.policy_change_count
         await self._run_stored_jobs(session.seller_id)
         await self.evidence.refresh_index()
         candidate = self.runner.build_candidate(session.seller_id, commitment_id, "pilot")
@@ -76,7 +76,11 @@ class SoloPilotScheduler:
                     )
                 )
         await self._run_stored_jobs(session.seller_id)
-        session.update_presence(piloted_commitment_id=commitment_id)
+        session.has_missing_pilots = not plans or any(
+            self._is_pilot_due(commitment_id, plan.architecture.hidden_units) for plan in plans
+        )
+        if not session.has_missing_pilots or session.policy_change_count == policy_change_count:
+            session.update_presence(piloted_commitment_id=commitment_id)
 
     async def _run_stored_jobs(self, seller_id: str) -> None:
         if jobs := await self.runner.list_jobs("solo", seller_id):

@@ -122,7 +122,8 @@ def _is_seller_ready(status: SellerStatus, options: ClusterOptions) -> bool:
     if status.connection_problem == REFUSAL_MESSAGES[ConnectionRefusal.KEY_REPLACED]:
         return True  # It cannot connect until the clinic joins again.
     if status.state != "listed":
-        return status.state in ("rejected", "delisted", "locked")
+        # A paused clinic enrolls nothing.
+        return status.paused or status.state in ("rejected", "delisted", "locked")
     has_pending_pilots = options.wait_for_pilots and status.pending_pilot_count > 0
     return status.paused or (status.quotable and not has_pending_pilots)
 

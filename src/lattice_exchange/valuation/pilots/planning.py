@@ -138,6 +138,11 @@ def plan_outcome_pilot(candidate: PilotCandidate, solo: PilotResult) -> PilotPla
     )
 
 
+def compute_earlier_rho(remaining_rho: float, outcome_pilot_count: int) -> float:
+    """Return the pilot budget of which that many outcome pilots leave `remaining_rho`."""
+    return remaining_rho / (1 - _OUTCOME_BUDGET_SHARE) ** outcome_pilot_count
+
+
 def plan_training_job(
     job_id: str,
     candidates: Sequence[PilotCandidate],

@@ -1,0 +1,143 @@
+"""An interrupted audit neither blames an honest seller nor leaves a silent one on sale."""
+
+import asyncio
+import time
+from unittest.mock import Mock
+
+import pytest
+from msgspec.structs import replace
+
+from lattice_exchange.exchange.audits import outcome_pilots, possession
+from lattice_exchange.exchange.gateway import outages
+from lattice_exchange.exchange.gateway.relay_messages import AuditRequest
+from lattice_exchange.exchange.training import runner
+from lattice_exchange.protocol.errors import LatticeError
+from lattice_exchange.protocol.seller_messages import Policy, Refusal, RefusalCode
+from lattice_exchange.protocol.training_messages import OpenTraining, TrainingRound
+from lattice_exchange.valuation.pilots.planning import compute_round_size
+from tests.exchange.market import harness, test_audit_verdicts
+from tests.exchange.market.harness import NO_PILOTS, reply_with, run_with_market, wait_until
+from tests.exchange.market.test_audit_verdicts import add_piloted_seller, count_offered_pilots
+from tests.exchange.market.test_consent import send_policy
+from tests.exchange.market.test_delivery import wait_for_heartbeat, wait_for_solo_pilots
+from tests.exchange.market.test_listings import list_failures, publish_erasure
+
+allow_small_tables = test_audit_verdicts.allow_jobs_and_audits_on_small_tables
+
+
+@pytest.mark.parametrize(("answer_time", "expected"), [(31, "passed"), (55, "unresponsive")])
+def test_pause_of_the_node_restarts_the_audit_timeout(monkeypatch, answer_time, expected):
+    clock = Mock(now=0.0)
+    clock.monotonic = clock.time = lambda: clock.now
+    for module in (possession, outages):
+        monkeypatch.setattr(module, "time", clock)
+    monkeypatch.setattr(possession, "_RETRY_DELAY_SECONDS", 0)
+    tracker = outages.OutageTracker()
+    tracker.record_write()
+    auditor = possession.PossessionAuditor(
+        config=Mock(audit_timeout_seconds=20.0),
+        challenger=Mock(outages=tracker),
+        **dict.fromkeys(("ledger", "router", "consents")),
+    )
+
+    async def request_verdict(_):
+        clock.now += 1 if clock.now else 28
+        tracker.record_write()
+        return "passed" if clock.now >= answer_time else "unresponsive"
+
+    auditor._request_verdict = request_verdict
+
+    assert asyncio.run(auditor.audit_for_payment(AuditRequest("seller", "id", 1))) == expected
+
+
+@run_with_market()
+async def test_absent_seller_is_not_called_offline_directly_after_a_long_pause(market, monkeypatch):
+    node, clock = market.nodes[0], Mock(now=time.monotonic())
+    node.presence.is_initialized, clock.monotonic = True, lambda: clock.now
+    monkeypatch.setattr(outages, "time", clock)
+    await node.gateway._monitor_sessions()
+    node.presence_feed.require_known(["absent"])
+
+    clock.now += 10 * harness.DEFAULT_TIMEOUT_SECONDS
+    with pytest.raises(LatticeError, match="waiting for sellers"):
+        node.presence_feed.require_known(["absent"])
+    await node.gateway._monitor_sessions()
+    with pytest.raises(LatticeError, match="waiting for sellers"):
+        node.presence_feed.require_known(["absent"])
+    clock.now += 6
+    node.presence_feed.require_known(["absent"])
+
+
+@run_with_market(outcome_audit_share=1.0)
+async def test_pilots_are_not_sold_while_the_seller_stalls_their_audit(market, monkeypatch):
+    seller, quote_fields = await add_piloted_seller(market)
+    monkeypatch.setitem(runner._MAX_ROUND_ATTEMPT_COUNTS, "outcome", 1)
+    seller.overrides[TrainingRound] = reply_with(Refusal(RefusalCode.UNAVAILABLE))
+
+    payment = await market.pay_quote([seller], **quote_fields)
+
+    assert payment.void_reason == "audit_timeout"
+    assert await count_offered_pilots(market, seller) == 0
+    seller.overrides = {}
+    await wait_until(lambda: market.nodes[0].evidence.has_outcome_pilot(seller.commitment_id))
+    await market.nodes[0].market_cache.refresh_snapshot()
+    assert await count_offered_pilots(market, seller) == 2
+    assert (await market.pay_quote([seller], **quote_fields)).status == "settled"
+    assert await list_failures(market) == []
+
+
+@run_with_market(outcome_audit_share=1.0)
+async def test_audit_of_its_successor_ends_the_audits_of_a_replaced_pilot(market):
+    seller, quote_fields = await add_piloted_seller(market)
+    seller.overrides[OpenTraining] = reply_with(Refusal(RefusalCode.UNKNOWN_PILOT))
+    await market.pay_quote([seller], **quote_fields)
+    market.configure_nodes(outcome_audit_share=0.0)
+    seller.overrides = {}
+    seller.segments = [await asyncio.to_thread(seller.segments[0].erase_rows, [], (40, 40))]
+    await publish_erasure(seller)
+    await wait_for_solo_pilots(market, seller)
+
+    payments = [await market.pay_quote([seller], **quote_fields) for _ in range(2)]
+
+    keys = [f"audit/outcome/{payment.payment_id}/{seller.seller_id}" for payment in payments]
+    assert [payment.status for payment in payments] == ["settled"] * 2
+    assert list(await market.nodes[0].store.get_many(keys)) == keys[:1]
+
+
+@run_with_market(outcome_audit_share=1.0)
+async def test_seller_that_can_barely_afford_an_audit_can_repeat_it(market, monkeypatch):
+    seller, quote_fields = await add_piloted_seller(market)
+    sizes = []
+
+    def is_informative(plan):
+        sizes.append(compute_round_size(plan, list(plan.participants)))
+        return sizes[-1] >= 0.99 * sizes[0]
+
+    async def lose_charged_session(_):
+        rho = 0.88 * harness.BUDGET.fresh_pilot_rho
+        monkeypatch.setattr(harness, "BUDGET", replace(harness.BUDGET, fresh_pilot_rho=rho))
+        await wait_for_heartbeat(market, seller)
+        seller.overrides = {}
+        return Refusal(RefusalCode.UNKNOWN_PILOT)
+
+    monkeypatch.setattr(outcome_pilots, "is_informative", is_informative)
+    seller.overrides[OpenTraining] = lose_charged_session
+
+    assert (await market.pay_quote([seller], **quote_fields)).status == "settled"
+    assert min(sizes) < 0.99 * sizes[0]
+
+
+@run_with_market()
+async def test_pilots_that_a_withdrawn_approval_ended_run_after_the_next_approval(market):
+    seller, node = await market.add_seller(policy=Policy()), market.nodes[0]
+    # A node refuses before its heartbeat reports the new policy.
+    seller.overrides[OpenTraining] = reply_with(Refusal(RefusalCode.NOT_APPROVED))
+    await seller.enroll_table()
+    await wait_until(lambda: node.presence.sellers[seller.seller_id].piloted_commitment_id)
+    await send_policy(seller, NO_PILOTS)
+    seller.overrides = {}
+
+    await send_policy(seller, Policy())
+
+    await wait_until(lambda: not node.presence.sellers[seller.seller_id].has_pilots_due)
+    assert len(node.evidence.get_solo_pilot_ids(seller.commitment_id)) == 2
