@@ -210,3 +210,23 @@ def test_noisy_size_omits_the_records_whose_budget_was_withdrawn(state):
     plan = plan_enrollment(RecordStore(state, SCHEMA), includes_uncommitted=True)
 
     assert plan.noisy_count == pytest.approx(1_000, abs=500)
+
+
+@pytest.mark.parametrize("is_erased_first", [False, True])
+def test_unit_count_includes_the_patients_of_an_erased_batch_who_returned(
+    clinic, gateway, is_erased_first
+):
+    add_new_records(clinic.state, 2_000, seed=1, patients=np.arange(2_000))
+    add_new_records(clinic.state, 1_000, seed=2, patients=np.arange(20_000, 21_000))
+    clinic.request_commit()
+    gateway.enroll_node(1)
+    if is_erased_first:
+        erase_selection(clinic.state, batch_ids=[1])
+    add_new_records(clinic.state, 9_000, seed=3, patients=np.arange(9_000))
+    clinic.request_commit()
+    table_id = gateway.enroll_node(2)
+
+    erase_selection(clinic.state, batch_ids=[1])
+
+    unit_count = gateway.send_request(build_open_request(table_id)).row_count
+    assert unit_count == pytest.approx(10_000, abs=900)

@@ -5,9 +5,7 @@ import pytest
 
 from tests.seller.harness import (
     FEATURES,
-    add_new_records,
     add_selection,
-    build_open_request,
     erase_selection,
 )
 from tests.seller.test_migration import open_migrated_state
@@ -61,22 +59,6 @@ def test_restored_machine_notices_a_lost_offline_erasure(node, gateway, commitme
     node.start()
 
     assert gateway.wait_for_heartbeat(lambda heartbeat: True).policy.paused
-
-
-@expect_failure("no noisy size counts the patients who returned from an erased batch")
-def test_unit_count_includes_the_patients_of_an_erased_batch_who_returned(node, gateway):
-    node.start(initial_data_file=None)
-    gateway.wait_for_heartbeat(lambda heartbeat: True)
-    with node.open_clinic() as clinic:
-        for row_count in (2_000, 3_000):
-            add_new_records(clinic.state, row_count, seed=row_count, patients=np.arange(row_count))
-        clinic.request_commit()
-        table_id = gateway.enroll_node()
-        erase_selection(clinic.state, batch_ids=[1])
-
-    assert gateway.send_request(build_open_request(table_id)).row_count == pytest.approx(
-        3_000, abs=500
-    )
 
 
 @expect_failure("under 129 erased rows rarely cross the noisy threshold", strict=False)

@@ -20,6 +20,11 @@ from lattice_exchange.privacy.sketch_budget import (
 from lattice_exchange.seller.records.record_index import NO_LABEL, NO_PATIENT
 from lattice_exchange.seller.records.record_store import RecordStore
 from lattice_exchange.seller.records.segment_store import SegmentStore
+from lattice_exchange.seller.records.unit_counts import (
+    count_batch_rows,
+    find_returned_rows,
+    list_erased_budget_ids,
+)
 from lattice_exchange.seller.state.documents import LIVE_STATES, Batch, NoisySize, SketchScope
 from lattice_exchange.seller.state.segments import combine_segments, list_segments_of_batch
 from lattice_exchange.seller.state.sketch_accountant import SketchAccountant
@@ -140,9 +145,10 @@ def _draw_missing_sizes(store: RecordStore) -> None:
         for batch in batches
         if not batch.is_withdrawn and accountant.is_within_ceiling(batch.batch_id)
     ]
-    for batch in batches:
-        if batch.noisy_size is not None or batch.is_erased:
-            continue
+    unmeasured = [batch for batch in batches if batch.noisy_size is None and not batch.is_erased]
+    erased_ids = set(list_erased_budget_ids(batches)).intersection(paying_ids)
+    returned_rows = find_returned_rows(metadata if unmeasured else metadata[:0], erased_ids)
+    for batch in unmeasured:
         record_noise, unit_noise = sample_discrete_gaussian(ROW_COUNT_VARIANCE, 2).tolist()
         entries = metadata[batch.row_range]
         entries = entries[
@@ -153,5 +159,6 @@ def _draw_missing_sizes(store: RecordStore) -> None:
             patients = entries["patient"][entries["budget_batch_id"] == batch.batch_id]
             patient_count = len(np.unique(patients[patients != NO_PATIENT]))
             unit_count = patient_count + int((patients == NO_PATIENT).sum()) + unit_noise
+            unit_count += count_batch_rows(returned_rows, batch)
         batch.noisy_size = NoisySize(record_count, unit_count)
         store.state.put_document(batch, batch.batch_id)

@@ -30,7 +30,7 @@ from lattice_exchange.seller.records.record_store import RecordStore
 from lattice_exchange.seller.records.recovery import commit_index, open_store_for_writing
 from lattice_exchange.seller.records.segment_store import find_segment_rows
 from lattice_exchange.seller.records.source_file import SourceFile, read_records
-from lattice_exchange.seller.records.unit_counts import recount_units
+from lattice_exchange.seller.records.unit_counts import count_returned_units, recount_units
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import LIVE_STATES, Batch
@@ -287,6 +287,10 @@ def _commit_erasure(
         withdraw_batches(state, withdrawn_ids)
         if (reverted["kind"] == undo.ChangeKind.ROW_PATIENT).any():
             recount_units(state, index.metadata)
+        else:
+            erased_ids = charged_ids.intersection(request.batch_ids)
+            erased = [b for b in batches if b.batch_id in erased_ids and not b.is_erased]
+            count_returned_units(state, index.metadata, erased)
         for batch_id in removed_ids:
             state.delete_document(Batch, batch_id)
 

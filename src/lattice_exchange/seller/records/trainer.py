@@ -122,8 +122,8 @@ class Trainer:
 def _bound_unit_count(session: TrainingSession, store: RecordStore) -> int:
     """Return a noisy upper bound on the session's units, from sizes that are already paid for.
 
-    A returning patient counts as a unit only in its first batch. Once that batch is erased, only
-    the later batches' record counts include the patient.
+    The unit counts can omit a few patients who returned from an erased batch, or all if an earlier
+    release erased it. The later batches' record counts include them.
     """
     batches = list(map(store.state.get_batch, session.batch_ids))
     if not any(batch.is_erased for batch in batches):
