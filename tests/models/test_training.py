@@ -56,7 +56,9 @@ def test_wide_logistic_fit_decomposes_no_matrix_of_its_width(row_count, monkeypa
     np.testing.assert_allclose(probabilities.T, expected.predict_proba(features), atol=1e-2)
 
 
-def test_wide_logistic_fit_converges_on_correlated_features():
+def test_wide_logistic_fit_converges_on_correlated_features(monkeypatch):
+    # At this penalty, a fit would otherwise stop at scikit-learn's default tolerance.
+    monkeypatch.setattr(logistic, "_MIN_PENALTY_PER_ROW", 0)
     rng, width = np.random.default_rng(1), 1_100
     labels = rng.integers(4, size=1_500)
     factors = rng.normal(size=(1_500, width)) + 0.5 * np.eye(width)[labels]

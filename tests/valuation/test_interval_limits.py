@@ -148,7 +148,6 @@ def test_logistic_gain_is_that_of_a_linear_boundary_between_label_groups():
     assert market.quote_task(task).predicted_gain == pytest.approx(true_gain, abs=2)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the MLP's gain is overestimated")
 def test_mlp_interval_holds_with_a_nearly_constant_training_feature():
     scales = np.array([1e-4] + [1] * 31, np.float32)
     task = replace(

@@ -14,6 +14,7 @@ from lattice_exchange.valuation.statistics.context import build_context
 from lattice_exchange.valuation.tasks.task import prepare_task
 from lattice_exchange.valuation.types import Tariff, TaskData, ValuationRequest
 from lattice_exchange.valuation.valuator import Valuator
+from testing.in_process_market import GaussianClasses
 
 
 def draw_rows(row_count, width, class_count, seed):
@@ -99,3 +100,13 @@ def test_only_the_baseline_is_refused_if_it_does_not_converge(monkeypatch):
     failing_row_counts.add(100)
     with pytest.raises(LatticeError, match="does not converge"):
         prepare_task(context, task)
+
+
+def test_accuracy_matches_scikit_learn_at_a_moderate_penalty_on_separable_rows():
+    draw_records = GaussianClasses(10, width=768, separation=0.12).draw_records
+    train, (features, labels) = draw_records(3_600, 1), draw_records(5_000, 2)
+
+    weights = train_logistic(*train, 10, l2_penalty=0.3)
+
+    accuracy = np.mean((append_bias_column(features) @ weights.T).argmax(axis=1) == labels)
+    assert accuracy == pytest.approx(fit_estimator(*train, 0.3).score(features, labels), abs=0.01)

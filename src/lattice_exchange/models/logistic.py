@@ -20,7 +20,7 @@ _GRADIENT_TOLERANCE = 1e-4
 _MAX_ACCEPTED_GRADIENT = 10 * _GRADIENT_TOLERANCE
 # With less loss for each parameter the rows are nearly separable, and only the penalty selects the
 # weights. With less penalty for each row, the tolerance is met before it does.
-_MIN_LOSS_PER_PARAMETER, _MIN_PENALTY_PER_ROW = 3.0, _GRADIENT_TOLERANCE / 2
+_MIN_LOSS_PER_PARAMETER, _MIN_PENALTY_PER_ROW = 3.0, 5 * _GRADIENT_TOLERANCE
 # Weights that move the logits by less would vanish beside the float32 biases.
 _MIN_LOGIT_DEVIATION = 1e-3
 

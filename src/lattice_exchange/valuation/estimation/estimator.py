@@ -31,6 +31,7 @@ from lattice_exchange.valuation.estimation.untested_rows import (
 )
 from lattice_exchange.valuation.market.mix import Mix
 from lattice_exchange.valuation.statistics.sketch import compute_clipping_scales
+from lattice_exchange.valuation.tasks.conditioning import estimate_conditioning_loss
 from lattice_exchange.valuation.tasks.task import PreparedTask
 from lattice_exchange.valuation.types import MAX_ERASED_SHARE
 
@@ -119,7 +120,8 @@ def estimate_gain(
     max_score = max(score, task.baseline_score / 100)
     if classifiers.stage in FINAL_STAGES.values():  # A price is for the clipped rows.
         scale_loss = _UNKNOWN_SCALE_LOSS * _compute_unknown_scale_share(task, mix)
-        half_width = math.hypot(half_width, scale_loss * max_score)
+        feature_loss = estimate_conditioning_loss(task.scale_imbalance, task.model.kind)
+        half_width = math.hypot(half_width, scale_loss * max_score, feature_loss * max_score)
     return Estimate(
         predicted_gain=gain,
         half_width=100 * math.hypot(half_width, _compute_outdated_share(mix) * max_score),

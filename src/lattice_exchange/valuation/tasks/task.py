@@ -33,6 +33,7 @@ from lattice_exchange.valuation.tasks.class_groups import (
     infer_schema_classes,
     merge_classes,
 )
+from lattice_exchange.valuation.tasks.conditioning import measure_scale_imbalance
 from lattice_exchange.valuation.tasks.design_effect import estimate_design_effect
 from lattice_exchange.valuation.tasks.free_alternative import (
     TaskFit,
@@ -73,6 +74,7 @@ class PreparedTask:
         validation_defect: See `compare_with_training_rows`.
         design_effect: See `estimate_design_effect`.
         reference_variance: See `MarketContext`. It is below 1 if the classes are well separated.
+        scale_imbalance: See `measure_scale_imbalance`.
     """
 
     model: ModelSpec
@@ -96,6 +98,7 @@ class PreparedTask:
     validation_defect: ValidationDefect | None
     design_effect: float
     reference_variance: float
+    scale_imbalance: float = 1.0
 
     @cached_property
     def class_count(self) -> int:
@@ -197,6 +200,7 @@ def prepare_task(
             (train_inputs, task.train_labels), (validation_inputs, scorer.labels)
         ),
         reference_variance=context.reference_variance,
+        scale_imbalance=measure_scale_imbalance(rows[True].features[len(task.train_labels) :]),
     )
 
 
