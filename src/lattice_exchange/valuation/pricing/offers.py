@@ -160,7 +160,7 @@ class OfferBuilder:
         """Price the sellers in `shares`, or return None if they add nothing to the entitlement.
 
         The priced gain is the delivered model's measured margin, capped by the screening estimate.
-        The final estimate may read a seller's unproven label counts, so it affects no amount.
+        The final estimate may read a seller's unproven label counts, so it affects no price.
         """
         profiles = [self.market.profiles[seller_id] for seller_id in sorted(shares)]
         if not self._is_worth_selling(profiles):
@@ -210,14 +210,11 @@ class OfferBuilder:
         return round_figure(gain - self.entitlement.unpriced_gain) >= _MIN_RESALE_GAIN
 
     def _is_worth_selling(self, profiles: Sequence[SellerProfile]) -> bool:
-        """Require a margin, a screening gain, and that the stated `offered_gain` is no loss."""
         return (
             bool(profiles)
             and round_figure(self._measure_margin(profiles)) >= _MIN_PRICED_GAIN
             and round_figure(self.estimate_mix(profiles).estimate.predicted_gain)
             >= _MIN_PRICED_GAIN
-            and round_figure(self.estimate_mix(profiles, is_final=True).estimate.predicted_gain)
-            >= 0
         )
 
     def _measure_margin(self, profiles: Sequence[SellerProfile]) -> float:
