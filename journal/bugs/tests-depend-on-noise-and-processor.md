@@ -1,4 +1,4 @@
-# Three tests depended on the privacy noise or on the processor
+# Four tests depended on the privacy noise or on the processor
 
 **Found by** a failed CI run, and by the first run of the suite on a processor with AVX-512.
 
@@ -6,6 +6,7 @@
 | --- | --- | --- |
 | `test_quotes_that_ignore_each_other_cost_together_only_their_joint_gain` | It bounded the price by the realized gain from both sides. A training job adds unpriced gain, and the reserve exceeded the added gain in 4 of 48 quotes | It buys the two weakest sellers, and asserts the exact cents of a sequential purchase |
 | `test_a_crafted_set_that_passes_the_checks_pays_for_the_gain_that_its_model_implies` | It bisected a sale that is not monotonic | It scans, with the same assertion |
+| `test_exchange_rejects_the_enrollment` | At 5,000 records, ten copies are at the documented limit: 1.0 to 2.1 times the bound in 60 draws | Twenty copies, at 2.2 to 4.7 times. The seeded `test_rejection_rate_by_copy_count_and_jitter` holds the limit itself |
 | `test_clinic_can_confirm_that_two_ids_were_rightly_merged` | It refitted a fixture's transform | It reads the stored one |
 
 `fit_transform` picks other axes under other BLAS kernels, so on another processor a seeded test sees other noise. Run a new

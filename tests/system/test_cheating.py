@@ -17,7 +17,8 @@ REJECTED_CHEATS = (
     Cheat("false-sketch", engine="false-sketch"),
     Cheat("inflated-count", engine="inflated-count"),
     CHEATS_BY_NAME["repeated-record"],
-    CHEATS_BY_NAME["copies-10"],
+    # At this size, ten copies pass about one draw of the projections in 50.
+    Cheat("copies-20", engine="twenty-copies"),
 )
 LISTED_CHEAT_NAMES = ("generator-gaussian", "noise-padding", "reference-jitter", "identities-exact")
 

@@ -210,4 +210,5 @@ def test_quotes_that_ignore_each_other_cost_together_only_their_joint_gain(
     assert payments[1].amount_cents - second.refunded_cents == expected_cents
     # A training job can add to the realized gain, and is not priced.
     assert 1 < sequential.priced_gain <= second.realized_gain - first.realized_gain + 0.11
+    assert sequential.priced_gain > sequential.deliverable_gain - sequential.free_gain - 0.21
     assert second.refunded_cents > 0

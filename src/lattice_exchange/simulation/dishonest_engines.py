@@ -88,6 +88,12 @@ class FourCopiesEngine(ExactCopiesEngine):
     copy_count = 4
 
 
+class TwentyCopiesEngine(ExactCopiesEngine):
+    """Has about twice as many copies as the duplicate test accepts at 5,000 real records."""
+
+    copy_count = 20
+
+
 class RepeatedRecordEngine(ExactCopiesEngine):
     """Fills each class with its first record."""
 

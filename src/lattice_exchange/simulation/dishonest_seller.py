@@ -18,6 +18,7 @@ ENGINES_BY_CHEAT = {
     "repeated-record": engines.RepeatedRecordEngine,
     "exact-copies": engines.ExactCopiesEngine,
     "four-copies": engines.FourCopiesEngine,
+    "twenty-copies": engines.TwentyCopiesEngine,
     "swapped-table": engines.SwappedTableEngine,
     "absent-noise": engines.AbsentNoiseEngine,
     "concentrated-noise": engines.ConcentratedNoiseEngine,
