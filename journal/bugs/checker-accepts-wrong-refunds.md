@@ -11,8 +11,16 @@ quote was issued during a delivery.
 at least that. A fully refunded purchase outdates no quote that did not know it. A sold line costs at least the smallest
 priced gain.
 
-**Limit.** The refund still has only bounds. The new priced gain depends on the fit's optimism and on purchased
-evidence, which no client sees. The purchase tests compare exact totals with a sequential buyer's.
+**Second fix.** That still accepted a price of 0.2 points for any margin. The new priced gain is the least of the quoted one,
+the margin and the cap. `checker/repricing.py` now requires that least value, less one point, where the history shows all three:
+
+- The margin is the realized less the free gain, for a logistic model without a job, if an earlier model of the task has all owned evidence.
+- The cap is at least the priced gain of a quote for one sold seller alone.
+
+The statements give each seller's refund, so only a line that was kept in full excuses a lower total.
+
+**Limit.** Otherwise the bound stays 0.2 points. The check of 0.2.0 took every margin as exact and ignored the cap, which
+repricing does not promise. The purchase tests compare exact totals with a sequential buyer's.
 
 **Test.** `tests/faults/test_checker_repricing.py`.
 

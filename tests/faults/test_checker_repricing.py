@@ -5,8 +5,10 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from lattice_exchange.protocol.api_quotes import FreeAlternative
+from lattice_exchange.protocol.api_quotes import FreeAlternative, QuoteLine
+from lattice_exchange.protocol.specs import ModelSpec
 from testing.faults.checker.deliveries import check_deliveries
+from testing.faults.checker.escrow_model import Timeline
 from testing.faults.checker.quotes import decode_quote
 from tests.faults.example_history import (
     build_delivery_call,
@@ -19,13 +21,15 @@ SHORTFALL = {"free_gain": 0.0, "realized_gain": 5.0, "refunded_cents": 300}
 FULL_REFUND = {"free_gain": 0.0, "realized_gain": 0.0, "refunded_cents": 600}
 
 
-def count_violations(*delivery_fields, known_payment_ids):
+def count_violations(*delivery_fields, known_payment_ids, tasks=()):
     """Check two purchases of 10 points for 600 cents, both quoted before the first delivery."""
-    history, quotes, steps = replace(build_history(), calls=[], payments=[]), {}, {}
+    history, quotes = replace(build_history(), calls=[], payments=[], tasks=list(tasks)), {}
+    timeline = Timeline()
     for index, fields in enumerate(delivery_fields):
         payment_id, quote_id = f"p{index}", f"q{index}"
         quotes[quote_id] = replace(
             decode_quote(build_quote_call(index, quote_id, "c1", 600)),
+            lines=[QuoteLine(f"s{index}", "c1", 1.0, 1.0, 600)],
             cents_per_point=60,
             free_alternative=FreeAlternative(0.0),
             known_payment_ids=known_payment_ids[:index],
@@ -38,8 +42,9 @@ def count_violations(*delivery_fields, known_payment_ids):
         history.payments.append(
             replace(payment, amount_cents=600, refunded_cents=fields["refunded_cents"])
         )
-        steps[payment_id] = {"settlement": index}
-    return len(list(check_deliveries(history, SimpleNamespace(steps=steps), quotes)))
+        timeline.steps[payment_id] = {"settlement": index}
+        timeline.refunds[payment_id] = {f"s{index}": fields["refunded_cents"]}
+    return len(list(check_deliveries(history, timeline, quotes)))
 
 
 @pytest.mark.parametrize("known_payment_ids", [[], ["p0"]])
@@ -62,3 +67,26 @@ def test_fully_refunded_purchase_outdates_no_quote(refunded_cents, expected_coun
     fields = {"free_gain": 0.0, "realized_gain": 10.0, "refunded_cents": refunded_cents}
 
     assert count_violations(FULL_REFUND, fields, known_payment_ids=[]) == expected_count
+
+
+@pytest.mark.parametrize(
+    ("model_kind", "model_source", "refunded_cents", "expected_count"),
+    [
+        ("logistic_regression", "surrogate", 180, 0),
+        ("logistic_regression", "surrogate", 230, 0),
+        ("logistic_regression", "surrogate", 260, 1),
+        ("logistic_regression", "training_job", 400, 0),
+        ("mlp", "surrogate", 400, 0),
+    ],
+)
+def test_refund_beyond_an_observed_margin_is_reported(
+    model_kind, model_source, refunded_cents, expected_count
+):
+    task = SimpleNamespace(task_id="task", model=ModelSpec(model_kind), weighting="pooled")
+    fields = {"free_gain": 5.0, "realized_gain": 12.0, "refunded_cents": refunded_cents}
+
+    violation_count = count_violations(
+        SHORTFALL, fields | {"model_source": model_source}, known_payment_ids=[], tasks=[task]
+    )
+
+    assert violation_count == expected_count

@@ -8,13 +8,11 @@ from lattice_exchange.protocol.api_payments import Delivery, Payment
 from lattice_exchange.protocol.api_quotes import Quote
 from testing.faults.checker.escrow_model import Timeline
 from testing.faults.checker.quotes import decode_quote
+from testing.faults.checker.repricing import ROUNDING_TOLERANCE_POINTS, RepricingBounds
 from testing.faults.checker.violations import Violation
 from testing.faults.history import Call, History
 
 REFUND_THRESHOLD_POINTS = 0.1
-MIN_PRICED_POINTS = 0.2
-# At most three figures enter a comparison, and a buyer sees each rounded to 0.1 points.
-ROUNDING_TOLERANCE_POINTS = 0.15
 
 
 def check_deliveries(
@@ -44,6 +42,7 @@ def check_deliveries(
         for quote in quotes.values()
         if quote.free_alternative and quote.free_alternative.payment_id is None
     }
+    bounds = RepricingBounds(history, quotes, timeline.refunds)
     for payment in history.payments:
         results, calls = deliveries[payment.payment_id], downloads[payment.payment_id]
         digests, is_settled = {call.value for call in calls}, payment.status == "settled"
@@ -62,7 +61,8 @@ def check_deliveries(
             is_outdated = not {*owned_ids, *quote.known_payment_ids}.issubset(
                 quote.delivered_payment_ids
             )
-            yield from _check_delivery(*results, payment, quote, calls, is_outdated)
+            min_cents = bounds.compute_min_cents(*results, owned_ids) if is_outdated else None
+            yield from _check_delivery(*results, payment, quote, calls, min_cents)
             gains = [
                 unpurchased_gains.get(quote.task_id),
                 *map(model_gains[quote.task_id].get, owned_ids),
@@ -99,12 +99,16 @@ def _identify_offer(quote: Quote) -> tuple:
 
 
 def _check_delivery(
-    delivery: Delivery, payment: Payment, quote: Quote, downloads: list[Call], is_outdated: bool
+    delivery: Delivery,
+    payment: Payment,
+    quote: Quote,
+    downloads: list[Call],
+    min_revised_cents: int | None,
 ) -> Iterator[Violation]:
     if delivery.realized_gain is None:
         yield Violation("delivery", f"{delivery} is final without a model")
         return
-    if not _is_refund_correct(delivery, payment, quote, is_outdated):
+    if not _is_refund_correct(delivery, payment, quote, min_revised_cents):
         yield Violation("refund", f"{delivery} refunds {payment.refunded_cents} cents for {quote}")
     for call in downloads:
         gain = call.score - quote.baseline_score
@@ -135,8 +139,9 @@ def _is_revised_free_gain_correct(delivery: Delivery, gains: Sequence[float | No
 
 
 def _is_refund_correct(
-    delivery: Delivery, payment: Payment, quote: Quote, is_outdated: bool
+    delivery: Delivery, payment: Payment, quote: Quote, min_revised_cents: int | None
 ) -> bool:
+    """`min_revised_cents` is None unless `quote` is outdated."""
     if delivery.model_source == "free_alternative":
         return payment.refunded_cents == delivery.refunded_cents == payment.amount_cents
     free_gain = quote.free_gain if delivery.free_gain is None else delivery.free_gain
@@ -156,19 +161,7 @@ def _is_refund_correct(
     shortfall = quote.priced_gain - (delivery.realized_gain - free_gain)
     least_cents = compute_refund_cents(shortfall - ROUNDING_TOLERANCE_POINTS, math.floor)
     most_cents = compute_refund_cents(shortfall + ROUNDING_TOLERANCE_POINTS, math.ceil)
-    if is_outdated:
+    if min_revised_cents is not None:
         least_cents -= len(quote.lines)
-        marginal_gain = delivery.realized_gain - free_gain
-        most_cents = payment.amount_cents - _compute_min_revised_cents(quote, marginal_gain)
+        most_cents = payment.amount_cents - min_revised_cents
     return least_cents <= payment.refunded_cents == delivery.refunded_cents <= most_cents
-
-
-def _compute_min_revised_cents(quote: Quote, marginal_gain: float) -> int:
-    """Return the least that an outdated `quote` costs if it sells a line.
-
-    The buyer sees neither the new priced gain nor its split. Purchased evidence can lower that gain
-    to `MIN_PRICED_POINTS` without raising the free gain, and the split can favor the smallest line.
-    """
-    points = min(MIN_PRICED_POINTS, marginal_gain - ROUNDING_TOLERANCE_POINTS)
-    cents = math.floor(points * (quote.cents_per_point or 0)) - len(quote.lines)
-    return max(1, min(cents, *(line.amount_cents for line in quote.lines)))

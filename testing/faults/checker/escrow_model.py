@@ -47,6 +47,7 @@ class Timeline:
         balances: By party, each (position, balance) at which its balance changed.
         transfers: The (position, amount) of each (kind, party ID, idempotency key).
         steps: By payment ID, the position of each kind of entry.
+        refunds: By payment ID and seller ID, the refunded cents.
     """
 
     journal_sequences: list[int] = field(default_factory=lambda: [0])
@@ -55,6 +56,7 @@ class Timeline:
     )
     transfers: dict[tuple[str, str, str], tuple[int, int]] = field(default_factory=dict)
     steps: dict[str, dict[str, int]] = field(default_factory=lambda: defaultdict(dict))
+    refunds: dict[str, dict[str, int]] = field(default_factory=lambda: defaultdict(dict))
     violations: list[Violation] = field(default_factory=list)
 
     def iterate_balances(self, party_id: str, position: int) -> Iterator[tuple[int, Balance]]:
@@ -74,7 +76,6 @@ class _Replay:
     def __init__(self, payments: list[Payment]) -> None:
         self.timeline = Timeline()
         self._payments = {payment.payment_id: payment for payment in payments}
-        self._refunds: dict[str, dict[str, int]] = defaultdict(dict)
 
     def apply_entry(self, sequence: int, lines: dict[str, StatementEntry]) -> None:
         position = len(self.timeline.journal_sequences)
@@ -135,12 +136,12 @@ class _Replay:
         return {
             seller_id: Balance(available=kept_cents, pending=-kept_cents)
             for seller_id, cents in credits.items()
-            if (kept_cents := cents - self._refunds[payment_id].get(seller_id, 0))
+            if (kept_cents := cents - self.timeline.refunds[payment_id].get(seller_id, 0))
         }
 
     def _apply_refund(self, payment, credits, lines) -> dict[str, Balance]:
         refunds = {key: -lines[key].amount_cents for key in credits if key in lines}
-        self._refunds[payment.payment_id] = refunds
+        self.timeline.refunds[payment.payment_id] = refunds
         is_bounded = all(0 <= cents <= credits[key] for key, cents in refunds.items())
         _require_legal(is_bounded, "escrow", f"{refunds=}, but {credits=}")
         total_cents = sum(refunds.values())
