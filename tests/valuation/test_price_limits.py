@@ -42,6 +42,10 @@ def build_market(tables):
     return build_simulated_market(CONTEXT, evidence)
 
 
+def compute_accuracy(layers, table):
+    return 100 * np.mean(apply_layers(layers, table[0]).argmax(axis=0) == table[1])
+
+
 def purchase_sellers(market, data, seller_count=1):
     """Return the valuation, and the delivered model's margin on `TEST` over the free one."""
     valuator = Valuator(prepare_task(CONTEXT, data))
@@ -50,8 +54,10 @@ def purchase_sellers(market, data, seller_count=1):
 
     def measure_accuracy(lines):
         fused = fusion.fuse_sellers(market.profiles[line.seller_id] for line in lines)
-        layers = build_delivered_model(CONTEXT, data, fusion, fused).layers
-        return 100 * np.mean(apply_layers(layers, TEST[0]).argmax(axis=0) == TEST[1])
+        gain, layers = build_delivered_model(CONTEXT, data, fusion, fused)
+        if gain <= fusion.task.free_gain:
+            layers = fusion.task.free_model.layers
+        return compute_accuracy(layers, TEST)
 
     return valuation, measure_accuracy(valuation.lines) - measure_accuracy(())
 
@@ -86,32 +92,46 @@ def test_labels_from_the_free_model_do_not_lower_the_price_of_a_point():
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="the cap underpays the seller")
 def test_seller_without_some_classes_is_paid_for_most_of_the_delivered_gain():
-    market = build_market([draw_rows(12_000, 100, classes=range(9))])
+    market = build_market([draw_rows(12_000, 100, classes=range(6))])
+    data = TaskData(*draw_rows(60, 2), *draw_rows(2_000, 10), ModelSpec())
 
-    valuation, margin = purchase_sellers(market, TaskData(*TRAIN, *draw_rows(500, 10), ModelSpec()))
+    valuation, margin = purchase_sellers(market, data)
 
     assert valuation.price_cents >= 0.8 * margin * Tariff().cents_per_point
 
 
-# The student's loss may differ between processors.
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="the allowance is too small")
-def test_distillation_allowance_covers_the_loss_with_very_rare_classes():
-    market, test = build_market([draw_bimodal_rows(60_000, 100)]), draw_bimodal_rows(30_000, 3)
-    classes = [*range(CLASS_COUNT), *[0, 1] * 250]
-    train, validation = draw_bimodal_rows(512, 20, classes), draw_bimodal_rows(1_024, 10, classes)
-    data = TaskData(*train, *validation, ModelSpec("mlp", hidden_units=16), "balanced_accuracy")
+@pytest.fixture(scope="module")
+def bimodal_market():
+    return build_market([draw_bimodal_rows(60_000, 100)])
+
+
+def measure_distillation_loss(market, hidden_units, seed):
+    """Return the student's loss on new rows and its allowance, if 10 classes have 0.2% each."""
+    classes, test = [*range(CLASS_COUNT), *[0, 1] * 250], draw_bimodal_rows(30_000, 3)
+    train = draw_bimodal_rows(512, seed + 10, classes)
+    model = ModelSpec("mlp", hidden_units=hidden_units)
+    data = TaskData(*train, *draw_bimodal_rows(1_024, seed, classes), model, "balanced_accuracy")
     fusion = Valuator(prepare_task(CONTEXT, data)).session.fusion
     fused = fusion.fuse_sellers(market.profiles.values())
+    teacher = build_fused_layers(CONTEXT.transform, fusion, fused)
+    student = build_delivered_model(CONTEXT, data, fusion, fused).layers
+    loss = compute_accuracy(teacher, test) - compute_accuracy(student, test)
+    return loss, fused.distillation_loss
 
-    teacher_score, student_score = (
-        100 * np.mean(apply_layers(layers, test[0]).argmax(axis=0) == test[1])
-        for layers in (
-            build_fused_layers(CONTEXT.transform, fusion, fused),
-            build_delivered_model(CONTEXT, data, fusion, fused).layers,
-        )
-    )
 
-    assert teacher_score - student_score <= fused.distillation_loss + 0.2
+def test_narrow_student_learns_very_rare_classes(bimodal_market):
+    losses = [measure_distillation_loss(bimodal_market, 18, seed)[0] for seed in range(10, 16)]
+
+    # Most lose 8 points, and 12 if the classes are sampled at their frequencies.
+    assert sorted(losses)[1] < 10
+
+
+# The student's loss may differ between processors.
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="the allowance is too noisy")
+def test_distillation_allowance_covers_the_loss_with_very_rare_classes(bimodal_market):
+    loss, allowance = measure_distillation_loss(bimodal_market, 16, seed=50)
+
+    assert loss <= allowance + 0.2
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="the screening estimate sets the cap")

@@ -14,7 +14,7 @@ from lattice_exchange.models.network import (
     initialize_parameters,
     split_layers,
 )
-from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.protocol.arrays import FloatArray, IntArray
 
 _STEP_COUNT = 3_000
 _LEARNING_RATE_AT_UNIT_WIDTH = 0.16
@@ -27,6 +27,8 @@ _MAX_SYNTHETIC_VALUE_COUNT = 2**26
 _ROW_FACTOR, _DIFFERENCE_FACTOR = 0.8, 0.45
 # The rows of each batch that are drawn from `scored_features` alone.
 _SCORED_BATCH_SIZE = 24
+# Added to each class's row count, as a share of the mean count, so that no few rows dominate.
+_CLASS_COUNT_SMOOTHING = 0.02
 
 
 def distill_network(
@@ -35,12 +37,15 @@ def distill_network(
     scored_features: FloatArray,
     other_features: Sequence[FloatArray],
     rng: np.random.Generator,
+    *,
+    is_balanced: bool = False,
 ) -> tuple[Layer, Layer]:
     """Train an MLP on the probabilities of `teacher`. It gets none of the teacher's weights.
 
     Args:
         scored_features: The rows on which the two should agree most closely.
         other_features: Tables of further real rows.
+        is_balanced: Sample each class that `teacher` predicts equally often.
     """
     tables = [
         features[:: -(-len(features) // _MAX_REAL_ROW_COUNT)]
@@ -50,7 +55,8 @@ def distill_network(
     center, deviations = features.mean(axis=0, dtype=float), features.std(axis=0, dtype=float)
     # A constant feature gets no weight.
     scales = np.divide(1, deviations, out=np.zeros_like(center), where=np.ptp(features, axis=0) > 0)
-    inputs = _add_synthetic_rows(((features - center) * scales).astype(np.float32), rng)
+    logits = apply_layers(teacher, features) if is_balanced else None
+    inputs = _add_synthetic_rows(((features - center) * scales).astype(np.float32), logits, rng)
     weights, biases = teacher[0]
     standardized_teacher = [
         (weights.astype(np.float32), biases.astype(np.float32))
@@ -63,6 +69,9 @@ def distill_network(
     targets = np.hstack([compute_softmax(apply_layers(standardized_teacher, x)) for x in blocks])
     batches = rng.integers(len(inputs), size=(_STEP_COUNT, BATCH_SIZE))
     batches[:, :_SCORED_BATCH_SIZE] %= len(tables[0])
+    if is_balanced:
+        other_batches = batches[:, _SCORED_BATCH_SIZE:]
+        other_batches[:] = _draw_balanced_indices(targets, other_batches.shape, rng)
     architecture = Architecture(len(center), hidden_units, len(targets))
     rate_factor = min(max(_MAX_FULL_RATE_HIDDEN_UNITS / hidden_units, _MIN_RATE_FACTOR), 1)
     parameters = train_on_batches(
@@ -79,12 +88,29 @@ def distill_network(
     return (weights, biases - center @ weights), output_layer
 
 
-def _add_synthetic_rows(rows: FloatArray, rng: np.random.Generator) -> FloatArray:
-    """Append noisy copies of the centered `rows`. The noise has the rows' own covariance."""
+def _draw_balanced_indices(
+    scores: FloatArray, shape: tuple[int, ...], rng: np.random.Generator
+) -> IntArray:
+    """Draw columns of `scores`, about equally many for each class that has their largest score."""
+    labels = scores.argmax(axis=0)
+    weights = 1 / (np.bincount(labels)[labels] + _CLASS_COUNT_SMOOTHING * len(labels) / len(scores))
+    return rng.choice(len(labels), shape, p=weights / weights.sum())
+
+
+def _add_synthetic_rows(
+    rows: FloatArray, logits: FloatArray | None, rng: np.random.Generator
+) -> FloatArray:
+    """Append noisy copies of the centered `rows`, balanced by the classes of any `logits`.
+
+    The noise has the rows' own covariance.
+    """
     block_count = _MAX_SYNTHETIC_VALUE_COUNT // (_BLOCK_ROW_COUNT * rows.shape[1])
     shape = (min(max(block_count, 1), _MAX_BLOCK_COUNT), 3, _BLOCK_ROW_COUNT)
+    indices = rng.integers(len(rows), size=shape)
+    if logits is not None:
+        indices[:, 0] = _draw_balanced_indices(logits, indices[:, 0].shape, rng)
     blocks = [
         _ROW_FACTOR * rows[first] + _DIFFERENCE_FACTOR * (rows[second] - rows[third])
-        for first, second, third in rng.integers(len(rows), size=shape)
+        for first, second, third in indices
     ]
     return np.vstack([rows, *blocks])

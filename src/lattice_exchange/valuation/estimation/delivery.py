@@ -41,6 +41,7 @@ def build_delivered_model(
         validation,
         [data.train_features, context.reference_features],
         np.random.default_rng(0),
+        is_balanced=data.metric == "balanced_accuracy",
     )
     logits = apply_layers(student, validation).astype(np.float32)
     return DeliveredModel(compute_gain(task_fusion.task, logits), student)

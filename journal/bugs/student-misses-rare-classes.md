@@ -1,0 +1,31 @@
+# A narrow student missed very rare classes
+
+**Found by** the developers, in the [measurements of distillation](../fusion.md). **Partly fixed.**
+
+**Symptom.** Under balanced accuracy, with 10 of 12 classes at 0.2% each, a student of 16 units lost 17.7 points of its
+teacher's score on new rows, for an allowance of 13.8.
+
+**Cause.** The student saw each class at the buyer's frequency, and spent its few units on the two common ones.
+
+**Fix.** Under that metric, the synthetic rows and the batches are balanced by the teacher's predicted class. Mean loss
+on six tasks each, whose seeds were not used for tuning:
+
+| Classes; rare share; units | Allowance | Before | After |
+| --- | --- | --- | --- |
+| Two modes; 0.2%; 16 | 13.8 | 17.7 | 12.8 |
+| Two modes; 0.2%; 18 | 12.6 | 12.9 | 7.6 |
+| Two modes; 1%; 16 | 14.4 | 15.0 | 10.0 |
+| Two modes; balanced; 16 | 14.2 | 7.9 | 7.9 |
+| One mode; four settings of 16 to 128 units | 0.1 | 0.0 | 0.0 |
+
+On the tuning seeds, the loss of 19.3 fell to 14.7 with balanced rows alone, and to 13.4 with balanced batches alone or with
+both. Both were best at 18 and 20 units. More noise in the rows did not help consistently. Three times the steps gained 1 to 4 points on four tasks.
+
+**Still open.** The allowance is a share of a gain that is measured on two validation rows a class, so it is noisy. In the
+first two rows of the table, 3 of 12 tasks still exceed it, by up to 6.8 points. A larger factor would underpay the
+sellers of the other nine, whose allowance is already up to 10 points too large.
+
+**Tests.** `test_narrow_student_learns_very_rare_classes`, and the expected failure
+`test_distillation_allowance_covers_the_loss_with_very_rare_classes`.
+
+**Cost.** One more evaluation of the teacher on the real rows. Other metrics get the same student as before.
