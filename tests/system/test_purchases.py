@@ -166,9 +166,8 @@ def test_a_later_task_pays_the_marginal_gain_for_a_model_from_all_purchases(
     cluster, client, task, unused_train_sets
 ):
     seller_ids = sort_sellers(client, task)
-    first = client.wait_for_delivery(
-        client.settle_quote(client.request_quote(task, seller_ids[:1]))
-    )
+    first_quote = client.request_quote(task, seller_ids[:1])
+    first = client.wait_for_delivery(client.settle_quote(first_quote))
     later_task = create_buyer_task(cluster, client, train=next(unused_train_sets), builds_on=task)
     at_once = client.request_quote(later_task, seller_ids[:2], ignore_purchases=True)
 
@@ -182,7 +181,9 @@ def test_a_later_task_pays_the_marginal_gain_for_a_model_from_all_purchases(
         at_once.offered_gain,
         at_once.deliverable_gain,
     )
-    assert 1 < quote.priced_gain <= at_once.deliverable_gain - first.realized_gain + 1
+    # The tasks have different baselines.
+    first_gain = first.realized_gain + first_quote.baseline_score - quote.baseline_score
+    assert 1 < quote.priced_gain <= at_once.deliverable_gain - first_gain + 1
     features, labels = read_rows(cluster.market.get_buyer_path("b0000", "validation"))
     reversed_columns = pd.DataFrame(features).add_prefix("f").iloc[:, ::-1]
     score = 100 * client.fetch_estimator(payment).score(reversed_columns, labels)
