@@ -22,4 +22,19 @@ the backup still shows in the file. `verify` reads every store, and compares eac
 
 **Cost.** 1.4 microseconds for a write of 2 KB, and 5 ms for 10 MB. `verify` reads as much as `backup`, within the same snapshot
 window. Rows of earlier releases have no checksum until they are written again, because nothing records their original bytes.
-A 0.2.0 node that updates a ledger row in SQLite leaves its checksum outdated, so nodes must not go back to that release.
+A 0.2.0 node that updates a ledger row in SQLite leaves its checksum outdated, so a store that this release has written
+must not go back to that one.
+
+## Two remainders
+
+**Found by** an independent model tester of the store's fixes.
+
+**A damaged index hid rows.** One flipped bit in SQLite's key index hid 31 of 67 rows, and `verify` and `backup` exited with 0.
+Both scanned the index, and a checksum covers only a row that is read. A snapshot of a whole store now starts with
+`PRAGMA integrity_check` in the same read transaction, and fails with its finding. A scan of the table instead was rejected, because a
+damaged table page hides rows in the same way. It costs one more read of the file, and such a store has no backup until it is
+repaired. Test: `test_index_that_hides_a_row_fails_verification_and_backup`.
+
+**The first fix reported false damage after an abandoned upgrade.** `restore` added checksums to a backup of 0.2.0, and that release's
+nodes then left them outdated. In SQLite, a ledger row that had no checksum now gets none from `restore`. Every other write of 0.2.0
+removes the checksum. Test: `test_restore_adds_no_checksum_that_release_0_2_0_would_leave_outdated`.

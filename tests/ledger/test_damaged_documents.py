@@ -10,6 +10,7 @@ import pytest
 from pymongo import WriteConcern
 
 from lattice_exchange.ledger import keys
+from lattice_exchange.ledger.backup import restore_backup, write_backup
 from lattice_exchange.ledger.types import Lineage, LineageEntry, PurchaseScope
 from lattice_exchange.ledger.verification import verify_store
 from lattice_exchange.store import mongodb_client
@@ -135,3 +136,53 @@ async def test_verification_compares_a_lineage_with_its_payments(
 
     expected_problems = [] if is_consistent else [f"{LINEAGE_KEY} differs from its payments"]
     assert (await verify_store(store)).problems == expected_problems
+
+
+@pytest.mark.parametrize("store_name", ["main", "east"])
+async def test_index_that_hides_a_row_fails_verification_and_backup(tmp_path, store_name):
+    config = ("--config", write_node_config(tmp_path / "market"))
+    for name in ("main", "east"):
+        store = await SqliteStore.open(tmp_path / f"market/{name}.sqlite3")
+        await store.put_many([Put(f"quote/{index}", b"intact") for index in range(3)])
+        await store.close()
+    path, backup_path = tmp_path / f"market/{store_name}.sqlite3", tmp_path / "market.backup"
+    with closing(sqlite3.connect(path)) as connection:
+        page_offset = connection.execute(
+            "SELECT (rootpage - 1) * page_size FROM sqlite_master, pragma_page_size "
+            "WHERE name = 'sqlite_autoindex_documents_1'"
+        ).fetchone()[0]
+    content = bytearray(path.read_bytes())
+    content[page_offset + 4] ^= 1  # The page's cell count changes from 3 to 2.
+    path.write_bytes(content)
+
+    for arguments in (["verify"], ["backup", "--output", backup_path]):
+        process = await asyncio.to_thread(call_lattice, "ledger", *arguments, *config)
+        assert process.returncode == 1
+        assert f"{store_name}.sqlite3 fails SQLite's integrity check" in process.stderr
+    assert not backup_path.exists()
+
+    execute_sql(path, "REINDEX")
+    assert await run_ledger_command("backup", "--output", backup_path, *config) == (0, [])
+    assert backup_path.read_bytes().count(b"intact") == 6
+
+
+@pytest.mark.parametrize("store_config", ["sqlite"], indirect=True)
+async def test_restore_adds_no_checksum_that_release_0_2_0_would_leave_outdated(
+    ledger, store, store_config, tmp_path
+):
+    execute_sql(store_config.path, "UPDATE documents SET revision = ''")
+    await write_backup(store, earlier_path := tmp_path / "earlier.backup")
+    await hold_payment(ledger)
+    await write_backup(store, mixed_path := tmp_path / "mixed.backup")
+
+    expected_checksums = {x.key: x.checksum for x in await store.scan_documents("ledger/")}
+    assert {bool(checksum) for checksum in expected_checksums.values()} == {False, True}
+    for path in (earlier_path, mixed_path):
+        restored_store = await SqliteStore.open(path.with_suffix(".sqlite3"))
+        await restore_backup(restored_store, path)
+        checksums = {x.key: x.checksum for x in await restored_store.scan_documents("ledger/")}
+        await restored_store.close()
+        if path == earlier_path:
+            assert set(checksums.values()) == {""}
+        else:
+            assert checksums == expected_checksums

@@ -142,15 +142,17 @@ async def restore_backup(
     )
     await _require_empty_stores(store, buyer_stores, placeholder)
     await store.run_transaction(_PutRows({keys.HEAD_KEY: placeholder}))
-    head = msgspec.msgpack.encode(LedgerHead())
+    head_row = _PutRows({keys.HEAD_KEY: msgspec.msgpack.encode(LedgerHead())})
     async for name, batch in _iterate_batches(_read_restorable_documents(path)):
         rows = {item.key: item.value for item in batch if item.key.startswith(TRANSACTION_PREFIX)}
         puts = [_build_put(document) for document in batch if document.key not in rows]
-        head = rows.pop(keys.HEAD_KEY, head)
+        keys_without_checksum = frozenset(item.key for item in batch if not item.checksum)
+        if keys.HEAD_KEY in rows:
+            head_row = _PutRows({keys.HEAD_KEY: rows.pop(keys.HEAD_KEY)}, keys_without_checksum)
         if rows:
-            await store.run_transaction(_PutRows(rows))
+            await store.run_transaction(_PutRows(rows, keys_without_checksum))
         await (buyer_stores[name] if name else store).put_many(puts)
-    await store.run_transaction(_PutRows({keys.HEAD_KEY: head}))
+    await store.run_transaction(head_row)
     return await add_damaged_documents(report, _read_saved_documents(path))
 
 
@@ -333,12 +335,13 @@ def _build_put(document: Document) -> Put:
 
 class _PutRows(msgspec.Struct):
     values: dict[str, bytes]
+    keys_without_checksum: frozenset[str] = frozenset()
 
     def list_required_keys(self, rows: Mapping[str, bytes | None]) -> list[str]:
         return list(self.values)
 
     def compute_changes(self, rows: Mapping[str, bytes | None]) -> RowChanges:
-        changes = RowChanges()
+        changes = RowChanges(keys_without_checksum=self.keys_without_checksum)
         for key, value in self.values.items():
             (changes.inserts if rows[key] is None else changes.updates)[key] = value
         return changes

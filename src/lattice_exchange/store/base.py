@@ -84,11 +84,15 @@ class WriteBatch(msgspec.Struct, frozen=True):
 
 
 class RowChanges(msgspec.Struct, frozen=True):
-    """The writes of an exclusive transaction. Each key appears at most once."""
+    """The writes of an exclusive transaction. Each key appears at most once.
+
+    SQLite stores no checksum for `keys_without_checksum`, because 0.2.0 would not update it.
+    """
 
     inserts: dict[str, bytes] = {}
     updates: dict[str, bytes] = {}
     deletes: list[str] = []
+    keys_without_checksum: frozenset[str] = frozenset()
 
 
 class LogTail(msgspec.Struct, frozen=True):
@@ -206,7 +210,10 @@ class Store(ABC):
 
     @abstractmethod
     def iterate_snapshot(self, prefix: str) -> AsyncIterator[Document]:
-        """Yield the documents under `prefix` as of one instant, in key order, without locking."""
+        """Yield the documents under `prefix` as of one instant, in key order, without locking.
+
+        With an empty `prefix`, it raises `StoreError` if a damaged index could hide a document.
+        """
 
     @abstractmethod
     async def purge_expired(self, now: float) -> int:

@@ -153,6 +153,8 @@ class SqliteStore(Store):
         query = f"{_SELECT} WHERE key >= ? AND key < ? ORDER BY key"
         bounds = compute_key_range(prefix, None, reverse=False)
         try:
+            if not prefix:
+                await thread.run_operation(self._begin_checked_snapshot)
             cursor = await thread.run_operation(
                 lambda connection: connection.execute(query, bounds)
             )
@@ -219,6 +221,17 @@ class SqliteStore(Store):
         await self._last_key_reads.close()
         await self._reader.close()
         await self._writer.close()
+
+    def _begin_checked_snapshot(self, connection: sqlite3.Connection) -> None:
+        """A scan follows the key index, so a damaged page can hide rows without any error."""
+        if not connection.in_transaction:
+            connection.execute("BEGIN")
+        (result,) = connection.execute("PRAGMA integrity_check(1)").fetchone()
+        if result != "ok":
+            raise StoreError(
+                ErrorCode.INVALID_FILE,
+                f"{self._path} fails SQLite's integrity check: {' '.join(result.split())}",
+            )
 
     async def _apply_batch(self, batch: WriteBatch) -> bool:
         return await self._batcher.submit_request(batch)
@@ -306,5 +319,13 @@ def _run_program(connection: sqlite3.Connection, program: TransactionProgram) ->
         rows.update({key: document.value for key, document in documents.items()})
     changes = program.compute_changes(rows)
     for statement, values in ((_INSERT, changes.inserts), (_UPSERT, changes.updates)):
-        connection.executemany(statement, [_encode_row(Put(*item), "") for item in values.items()])
+        connection.executemany(
+            statement,
+            [
+                (key, value, "", None)
+                if key in changes.keys_without_checksum
+                else _encode_row(Put(key, value), "")
+                for key, value in values.items()
+            ],
+        )
     connection.executemany(_DELETE, [(key,) for key in changes.deletes])
