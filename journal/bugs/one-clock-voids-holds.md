@@ -19,3 +19,18 @@ Settling the hold in that case was rejected: the node cannot tell which clock is
 
 **Cost.** One command and one more transaction when a settlement meets an expired hold. While the clocks disagree, a stalled hold can last
 twice its duration. As for the purge, a node that starts with a wrong clock on SQLite has no second clock to ask.
+
+## The stepped node kept the sweep
+
+**Found by** an independent model tester of the store's fixes, on a cluster.
+
+**How it showed.** The node with the sweep's lease stepped 15 minutes ahead. No node resumed a held payment, and that node voided it
+after its whole duration.
+
+**Cause.** It could neither settle the payment nor confirm its expiry, but it kept the lease.
+
+**Fix.** A sweep that meets such a payment releases the lease, and its node does not compete for 3 s.
+
+**Test.** `test_payment_is_resumed_although_the_sweeping_nodes_clock_is_ahead`.
+
+**Cost.** While a single node has such a payment, it sweeps every 3.5 s instead of every second.

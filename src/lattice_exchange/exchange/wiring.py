@@ -400,12 +400,17 @@ class ExchangeNode:
         return self.config.gateway_url in self.presence.rank_nodes(key)[:_STANDBY_NODE_COUNT]
 
     async def run_payment_sweeps(self, fence: Fence) -> None:
-        """Finish the payments that other nodes have left, until cancelled."""
+        """Finish the payments that other nodes have left.
+
+        It returns if this node's clock keeps it from settling one, so that another node sweeps.
+        """
 
         async def sweep_payments() -> None:
             await self.payments.sweep_payments(fence)
 
-        await run_periodically(sweep_payments, SWEEP_INTERVAL_SECONDS)
+        self.payments.unconfirmed_expiry.clear()
+        async with run_in_background(run_periodically(sweep_payments, SWEEP_INTERVAL_SECONDS)):
+            await self.payments.unconfirmed_expiry.wait()
 
     async def run_maintenance(self, _: Fence) -> None:
         """Complete the operator's changes, end reservations and purge, until cancelled."""
@@ -545,10 +550,14 @@ async def _run_purges(store: Store) -> None:
 async def _run_on_one_node(
     node: ExchangeNode, lease_name: str, work: Callable[[Fence], Awaitable[None]]
 ) -> None:
-    """Compete for the lease `lease_name`, and run `work` while holding it."""
+    """Compete for the lease `lease_name`, and run `work` while holding it.
+
+    If `work` returns, every other node gets an attempt at the lease before this one.
+    """
 
     async def compete_for_lease() -> None:
-        await node.leases.run_exclusively(lease_name, work, _LEASE_SECONDS)
+        if await node.leases.run_exclusively(lease_name, work, _LEASE_SECONDS):
+            await asyncio.sleep(_LEASE_SECONDS)
         if len(node.presence.peer_announcements) > _MAX_EAGER_PEER_COUNT:
             await asyncio.sleep(_LEASE_SECONDS - _LEASE_RETRY_SECONDS)
 

@@ -79,6 +79,8 @@ class PaymentService:
         self._settlements: KeyedTasks[Payment] = KeyedTasks("settlement")
         self._stall_detector = StallDetector()
         self._sweep_fence: Fence | None = None
+        # Set by a sweep that finds a hold which has expired only by this node's clock.
+        self.unconfirmed_expiry = asyncio.Event()
         self._outcome_counter = Counter(
             "lattice_settlements",
             "Payments that this node drove to their end, by void reason or `settled`.",
@@ -150,6 +152,7 @@ class PaymentService:
         stalled = self._stall_detector.find_stalled(held, is_overdue=fence != self._sweep_fence)
         self._sweep_fence = fence
         if stalled:
+            start_time = time.time()
             expired_ids = {payment.payment_id for payment in await ledger.void_expired_payments()}
             is_paused = (await ledger.get_head()).is_paused
             for payment in stalled:
@@ -159,6 +162,8 @@ class PaymentService:
                     self.start_settlement(payment)
             await asyncio.gather(*map(self.deliveries.cancel_job, expired_ids))
             await asyncio.gather(*map(self._void_if_declined, stalled))
+            if any(x.expires_at <= start_time and x.payment_id not in expired_ids for x in stalled):
+                self.unconfirmed_expiry.set()
 
     async def void_payment(
         self, payment_id: str, reason: str, seller_id: str | None = None
