@@ -17,3 +17,7 @@ receipts of earlier payments.
 
 **Cost.** `settlement_paused` has another exception class. Paying an unknown quote ID reads the buyer's payments
 once.
+
+**Remainder,** found by an independent model tester of the clients' fixes. `buyer verify` refused an unedited quote that the command
+line of 0.2.0 had saved from a newer exchange, because its lines lack `pilot_ids`. A nested record may now lack a field, as the
+outer one could. Test: `test_saved_line_may_lack_a_newer_field_but_not_differ`.

@@ -16,10 +16,16 @@ advancing upload starts no probe, and does not extend the call's deadline.
   and doubles with each check, instead of starting at 20 s.
 - An advancing upload compares its node with one peer, without changing their health. If the node is late twice while the
   peer is prompt, the uplink is not the bottleneck, and the peer gets one copy.
-- The call's deadline counts from the first attempt's last chunk. Retries do not extend it, so an upload that is always
-  reset still ends.
+- The time in which an upload advances postpones the call's deadlines, until three transfers of over 1 s have failed. So an upload
+  that is always reset still ends. At first only the first attempt counted; an independent model tester of the clients' fixes
+  showed that one early reset then cost a long upload its retry.
 
 **Test.** `tests/client/test_failover_delays.py`, on a simulated clock.
 
 **Cost.** At the start of an overload, a client sends a few more probes. An upload sends two probes a second. It stays on a
 node whose probes time out, because its own traffic can cause that.
+
+**Open.** The same tester showed that the probes measure latency, not bandwidth. On a full uplink with fair queueing, an upload to a node
+0.3 s away was sent twice (79 s instead of 40). Another stayed on a prompt node that was limited to 300 kB/s (55 s instead of 5). Both
+gave the right task. No fix was tried: only a second transfer can measure the other link, and that is the duplicate to avoid.
+`test_upload_is_copied_only_if_another_link_has_more_bandwidth` is an expected failure.

@@ -74,6 +74,39 @@ def test_long_upload_is_retried_after_a_reset(runner):
     assert market.run(market.measure_call(0, CREATE_TASK)) > 200
 
 
+@pytest.mark.parametrize("durations", [(0, 200, 1), (200, 195, 190, 1)])
+def test_later_attempt_of_a_long_upload_is_also_retried(runner, durations):
+    market, remaining_durations = SimulatedMarket(runner), list(durations)
+    failures = (len(durations) - 1) * [Failure(ErrorCode.UNAVAILABLE, "reset")]
+    simulate_uploads(market, lambda _: remaining_durations.pop(0), failures)
+
+    market.run(market.measure_call(0, CREATE_TASK))
+
+    assert remaining_durations == []
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="probes measure only latency")
+@pytest.mark.parametrize(
+    ("delay_seconds", "transfer_seconds", "expected_attempt_count"),
+    [
+        pytest.param(0.6, {"0": 40, "1": 40}, 1, id="distant_node"),
+        pytest.param(0.003, {"0": 55, "1": 5}, 2, id="limited_bandwidth"),
+    ],
+)
+def test_upload_is_copied_only_if_another_link_has_more_bandwidth(
+    runner, delay_seconds, transfer_seconds, expected_attempt_count
+):
+    attempt_counts = []
+    for index in range(32):
+        market = SimulatedMarket(runner, node_count=2)
+        market.nodes[0].delay_seconds = delay_seconds
+        simulate_uploads(market, transfer_seconds.get, [])
+        market.run(market.measure_call(index, CREATE_TASK))
+        attempt_counts.append(sum(node.unreported_count for node in market.dispatcher.nodes))
+
+    assert max(attempt_counts) == expected_attempt_count
+
+
 def test_upload_on_a_full_uplink_is_not_copied(runner):
     market = SimulatedMarket(runner)
     market.update_nodes(delay_seconds=1.0)

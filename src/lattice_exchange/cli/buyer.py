@@ -291,13 +291,23 @@ def verify_file(
 
 def _require_signed_fields(fields: dict[str, object], signed: msgspec.Struct) -> None:
     """Refuse a file whose readable `fields` contradict its `signed` document."""
-    signed_fields = msgspec.to_builtins(signed, str_keys=True)
     with suppress(msgspec.ValidationError):
-        if msgspec.convert(signed_fields | fields, type(signed), str_keys=True) == signed:
+        if msgspec.convert(_merge_fields(signed, fields), type(signed), str_keys=True) == signed:
             return
     raise LatticeError(
         ErrorCode.INVALID_SIGNATURE, "the file's fields differ from its signed payload"
     )
+
+
+def _merge_fields(signed: object, saved: object) -> object:
+    """Return `saved`, with the fields of `signed` that the release which saved it did not know."""
+    if isinstance(signed, msgspec.Struct) and isinstance(saved, dict):
+        return msgspec.to_builtins(signed, str_keys=True) | {
+            name: _merge_fields(getattr(signed, name, None), item) for name, item in saved.items()
+        }
+    if isinstance(signed, list | tuple) and isinstance(saved, list) and len(signed) == len(saved):
+        return list(map(_merge_fields, signed, saved))
+    return saved
 
 
 def _print_valuation(valuation: Quote | Ranking, *, as_json: bool) -> None:

@@ -61,6 +61,9 @@ _LOCAL_REFUSAL = Failure(
 _OVERLOAD_HEDGE_DELAY_SECONDS = 15.0
 _MAX_REMEMBERED_TASK_COUNT = 1_024
 _LINK_COMPARISON_INTERVAL_SECONDS = 1.0
+# After this many long transfers have failed, an upload's time counts towards its deadlines.
+MAX_EXTENDED_TRANSFER_COUNT = 3
+_MIN_LONG_TRANSFER_SECONDS = 1.0
 
 
 class Dispatcher:
@@ -161,7 +164,8 @@ class _Call:
         self._attempts: dict[asyncio.Task[Response | Failure], _Attempt] = {}
         self._last_attempt_at = -math.inf
         self._attempt_count = 0
-        self._max_seconds = max_seconds
+        self._extended_at = -math.inf
+        self._failed_transfer_count = 0
         self._round_failures: dict[Node, Failure] = {}
         self._last_failure = Failure(ErrorCode.UNAVAILABLE, "timeout_seconds elapsed")
         self._is_ambiguous = False
@@ -190,6 +194,9 @@ class _Call:
                     if isinstance(result, Response):
                         self._record_success(attempt)
                         return result.content
+                    advanced_at = self._request.upload_progress.advanced_at
+                    if advanced_at - attempt.started_at >= _MIN_LONG_TRANSFER_SECONDS:
+                        self._failed_transfer_count += 1
                     self._record_failure(attempt.node, result)
                 if self._attempts and get_loop_time() < self._deadline:
                     self._hedge_attempts()
@@ -203,10 +210,13 @@ class _Call:
                 self._dispatcher.quote_limiter.release_slot(self._quote_slot)
 
     def _extend_upload_deadline(self) -> None:
-        """Count `max_seconds` from the first attempt's latest chunk. Retries extend nothing."""
-        if self._attempt_count == 1:
-            deadline = self._request.upload_progress.advanced_at + self._max_seconds
-            self._deadline = self._retry_deadline = max(self._deadline, deadline)
+        """Postpone both deadlines by the time in which the upload has advanced."""
+        advanced_at = self._request.upload_progress.advanced_at
+        transfer_seconds = advanced_at - max(self._last_attempt_at, self._extended_at)
+        if transfer_seconds > 0 and self._failed_transfer_count < MAX_EXTENDED_TRANSFER_COUNT:
+            self._deadline += transfer_seconds
+            self._retry_deadline += transfer_seconds
+            self._extended_at = advanced_at
 
     async def _hedge_slow_link(self) -> None:
         """Copy an advancing upload once, if its node's link limits it and the client's does not."""
