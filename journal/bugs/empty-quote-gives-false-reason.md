@@ -16,3 +16,7 @@ of any single seller, but a mix that no search proposed may cost less.
 
 **Cost.** An empty search now loads and prices every candidate, so its time grows with the market. That was not
 measured. A search that succeeds among the nearest sellers loads no others.
+
+**Remainder,** found by a model that read the code. A quote whose available sellers were all `duplicate` or `public_data` said `no_gain`,
+although none was priced. Its `no_sale_reason` is now `None`, and its text names the copies. A new value was rejected, because the SDK of
+0.2.0 would refuse the whole quote. Test: `test_copy_is_not_sold_by_a_request_without_its_original`.

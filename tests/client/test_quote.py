@@ -20,7 +20,7 @@ from lattice_exchange.protocol.api_quotes import (
 )
 from lattice_exchange.protocol.formatting import format_cents
 from lattice_exchange.protocol.signatures import DocumentSigner
-from testing.cli import run_lattice_json
+from testing.cli import run_lattice, run_lattice_json
 
 SIGNER = DocumentSigner(Ed25519PrivateKey.generate())
 SIGNED_QUOTE = SIGNER.sign_document(
@@ -64,6 +64,26 @@ def test_saved_quote_verifies_as_a_shell_or_an_editor_encodes_it(tmp_path, encod
     assert quote["price_cents"] == 123_456
 
 
+@pytest.mark.parametrize(
+    ("line_changes", "line_count", "expected_exit_code"),
+    [({}, 1, 0), ({"amount_cents": 1}, 1, 1), ({}, 0, 1), ({}, 2, 1)],
+)
+def test_saved_line_may_lack_a_newer_field_but_not_differ(
+    tmp_path, line_changes, line_count, expected_exit_code
+):
+    quote = msgspec.json.decode(SIGNED_QUOTE.payload, type=Quote)
+    quote = msgspec.structs.replace(
+        quote, lines=[msgspec.structs.replace(quote.lines[0], pilot_ids=("p1",))]
+    )
+    fields = msgspec.to_builtins(quote) | {"signed": SIGNER.sign_document(quote)}
+    del fields["lines"][0]["pilot_ids"]  # As release 0.2.0 saves it.
+    fields["lines"] = line_count * [fields["lines"][0] | line_changes]
+    (path := tmp_path / "quote.json").write_bytes(msgspec.json.encode(fields))
+
+    arguments = path, "--public-key", SIGNER.public_key.hex()
+    assert run_lattice("buyer", "verify", *arguments, check=False).returncode == expected_exit_code
+
+
 def format_quote(**changes):
     return str(msgspec.structs.replace(verify_quote(SIGNED_QUOTE, SIGNER.public_key), **changes))
 
@@ -72,6 +92,7 @@ def format_quote(**changes):
     ("reason", "changes", "expected_text"),
     [
         ("no_gain", {"free_alternative": FreeAlternative(5.8, None, "p")}, "alternative's +5.8"),
+        (None, {"omitted_counts": {"duplicate": 2}}, "is a copy of an earlier table."),
         ("over_budget", {"cheapest_price_cents": 4_000}, "cheapest offer, which costs 40.00"),
         (
             "already_purchased",

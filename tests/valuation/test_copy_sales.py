@@ -34,6 +34,7 @@ def test_copy_is_not_sold_by_a_request_without_its_original():
         quote = market.quote_task(TASK, ["copy"], max_seller_count=max_seller_count)
 
         assert get_omission_reasons(quote) == {"copy": "duplicate"}
+        assert (quote.lines, quote.no_sale_reason) == ((), None)
     assert market.quote_task(TASK, ["original"]).lines
 
 

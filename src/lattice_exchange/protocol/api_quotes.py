@@ -237,7 +237,7 @@ class Quote(msgspec.Struct, frozen=True, kw_only=True):
         offered_interval: Its 90% interval.
         deliverable_interval: The 90% interval of the delivered model's gain on new rows.
         free_alternative: Its gain is not priced, and no delivery gains less.
-        no_sale_reason: Why there are no `lines`.
+        no_sale_reason: Why there are no `lines`. None also if each available seller is a copy.
         cheapest_price_cents: For `over_budget`, the price of the cheapest offer.
         omitted_counts: The number of covered sellers that are not sold, by reason.
         lineage_id: See `Task`.

@@ -3,6 +3,7 @@
 from lattice_exchange.protocol.api_quotes import FreeAlternative, Quote
 from lattice_exchange.protocol.formatting import format_cents
 
+COPY_REASONS = {"duplicate": "an earlier table", "public_data": "the public reference set"}
 _VOID_CAUSES = {
     "audit_failed": "{party} failed its possession audit",
     "audit_timeout": "{party} did not answer its audit in time",
@@ -34,6 +35,8 @@ def describe_no_sale(quote: Quote) -> str:
         return f"All that these sellers add was already purchased by {', '.join(payment_ids)}."
     if quote.no_sale_reason == "no_gain":
         return f"No seller adds gain beyond the free alternative's {quote.free_gain:+.1f} points."
+    if originals := [text for key, text in COPY_REASONS.items() if key in quote.omitted_counts]:
+        return f"Each available seller's table is a copy of {' or '.join(originals)}."
     return "No seller adds gain within the request's limits."
 
 

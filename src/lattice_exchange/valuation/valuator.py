@@ -7,6 +7,7 @@ from dataclasses import replace
 
 from lattice_exchange.protocol.api_quotes import NoSaleReason, OmittedSeller
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
+from lattice_exchange.protocol.explanations import COPY_REASONS
 from lattice_exchange.valuation.estimation.breakdown import compute_class_gains, compute_group_gains
 from lattice_exchange.valuation.estimation.constants import load_constants
 from lattice_exchange.valuation.estimation.estimator import Estimate
@@ -219,11 +220,13 @@ def _add_omissions(
         OmittedSeller(key, reasons.get(key, default_reason))
         for key in sorted(unsold_ids & purchased_ids if request.is_whole_market else unsold_ids)
     )
-    reason: NoSaleReason = "no_gain"
+    reason: NoSaleReason | None = "no_gain"
     if valuation.cheapest_price_cents is not None:
         reason = "over_budget"
     elif counts["already_purchased"]:
         reason = "already_purchased"
+    elif counts and counts.keys() <= COPY_REASONS.keys():
+        reason = None  # No seller was priced. The SDK of 0.2.0 would not decode a new value.
     no_sale_reason = None if valuation.lines else reason
     return replace(
         valuation, omitted=omitted, omitted_counts=dict(counts), no_sale_reason=no_sale_reason
