@@ -5,10 +5,16 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from calibration.corpus.tasks import list_tasks
+from calibration.corpus.truth import TrueScores
+from calibration.simulate import MarketSimulation
 from lattice_exchange.protocol.specs import ModelSpec
 from lattice_exchange.simulation.sites import draw_buyer_site
 from lattice_exchange.valuation.estimation.class_shift import estimate_class_shift
 from lattice_exchange.valuation.estimation.classifiers import ClassifierBuilder
+from lattice_exchange.valuation.estimation.constants import load_constants
+from lattice_exchange.valuation.estimation.covariates import Covariates
+from lattice_exchange.valuation.estimation.wide_features import estimate_wide_overfitting
 from lattice_exchange.valuation.market.mix import Mix
 from lattice_exchange.valuation.result_cache import LocalResultCache
 from lattice_exchange.valuation.tasks.task import prepare_task
@@ -160,18 +166,54 @@ def test_mlp_interval_holds_with_a_nearly_constant_training_feature():
     assert measure_seller_miss(draw_records(10_000, 10), task) < MAX_MISS
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="coverage varies by market")
 def test_auroc_intervals_cover_85_percent_of_one_market():
+    """One seller has 39% label errors. Its quotes share its privacy noise, so 4 draws count."""
     population = Population("teacher", seed=0)
     sellers = {f"s{index}": population.draw_site()(20_000) for index in range(3)}
-    market, misses = InProcessMarket(population.reference).add_sellers(**sellers), []
+    markets = [InProcessMarket(population.reference, x).add_sellers(**sellers) for x in range(4)]
+    misses = []
     for rng in map(np.random.default_rng, range(8)):
         site = draw_buyer_site(population.family, rng)
         train, validation = site.sample_rows(500, rng), site.sample_rows(3_000, rng)
         task = TaskData(*train, *validation, ModelSpec(), "auroc")
-        valuator = market.create_valuator(task)
-        for seller_id, records in sellers.items():
-            interval = market.request_quote(valuator, [seller_id]).gain_interval
-            misses.append(measure_interval_miss(interval, measure_task_gain(task, [records])))
+        true_gains = {key: measure_task_gain(task, [records]) for key, records in sellers.items()}
+        for market in markets:
+            valuator = market.create_valuator(task)
+            for seller_id, true_gain in true_gains.items():
+                interval = market.request_quote(valuator, [seller_id]).gain_interval
+                misses.append(measure_interval_miss(interval, true_gain))
+
+    assert misses.count(0) >= 0.85 * len(misses)
+
+
+@pytest.mark.parametrize(
+    ("metric", "feature_count", "is_widened"),
+    [("sensitivity", 2_048, True), ("auroc", 512, False), ("accuracy", 2_048, False)],
+)
+def test_logit_noise_widens_only_ranking_metrics_on_wide_features(
+    metric, feature_count, is_widened
+):
+    ranges = load_constants().stages["logistic"].covariates
+    means = {name: values.mean for name, values in ranges.items()}
+    covariates = Covariates(**means | {"log_feature_count": np.log(feature_count)})
+
+    correction = estimate_wide_overfitting(metric, covariates, 0.8)
+
+    assert (correction.shift, correction.half_width > 0.01) == (0, is_widened)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="a market's errors are correlated")
+def test_accuracy_intervals_cover_85_percent_of_a_corpus_market(tmp_path):
+    simulation = MarketSimulation(tmp_path, tmp_path, "modes-lean0")
+    corpus, true_scores, misses = simulation.market, TrueScores(), []
+    market = InProcessMarket(corpus.reference.load_rows())
+    market.add_sellers(**{key: table.load_rows() for key, table in corpus.sellers.items()})
+    for task in list_tasks(corpus):
+        if task.baseline.model.kind == "logistic_regression" and task.buyer_share is None:
+            valuator = market.create_valuator(simulation.build_task_data(task.baseline))
+            for mix in task.mixes:
+                true_gain = true_scores.get_gain(corpus, task, mix, "accuracy")
+                interval = market.request_quote(valuator, mix).gain_interval
+                misses.append(measure_interval_miss(interval, true_gain))
 
     assert misses.count(0) >= 0.85 * len(misses)

@@ -1,4 +1,4 @@
-"""A change to the calibrated prediction, for a condition that the calibration's corpus lacks."""
+"""A change to the calibrated prediction, for a condition in which its interval misses."""
 
 from typing import NamedTuple
 

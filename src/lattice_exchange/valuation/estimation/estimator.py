@@ -17,6 +17,7 @@ from lattice_exchange.valuation.estimation.classifiers import (
 from lattice_exchange.valuation.estimation.constants import StageConstants
 from lattice_exchange.valuation.estimation.covariates import describe_mix
 from lattice_exchange.valuation.estimation.error_sources import TaskNoise
+from lattice_exchange.valuation.estimation.label_purity import estimate_weak_signal
 from lattice_exchange.valuation.estimation.prediction import predict_score
 from lattice_exchange.valuation.estimation.rare_classes import estimate_rare_classes
 from lattice_exchange.valuation.estimation.row_model import (
@@ -29,6 +30,7 @@ from lattice_exchange.valuation.estimation.untested_rows import (
     add_unlisted_classes,
     estimate_untested_rows,
 )
+from lattice_exchange.valuation.estimation.wide_features import estimate_wide_overfitting
 from lattice_exchange.valuation.market.mix import Mix
 from lattice_exchange.valuation.statistics.sketch import compute_clipping_scales
 from lattice_exchange.valuation.tasks.conditioning import estimate_conditioning_loss
@@ -108,7 +110,13 @@ def estimate_gain(
         untested=untested,
         voter_values=voter_values,
     )
-    score = min(max(prediction.score + class_shift.shift + rare_classes.shift, 0.0), 1.0)
+    corrections = (
+        class_shift,
+        rare_classes,
+        estimate_weak_signal(task, mix, classifiers, scores),
+        estimate_wide_overfitting(scorer.metric, description.covariates, prediction.score),
+    )
+    score = min(max(prediction.score + sum(x.shift for x in corrections), 0.0), 1.0)
     if scorer.metric in RANKING_METRICS:
         row_values = _adjust_row_values(voter_values[SURROGATE], scorer.row_weights, score)
     else:
@@ -116,7 +124,7 @@ def estimate_gain(
     gain = 100 * score - task.baseline_score
     pilots = (pilot for profile in mix.profiles for pilot in profile.pilots.get_models().values())
     half_width = prediction.compute_half_width(constants.intervals[scorer.metric])
-    half_width = math.hypot(half_width, class_shift.half_width, rare_classes.half_width)
+    half_width = math.hypot(half_width, *(x.half_width for x in corrections))
     max_score = max(score, task.baseline_score / 100)
     if classifiers.stage in FINAL_STAGES.values():  # A price is for the clipped rows.
         scale_loss = _UNKNOWN_SCALE_LOSS * _compute_unknown_scale_share(task, mix)

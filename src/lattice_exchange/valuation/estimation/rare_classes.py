@@ -15,6 +15,7 @@ from lattice_exchange.protocol.specs import Metric
 from lattice_exchange.valuation.estimation.classifiers import BASELINE, FREE, SURROGATE, Classifiers
 from lattice_exchange.valuation.estimation.correction import Correction
 from lattice_exchange.valuation.estimation.covariates import MixDescription
+from lattice_exchange.valuation.estimation.label_purity import measure_purity
 from lattice_exchange.valuation.estimation.scores import ABSENT_CLASS_VALUES, RANKING_METRICS
 from lattice_exchange.valuation.estimation.untested_rows import UntestedRows
 from lattice_exchange.valuation.market.mix import Mix
@@ -22,8 +23,6 @@ from lattice_exchange.valuation.tasks.task import PreparedTask
 
 # Rarity falls from 1 to 0 between these ratios of a class's rows to those of the mean class.
 _LOG_RARE_SIZES = math.log(0.04), math.log(0.5)
-# The prior of a class's label purity has the mean 1.
-_PURITY_DEVIATION = 0.5
 # Shifts of a ranking metric.
 _ABSENT_GAIN_SHARE, _HIDDEN_GAP_SHARE, _HIDDEN_SPREAD_SHARE = 0.8, 0.65, 0.1
 _IMPURE_SPREAD_SHARE = 0.9
@@ -43,7 +42,7 @@ class _RareClasses(NamedTuple):
     Attributes:
         absent: Its rarity, times the probability that only the buyer has rows of it.
         hidden: Its rarity, times `ClassCovariates.privacy_noise`.
-        purity: See `_measure_purity`.
+        purity: See `measure_purity`.
     """
 
     absent: FloatArray
@@ -75,7 +74,7 @@ def estimate_rare_classes(
     )
     # Two classes have one boundary, which the evidence about the rare one determines.
     indices = np.full(2, sizes.argmin()) if task.class_count == 2 else slice(None)
-    purity = _measure_purity(task, mix, classifiers.free_weights)[indices]
+    purity = measure_purity(task, mix, classifiers.free_weights)[indices]
     classes = _RareClasses(weights * absent[indices], weights * hidden[indices], purity)
     class_values = np.clip(totals / np.maximum(weights, 1e-12), 0, 1)
     if scorer.metric in RANKING_METRICS:
@@ -114,29 +113,3 @@ def _widen_recalls(classes: _RareClasses, recalls: FloatArray, metric: Metric) -
         _HIDDEN_SPREAD_WIDTH * classes.hidden @ spread,
     )
     return Correction(0.0, half_width)
-
-
-def _measure_purity(task: PreparedTask, mix: Mix, free_weights: FloatArray) -> FloatArray:
-    """Estimate the share of the sellers' rows of each class that belong to it.
-
-    It is the free model's margin between the class's mean and the other rows' mean, relative to
-    that on the validation rows. In that one direction, a released mean has little noise.
-    """
-    directions = free_weights[:, :-1] - free_weights[:, :-1].mean(axis=0)
-
-    def measure_margins(counts: FloatArray, means: FloatArray) -> FloatArray:
-        sums = task.merge_classes(np.einsum("sc,scd->cd", counts, means))
-        totals = task.merge_classes(counts.sum(axis=0))[:, None]
-        others = (sums.sum(axis=0) - sums) / np.maximum(totals.sum() - totals, 1)
-        return np.asarray(np.vecdot(directions, sums / np.maximum(totals, 1) - others))
-
-    released, moments = [x.fingerprint.means for x in mix.profiles], task.validation_moments
-    counts = np.array([profile.class_row_counts for profile in mix.profiles])
-    margins = measure_margins(counts, np.array([x.values[:, 0] for x in released]))
-    expected = measure_margins(moments.counts[None], moments.means[None]).clip(min=0)
-    variances = task.merge_classes(np.sum(counts**2 * [x.variances[:, 0] for x in released], 0))
-    variances = variances / np.maximum(task.merge_classes(counts.sum(axis=0)), 1) ** 2
-    variances += task.design_effect / np.maximum(task.merge_classes(moments.counts), 1)
-    prior_weights = variances * np.vecdot(directions, directions) / _PURITY_DEVIATION**2 + 1e-12
-    purity = (margins * expected + prior_weights) / (expected**2 + prior_weights)
-    return np.asarray(purity.clip(0, 1))
