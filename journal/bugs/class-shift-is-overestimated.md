@@ -38,4 +38,5 @@ markets of four sources, and on corpus markets. [Accuracy](../../docs/accuracy.m
 half-widths, and `test_cameras_that_all_classes_share_need_no_correction`.
 
 **Cost.** Such a seller's interval is about ±4.5 points, which also lowers its price cap. The estimate is still up to 6 points
-too high for one camera a class on Fashion-MNIST, and 2 too low for mild confounding on plankton.
+too high for one camera a class on Fashion-MNIST, and 2 too low for mild confounding on plankton. On new markets, 15 MLP quotes
+were 2.4 points too low on average, from 0.9.

@@ -25,5 +25,5 @@ per-row outcomes that take hours to train.
 four draws. `test_logit_noise_widens_only_ranking_metrics_on_wide_features` checks only where that term applies, since the miss needs real
 embeddings. `test_accuracy_intervals_cover_85_percent_of_a_corpus_market` is the expected failure.
 
-**Cost.** On 2,048 features, intervals for AUROC and sensitivity are 15 to 90% wider, which can lower a price's cap.
-[Accuracy](../../docs/accuracy.md#unusual-sellers) has the prices on held-out markets.
+**Cost.** On 2,048 features, intervals for AUROC and sensitivity are 25 to 40% wider on average, which can lower a price's cap.
+[Accuracy](../../docs/accuracy.md#method-6) has the prices on held-out markets.
