@@ -16,6 +16,11 @@ completes an `erase` that had failed with `not_found`. A stored record's ID may 
 The same tester found that a cumulative export which corrects an ID was refused if it omitted one of that patient's erased
 records. `require_reexport` counted them as missing. It now does so only if the patient is erased.
 
+An independent model tester of the clinic's fixes then showed that a stored record without a record ID was still destroyed:
+a cumulative export numbered from 1 gave it an erased record's ID, and the check covered only records that had an ID. It now
+covers every stored record (`test_first_record_id_of_a_stored_record_may_not_be_an_erased_one`). If both are encodings of one
+image, the clinic must erase the stored one itself.
+
 **Tests.** `test_renumbered_export_erases_no_other_patient`, `test_clinic_decides_whether_a_stored_patient_is_an_erased_one`,
 `test_renumbered_record_ids_erase_no_other_record`, `test_id_is_corrected_by_an_export_that_omits_an_erased_record`.
 

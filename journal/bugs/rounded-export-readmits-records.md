@@ -32,5 +32,12 @@ its new rows have a nearby token, `add` refuses it.
 **Cost.** Checking 500,000 new rows against 500,000 known ones takes 31 s instead of 6 s (one run on a busy machine). A first
 file and an unchanged re-export probe nothing. More distinct records at 1 to 3% count as one.
 
+**Both copies in one file.** An independent model tester of the clinic's fixes concatenated an exact and a rounded export, and
+52 of 1,000 erased records were stored again. `_separate_false_copies` discarded a probe's match if another row matched the same
+record exactly. That rule is for coarse scalings, so a probe's match now stays, unless the row has another patient or an outlier
+that dominates a format 2 token. The first attempt still missed 1 of 500 with two rounded copies, whose shared probes did not single
+out a row. The test is `test_file_with_exact_and_rounded_copies_stores_nothing_again`. The cost is that a distinct record at 1 to
+3% from a known one counts as its copy in a cumulative export too, unless their patients differ.
+
 **Open.** Copies within one file are compared only by their own tokens. Probing them would need a second pass over every first
 file. That was not tried.

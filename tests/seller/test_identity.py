@@ -80,6 +80,24 @@ def test_export_that_is_rounded_by_under_1_percent_stores_nothing_again(
     assert (report.erased_count, report.known_count, report.record_count) == (1_000, 1_000, 1_000)
 
 
+@pytest.mark.parametrize("has_patients", [False, True])
+@pytest.mark.parametrize("step_counts", [[50], [50, 60]])
+def test_file_with_exact_and_rounded_copies_stores_nothing_again(state, has_patients, step_counts):
+    def build_columns(indices):
+        return {"patients": indices} if has_patients else {}
+
+    fix_fingerprint_key(state)
+    add_selection(state, np.arange(1_000), **build_columns(np.arange(1_000)))
+    erase_selection(state, np.arange(500))
+    copies = [(FEATURES[:1_000] * count).round() / count for count in step_counts]
+    indices = np.append(np.tile(np.arange(1_000), len(copies)), np.arange(1_001))
+    features = np.concatenate([*copies, FEATURES[:1_001]])
+
+    report = add_selection(state, indices, features=features, **build_columns(indices))
+
+    assert (report.erased_count, report.known_count, report.record_count) == (500, 500, 1)
+
+
 def test_coarsely_rounded_export_is_refused_only_if_it_has_known_records(state):
     fix_fingerprint_key(state)
     add_selection(state, np.arange(1_000))

@@ -398,6 +398,18 @@ def test_renumbered_record_ids_erase_no_other_record(state):
     assert list_stored_indices(state) == [0, 2]
 
 
+def test_first_record_id_of_a_stored_record_may_not_be_an_erased_one(state):
+    add_selection(state, [0, 1], record_id=[1, 2])
+    add_selection(state, [2])
+    erase_selection(state, record_ids=["2"])
+
+    with pytest.raises(LatticeError, match=r"data row 2 .* ID of an erased record"):
+        add_selection(state, [0, 2], record_id=[1, 2])
+    add_selection(state, [0, 1, 2], record_id=[1, 2, 3])
+
+    assert list_stored_indices(state) == [0, 2]
+
+
 def test_id_is_corrected_by_an_export_that_omits_an_erased_record(state):
     add_selection(state, [0, 1, 2], patients=["typo", "typo", "B"])
     erase_selection(state, [0])

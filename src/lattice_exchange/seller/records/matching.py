@@ -94,11 +94,12 @@ def match_records(
     is_certain = entry_indices >= 0
     for tokens in records.other_tokens:
         has_common_token |= _match_tokens(entry_indices, tokens, records, known, stored_rows)
-    if records.nearby_tokens.any():
-        tokens = select_agreeing_tokens(records.nearby_tokens, known, records.rounding_error)
-        _match_tokens(entry_indices, tokens, records, known, stored_rows)
+    probed_indices, is_rounded_copy = _match_nearby_tokens(is_certain, records, known, stored_rows)
+    entry_indices[:] = np.where(
+        is_rounded_copy | (entry_indices < 0), probed_indices, entry_indices
+    )
     _match_table_rows(entry_indices, records.rows, known, stored_rows, has_common_token)
-    _separate_false_copies(entry_indices, is_certain, identities, known)
+    _separate_false_copies(entry_indices, is_certain, is_rounded_copy, identities, known)
     has_known_features = entry_indices >= 0
     if ids := records.ids.get("record_id"):
         stored_keys = None if is_erasure else _find_latest_ids(known, entry_indices, "record_id")
@@ -155,21 +156,19 @@ def require_distinct_record_ids(identities: Entries) -> None:
 
 
 def require_unerased_record_ids(identities: Entries, matches: Matches, known: Entries) -> None:
-    """Raise `invalid_file` if a stored record's ID is replaced by that of an erased record."""
+    """Raise `invalid_file` if the file gives a stored record the ID of an erased record."""
     if not identities["record_id"].any():
         return
     has_id = known["record_id"] != NO_RECORD_ID
     # An erased ID that matched nothing is its own fingerprint.
     is_erased = (known["row_index"] == ERASED_ROW) & (known["fingerprint"] != known["record_id"])
     is_refused = np.isin(identities["record_id"], known["record_id"][has_id & is_erased])
-    is_refused &= np.isin(
-        matches.row_indices, known["row_index"][has_id & (known["row_index"] >= 0)]
-    )
+    is_refused &= matches.row_indices >= 0
     if is_refused.any():
         raise build_file_error(
-            f"data row {is_refused.argmax() + 1} is stored under another record ID, and now has "
-            "the ID of an erased record: use IDs that are unique across all files, or remove the "
-            "column. If both IDs name one image, `erase` the stored one first"
+            f"data row {is_refused.argmax() + 1} is a stored record, and now has the ID of an "
+            "erased record: use IDs that are unique across all files, or remove the column. If "
+            "both are one image, `erase` the stored one first"
         )
 
 
@@ -258,7 +257,13 @@ def _find_verified_indices(
 
 
 def _match_tokens(
-    entry_indices: IntArray, tokens: Keys, records: FileRecords, known: Entries, stored_rows: Rows
+    entry_indices: IntArray,
+    tokens: Keys,
+    records: FileRecords,
+    known: Entries,
+    stored_rows: Rows,
+    *,
+    are_probes: bool = False,
 ) -> BoolArray:
     """Match the remaining rows by `tokens`, among their patient's records and then among all.
 
@@ -270,7 +275,9 @@ def _match_tokens(
     scopes = (True, False) if patients.any() else (False,)
     for is_by_patient, column in product(scopes, range(TOKEN_COUNT if len(known) else 0)):
         queries, keys = tokens[:, column], known["tokens"][:, column]
-        verify_pairs = partial(_verify_token_matches, queries, records, known, stored_rows)
+        verify_pairs = partial(
+            _verify_token_matches, queries, are_probes, records, known, stored_rows
+        )
         if is_by_patient:
             queries, keys = combine_keys(queries, patients), combine_keys(keys, known["patient"])
         indices = np.flatnonzero((entry_indices < 0) & (tokens[:, column] != 0))
@@ -285,8 +292,32 @@ def _match_tokens(
     return has_common_token
 
 
+def _match_nearby_tokens(
+    is_certain: BoolArray, records: FileRecords, known: Entries, stored_rows: Rows
+) -> tuple[IntArray, BoolArray]:
+    """Match the rows that are not `is_certain` by their probes.
+
+    Returns:
+        Each row's entry index or -1, and whether the match holds even if the file has other copies
+        of that record. It does unless the row has another patient or `has_coarse_probes`.
+    """
+    entry_indices, is_rounded_copy = np.full(len(is_certain), -1), np.zeros_like(is_certain)
+    if not records.nearby_tokens.any():
+        return entry_indices, is_rounded_copy
+    tokens = select_agreeing_tokens(records.nearby_tokens, known, records.rounding_error)
+    tokens = tokens * ~is_certain[:, None]
+    _match_tokens(entry_indices, tokens, records, known, stored_rows, are_probes=True)
+    patients, known_patients = records.identities["patient"], known["patient"][entry_indices]
+    is_rounded_copy = (entry_indices >= 0) & ~records.has_coarse_probes
+    is_rounded_copy &= (
+        (patients == known_patients) | (patients == NO_PATIENT) | (known_patients == NO_PATIENT)
+    )
+    return entry_indices, is_rounded_copy
+
+
 def _verify_token_matches(
     tokens: Keys,
+    are_probes: bool,
     records: FileRecords,
     known: Entries,
     stored_rows: Rows,
@@ -316,26 +347,34 @@ def _verify_token_matches(
     is_identified = ~np.isin(tokens[indices], tokens[is_shared])
     is_identified |= (patients != NO_PATIENT) & (patients == known["patient"][entry_indices])
     # If nothing shows which of them is the erased record, all stay blocked.
+    is_ambiguous = ~np.isin(known["fingerprint"][entry_indices], fingerprints)
+    if are_probes:  # A file may have the erased record and several rounded copies of it.
+        is_ambiguous |= ~records.has_coarse_probes[indices]
     is_identified |= (
         (row_indices == ERASED_ROW)
         & ((patients == NO_PATIENT) | (known["patient"][entry_indices] == NO_PATIENT))
-        & ~np.isin(known["fingerprint"][entry_indices], fingerprints)
+        & is_ambiguous
     )
     is_same |= has_no_row & is_identified
     return is_same
 
 
 def _separate_false_copies(
-    entry_indices: IntArray, is_certain: BoolArray, identities: Entries, known: Entries
+    entry_indices: IntArray,
+    is_certain: BoolArray,
+    is_rounded_copy: BoolArray,
+    identities: Entries,
+    known: Entries,
 ) -> None:
     """Split each known record that, under a coarser scaling, matches several of the file's.
 
     Args:
         is_certain: Whether a row matched exactly, or under the file's own scaling.
+        is_rounded_copy: The rows that keep their match. See `_match_nearby_tokens`.
     """
-    if not (~is_certain & (entry_indices >= 0)).any():
+    rows = np.flatnonzero((entry_indices >= 0) & ~is_rounded_copy)
+    if is_certain[rows].all():
         return
-    rows = np.flatnonzero(entry_indices >= 0)
     groups, fingerprints = (
         known["fingerprint"][entry_indices[rows]],
         identities["fingerprint"][rows],

@@ -15,6 +15,7 @@ from lattice_exchange.datasets.labels import encode_labels
 from lattice_exchange.datasets.reader import stream_table
 from lattice_exchange.datasets.schema import Schema
 from lattice_exchange.datasets.table import MISSING_CATEGORY, ColumnNames, Table
+from lattice_exchange.protocol.arrays import BoolArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.seller.records.extreme_rows import FeatureSummary
 from lattice_exchange.seller.records.fingerprints import fingerprint_records
@@ -79,6 +80,7 @@ class FileRecords:
         ids: The file's ID columns. Their keys in `identities` start as those of `find_keys`.
         other_tokens: The tokens under each of the node's scalings but the file's own.
         nearby_tokens: See `TokenProber.find_nearby_tokens`. Empty if the node knows no record.
+        has_coarse_probes: See `TokenProber.find_coarse_rows`. Empty if `nearby_tokens` is.
         rounding_error: See `TokenHasher.estimate_rounding_error`. It is the largest of all blocks.
         summary: Empty if the labels were not read.
     """
@@ -89,6 +91,7 @@ class FileRecords:
     ids: dict[IdRole, SpelledIds]
     other_tokens: list[Keys]
     nearby_tokens: Keys
+    has_coarse_probes: BoolArray
     rounding_error: float
     summary: FeatureSummary
 
@@ -103,7 +106,7 @@ def read_records(
     hashers: list[TokenHasher] = []
     id_hashers: dict[IdRole, IdHasher] = {}
     summary = FeatureSummary(schema.input_width)
-    nearby_bytes, rounding_error, prober = bytearray(), 0.0, None
+    nearby_bytes, coarse_bytes, rounding_error, prober = bytearray(), bytearray(), 0.0, None
     for block in source.read_blocks(schema):
         if not hashers:
             scalings = index.token_scalings if len(index.identities) else index.token_scalings[:0]
@@ -122,6 +125,7 @@ def read_records(
         identity_bytes += entries.tobytes()
         if prober is not None:
             nearby_bytes += prober.find_nearby_tokens(block.features, entries["tokens"]).tobytes()
+            coarse_bytes += prober.find_coarse_rows(block.features).tobytes()
             error = hashers[0].estimate_rounding_error(block.features)
             rounding_error = max(rounding_error, error)
         if tokens := [
@@ -147,6 +151,7 @@ def read_records(
         ids,
         list(np.frombuffer(token_bytes, np.uint64).reshape(token_shape).swapaxes(0, 1)),
         np.frombuffer(nearby_bytes, np.uint64).reshape(-1, TOKEN_COUNT),
+        np.frombuffer(coarse_bytes, bool),
         rounding_error,
         summary,
     )

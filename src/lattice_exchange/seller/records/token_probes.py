@@ -56,6 +56,13 @@ class TokenProber:
                     found[indices[rows], column] = probes.ravel()[positions[first]]
         return found
 
+    def find_coarse_rows(self, features: FloatArray) -> BoolArray:
+        """Return the rows whose probes may find a distinct record that has the same outlier."""
+        is_coarse = np.zeros(len(features), bool)
+        for hasher in self._hashers:
+            is_coarse |= hasher.find_uncompressed_outliers(features)
+        return is_coarse
+
     def _find_known_positions(self, probes: Keys, column: int) -> IntArray:
         slots, tokens = (probes >> 1 & self._mask).view(np.int64), self._tokens[column]
         positions = np.flatnonzero(

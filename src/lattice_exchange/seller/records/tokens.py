@@ -11,7 +11,7 @@ import numpy as np
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from numpy.typing import NDArray
 
-from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.protocol.arrays import BoolArray, FloatArray
 from lattice_exchange.seller.records.record_index import TOKEN_COUNT, Keys
 
 _PROJECTIONS_PER_TOKEN = 24
@@ -168,6 +168,14 @@ class TokenHasher:
                 # Integers are taken for counts, which are exact.
                 return float(error / max(np.median(norms), error)) if decimal_count else 0.0
         return 0.0
+
+    def find_uncompressed_outliers(self, features: FloatArray) -> BoolArray:
+        """Return which rows have a value that dominates their tokens, as only in format 2."""
+        if np.isfinite(self._outlier_limit):
+            return np.zeros(len(features), bool)
+        deviations = np.abs((features - self._offsets) / self._scales)
+        has_outlier: BoolArray = deviations.max(axis=1) > _OUTLIER_LIMIT
+        return has_outlier
 
     def _hash_block(self, features: FloatArray, start_token: int, stop_token: int) -> Keys:
         coordinates = self._compute_coordinates(features, start_token, stop_token)
