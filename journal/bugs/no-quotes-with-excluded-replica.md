@@ -1,10 +1,10 @@
 # No quotes without the primary while a replica is excluded
 
-**Found by** a review of [the fix](spooled-quote-not-found-after-lost-disk.md) that caused it. It is not fixed, because no fix is safe.
+**Found by** a review of [the fix](spooled-quote-not-found-after-lost-disk.md) that caused it. It is not fixed: each alternative refuses something else, and none was built.
 
 **How it shows.** X is excluded, the primary P fails, and F and X run. Quotes are refused until P returns. Release 0.2.0 spooled them on F and X.
 
-**Why no protocol can issue them.** Suppose that one does. Take two runs that begin with X excluded and a copy of F's disk.
+**Why issuing them has a cost.** Suppose that a protocol issues them and refuses nothing else. Take two runs that begin with X excluded and a copy of F's disk.
 
 1. P is down, and a buyer gets a quote, which only F and X can store. Then X and the issuing node fail, F restarts with the copy, and P returns.
 2. P is down, and no quote is issued. Then X and that node fail, F restarts with its own disk, which equals the copy, and P returns.
@@ -18,8 +18,11 @@ One of three properties must therefore go:
 | Given up | Consequence |
 | --- | --- |
 | Right answers | As in 0.2.0: a confirmed quote is absent until X returns, or for good |
-| Reads by two replicas after a restart | With one dead machine, any restart ends every listing and lookup of quotes until that machine is replaced |
+| Reads by two replicas after a restart | With X dead, a restart of F that P did not witness makes listings and lookups of absent IDs fail, until unsold quotes are purged (about two hours) |
 | Quotes from F and X | A refusal while the primary is down **and** another replica is excluded |
+
+An independent model tester of the store's fixes showed that the second choice costs only this much: stored quotes stay readable, and a
+restart while P stays primary can be told from run 1. It would be a safe fix, with a new state in recovery.
 
 The last needs two simultaneous faults, ends with either, and gives a true answer. Readmitting X first is no way out: that needs P, or P and F
 could still recover without X.

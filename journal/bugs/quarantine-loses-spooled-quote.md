@@ -17,4 +17,9 @@ Waiting for the source's import was rejected: it needs a new message, so replica
 **Tests.** `test_partner_keeps_its_spool_if_it_quarantines_intact_files`, and `testing/spool_model.py`, which visits every state of one row through rounds of
 three. Without the retention, the model finds the loss. It has no primary and no round of two.
 
-**Cost.** One file write before a quarantine. A starter inserts its own spooled rows again, as duplicates; this was not timed.
+**Cost.** One file write before a quarantine. A starter inserts its own spooled rows again, as duplicates.
+With 100,000 spooled rows, an independent model tester measured 100 s from a restart of all replicas to a primary, against 3 s in 0.2.0.
+Looking up each page's keys before the insertion gave 74 s in one run on a busy machine, and was not kept.
+
+The same change made one setup read of `tests/store/test_recovery_partitions.py` retry for up to 300 s instead of 12 s, because the pause of
+one of two voters can be followed by an election.
