@@ -20,5 +20,30 @@ meanwhile costs no handshake. The gateway's queue was not reused: it closes wait
 
 **Test.** `tests/exchange/test_handshake_queue.py`, on a simulated clock.
 
-**Cost.** At a saturated node, new connections wait, also the operator's. A client that opens a connection for each request
-gets 5 a second there.
+## The first fix locked out the operator
+
+**Found by.** An independent model tester of the clients' fixes.
+
+**Symptom.** While 64 keep-alive connections saturated a node and a script opened 20 connections a second, 49 of 50 health checks
+failed, and `operator status` failed after 40 s. With 0.2.0, none failed.
+
+**Cause.** All clients shared one queue, which grew until it outlasted their timeouts. The rate of 5 a second was also measured on
+nodes with a sixth of a core, and is needlessly low with a whole one.
+
+**Fix.** Peer addresses take turns, and a new one comes first. The rate is 30 for each second of the loop's CPU time, and at least 5 a
+second. The tester's case now has no failed check, and the status takes 2 s. The overload was run again, at load averages of 25 to 110 on 32 cores:
+
+| API | Peak, quotes/s | Share served | Time after the overload in which most new quotes took over 3 s |
+| --- | ---: | ---: | ---: |
+| The first fix | 124 | 62% | 40 of 140 s |
+| Failed attempt: 50 for each CPU second, and the newest connection first | 109 | 43% | All 140 s |
+| 50 for each CPU second, and the oldest first | 138 | 70% | 120 of 140 s |
+| Failed attempt: 30, with the higher rate chosen at each reading, which about adds both on a shared core | 119 | 36% | 80 of 140 s |
+| Fixed: 30, chosen over 2 s; two runs | 66; 55 | 68%; 107% | 80; 20 of 140 s |
+
+The runs are noisy, and the last two had a lower peak, and so a smaller overload. No run had a whole core for each node.
+
+**Test.** `test_health_checks_reach_a_saturated_node` and `test_time_slices_on_a_shared_core_do_not_raise_the_rate`.
+
+**Open.** Before TLS, a node knows a client only by its address. If one address exceeds the rate at a saturated node, an operator behind that
+address still waits with it. That case is an expected failure. It is the lesser harm, because without pacing a cluster stops serving everybody.

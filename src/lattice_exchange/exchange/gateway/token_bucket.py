@@ -2,16 +2,20 @@
 
 import asyncio
 import time
+from collections.abc import Callable
 
 
 class TokenBucket:
     """Starts with `capacity` tokens, and regains `tokens_per_second` up to that amount."""
 
-    def __init__(self, tokens_per_second: float, capacity: float) -> None:
+    def __init__(
+        self, tokens_per_second: float, capacity: float, clock: Callable[[], float] | None = None
+    ) -> None:
+        self._clock = clock or time.monotonic
         self._tokens_per_second = tokens_per_second
         self._capacity = capacity
         self._token_count = capacity
-        self._refill_time = time.monotonic()
+        self._refill_time = self._clock()
 
     def try_take_token(self) -> bool:
         """Take one token if there is one, and return whether there was."""
@@ -29,7 +33,7 @@ class TokenBucket:
             await asyncio.sleep(-self._token_count / self._tokens_per_second)
 
     def _refill_tokens(self) -> None:
-        now = time.monotonic()
+        now = self._clock()
         gained_count = (now - self._refill_time) * self._tokens_per_second
         self._token_count = min(self._token_count + gained_count, self._capacity)
         self._refill_time = now

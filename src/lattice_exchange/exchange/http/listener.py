@@ -45,24 +45,27 @@ class LimitedListener:
         listening_socket.setblocking(False)
         while True:
             try:
-                client, _ = await asyncio.get_running_loop().sock_accept(listening_socket)
-                self._add_connection(client)
+                client, address = await asyncio.get_running_loop().sock_accept(listening_socket)
+                self._add_connection(client, address[0])
                 for _ in range(_ACCEPT_BATCH_SIZE):
-                    self._add_connection(listening_socket.accept()[0])
+                    client, address = listening_socket.accept()
+                    self._add_connection(client, address[0])
             except (BlockingIOError, ConnectionAbortedError):
                 await asyncio.sleep(0)
             except OSError:  # No file descriptor is free.
                 self._evict_connections()
                 await asyncio.sleep(_ACCEPT_RETRY_SECONDS)
 
-    def _add_connection(self, client: socket.socket) -> None:
+    def _add_connection(self, client: socket.socket, peer_address: str) -> None:
         if len(self._tasks) >= self._max_connection_count:
             self._evict_connections()
         if len(self._tasks) >= self._max_connection_count:
             client.close()
             return
         connection = self._create_connection()
-        self._tasks[connection] = asyncio.create_task(self._run_connection(connection, client))
+        self._tasks[connection] = asyncio.create_task(
+            self._run_connection(connection, client, peer_address)
+        )
 
     def _evict_connections(self) -> None:
         candidates = [x for x in self._tasks if not (x.is_authenticated and x.is_serving)]
@@ -83,14 +86,16 @@ class LimitedListener:
                     excess_connections.append(connection)
         return excess_connections
 
-    async def _run_connection(self, connection: HttpConnection, client: socket.socket) -> None:
+    async def _run_connection(
+        self, connection: HttpConnection, client: socket.socket, peer_address: str
+    ) -> None:
         with suppress(OSError):
             client.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
         try:
             with suppress(OSError), ExitStack() as ownership:
                 ownership.enter_context(client)
                 if not await self._handshake_queue.wait_for_admission(
-                    client, HEADER_TIMEOUT_SECONDS
+                    client, peer_address, HEADER_TIMEOUT_SECONDS
                 ):
                     return
                 ownership.pop_all()  # The transport closes the socket, also after a failure.
