@@ -43,6 +43,8 @@ _HALF_CORRECTION_ROW_COUNT = 2_500
 _UNKNOWN_SCALE_LOSS = 0.5
 # Between these median clipping factors of the validation rows, a saturated table becomes ordinary.
 _VALIDATION_CLIPPING_FACTORS = (0.7, 0.9)
+# An MLP avoids up to about this share of the errors predicted from a sketch without its pilot.
+_UNTRAINED_ERROR_SHARE = 0.55
 
 
 @dataclass(frozen=True)
@@ -130,6 +132,7 @@ def estimate_gain(
         scale_loss = _UNKNOWN_SCALE_LOSS * _compute_unknown_scale_share(task, mix)
         feature_loss = estimate_conditioning_loss(task.scale_imbalance, task.model.kind)
         half_width = math.hypot(half_width, scale_loss * max_score, feature_loss * max_score)
+        half_width = math.hypot(half_width, _compute_avoidable_error_share(task, mix) * (1 - score))
     return Estimate(
         predicted_gain=gain,
         half_width=100 * math.hypot(half_width, _compute_outdated_share(mix) * max_score),
@@ -150,6 +153,14 @@ def _compute_outdated_share(mix: Mix) -> float:
         for profile, loss_share in zip(mix.profiles, mix.loss_shares, strict=True)
         if profile.erased_share > MAX_ERASED_SHARE
     )
+
+
+def _compute_avoidable_error_share(task: PreparedTask, mix: Mix) -> float:
+    """Return the share of predicted errors that appended classes without an MLP pilot may avoid."""
+    if task.model.kind != "mlp":
+        return 0.0
+    untrained_shares = [profile.mlp_untrained_share for profile in mix.profiles]
+    return _UNTRAINED_ERROR_SHARE * float(mix.loss_shares @ np.sqrt(untrained_shares))
 
 
 def _compute_unknown_scale_share(task: PreparedTask, mix: Mix) -> float:

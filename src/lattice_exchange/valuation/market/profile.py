@@ -10,7 +10,7 @@ from lattice_exchange.datasets.transform import MAX_ROW_NORM
 from lattice_exchange.models.full_width import FullWidthModel
 from lattice_exchange.models.input_map import get_input_scale
 from lattice_exchange.models.network import compute_logits
-from lattice_exchange.protocol.arrays import FloatArray
+from lattice_exchange.protocol.arrays import BoolArray, FloatArray
 from lattice_exchange.protocol.specs import ModelKind
 from lattice_exchange.valuation.market.label_errors import ErrorRates, estimate_error_rates
 from lattice_exchange.valuation.market.synthetic_table import QuantizedTable, draw_synthetic_table
@@ -48,6 +48,8 @@ from lattice_exchange.valuation.types import MAX_ERASED_SHARE, ReleasedSketch
 _MIN_LOGIT_RANGE = 0.01
 # In units of the row norm's bound. Between them, a shift towards zero rules out a larger scale.
 _SHIFTS = (0.05, 0.15)
+# A pilot from before an append is evidence for a class if it trained on this share of its rows.
+_MIN_TRAINED_ROW_SHARE = 0.1
 
 
 @dataclass(frozen=True)
@@ -67,6 +69,7 @@ class SellerProfile:
             class.
         erased_share: See `ReleasedSketch`.
         saturated_share: The share of the rows in segments that may have a far larger scale.
+        mlp_untrained_share: The share of the rows in classes that an earlier MLP pilot lacks.
         sketch_error_rate: The share of the sketch's Gaussians that the linear teacher mislabels.
         teachers: The label distribution that an estimate uses, by the kind of the task's model.
         error_rates: Unproven. None without label counts.
@@ -89,6 +92,7 @@ class SellerProfile:
     sketch_noise: float
     erased_share: float
     saturated_share: float
+    mlp_untrained_share: float
     sketch_error_rate: float
     embedding: Embedding
     density: SiteDensity
@@ -137,18 +141,20 @@ def build_seller_profile(
     weights = train_surrogate(moments, operator_task.train, operator_task.baseline_weights)
     solo_results = [result for result in pilots if result.seller_ids == (seller_id,)]
     seller_pilots = _remove_constant_pilots(build_seller_pilots(solo_results), moments.means)
-    teachers = build_teachers(moments, weights, seller_pilots)
+    class_masks = _find_trained_classes(seller_pilots, sketch, pilot_sketches or {})
+    teachers = build_teachers(moments, weights, seller_pilots, class_masks)
     error_rates = estimate_error_rates(seller_pilots)
     sketch_error_rate = measure_error_rate(teachers["logistic_regression"], moments)
     if (
         sketch.erased_share > MAX_ERASED_SHARE
         and error_rates is not None
+        and not class_masks
         and (pilot_teachers := build_pilot_teachers(moments, weights, seller_pilots))
     ):
         teachers, sketch_error_rate = pilot_teachers, error_rates.overall
     sketch_model = train_sketch_model(context, noisy)
     linear_models = [sketch_model, *filter(None, [seller_pilots.linear])]
-    class_row_counts = sketch.counts.astype(np.float64)
+    class_row_counts, mlp_mask = sketch.counts.astype(np.float64), class_masks.get("mlp")
     return SellerProfile(
         seller_id=seller_id,
         commitment_id=commitment_id,
@@ -164,6 +170,7 @@ def build_seller_profile(
         sketch_noise=float(moments.shares @ np.sqrt(noisy.covariance_variances)),
         erased_share=sketch.erased_share,
         saturated_share=_compute_saturated_share(context, [x for _, x in segments] or [sketch]),
+        mlp_untrained_share=float(moments.shares @ ~mlp_mask) if mlp_mask is not None else 0.0,
         sketch_error_rate=sketch_error_rate,
         embedding=embed_moments(moments),
         density=SiteDensity.from_moments(moments),
@@ -193,6 +200,18 @@ def _compute_saturated_share(context: MarketContext, segments: Sequence[Released
             shift = np.average(offsets @ direction, weights=segment.counts) / radius
             saturated_count += saturation * segment.counts.sum() * np.interp(shift, _SHIFTS, (1, 0))
     return float(saturated_count / sum(segment.counts.sum() for segment in segments))
+
+
+def _find_trained_classes(
+    pilots: SellerPilots, sketch: ReleasedSketch, pilot_sketches: Mapping[str, ReleasedSketch]
+) -> dict[ModelKind, BoolArray]:
+    """Return the mask of its trained classes for each pilot that lacks a class of `sketch`."""
+    is_listed, min_counts = sketch.counts > 0, _MIN_TRAINED_ROW_SHARE * sketch.counts
+    masks = {
+        kind: is_listed & (pilot_sketches.get(pilot.pilot_id, sketch).counts >= min_counts)
+        for kind, pilot in pilots.get_models().items()
+    }
+    return {kind: mask for kind, mask in masks.items() if (mask != is_listed).any()}
 
 
 def _compute_share_errors(

@@ -5,7 +5,8 @@ towards frequent classes. Rows drawn from the sketch restore the temperature and
 """
 
 import math
-from dataclasses import dataclass
+from collections.abc import Mapping
+from dataclasses import dataclass, replace
 from typing import Self
 
 import numpy as np
@@ -19,7 +20,7 @@ from lattice_exchange.models.network import (
     split_layers,
 )
 from lattice_exchange.models.stacking import fit_stack
-from lattice_exchange.protocol.arrays import FloatArray, IntArray
+from lattice_exchange.protocol.arrays import BoolArray, FloatArray, IntArray
 from lattice_exchange.protocol.specs import ModelKind
 from lattice_exchange.valuation.market.label_errors import read_histogram
 from lattice_exchange.valuation.pilots.models import SellerPilots
@@ -69,31 +70,47 @@ class Teacher:
 
 
 def build_teachers(
-    moments: ClassMoments, sketch_weights: FloatArray, pilots: SellerPilots
+    moments: ClassMoments,
+    sketch_weights: FloatArray,
+    pilots: SellerPilots,
+    trained_class_masks: Mapping[ModelKind, BoolArray],
 ) -> dict[ModelKind, Teacher]:
     """Return the teacher for each kind of task. Either pilot may be missing.
 
     Args:
         sketch_weights: The logistic model of `moments`, of shape (class_count, dimension + 1).
+        trained_class_masks: The classes that a pilot trained on, if it lacks a listed one. It then
+            only separates those from each other, and the sketch's model decides the rest.
     """
     sample = _SketchSample.from_moments(moments)
+    trained_samples = {
+        kind: _SketchSample.from_moments(replace(moments, counts=moments.counts * mask))
+        for kind, mask in trained_class_masks.items()
+        if np.count_nonzero(mask) > 1
+    }
     offsets = sample.class_offsets
     linear = _build_linear_model(sketch_weights)
-    if pilots.linear is not None:
+    if pilots.linear is not None and (trained := trained_samples.get("logistic_regression")):
+        scale = _LINEAR_PILOT_SHARE / trained.compute_unit_scale(linear)
+        pilot = trained.normalize_model(pilots.linear, scale)
+        parameters = pilot.parameters + trained.reduce_model(linear, _LINEAR_PILOT_SHARE).parameters
+        linear = replace(pilot, parameters=parameters)
+    elif pilots.linear is not None and "logistic_regression" not in trained_class_masks:
         pilot = sample.normalize_model(pilots.linear, _LINEAR_PILOT_SHARE)
         sketch = sample.normalize_model(linear, 1 - _LINEAR_PILOT_SHARE)
         parameters = pilot.parameters + sketch.parameters
         linear = FullWidthModel(pilot.architecture, parameters, pilot.residual_weights)
     linear = sample.scale_model(linear, *sample.fit_calibration(linear))
     mlp_models: tuple[FullWidthModel, ...] = (linear,)
-    if (mlp := pilots.mlp) is not None:
+    trained = trained_samples.get("mlp") if "mlp" in trained_class_masks else sample
+    if (mlp := pilots.mlp) is not None and trained is not None:
         share = _PROJECTED_MLP_PILOT_SHARE if len(mlp.residual_weights) else _MLP_PILOT_SHARE
         share *= mlp.effective_row_count / (mlp.effective_row_count + _HALF_SHARE_ROW_COUNT)
-        scale, intercepts = sample.fit_calibration(mlp)
+        scale, intercepts = trained.fit_calibration(mlp)
         scale = math.sqrt(scale * min(_TYPICAL_MLP_SCALE, 4 * scale))
         mlp_models = (
-            sample.scale_model(linear, 1 - share),
-            sample.scale_model(mlp, share * scale, share * intercepts / 2),
+            trained.reduce_model(linear, share),
+            trained.scale_model(mlp, share * scale, share * intercepts / 2),
         )
     return {"logistic_regression": Teacher((linear,), offsets), "mlp": Teacher(mlp_models, offsets)}
 
@@ -181,9 +198,21 @@ class _SketchSample:
         weights[:], biases[:] = weights @ matrix, biases @ matrix + intercepts * is_listed
         return FullWidthModel(model.architecture, parameters, model.residual_weights @ matrix)
 
+    def reduce_model(self, model: FullWidthModel, share: float) -> FullWidthModel:
+        """Subtract `share` of the logits' differences between the classes of this sample."""
+        part = self.scale_model(model, share)
+        parameters = model.parameters - part.parameters
+        return FullWidthModel(
+            model.architecture, parameters, model.residual_weights - part.residual_weights
+        )
+
     def normalize_model(self, model: FullWidthModel, deviation: float) -> FullWidthModel:
         """Scale `model` so that its logits have the standard `deviation` on these rows."""
-        return self.scale_model(model, deviation * self._standardize_logits(model)[1])
+        return self.scale_model(model, deviation * self.compute_unit_scale(model))
+
+    def compute_unit_scale(self, model: FullWidthModel) -> float:
+        """Return the factor that gives the logits of `model` a standard deviation of 1."""
+        return self._standardize_logits(model)[1]
 
     def fit_calibration(self, model: FullWidthModel) -> tuple[float, FloatArray]:
         """Return the arguments of `scale_model` with the least log loss on these rows."""

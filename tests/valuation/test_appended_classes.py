@@ -1,0 +1,63 @@
+"""Until an append's pilots end, the earlier pilots are no evidence against the appended classes."""
+
+import numpy as np
+import pytest
+
+from lattice_exchange.protocol.specs import ModelSpec
+from lattice_exchange.simulation.evidence import simulate_sketch
+from lattice_exchange.simulation.tables import build_table
+from lattice_exchange.valuation.market.market import build_market
+from lattice_exchange.valuation.market.profile import build_seller_profile
+from lattice_exchange.valuation.statistics.segments import add_sketches
+from lattice_exchange.valuation.types import TaskData
+from testing.cheating.fabrication import Records
+from testing.in_process_market import InProcessMarket, measure_interval_miss, measure_task_gain
+
+CLASS_COUNT, SEED = 12, 0
+
+
+def draw_records(row_count, seed, classes=range(CLASS_COUNT)):
+    """Each class has two modes, so an MLP gains more than the sketch shows."""
+    means, modes = 0.3 * np.random.default_rng(SEED).normal(size=(2, CLASS_COUNT, 32))
+    rng = np.random.default_rng(seed)
+    labels = rng.permutation(np.resize(classes, row_count))
+    offsets = 1.3 * modes[labels] * rng.choice([-1, 1], size=(row_count, 1))
+    return Records(rng.normal(means[labels] + offsets).astype(np.float32), labels)
+
+
+SEGMENTS = draw_records(16_000, 20, range(8)), draw_records(8_000, 21, range(8, CLASS_COUNT))
+
+
+@pytest.fixture(scope="module")
+def market():
+    market = InProcessMarket(draw_records(360, 3), SEED)
+    context = market.context
+    first, pilots = market.simulate_evidence("clinic", SEGMENTS[0])
+    second = simulate_sketch(build_table(context.transform, *SEGMENTS[1]), CLASS_COUNT, market.rng)
+    profile = build_seller_profile(
+        context,
+        context.reference_moments,
+        seller_id="clinic",
+        commitment_id="clinic",
+        listing_sequence=0,
+        sketch=add_sketches([first, second]),
+        pilots=pilots,
+        segments=[(0, first), (1, second)],
+        pilot_sketches={pilot.pilot_id: first for pilot in pilots},
+    )
+    market.snapshot = build_market([profile])
+    return market
+
+
+@pytest.mark.parametrize(
+    ("model", "max_error"), [(ModelSpec(), 3), (ModelSpec("mlp", 64), 15)], ids=["logistic", "mlp"]
+)
+def test_quote_predicts_the_appended_classes_and_sells_the_earlier_pilots(market, model, max_error):
+    task = TaskData(*draw_records(240, 4), *draw_records(4_000, 5), model)
+
+    quote = market.quote_task(task, ["clinic"])
+
+    true_gain = measure_task_gain(task, SEGMENTS)
+    assert quote.predicted_gain == pytest.approx(true_gain, abs=max_error)
+    assert measure_interval_miss(quote.gain_interval, true_gain) < 1
+    assert [len(line.pilot_ids) for line in quote.lines] == [2]
