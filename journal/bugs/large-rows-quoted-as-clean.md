@@ -17,7 +17,7 @@ rows, so the delivered model was as good as quoted. But `predicted_gain` is defi
   features than the reference set's, and a larger scale does the opposite, so such tables are now exempt: 0 of 235. So are
   tasks whose validation rows are as large.
 - *Outliers.* No private release can show a few rows, so `add` refuses a file in which they would matter, and names them.
-  It compares the file only with itself. Refusing or dropping rows by their norm in table units was rejected: the exchange
+  At first it compared the file only with itself. Refusing or dropping rows by their norm in table units was rejected: the exchange
   chooses the transform, and could make the failure of `add` depend on one record. A first version refused sparse
   tables, so each row's largest tenth of standard scores is capped.
 
@@ -31,3 +31,28 @@ On `dermatology`, 1% independent noise of 3 to 5 deviations passes it, and the q
 **Cost.** `add` reads its file once more. A sketch cannot tell 1.5 times the scale from 10 times, so an honest table whose
 rows are all clipped can get the wide interval too. Of 45 sites in each of five synthetic families, 4 in `spherical` got a part
 of it. All 225 got it at 10 times their scale.
+
+## The first test of `add` was both too strict and too weak
+
+**Found by.** An independent model tester of the estimates' fixes.
+
+**Symptom.** Clean counts with log-normal row totals were refused (1,047 of 20,000 rows), although the reference set was alike and
+the quote was right. Extreme rows passed if they began the file, had their own file, or were 85% of it: 8.7 (7.8 to 9.6) for -13.4.
+
+**Cause.** The only unit was the file's lower quartile of distances from class medians, which came from each class's first 128 rows.
+A file alone cannot show whether its tail is ordinary, or which of two scales is the market's.
+
+**Fix.** A row is extreme if it is large both for the node and for the reference set, from its class median or from zero.
+Medians come from a uniform sample. The node's unit of magnitude is the first percentile of the class, reduced to the scale of earlier files,
+which the rounded quantiles of their token scalings give. So nothing new is stored. Still no row is projected: the transform contributes
+two norms, rounded to powers of √2, which only raise the units. The exchange can thus neither tune a threshold to one record
+nor get a homogeneous table refused. A first attempt read only `column_scales`, which a schema without dropped columns lacks.
+
+**Still open.** A first file that is wholly too large, followed by ordinary ones in the same commit. Token scalings outlive an erasure
+and overstate sparse features, so refusing the later file on their evidence would refuse ordinary work. The fix needs a stored magnitude for each batch.
+
+**Test.** `tests/seller/test_extreme_rows.py`.
+
+**Cost.** Features are no longer standardized, so a defect in only the small-unit columns of a table is harder to see. With 1% of rows at 10 times the scale,
+or of noise at 10 deviations, files are now near the limit (0.5 to 1.9 times it, before 1.1 to 5.1). Counts with a log-normal sigma of 1 or more can still be refused.
+No site of the five synthetic families or of the real embeddings reached 1% of the limit.

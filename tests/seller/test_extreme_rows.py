@@ -3,12 +3,22 @@
 import numpy as np
 import pytest
 
+from lattice_exchange.datasets.schema import build_schema
+from lattice_exchange.datasets.transform import PublicTransform
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.seller.records.extreme_rows import FeatureSummary, describe_extreme_rows
 from lattice_exchange.seller.state.documents import Batch
 from lattice_exchange.simulation.families import FAMILIES
 from lattice_exchange.simulation.sites import draw_seller_site
-from tests.seller.harness import FEATURES, add_selection, erase_selection, write_selection
+from tests.seller.harness import (
+    FEATURES,
+    LABELS,
+    PROJECTED_SCHEMA,
+    SCHEMA,
+    add_selection,
+    erase_selection,
+    write_selection,
+)
 
 ALL_ROWS = np.arange(len(FEATURES))
 
@@ -19,12 +29,13 @@ def scale_rows(indices, factor):
     return features
 
 
-def describe_table(features, labels):
+def describe_table(features, labels, transform):
     blocks = list(zip(np.array_split(features, 7), np.array_split(labels, 7), strict=True))
-    summary = FeatureSummary(features.shape[1])
+    summary = FeatureSummary()
     for block in blocks:
         summary.add_block(*block)
-    return describe_extreme_rows(summary.measure_distances(blocks), np.ones(len(labels), bool))
+    distances = summary.measure_distances(blocks, transform, np.empty(0))
+    return describe_extreme_rows(distances, np.ones(len(labels), bool))
 
 
 @pytest.mark.parametrize(
@@ -33,8 +44,9 @@ def describe_table(features, labels):
         (slice(10, 40), 30, "30 rows .* data row 11,"),
         ([7], 1e30, "1 rows .* data row 8, farthest 8"),
         (slice(1_200, None), 10, "rows are over 6 times"),
+        (slice(450, None), 10, "rows are over 6 times.* data row 45.,"),
     ],
-    ids=["one_percent", "one_row", "majority"],
+    ids=["one_percent", "one_row", "majority", "85_percent"],
 )
 def test_file_with_extreme_rows_is_refused(state, indices, factor, expected_text):
     with pytest.raises(LatticeError, match=expected_text) as caught:
@@ -68,17 +80,28 @@ def test_scale_of_a_whole_file_does_not_affect_add(state):
 def test_sites_of_every_family_are_accepted(family_name):
     rng = np.random.default_rng(0)
     family = FAMILIES[family_name](rng)
+    transform = build_schema(*draw_seller_site(family, rng).sample_rows(2_000, rng)).transform
 
     for _ in range(10):
-        assert describe_table(*draw_seller_site(family, rng).sample_rows(2_000, rng)) is None
+        table = draw_seller_site(family, rng).sample_rows(2_000, rng)
+        assert describe_table(*table, transform) is None
 
 
 @pytest.mark.parametrize(
-    "kind", ["heavy_tails", "sparse", "missing_value_code", "distant_rare_class", "few_outliers"]
+    "kind",
+    [
+        "heavy_tails",
+        "sparse",
+        "missing_value_code",
+        "distant_rare_class",
+        "small_rows",
+        "few_outliers",
+    ],
 )
 def test_unusual_but_harmless_table_is_accepted(kind):
     rng = np.random.default_rng(0)
     features, labels = rng.normal(size=(20_000, 64)), np.sort(rng.integers(4, size=20_000))
+    transform = build_schema(features[::10], labels[::10]).transform
     match kind:
         case "heavy_tails":
             features /= np.sqrt(rng.chisquare(4, (len(labels), 1)))
@@ -88,7 +111,72 @@ def test_unusual_but_harmless_table_is_accepted(kind):
             features[::100, 3] = -9_999
         case "distant_rare_class":
             features[-200:], labels[-200:] = features[-200:] + 50, 4
+        case "small_rows":
+            features[::20] /= 100
         case "few_outliers":
             features[:5] *= 30
 
-    assert describe_table(features.astype(np.float32), labels) is None
+    assert describe_table(features.astype(np.float32), labels, transform) is None
+
+
+def draw_counts(row_count, rng):
+    """Return counts whose row totals are log-normal, and their labels."""
+    rates = 50 * np.exp(0.045 * np.random.default_rng(0).normal(size=(8, 64)))
+    labels, totals = rng.integers(8, size=row_count), rng.lognormal(0, 0.5, (row_count, 1))
+    return rng.poisson(totals * rates[labels]).astype(np.float32), labels
+
+
+@pytest.mark.parametrize("max_dimension", [64, 16])
+def test_heavy_tail_of_the_reference_set_is_accepted(max_dimension):
+    rng = np.random.default_rng(1)
+    transform = build_schema(*draw_counts(2_000, rng), max_dimension=max_dimension).transform
+    features, labels = draw_counts(20_000, rng)
+
+    assert describe_table(features, labels, transform) is None
+    features[::50] *= 30
+    assert describe_table(features, labels, transform) is not None
+
+
+def test_leading_extreme_rows_do_not_determine_the_class_medians():
+    rng = np.random.default_rng(0)
+    features, labels = rng.normal(100, 1, (20_000, 16)), rng.integers(4, size=20_000)
+    transform = build_schema(features[-2_000:], labels[-2_000:]).transform
+    features[:600] += 50
+
+    assert describe_table(features, labels, transform).startswith("600 rows")
+
+
+@pytest.mark.parametrize("factor", [10, 255])
+def test_file_on_a_larger_scale_than_earlier_files_is_refused(state, factor):
+    add_selection(state, ALL_ROWS[300:])
+
+    with pytest.raises(LatticeError, match="rows are over 6 times"):
+        add_selection(state, ALL_ROWS[:300], features=factor * FEATURES[:300])
+
+
+@pytest.mark.parametrize("factors", [(0.01, 1), (1, 0.01), (1, 2), (100, 100)], ids=str)
+def test_file_on_the_scale_of_the_reference_set_or_of_earlier_files_is_accepted(state, factors):
+    for indices, factor in zip(np.split(ALL_ROWS, 2), factors, strict=True):
+        report = add_selection(state, indices, features=factor * FEATURES[indices])
+
+        assert report.record_count == len(indices)
+
+
+@pytest.mark.xfail(
+    raises=pytest.fail.Exception, strict=True, reason="the node stores no row's magnitude"
+)
+def test_first_file_on_a_larger_scale_than_later_files_is_refused(state):
+    with pytest.raises(LatticeError, match="rows are over 6 times"):  # noqa: PT012 (either may fail)
+        add_selection(state, ALL_ROWS[:300], features=255 * FEATURES[:300])
+        add_selection(state, ALL_ROWS[300:])
+
+
+@pytest.mark.parametrize("factor", [0, 1e-30, 1e-3, 1e3, 1e30])
+@pytest.mark.parametrize("schema", [SCHEMA, PROJECTED_SCHEMA], ids=["square", "projected"])
+def test_no_transform_refuses_a_homogeneous_file(schema, factor):
+    projection, scales = schema.transform.projection, schema.transform.column_scales
+    transform = PublicTransform(
+        np.zeros(len(projection)), factor * projection, None if scales is None else factor * scales
+    )
+
+    assert describe_table(FEATURES, LABELS, transform) is None

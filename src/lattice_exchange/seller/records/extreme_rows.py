@@ -1,71 +1,139 @@
-"""Finds rows so far from the rest of their file that they would dominate pooled training.
+"""Finds rows so much larger than ordinary ones that they would dominate pooled training.
 
-A table clips them, so no sketch or pilot shows their effect. The test compares a file only with
-itself: the exchange chooses the public transform, and must not control whether `add` fails.
+A table clips them, so no sketch or pilot shows their effect. A row is extreme if it is large both
+for the node's own records and for the reference set.
+
+The exchange chooses the public transform, and must not be able to tune a threshold to one record.
+So no row is projected. The transform contributes two norms, which are rounded to a fixed grid and
+can only raise the node's own units.
 """
 
 from collections.abc import Iterable
 
 import numpy as np
 
+from lattice_exchange.datasets.transform import WITHIN_CLASS_RMS_NORM, PublicTransform
 from lattice_exchange.protocol.arrays import BoolArray, FloatArray, IntArray
 
-# In units of the lower quartile of the rows' distances from their class medians.
+# In the units of `FeatureSummary.measure_distances`.
 MAX_ORDINARY_DISTANCE = 6
-_UNIT_QUANTILE = 0.25
-# A row's standard scores are capped at this quantile, since a sparse row has a few large ones.
+_DISTANCE_QUANTILE = 0.25
+# With fewer ordinary rows, the sketch is saturated, which widens the interval.
+_MAGNITUDE_QUANTILE = 0.01
+# A row's absolute values are capped at this quantile, since a sparse row has a few large ones.
 _CAP_QUANTILE = 0.9
+_GRID_STEPS_PER_OCTAVE = 2
 # A row's loss grows linearly with its distance. At this mean excess it costs about a point.
 _MAX_MEAN_EXCESS = 1 / 30
 # A shorter file is only a part of any listed table.
 _MIN_TABLE_ROW_COUNT = 1_000
 _CLASS_SAMPLE_SIZE = 128
-# Smaller classes have no reliable median, so their rows get no distance.
+# Smaller classes have no reliable median, so their rows get no distance from it.
 _MIN_CLASS_ROW_COUNT = 8
 
 
 class FeatureSummary:
-    """The first rows of each class, and each feature's deviation, from one pass over a file."""
+    """A uniform sample of each class, from one pass over a file."""
 
-    def __init__(self, width: int) -> None:
-        self._samples: dict[int, FloatArray] = {}
-        self._row_count = 0
-        self._mean, self._squared_deviations = np.zeros((2, width))
+    def __init__(self) -> None:
+        self._samples: dict[int, tuple[FloatArray, FloatArray]] = {}
+        self._rng = np.random.default_rng(0)
 
     def add_block(self, features: FloatArray, labels: IntArray) -> None:
-        """Include the next rows of the file."""
+        """Include the next rows of the file. Each class keeps those with the lowest random keys."""
+        block_keys = self._rng.random(len(labels))
         for label in np.unique(labels).tolist():
-            sample = self._samples.get(label, features[:0])
-            indices = np.flatnonzero(labels == label)[: _CLASS_SAMPLE_SIZE - len(sample)]
-            self._samples[label] = np.concatenate([sample, features[indices]])
-        shift = features.mean(axis=0, dtype=np.float64) - self._mean
-        share = len(features) / (self._row_count + len(features))
-        self._squared_deviations += len(features) * features.var(axis=0, dtype=np.float64)
-        self._squared_deviations += self._row_count * share * shift**2
-        self._mean += share * shift
-        self._row_count += len(features)
+            keys, sample = self._samples.get(label, (block_keys[:0], features[:0]))
+            max_key = keys[-1] if len(keys) == _CLASS_SAMPLE_SIZE else 1
+            is_candidate = (labels == label) & (block_keys < max_key)
+            keys = np.concatenate([keys, block_keys[is_candidate]])
+            sample = np.concatenate([sample, features[is_candidate]])
+            indices = np.argsort(keys)[:_CLASS_SAMPLE_SIZE]
+            self._samples[label] = keys[indices], sample[indices]
 
-    def measure_distances(self, blocks: Iterable[tuple[FloatArray, IntArray]]) -> FloatArray:
-        """Return each row's standardized distance from its class median, over their lower quartile.
+    def measure_distances(
+        self,
+        blocks: Iterable[tuple[FloatArray, IntArray]],
+        transform: PublicTransform,
+        earlier_scalings: FloatArray,
+    ) -> FloatArray:
+        """Return the larger of each row's relative distances from its class median and from zero.
+
+        Each is divided by a low quantile of the node's rows, or by the reference set's value if
+        that is larger. The distance from zero detects rows on another scale that are so many that
+        they determine the median.
 
         Args:
             blocks: The features and labels that `add_block` received.
+            transform: Supplies the mean and deviation of each feature of the reference set.
+            earlier_scalings: The `token_scalings` of the node's earlier files. May be empty.
         """
-        medians = np.full((max(self._samples) + 1, len(self._mean)), np.nan)
-        for label, sample in self._samples.items():
+        medians = np.full((max(self._samples) + 1, transform.input_width), np.nan)
+        for label, (_, sample) in self._samples.items():
             if len(sample) >= _MIN_CLASS_ROW_COUNT:
                 medians[label] = np.median(sample.astype(np.float64), axis=0)
-        scales = np.where(self._squared_deviations > 0, self._squared_deviations, np.inf) ** -0.5
-        rank = int(_CAP_QUANTILE * (len(scales) - 1))
-        norms, capped_norms = [], []
+        columns = []
         for features, labels in blocks:
-            scores = np.nan_to_num(np.abs(features - medians[labels]) * scales, copy=False)
-            norms.append(np.linalg.norm(scores, axis=1))
-            caps = np.partition(scores, rank, axis=1)[:, [rank]]
-            capped_norms.append(np.linalg.norm(np.minimum(scores, caps, out=scores), axis=1))
-        distances = np.concatenate(norms)
-        unit = np.quantile(distances[distances > 0], _UNIT_QUANTILE) if distances.any() else 1
-        return np.asarray(np.concatenate(capped_norms) / unit)
+            offsets = np.nan_to_num(features - medians[labels], copy=False)
+            capped_norms = map(_compute_capped_norms, (offsets, features))
+            columns.append((np.linalg.norm(offsets, axis=1), *capped_norms, labels))
+        norms, distances, magnitudes, labels = map(np.concatenate, zip(*columns, strict=True))
+        reference_distance, reference_magnitude = _compute_reference_norms(transform)
+        unit = np.quantile(norms[norms > 0], _DISTANCE_QUANTILE) if norms.any() else 1
+        units = _compute_magnitude_units(magnitudes, labels, earlier_scalings)
+        return np.asarray(
+            np.maximum(
+                distances / max(unit, reference_distance),
+                magnitudes / np.maximum(units, reference_magnitude),
+            )
+        )
+
+
+def _compute_capped_norms(rows: FloatArray) -> FloatArray:
+    values = np.abs(rows, dtype=np.float64)
+    rank = int(_CAP_QUANTILE * (values.shape[1] - 1))
+    caps = np.partition(values, rank, axis=1)[:, [rank]]
+    return np.asarray(np.linalg.norm(np.minimum(values, caps, out=values), axis=1))
+
+
+def _compute_reference_norms(transform: PublicTransform) -> tuple[float, float]:
+    """Return the reference set's rounded RMS distances from its mean and from zero.
+
+    If most features are constant, they are 0 and infinity, so that neither has an effect.
+    """
+    deviations = _estimate_reference_deviations(transform)
+    norms = _compute_capped_norms(np.stack([deviations, np.hypot(deviations, transform.mean)]))
+    if not norms.all():
+        return 0.0, np.inf
+    steps = np.rint(_GRID_STEPS_PER_OCTAVE * np.log2(norms))
+    distance, magnitude = np.exp2(steps / _GRID_STEPS_PER_OCTAVE).tolist()
+    return distance, magnitude
+
+
+def _estimate_reference_deviations(transform: PublicTransform) -> FloatArray:
+    """Return each feature's deviation, or 0 if it is constant."""
+    if transform.column_scales is not None:
+        scales = transform.column_scales.astype(np.float64)
+        return np.asarray(1 / np.where(scales > 0, scales, np.inf))
+    # Classes are isotropic in table units. Unit rows make the inverse independent of feature units.
+    norms = np.linalg.norm(transform.projection.astype(np.float64), axis=1)
+    norms[norms == 0] = np.inf
+    inverse = np.linalg.pinv(transform.projection / norms[:, None]) / norms
+    return np.asarray(np.linalg.norm(inverse, axis=0) * WITHIN_CLASS_RMS_NORM / len(inverse) ** 0.5)
+
+
+def _compute_magnitude_units(
+    magnitudes: FloatArray, labels: IntArray, earlier_scalings: FloatArray
+) -> FloatArray:
+    """Return a low quantile of each row's class, reduced to the scale of a smaller earlier file."""
+    units = np.empty_like(magnitudes)
+    for label in np.unique(labels):
+        is_member = labels == label
+        units[is_member] = np.quantile(magnitudes[is_member], _MAGNITUDE_QUANTILE, method="lower")
+    if len(earlier_scalings) and (median := np.median(magnitudes)):
+        offsets, scales = earlier_scalings[:, 0], earlier_scalings[:, 1]
+        units *= min(_compute_capped_norms(np.hypot(offsets, scales)).min() / median, 1)
+    return units
 
 
 def describe_extreme_rows(distances: FloatArray, is_selected: BoolArray) -> str | None:
@@ -75,6 +143,7 @@ def describe_extreme_rows(distances: FloatArray, is_selected: BoolArray) -> str 
         return None
     row_numbers = np.flatnonzero(excesses) + 1
     return (
-        f"{len(row_numbers)} rows are over {MAX_ORDINARY_DISTANCE} times as far from their class "
-        f"as an ordinary row (first data row {row_numbers[0]}, farthest {excesses.argmax() + 1})"
+        f"{len(row_numbers)} rows are over {MAX_ORDINARY_DISTANCE} times as far from their class, "
+        "or from zero, as ordinary rows of this node and of the reference set "
+        f"(first data row {row_numbers[0]}, farthest {excesses.argmax() + 1})"
     )

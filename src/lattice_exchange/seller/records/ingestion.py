@@ -158,6 +158,8 @@ class _Ingestion:
         self._recorder = ChangeRecorder(self._index, open_ids)
         self._limited_ids: list[int] = []
         spelling_count = len(self._index.spellings)
+        has_records = (self._index.metadata["label"] != NO_LABEL).any()
+        self._earlier_scalings = self._index.token_scalings[: None if has_records else 0]
         self._records = read_records(source, store, self._index)
         self._matches = match_records(
             self._records, self._index, store.map_rows(), has_exact_ids=options.has_exact_ids
@@ -373,7 +375,9 @@ class _Ingestion:
         """Refuse new extreme rows, and return a warning if stored rows are extreme."""
         if self._options.clips_extreme_rows:
             return []
-        distances = self._records.summary.measure_distances(self._read_labelled_blocks())
+        distances = self._records.summary.measure_distances(
+            self._read_labelled_blocks(), self._store.schema.transform, self._earlier_scalings
+        )
         if description := describe_extreme_rows(distances, self._is_kept):
             raise build_file_error(
                 f"{description}, as from corrupt images or another preprocessing. Quotes cannot "

@@ -105,7 +105,7 @@ def read_records(
     row_bytes, label_bytes, identity_bytes, token_bytes = (bytearray() for _ in range(4))
     hashers: list[TokenHasher] = []
     id_hashers: dict[IdRole, IdHasher] = {}
-    summary = FeatureSummary(schema.input_width)
+    summary = FeatureSummary()
     nearby_bytes, coarse_bytes, rounding_error, prober = bytearray(), bytearray(), 0.0, None
     for block in source.read_blocks(schema):
         if not hashers:
