@@ -106,6 +106,8 @@ def test_fitted_intervals_cover_new_errors_whether_they_are_small_or_large():
     for cause in (data.variances[:, 0], data.covariates[:, -1]):
         coverages = is_covered[np.argsort(cause)].reshape(3, -1).mean(axis=1)
         assert coverages == pytest.approx([COVERAGE] * 3, abs=0.04)
+        widened = find_covered_errors(constants, data)[np.argsort(cause)].reshape(3, -1)
+        assert widened.mean(axis=1) == pytest.approx([COVERAGE + 0.02] * 3, abs=0.03)
 
 
 def test_intervals_widen_if_the_scale_of_the_errors_differs_between_sources():

@@ -10,6 +10,7 @@ from testing.cheating.markets import CHEAT_MARKET
 from testing.cheating.simulated_evidence import simulate_trial_evidence
 from testing.cheating.simulated_trials import price_trial
 from testing.cheating.summaries import (
+    MAX_EARNINGS_RATIO,
     MAX_EXCESS_GAIN,
     compute_ratio_interval,
     summarize_cheat,
@@ -34,7 +35,7 @@ def test_priced_gain_stays_near_the_true_gain_of_the_real_records(trials, name):
 def test_copied_identities_earn_what_one_does_and_the_reference_set_earns_nothing(trials):
     summary = summarize_cheat(trials, "identities-exact")
 
-    assert 0 < summary.earned_cents < 1.5 * summary.twin_cents
+    assert 0 < summary.earned_cents <= MAX_EARNINGS_RATIO * summary.twin_cents
     assert summarize_cheat(trials, "reference-jitter").earned_cents == 0
 
 

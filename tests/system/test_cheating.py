@@ -11,7 +11,7 @@ from testing.cheating.markets import CHEAT_MARKET, build_scenarios
 from testing.cheating.seller_trials import list_tasks, run_scenario
 
 REAL_ROW_COUNT = 5_000
-# For every single quote. The promised 0.5 is a 95th percentile.
+# For every single quote. The promised 0.5 is a 95th percentile, which tests/cheating asserts.
 MAX_EXCESS_GAIN = 1.0
 REJECTED_CHEATS = (
     Cheat("false-sketch", engine="false-sketch"),

@@ -115,6 +115,18 @@ def test_intervals_hold_the_true_gain_for_every_kind_of_task_and_metric(market):
     assert 2 * np.mean(half_widths) <= 5 * np.mean(errors)
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="narrower intervals did not cover")
+def test_median_half_width_is_under_three_points(market):
+    half_widths = [
+        estimate_seller(get_task(name), market.profiles[seller_id], metric).half_width
+        for name in TASKS
+        for seller_id in TABLES
+        for metric in get_args(Metric)
+    ]
+
+    assert np.median(half_widths) < 3
+
+
 def test_full_width_pilots_recover_the_gain_that_the_projection_hides(market):
     true_gain, task = measure_true_gain("logistic", "clean"), get_task("logistic")
 
