@@ -12,7 +12,7 @@ from typing import Self
 import psutil
 from bson import Timestamp
 from pymongo import MongoClient, WriteConcern
-from pymongo.errors import OperationFailure
+from pymongo.errors import ConnectionFailure, OperationFailure
 
 from lattice_exchange.simulation.cluster.ports import LOOPBACK_HOST, reserve_port
 from lattice_exchange.store.base import Put, StoreError
@@ -280,19 +280,35 @@ class ReplicaSet:
         with self._connect_directly(index) as client:
             return client.admin.command("replSetGetConfig")["config"]["settings"]
 
-    def override_settings(self, leader: int, **settings: object) -> None:
-        """Change the set's settings, and pause the leader's supervisor, which would undo that."""
-        psutil.Process(self._processes[leader].pid).suspend()
-        with self._connect_directly(leader) as client:
-            set_config = client.admin.command("replSetGetConfig")["config"]
-            set_config["settings"].update(settings)
-            set_config["version"] += 1
-            client.admin.command("replSetReconfig", set_config)
+    def override_settings(self, **settings: object) -> int:
+        """Change the set's settings, and return its primary.
+
+        That replica's supervisor, which would undo the change, stays paused.
+        """
+
+        def reconfigure_primary() -> list[int]:
+            self.wait_until_healthy()
+            leader = self.wait_for_primary()
+            supervisor = psutil.Process(self._processes[leader].pid)
+            supervisor.suspend()
+            try:
+                with self._connect_directly(leader) as client:
+                    set_config = client.admin.command("replSetGetConfig")["config"]
+                    set_config["settings"].update(settings)
+                    set_config["version"] += 1
+                    client.admin.command("replSetReconfig", set_config)
+            except (ConnectionFailure, OperationFailure):  # A busy machine can cause an election.
+                supervisor.resume()
+                return []
+            return [leader]
+
+        (leader,) = wait_until(reconfigure_primary, f"the primary accepts {settings=}")
         for index in REPLICA_INDEXES:
             wait_until(
                 lambda index=index: self.get_settings(index).items() >= settings.items(),
                 f"replica {index} has {settings=}",
             )
+        return leader
 
     def get_election_metrics(self, index: int) -> dict[str, object]:
         with self._connect_directly(index) as client:

@@ -9,6 +9,9 @@
 | `test_exchange_rejects_the_enrollment` | At 5,000 records, ten copies are at the documented limit: 1.0 to 2.1 times the bound in 60 draws | Twenty copies, at 2.2 to 4.7 times. The seeded `test_rejection_rate_by_copy_count_and_jitter` holds the limit itself |
 | `test_clinic_can_confirm_that_two_ids_were_rightly_merged` | It refitted a fixture's transform | It reads the stored one |
 
+At a load average of 130, an election also fell between two setup steps of `test_failover.py`, and left a supervisor paused for
+the next test. That setup now repeats on the new primary; the faults and assertions are unchanged.
+
 `fit_transform` picks other axes under other BLAS kernels, so on another processor a seeded test sees other noise. Run a new
 numerical test with `OPENBLAS_CORETYPE=Haswell` too, and on several seeds.
 

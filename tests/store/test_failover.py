@@ -61,9 +61,8 @@ def test_successor_of_a_silent_primary_skips_catch_up_and_sends_more_heartbeats(
 
 def test_killed_primary_is_replaced_without_the_election_timeout(replica_set):
     replica_set.wait_until_healthy()
-    leader = replica_set.wait_for_primary()
     replica_set.write_documents()
-    replica_set.override_settings(leader, electionTimeoutMillis=ONE_HOUR_MILLISECONDS)
+    leader = replica_set.override_settings(electionTimeoutMillis=ONE_HOUR_MILLISECONDS)
 
     replica_set.kill_replicas(leader)
 
@@ -75,9 +74,7 @@ def test_killed_primary_is_replaced_without_the_election_timeout(replica_set):
 
 def test_silent_primary_is_replaced_by_one_candidate(replica_set):
     """With the election timeout, both secondaries can stand at once and split the vote."""
-    replica_set.wait_until_healthy()
-    leader = replica_set.wait_for_primary()
-    replica_set.override_settings(leader, electionTimeoutMillis=ONE_HOUR_MILLISECONDS)
+    leader = replica_set.override_settings(electionTimeoutMillis=ONE_HOUR_MILLISECONDS)
 
     replica_set.pause_replicas(leader)
 
