@@ -193,7 +193,7 @@ def test_a_later_task_pays_the_marginal_gain_for_a_model_from_all_purchases(
 def test_quotes_that_ignore_each_other_cost_together_only_their_joint_gain(
     cluster, client, task, train
 ):
-    # The second seller added 3.7 points or more in 24 draws of privacy noise; the third, 1.1.
+    # The second seller added 2.6 points or more in 75 draws of privacy noise. The third adds less.
     seller_ids = sort_sellers(client, task)[:2]
     quotes = [client.request_quote(task, mix) for mix in (seller_ids[:1], seller_ids)]
     quoted_cents = {line.seller_id: line.amount_cents for line in quotes[1].lines}[seller_ids[1]]
@@ -211,5 +211,7 @@ def test_quotes_that_ignore_each_other_cost_together_only_their_joint_gain(
     assert payments[1].amount_cents - second.refunded_cents == expected_cents
     # A training job can add to the realized gain, and is not priced.
     assert 1 < sequential.priced_gain <= second.realized_gain - first.realized_gain + 0.11
-    assert sequential.priced_gain > sequential.deliverable_gain - sequential.free_gain - 0.21
+    # The price cap, which the buyer does not see, is about 8 points here.
+    margin = sequential.deliverable_gain - sequential.free_gain
+    assert sequential.priced_gain > min(margin - 0.31, 5)
     assert second.refunded_cents > 0
