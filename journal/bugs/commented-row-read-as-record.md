@@ -12,6 +12,11 @@
 | One NaN split group `0` into `0` and `0.0` | Only a block without NaN was converted to integers | Each value is |
 | A scalar NPY field beside a vector field was a feature | Only the Arrow reader had that rule | Both have it |
 
+An independent model tester of the clinic's fixes found two gaps. An indented `# P7` was still a patient, and is now a comment
+(`test_indented_comment_is_skipped`). The fix also dropped all rows of a group `# 2 scanner` in the first column. Textual groups and
+sites now count as free text, and a repeated such value in another `*_id` column is refused
+(`test_category_may_start_with_a_comment_mark`, `test_repeated_metadata_id_that_starts_with_a_comment_mark_is_refused`).
+
 **Limit.** In a first column of free text, `# none` is a valid note, and the property test writes it. Such a row stays data.
 
 **Tests.** The last eight tests of `tests/datasets/test_exact_rows.py`, from `test_row_that_is_commented_out_is_skipped`.

@@ -316,9 +316,37 @@ def test_row_that_is_commented_out_is_skipped(tmp_path, first_name, delimiter, r
     assert_equal_rows(read_text(tmp_path, "\n".join(lines)), frame.drop(index=row_index))
 
 
-def test_row_that_may_be_commented_out_is_refused(tmp_path):
+@pytest.mark.parametrize("delimiter", [",", " ", "\t"])
+@pytest.mark.parametrize("row_index", [0, 7])
+def test_indented_comment_is_skipped(tmp_path, delimiter, row_index):
+    frame, lines = build_lines("patient_id", delimiter)
+    lines[row_index + 1] = f"  # {lines[row_index + 1]}"
+
+    assert_equal_rows(read_text(tmp_path, "\n".join(lines)), frame.drop(index=row_index))
+
+
+def build_category_frame(first_name):
+    frame = build_frame()
+    frame.insert(0, first_name, ["main", "# 2 scanner"] * 20)
+    return frame
+
+
+@pytest.mark.parametrize("first_name", ["group", "site"])
+def test_category_may_start_with_a_comment_mark(tmp_path, first_name):
+    text = build_category_frame(first_name).to_csv(index=False)
+
+    assert len(read_text(tmp_path, text).labels) == 40
+
+
+def test_repeated_metadata_id_that_starts_with_a_comment_mark_is_refused(tmp_path):
+    with pytest.raises(LatticeError, match="several rows start with the same '# ' value"):
+        read_text(tmp_path, build_category_frame("scanner_id").to_csv(index=False))
+
+
+@pytest.mark.parametrize("prefix", ["#", " #"])
+def test_row_that_may_be_commented_out_is_refused(tmp_path, prefix):
     _, lines = build_lines("patient_id")
-    lines[8] = f"#{lines[8]}"
+    lines[8] = prefix + lines[8]
 
     with pytest.raises(LatticeError, match="data row 8 starts with '#'"):
         read_text(tmp_path, "\n".join(lines))

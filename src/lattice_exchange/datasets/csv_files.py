@@ -33,7 +33,7 @@ _ENCODINGS_BY_MARK = {
     codecs.BOM_UTF16_LE: "utf_16",
     codecs.BOM_UTF16_BE: "utf_16",
 }
-_COMMENT_PATTERN = r"^#(\s|$)"
+_COMMENT_PATTERN = r"^ *#(\s|$)"
 _DATE_PATTERN = r"\d{1,4}([-/.])\d{1,2}\1\d{1,4}([ T]\d\d?(:\d\d){1,2})?"
 # A missing value, or a spreadsheet's error value.
 _NO_VALUE_PATTERN = r"^(|NA|#N/A|#[A-Z/0]+[!?])$"
@@ -91,8 +91,9 @@ def _refuse_ambiguous_comments(batches: Iterator[pa.RecordBatch]) -> Iterator[pa
     """Refuse a first column in which only some values start with "#", as in `#P7` among `P8`."""
     row_count, first_indices = 0, dict[bool, int]()
     for batch in batches:
-        is_marked = pc.starts_with(batch.column(0), "#")
-        is_value = pc.invert(pc.match_substring_regex(batch.column(0), _NO_VALUE_PATTERN))
+        first_cells = pc.utf8_ltrim_whitespace(batch.column(0))
+        is_marked = pc.starts_with(first_cells, "#")
+        is_value = pc.invert(pc.match_substring_regex(first_cells, _NO_VALUE_PATTERN))
         for key in (False, True):
             index = pc.index(pc.and_(pc.equal(is_marked, key), is_value), True).as_py()
             if index >= 0:
@@ -133,7 +134,7 @@ def _require_single_encoding(block: RawBlock, first_row_index: int) -> None:
 def _parse_batches(path: Path, encoding: str, layout: Layout) -> Iterator[pa.RecordBatch]:
     """Yield the non-empty data rows of each block, with every field as text."""
     field_names = [str(index) for index in range(len(layout.names))]
-    problems = []
+    problems, comment_cells = [], set[str]()
 
     def handle_invalid_row(row: pyarrow.csv.InvalidRow) -> str:
         if _is_comment(row.text, layout) or not row.text.strip(DELIMITERS + '"'):
@@ -163,6 +164,8 @@ def _parse_batches(path: Path, encoding: str, layout: Layout) -> Iterator[pa.Rec
                 pyarrow.csv.ConvertOptions(column_types=dict.fromkeys(field_names, pa.string())),
             )
             for batch in batches:
+                if layout.starts_with_metadata_id:
+                    _require_distinct_comments(batch, comment_cells)
                 yield _remove_rows_without_data(batch, layout)
     except (pa.ArrowException, UnicodeError):
         # Arrow's own message quotes the row.
@@ -226,6 +229,19 @@ def _is_comment(line: str, layout: Layout) -> bool:
     return line.startswith(("#", "```")) and not is_row
 
 
+def _require_distinct_comments(batch: pa.RecordBatch, comment_cells: set[str]) -> None:
+    """Refuse a repeated ID such as "# 2 scanner", and add the others to `comment_cells`."""
+    is_comment = pc.match_substring_regex(batch.column(0), _COMMENT_PATTERN)
+    has_data = pc.not_equal(pc.utf8_trim_whitespace(batch.column(1)), "")
+    for cell in batch.column(0).filter(pc.and_(is_comment, has_data)).to_pylist():
+        if cell in comment_cells and cell.strip() != "#":
+            raise build_file_error(
+                "several rows start with the same '# ' value, so they may be data: delete them if "
+                "they are comments, or else put another column first"
+            )
+        comment_cells.add(cell)
+
+
 def _remove_padded_quotes(cells: pa.Array) -> pa.Array:
     """Arrow recognizes a quote only as the first character of a field."""
     return pc.replace_substring_regex(cells, r'^ +"([^"]*)" *$', r"\1")
@@ -239,7 +255,7 @@ def _remove_rows_without_data(batch: pa.RecordBatch, layout: Layout) -> pa.Recor
 
     first_cells = batch.column(0)
     # "#12" without other cells is a truncated row.
-    is_title = pc.match_substring_regex(first_cells, r"^#(\s|\D*$|\S+\s)")
+    is_title = pc.match_substring_regex(first_cells, r"^ *#(\s|\D*$|\S+\s)")
     is_removed = pc.or_(find_empty_cells(first_cells), is_title)
     if not pc.any(is_removed).as_py():
         return batch

@@ -32,7 +32,8 @@ Rows = list[list[str]]
 class Layout:
     """Where the data starts, and how it is spelled. A row has up to `number_count` numbers.
 
-    A table `starts_with_free_text` if its first column is no feature, role, index or ID.
+    A table `starts_with_free_text` if its first column is a textual group or site, or is no
+    feature, role, index or ID. It `starts_with_metadata_id` if that is a textual ID without a role.
     """
 
     delimiter: str
@@ -41,6 +42,7 @@ class Layout:
     decimal_separator: DecimalSeparator
     number_count: int
     starts_with_free_text: bool
+    starts_with_metadata_id: bool
 
 
 def find_layout(sample: str, columns: ColumnNames) -> Layout:
@@ -82,9 +84,15 @@ def find_layout(sample: str, columns: ColumnNames) -> Layout:
             data_rows = [cells for cells in data_rows if cells[0] != "#"]
             field_names = _align_names(names, data_rows, columns) if data_rows else names
             separator = _find_decimal_separator(field_names, data_rows, columns, delimiter)
-            is_text = _starts_with_free_text(field_names, data_rows, columns)
+            is_text, is_id = _classify_first_column(field_names, data_rows, columns)
             return Layout(
-                delimiter, field_names, line_counts[index], separator, max_number_count, is_text
+                delimiter,
+                field_names,
+                line_counts[index],
+                separator,
+                max_number_count,
+                is_text,
+                is_id,
             )
     problems.append(
         f"no header row above numeric data in the first {_MAX_HEADER_ROW_COUNT} rows; "
@@ -139,10 +147,14 @@ def _is_longer_header(cells: list[str], names: list[str], columns: ColumnNames) 
     return len(cells) >= len(names) and any(is_label_name(cell, columns) for cell in cells)
 
 
-def _starts_with_free_text(names: list[str], rows: Rows, columns: ColumnNames) -> bool:
+def _classify_first_column(names: list[str], rows: Rows, columns: ColumnNames) -> tuple[bool, bool]:
+    """Return `Layout.starts_with_free_text` and `Layout.starts_with_metadata_id`."""
+    if _count_numbers([cells[0] for cells in rows]):
+        return False, False
     role_indices = find_role_indices(names, columns)
     is_candidate = 0 in list_feature_indices(names, role_indices, replace(columns, excluded=()))
-    return is_candidate and not _count_numbers([cells[0] for cells in rows])
+    is_text = is_candidate or 0 in (role_indices.get("group"), role_indices.get("site"))
+    return is_text, not is_text and 0 not in role_indices.values()
 
 
 def _is_title(names: list[str], next_rows: Rows) -> bool:
