@@ -9,6 +9,9 @@
 | `sent` printed the join token | The log keeps every text field | It keeps the token's digest. Earlier entries are unchanged |
 | Many small batches inflated the unit count | Each negative noisy size was raised to 1 | The sizes are scaled back to their noisy sum |
 
+The second fix also took a closed output pipe for a full disk, so `resume` failed with `outcome_unknown` after it had applied.
+`BrokenPipeError` now passes through, as in every other command.
+
 **Tests.** `tests/seller/test_reported_outcomes.py`.
 
 **Cost.** None.

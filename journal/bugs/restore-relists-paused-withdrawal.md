@@ -11,6 +11,11 @@ commitment stayed listed for as long as the pause, and a new quote of its earlie
 list. It does so if the listed commitment has a withdrawn segment, or was replaced and the node is paused. After `resume` it
 lists the rest, at no cost. The first version then reported `enrolling` for the whole pause, on which `cluster up` waited.
 
-**Test.** `test_paused_node_replaces_a_restored_commitment`.
+An independent model tester of the purchases' fixes then erased records at such a clinic. `erase` waited for its whole timeout and
+blamed the connection, and the earlier commitment stayed listed, although it could not be quoted. The node published no newer
+version of a segment that the exchange had, and retried the lost one for ever. It now publishes that version, and records the lost
+segments in `Listing.deferred_ids`, so that neither it nor a command waits for them before `resume`.
 
-**Cost.** One more listing request.
+**Tests.** `test_paused_node_replaces_a_restored_commitment`, `test_paused_node_lists_an_erasure_while_a_later_segment_is_lost`.
+
+**Cost.** One more listing request, and an optional field in the node's database.

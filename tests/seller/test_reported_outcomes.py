@@ -69,6 +69,16 @@ def test_erasure_that_a_full_disk_interrupts_is_not_reported_as_refused(
     assert run_lattice_json("seller", "status", "--config", config_file)["record_count"] == 1
 
 
+def test_broken_output_pipe_is_not_reported_as_a_storage_failure(state, config_file, monkeypatch):
+    error = BrokenPipeError(errno.EPIPE, "Broken pipe")
+    monkeypatch.setattr(commands, "_print_report", Mock(side_effect=error))
+
+    with pytest.raises(BrokenPipeError):
+        commands._set_paused(config_file, False, is_paused=True)
+
+    assert state.get_settings().policy.paused
+
+
 def test_log_of_sent_messages_omits_the_join_token(node, state):
     outbox = Outbox(Mock(response=None), node.config, state, node.config.gateway_urls[0])
 

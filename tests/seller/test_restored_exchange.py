@@ -4,7 +4,26 @@ import pytest
 
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.seller_channel import RefusedError
+from lattice_exchange.seller.state.segments import list_offered_references
 from tests.seller.harness import add_new_records, erase_selection
+
+
+class RestoredVersions(dict):
+    """Makes the gateway refuse an update whose previous version it lacks."""
+
+    def __missing__(self, version_id):
+        raise RefusedError(messages.RefusalCode.UNKNOWN_COMMITMENT)
+
+
+def refuse_unknown_versions(gateway, monkeypatch):
+    publish_listing = gateway._publish_listing
+
+    def publish_known_segments(request):
+        if any(reference.version_id not in gateway.versions for reference in request.segments):
+            raise RefusedError(messages.RefusalCode.UNKNOWN_COMMITMENT)
+        return publish_listing(request)
+
+    monkeypatch.setattr(gateway, "_publish_listing", publish_known_segments)
 
 
 @pytest.mark.parametrize("withdraws_evidence", [False, True])
@@ -12,12 +31,6 @@ def test_paused_node_replaces_a_restored_commitment(
     node, gateway, commitment_id, monkeypatch, withdraws_evidence
 ):
     restored_state = gateway.commitment_id, gateway.segments, dict(gateway.versions)
-    publish_listing = gateway._publish_listing
-
-    def publish_known_segments(request):
-        if any(reference.version_id not in gateway.versions for reference in request.segments):
-            raise RefusedError(messages.RefusalCode.UNKNOWN_COMMITMENT)
-        return publish_listing(request)
 
     with node.open_clinic() as clinic:
         add_new_records(clinic.state, 9_000, seed=2)
@@ -31,7 +44,7 @@ def test_paused_node_replaces_a_restored_commitment(
         final_segments, final_versions = gateway.segments, gateway.versions
         gateway.commitment_id, gateway.segments, gateway.versions = restored_state
         gateway.rejects_updates = True  # It lacks the version that they follow.
-        monkeypatch.setattr(gateway, "_publish_listing", publish_known_segments)
+        refuse_unknown_versions(gateway, monkeypatch)
         offered_count = len(gateway.manifests)
 
         node.start()
@@ -47,3 +60,27 @@ def test_paused_node_replaces_a_restored_commitment(
         gateway.wait_for_heartbeat(
             lambda heartbeat: heartbeat.commitment_id and gateway.segments == final_segments
         )
+
+
+def test_paused_node_lists_an_erasure_while_a_later_segment_is_lost(
+    node, gateway, commitment_id, monkeypatch
+):
+    restored_state = gateway.commitment_id, gateway.segments, dict(gateway.versions)
+    with node.open_clinic() as clinic:
+        add_new_records(clinic.state, 9_000, seed=2)
+        clinic.request_commit()
+        gateway.enroll_node(2)
+        clinic.update_policy(paused=True)
+        clinic.wait_for_listing(300)
+        node.kill()
+        gateway.commitment_id, gateway.segments, gateway.versions = restored_state
+        refuse_unknown_versions(gateway, monkeypatch)
+        monkeypatch.setattr(gateway, "versions", RestoredVersions(gateway.versions))
+        node.start()
+        gateway.wait_for_heartbeat(lambda _: gateway.commitment_id != restored_state[0])
+
+        erase_selection(clinic.state, patient_ids=["unknown"])
+        status = clinic.wait_for_listing(120, includes_enrollment=False)
+
+        assert gateway.segments == list_offered_references(clinic.state)[:1] != restored_state[1]
+        assert (status.commitment_id, status.has_pending_request) == (gateway.commitment_id, True)

@@ -31,7 +31,7 @@ from lattice_exchange.seller.records.erasure import ErasureRequest, erase_record
 from lattice_exchange.seller.records.ingestion import IngestionOptions
 from lattice_exchange.seller.records.source_file import SourceFile
 from lattice_exchange.seller.state.accountant import RESTORE_PAUSE_REASON
-from lattice_exchange.seller.state.segments import find_quotable_id
+from lattice_exchange.seller.state.segments import find_quotable_id, is_publication_deferred
 
 app = typer.Typer(help="Run a clinic's node and decide what it releases.", no_args_is_help=True)
 
@@ -464,6 +464,8 @@ def _open_clinic(config_file: Path, *, is_resuming: bool = False) -> Iterator[Cl
                 has_finished = True
             finally:
                 has_decided = clinic.state.get_settings().decision_count != decision_count
+    except BrokenPipeError:  # The reader of the output has exited, which is no storage failure.
+        raise
     except (OSError, sqlite3.OperationalError, LatticeError) as error:
         if not has_decided or (
             isinstance(error, LatticeError) and error.code is not ErrorCode.INVALID_FILE
@@ -509,9 +511,12 @@ def _wait_for_update(clinic: Clinic, timeout_seconds: float) -> NodeStatus:
         clinic.wait_for_listing(timeout_seconds, includes_enrollment=False)
     status = clinic.get_status()
     if status.has_pending_request:
-        _print_warnings(
-            ["the change is in force, and the node tells the exchange when it connects"]
-        )
+        action = "tells the exchange when it connects"
+        if status.pause_reason is not None and status.segment_count:
+            action = "tells the exchange after `lattice seller resume`"
+        elif is_publication_deferred(clinic.state):
+            action = "lists the segments that the exchange has lost after `lattice seller resume`"
+        _print_warnings([f"the change is in force, and the node {action}"])
     return status
 
 

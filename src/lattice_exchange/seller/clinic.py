@@ -218,6 +218,8 @@ class Clinic:
                 settings = self.state.get_settings()
                 if settings.pause_reason is not None and self.state.get_listing().is_offered:
                     return True  # The node publishes nothing before `resume`.
+                if segments.is_publication_deferred(self.state):
+                    return True
                 is_enrolling = includes_enrollment and segments.is_enrolling(self.state)
                 return not segments.is_publication_pending(self.state) and (
                     settings.policy.paused or not is_enrolling

@@ -126,6 +126,7 @@ class ListingService:
         is_outdated = state.get_settings().pause_reason is not None
         is_outdated |= state.get_store_version().pending_step == "prove"
         is_blocked = is_outdated and state.get_listing().is_offered
+        is_blocked |= segments.is_publication_deferred(state)
         return segments.is_publication_pending(state) and not is_blocked
 
     def _find_unsent_segment(self) -> Segment | None:
@@ -200,7 +201,7 @@ class ListingService:
             self.record_listing(published)
             if published.segments == segments.list_offered_references(self._state):
                 with self._state.edit_listing() as current:
-                    current.is_confirmed = True
+                    current.is_confirmed, current.deferred_ids = True, set()
         if published == listing.published and published.commitment_id == previous_id and references:
             raise RefusedError(RefusalCode.UNAVAILABLE)  # The exchange ignored a valid request.
 
@@ -227,7 +228,8 @@ class ListingService:
                         known_references.add(segment.reference)
             except RefusedError as error:
                 if error.code is not RefusalCode.NOT_APPROVED:
-                    is_paused = error.code is RefusalCode.PAUSED
+                    if is_paused := error.code is RefusalCode.PAUSED:
+                        self._defer_segments(segment.sequence_number)
                     await self._publish_known_segments(channel, known_references, is_paused)
                     raise
                 self._handle_refusal(error)
@@ -243,6 +245,14 @@ class ListingService:
         _logger.error(problem)
         segments.end_segment(self._state, number, problem)
 
+    def _defer_segments(self, first_sequence_number: int) -> None:
+        with self._state.edit_listing() as listing:
+            listing.deferred_ids = {
+                segment.reference.segment_id
+                for segment in self._state.list_segments("verified")
+                if segment.reference and segment.sequence_number >= first_sequence_number
+            }
+
     async def _publish_known_segments(
         self, channel: Channel, known_references: set[SegmentReference], is_paused: bool
     ) -> None:
@@ -254,11 +264,12 @@ class ListingService:
             published, offered = listing.published, segments.list_offered_references(self._state)
             offered_ids = {reference.segment_id for reference in offered}
             is_withdrawn = any(item.segment_id not in offered_ids for item in published.segments)
-            is_replaced = published.commitment_id in listing.replaced_ids
-            if not (is_withdrawn or (is_paused and is_replaced)):
+            references = tuple(reference for reference in offered if reference in known_references)
+            is_outdated = segments.is_commitment_superseded(listing)
+            is_outdated |= not set(references) <= set(published.segments)
+            if not (is_withdrawn or (is_paused and is_outdated)):
                 return
             listing.is_confirmed = False  # So that the node does not take it for a delisting.
-        references = tuple(reference for reference in offered if reference in known_references)
         self.record_listing(
             await channel.send_request(
                 PublishListing(published.commitment_id, references),

@@ -174,6 +174,7 @@ class Listing(msgspec.Struct):
         is_confirmed: False from a request to list them until the exchange has answered it.
         reissued_id: An ID that the clinic has asked to replace.
         replaced_ids: The IDs that were listed earlier. A restored exchange may list one again.
+        deferred_ids: The segments that the exchange has lost, and a paused node does not resend.
     """
 
     published: ListingState = ListingState()
@@ -181,6 +182,7 @@ class Listing(msgspec.Struct):
     is_confirmed: bool = True
     reissued_id: str | None = None
     replaced_ids: set[str] = set()
+    deferred_ids: set[str] = set()
 
 
 class TrainingSession(msgspec.Struct):

@@ -11,6 +11,7 @@ from lattice_exchange.seller.state.documents import (
     LIVE_STATES,
     PENDING_STATES,
     Batch,
+    Listing,
     Segment,
 )
 from lattice_exchange.seller.state.sessions import close_sessions
@@ -98,6 +99,26 @@ def is_publication_pending(state: SellerState) -> bool:
         not listing.is_confirmed
         or published.segments != list_offered_references(state)
         or (listing.reissued_id is not None and listing.reissued_id == published.commitment_id)
+    )
+
+
+def is_publication_deferred(state: SellerState) -> bool:
+    """Return whether the exchange lists all that it can before the clinic's `resume`."""
+    listing, offered = state.get_listing(), list_offered_references(state)
+    published = listing.published
+    known = tuple(item for item in offered if item.segment_id not in listing.deferred_ids)
+    return (
+        state.get_settings().policy.paused
+        and published.segments == known != offered
+        and not is_commitment_superseded(listing)
+    )
+
+
+def is_commitment_superseded(listing: Listing) -> bool:
+    """Return whether the published ID was replaced before, or is to be reissued."""
+    commitment_id = listing.published.commitment_id
+    return commitment_id is not None and (
+        commitment_id in listing.replaced_ids or commitment_id == listing.reissued_id
     )
 
 
