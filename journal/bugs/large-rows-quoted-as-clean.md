@@ -48,8 +48,13 @@ which the rounded quantiles of their token scalings give. So nothing new is stor
 two norms, rounded to powers of √2, which only raise the units. The exchange can thus neither tune a threshold to one record
 nor get a homogeneous table refused. A first attempt read only `column_scales`, which a schema without dropped columns lacks.
 
-**Still open.** A first file that is wholly too large, followed by ordinary ones in the same commit. Token scalings outlive an erasure
-and overstate sparse features, so refusing the later file on their evidence would refuse ordinary work. The fix needs a stored magnitude for each batch.
+A first file that is wholly too large is accepted, since its sketch would be saturated. While that batch is stored and uncommitted,
+an ordinary file is refused, because one segment of both is not saturated.
+
+**Still open.** That last test is skipped for sparse tables, whose token scaling has no unit. The tester also found an honest `histogram` seller,
+at 1.4 times the reference set's scale, with an interval of ±17 points. Its sketch's trace is 1.7% below the bound. At 1.1 times its features that is 1.3%,
+at 10 times 1.1%, and the noise is 0.16%. A tighter limit would only move the boundary, so the interval stays wide
+(`test_moderately_larger_scale_keeps_a_narrow_interval`). A fix needs a new private release of the rows' norms.
 
 **Test.** `tests/seller/test_extreme_rows.py`.
 

@@ -7,6 +7,7 @@ from lattice_exchange.datasets.schema import build_schema
 from lattice_exchange.datasets.transform import PublicTransform
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.seller.records.extreme_rows import FeatureSummary, describe_extreme_rows
+from lattice_exchange.seller.records.tokens import fit_token_scaling
 from lattice_exchange.seller.state.documents import Batch
 from lattice_exchange.simulation.families import FAMILIES
 from lattice_exchange.simulation.sites import draw_seller_site
@@ -162,13 +163,31 @@ def test_file_on_the_scale_of_the_reference_set_or_of_earlier_files_is_accepted(
         assert report.record_count == len(indices)
 
 
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception, strict=True, reason="the node stores no row's magnitude"
-)
-def test_first_file_on_a_larger_scale_than_later_files_is_refused(state):
-    with pytest.raises(LatticeError, match="rows are over 6 times"):  # noqa: PT012 (either may fail)
-        add_selection(state, ALL_ROWS[:300], features=255 * FEATURES[:300])
-        add_selection(state, ALL_ROWS[300:])
+@pytest.mark.parametrize(("row_count", "factor"), [(300, 255), (2_500, 10)])
+def test_first_batch_on_a_larger_scale_refuses_ordinary_files_until_it_is_erased(
+    state, row_count, factor
+):
+    add_selection(state, ALL_ROWS[:row_count], features=factor * FEATURES[:row_count])
+
+    with pytest.raises(LatticeError, match=r"batch 1 .* has a far larger scale"):
+        add_selection(state, ALL_ROWS[row_count:])
+    erase_selection(state, batch_ids=[1])
+
+    for indices in np.split(ALL_ROWS[row_count:], 2):
+        assert add_selection(state, indices).record_count == len(indices)
+
+
+def test_sparse_first_batch_of_small_values_is_not_extreme():
+    rng = np.random.default_rng(0)
+    labels = rng.integers(2, size=2_000)
+    first, later = (rng.random((2_000, 64)) * (rng.random((2_000, 64)) < x) for x in (0.05, 0.2))
+    transform = build_schema(later / 1_000, labels).transform
+    summary = FeatureSummary()
+    summary.add_block(later / 1_000, labels)
+
+    scalings = fit_token_scaling(first / 1_000)[None]
+
+    assert not summary.has_extreme_first_batch(transform, scalings, 2_000, 4_000)
 
 
 @pytest.mark.parametrize("factor", [0, 1e-30, 1e-3, 1e3, 1e30])

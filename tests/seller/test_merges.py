@@ -133,8 +133,9 @@ def test_first_file_in_another_unit_drops_no_later_records(state, is_undone):
     add_selection(state, INDICES, features=1_000 * (FEATURES[INDICES] + 3))
     if is_undone:
         erase_selection(state, batch_ids=[1])
+    options = {"clips_extreme_rows": not is_undone}
 
-    assert add_selection(state, np.arange(3_000)).record_count == 3_000
+    assert add_selection(state, np.arange(3_000), options).record_count == 3_000
 
 
 @pytest.mark.parametrize("compresses_outliers", [False, True])

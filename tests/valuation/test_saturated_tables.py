@@ -88,3 +88,14 @@ def test_table_on_the_scale_of_the_buyers_rows_keeps_its_interval():
 
     assert MARKET.snapshot.profiles["clinic"].saturated_share > 0.9
     assert np.ptp(quote.gain_interval) < 4
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="clipped rows have no scale")
+def test_moderately_larger_scale_keeps_a_narrow_interval():
+    task = TaskData(*draw_records(200, 2), *draw_records(3_000, 3), ModelSpec())
+    features, labels = draw_records(10_000, 10)
+    market = InProcessMarket(draw_records(600, 1))
+
+    quote = market.add_sellers(clinic=Records(1.8 * features, labels)).quote_task(task)
+
+    assert np.ptp(quote.gain_interval) < 12

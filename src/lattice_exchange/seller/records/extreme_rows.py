@@ -14,6 +14,7 @@ import numpy as np
 
 from lattice_exchange.datasets.transform import WITHIN_CLASS_RMS_NORM, PublicTransform
 from lattice_exchange.protocol.arrays import BoolArray, FloatArray, IntArray
+from lattice_exchange.seller.records.tokens import fit_token_scaling
 
 # In the units of `FeatureSummary.measure_distances`.
 MAX_ORDINARY_DISTANCE = 6
@@ -88,6 +89,37 @@ class FeatureSummary:
             )
         )
 
+    def has_extreme_first_batch(
+        self,
+        transform: PublicTransform,
+        earlier_scalings: FloatArray,
+        first_row_count: int,
+        table_row_count: int,
+    ) -> bool:
+        """Return whether the node's first batch is extreme for this file and the reference set.
+
+        That batch was accepted if it was homogeneous. Only its token scaling shows its scale.
+        """
+        sample = np.concatenate([sample for _, sample in self._samples.values()])
+        if min(first_row_count, len(sample)) < _MIN_CLASS_ROW_COUNT or not len(earlier_scalings):
+            return False
+        # Columns without a spread, as in a sparse table, get the scale 1 in any unit.
+        if (earlier_scalings[:, 1] == 1).all(axis=1).any():
+            return False
+        magnitude = _compute_scaling_magnitude(fit_token_scaling(sample)[None])
+        unit = max(magnitude, _compute_reference_norms(transform)[1])
+        excess = _compute_scaling_magnitude(earlier_scalings) / unit - MAX_ORDINARY_DISTANCE
+        return first_row_count * excess > _compute_max_excess(table_row_count)
+
+
+def _compute_max_excess(row_count: int) -> float:
+    return _MAX_MEAN_EXCESS * max(row_count, _MIN_TABLE_ROW_COUNT)
+
+
+def _compute_scaling_magnitude(scalings: FloatArray) -> float:
+    """Return the smallest distance from zero of an ordinary row under the token `scalings`."""
+    return float(_compute_capped_norms(np.hypot(scalings[:, 0], scalings[:, 1])).min())
+
 
 def _compute_capped_norms(rows: FloatArray) -> FloatArray:
     values = np.abs(rows, dtype=np.float64)
@@ -130,16 +162,15 @@ def _compute_magnitude_units(
     for label in np.unique(labels):
         is_member = labels == label
         units[is_member] = np.quantile(magnitudes[is_member], _MAGNITUDE_QUANTILE, method="lower")
-    if len(earlier_scalings) and (median := np.median(magnitudes)):
-        offsets, scales = earlier_scalings[:, 0], earlier_scalings[:, 1]
-        units *= min(_compute_capped_norms(np.hypot(offsets, scales)).min() / median, 1)
+    if len(earlier_scalings) and (median := float(np.median(magnitudes))):
+        units *= min(_compute_scaling_magnitude(earlier_scalings) / median, 1)
     return units
 
 
 def describe_extreme_rows(distances: FloatArray, is_selected: BoolArray) -> str | None:
     """Name the extreme rows among the selected ones, or return None if they have little effect."""
     excesses = np.where(is_selected, np.maximum(distances - MAX_ORDINARY_DISTANCE, 0), 0)
-    if excesses.sum() <= _MAX_MEAN_EXCESS * max(int(is_selected.sum()), _MIN_TABLE_ROW_COUNT):
+    if excesses.sum() <= _compute_max_excess(int(is_selected.sum())):
         return None
     row_numbers = np.flatnonzero(excesses) + 1
     return (

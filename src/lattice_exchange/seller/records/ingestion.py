@@ -384,12 +384,31 @@ class _Ingestion:
                 "predict training on them: correct or remove them, or pass --clip-extreme-rows "
                 "to list them scaled down"
             )
+        self._require_ordinary_first_batch()
         row_indices = self._matches.row_indices
         is_stored = row_indices >= 0
         is_stored[is_stored] = self._index.metadata["label"][row_indices[is_stored]] != NO_LABEL
         if description := describe_extreme_rows(distances, is_stored):
             return [f"{description}. They are stored scaled down; `erase --records` removes them"]
         return []
+
+    def _require_ordinary_first_batch(self) -> None:
+        """Refuse new rows that would share a segment with a first batch of a far larger scale."""
+        if not (self._batches and self._is_kept.any()) or self._batches[0].is_committed:
+            return
+        batch, is_live = self._batches[0], self._index.metadata["label"] != NO_LABEL
+        if self._records.summary.has_extreme_first_batch(
+            self._store.schema.transform,
+            self._earlier_scalings,
+            first_row_count=int(is_live[batch.row_range].sum()),
+            table_row_count=int(is_live.sum()),
+        ):
+            raise build_file_error(
+                f"batch {batch.batch_id} ({batch.source}) has a far larger scale than this file "
+                "and the reference set, as from another preprocessing. Quotes cannot predict "
+                f"training on both: run `erase --batch {batch.batch_id}` first, or pass "
+                "--clip-extreme-rows to list that batch scaled down"
+            )
 
     def _read_labelled_blocks(self) -> Iterator[tuple[FloatArray, IntArray]]:
         """Read the features again, with the class indices of the first pass."""
