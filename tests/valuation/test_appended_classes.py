@@ -25,15 +25,19 @@ def draw_records(row_count, seed, classes=range(CLASS_COUNT)):
     return Records(rng.normal(means[labels] + offsets).astype(np.float32), labels)
 
 
+REFERENCE = draw_records(360, 3)
 SEGMENTS = draw_records(16_000, 20, range(8)), draw_records(8_000, 21, range(8, CLASS_COUNT))
 
 
 @pytest.fixture(scope="module")
-def market():
-    market = InProcessMarket(draw_records(360, 3), SEED)
+def first_evidence():
+    return InProcessMarket(REFERENCE, SEED).simulate_evidence("clinic", SEGMENTS[0])
+
+
+def build_appended_market(first_evidence, appended):
+    market, (first, pilots) = InProcessMarket(REFERENCE, SEED + 1), first_evidence
     context = market.context
-    first, pilots = market.simulate_evidence("clinic", SEGMENTS[0])
-    second = simulate_sketch(build_table(context.transform, *SEGMENTS[1]), CLASS_COUNT, market.rng)
+    second = simulate_sketch(build_table(context.transform, *appended), CLASS_COUNT, market.rng)
     profile = build_seller_profile(
         context,
         context.reference_moments,
@@ -52,7 +56,10 @@ def market():
 @pytest.mark.parametrize(
     ("model", "max_error"), [(ModelSpec(), 3), (ModelSpec("mlp", 64), 15)], ids=["logistic", "mlp"]
 )
-def test_quote_predicts_the_appended_classes_and_sells_the_earlier_pilots(market, model, max_error):
+def test_quote_predicts_the_appended_classes_and_sells_the_earlier_pilots(
+    first_evidence, model, max_error
+):
+    market = build_appended_market(first_evidence, SEGMENTS[1])
     task = TaskData(*draw_records(240, 4), *draw_records(4_000, 5), model)
 
     quote = market.quote_task(task, ["clinic"])
@@ -61,3 +68,25 @@ def test_quote_predicts_the_appended_classes_and_sells_the_earlier_pilots(market
     assert quote.predicted_gain == pytest.approx(true_gain, abs=max_error)
     assert measure_interval_miss(quote.gain_interval, true_gain) < 1
     assert [len(line.pilot_ids) for line in quote.lines] == [2]
+
+
+@pytest.mark.parametrize("model", [ModelSpec(), ModelSpec("mlp", 64)], ids=lambda x: x.kind)
+def test_quote_predicts_the_loss_from_an_append_with_permuted_labels(first_evidence, model):
+    features, labels = draw_records(32_000, 22, range(8))
+    appended = Records(features, (labels + 1) % 8)
+    task = TaskData(*draw_records(160, 4, range(8)), *draw_records(4_000, 5, range(8)), model)
+
+    quote = build_appended_market(first_evidence, appended).quote_task(task, ["clinic"])
+
+    true_gain = measure_task_gain(task, [SEGMENTS[0], appended])
+    assert quote.predicted_gain == pytest.approx(true_gain, abs=15)
+    assert not quote.lines
+
+
+def test_append_with_a_common_offset_keeps_all_classes_of_the_pilots(first_evidence):
+    features, labels = draw_records(32_000, 22, range(8))
+    appended = Records(features + np.float32(0.5), labels)
+
+    market = build_appended_market(first_evidence, appended)
+
+    assert market.snapshot.profiles["clinic"].mlp_untrained_share == 0

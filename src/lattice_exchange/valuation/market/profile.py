@@ -10,7 +10,7 @@ from lattice_exchange.datasets.transform import MAX_ROW_NORM
 from lattice_exchange.models.full_width import FullWidthModel
 from lattice_exchange.models.input_map import get_input_scale
 from lattice_exchange.models.network import compute_logits
-from lattice_exchange.protocol.arrays import BoolArray, FloatArray
+from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.specs import ModelKind
 from lattice_exchange.valuation.market.label_errors import ErrorRates, estimate_error_rates
 from lattice_exchange.valuation.market.synthetic_table import QuantizedTable, draw_synthetic_table
@@ -19,6 +19,10 @@ from lattice_exchange.valuation.market.teachers import (
     build_pilot_teachers,
     build_teachers,
     measure_error_rate,
+)
+from lattice_exchange.valuation.market.trained_classes import (
+    compute_mlp_untrained_share,
+    find_trained_classes,
 )
 from lattice_exchange.valuation.pilots.consistency import MAX_SHARE_ERROR, compute_share_error
 from lattice_exchange.valuation.pilots.coordinator import PilotResult
@@ -48,8 +52,6 @@ from lattice_exchange.valuation.types import MAX_ERASED_SHARE, ReleasedSketch
 _MIN_LOGIT_RANGE = 0.01
 # In units of the row norm's bound. Between them, a shift towards zero rules out a larger scale.
 _SHIFTS = (0.05, 0.15)
-# A pilot from before an append is evidence for a class if it trained on this share of its rows.
-_MIN_TRAINED_ROW_SHARE = 0.1
 
 
 @dataclass(frozen=True)
@@ -69,7 +71,7 @@ class SellerProfile:
             class.
         erased_share: See `ReleasedSketch`.
         saturated_share: The share of the rows in segments that may have a far larger scale.
-        mlp_untrained_share: The share of the rows in classes that an earlier MLP pilot lacks.
+        mlp_untrained_share: See `compute_mlp_untrained_share`.
         sketch_error_rate: The share of the sketch's Gaussians that the linear teacher mislabels.
         teachers: The label distribution that an estimate uses, by the kind of the task's model.
         error_rates: Unproven. None without label counts.
@@ -141,7 +143,7 @@ def build_seller_profile(
     weights = train_surrogate(moments, operator_task.train, operator_task.baseline_weights)
     solo_results = [result for result in pilots if result.seller_ids == (seller_id,)]
     seller_pilots = _remove_constant_pilots(build_seller_pilots(solo_results), moments.means)
-    class_masks = _find_trained_classes(seller_pilots, sketch, pilot_sketches or {})
+    class_masks = find_trained_classes(seller_pilots, sketch, pilot_sketches or {})
     teachers = build_teachers(moments, weights, seller_pilots, class_masks)
     error_rates = estimate_error_rates(seller_pilots)
     sketch_error_rate = measure_error_rate(teachers["logistic_regression"], moments)
@@ -154,7 +156,7 @@ def build_seller_profile(
         teachers, sketch_error_rate = pilot_teachers, error_rates.overall
     sketch_model = train_sketch_model(context, noisy)
     linear_models = [sketch_model, *filter(None, [seller_pilots.linear])]
-    class_row_counts, mlp_mask = sketch.counts.astype(np.float64), class_masks.get("mlp")
+    class_row_counts = sketch.counts.astype(np.float64)
     return SellerProfile(
         seller_id=seller_id,
         commitment_id=commitment_id,
@@ -170,7 +172,9 @@ def build_seller_profile(
         sketch_noise=float(moments.shares @ np.sqrt(noisy.covariance_variances)),
         erased_share=sketch.erased_share,
         saturated_share=_compute_saturated_share(context, [x for _, x in segments] or [sketch]),
-        mlp_untrained_share=float(moments.shares @ ~mlp_mask) if mlp_mask is not None else 0.0,
+        mlp_untrained_share=compute_mlp_untrained_share(
+            seller_pilots, sketch, pilot_sketches or {}
+        ),
         sketch_error_rate=sketch_error_rate,
         embedding=embed_moments(moments),
         density=SiteDensity.from_moments(moments),
@@ -200,18 +204,6 @@ def _compute_saturated_share(context: MarketContext, segments: Sequence[Released
             shift = np.average(offsets @ direction, weights=segment.counts) / radius
             saturated_count += saturation * segment.counts.sum() * np.interp(shift, _SHIFTS, (1, 0))
     return float(saturated_count / sum(segment.counts.sum() for segment in segments))
-
-
-def _find_trained_classes(
-    pilots: SellerPilots, sketch: ReleasedSketch, pilot_sketches: Mapping[str, ReleasedSketch]
-) -> dict[ModelKind, BoolArray]:
-    """Return the mask of its trained classes for each pilot that lacks a class of `sketch`."""
-    is_listed, min_counts = sketch.counts > 0, _MIN_TRAINED_ROW_SHARE * sketch.counts
-    masks = {
-        kind: is_listed & (pilot_sketches.get(pilot.pilot_id, sketch).counts >= min_counts)
-        for kind, pilot in pilots.get_models().items()
-    }
-    return {kind: mask for kind, mask in masks.items() if (mask != is_listed).any()}
 
 
 def _compute_share_errors(
