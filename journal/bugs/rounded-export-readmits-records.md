@@ -39,5 +39,15 @@ that dominates a format 2 token. The first attempt still missed 1 of 500 with tw
 out a row. The test is `test_file_with_exact_and_rounded_copies_stores_nothing_again`. The cost is that a distinct record at 1 to
 3% from a known one counts as its copy in a cumulative export too, unless their patients differ.
 
+**Similar records of other patients.** The same tester checked 1,000 distinct records at 2.5% from stored ones. Probes linked 396 to
+other patients with exit status 0, where `add` had refused the file before. A probe's match with another patient now counts only if more
+such rows match by their own tokens, as in a re-export with new IDs (`test_probes_alone_link_no_patients`,
+`test_rounded_export_with_new_patient_ids_stores_nothing_again`). So a rounded copy with a lone corrected ID is missed as often as before probes.
+With 16 features at 2.5%, the links fell from 395 to 132, which match by their own tokens and remain a known issue. At 3.2% the file is refused.
+
+**A coarse file first.** After a file with one decimal, that tester's precise export stored 992 of 1,000 records again. Each row is now also
+looked up by its exact fingerprint at 1, 2 and 3 decimals (`test_precise_export_of_coarsely_rounded_records_stores_nothing_again`).
+That costs three more hashes a row, and does not cover truncation, or new patient IDs in the same export.
+
 **Open.** Copies within one file are compared only by their own tokens. Probing them would need a second pass over every first
 file. That was not tried.

@@ -230,3 +230,17 @@ def test_unit_count_includes_the_patients_of_an_erased_batch_who_returned(
 
     unit_count = gateway.send_request(build_open_request(table_id)).row_count
     assert unit_count == pytest.approx(10_000, abs=900)
+
+
+def test_unit_count_includes_returned_patients_after_a_joint_commit(node, gateway):
+    node.start(initial_data_file=None)
+    gateway.wait_for_heartbeat(lambda heartbeat: True)
+    with node.open_clinic() as clinic:
+        for row_count in (2_000, 3_000):
+            add_new_records(clinic.state, row_count, seed=row_count, patients=np.arange(row_count))
+        clinic.request_commit()
+        table_id = gateway.enroll_node()
+        erase_selection(clinic.state, batch_ids=[1])
+
+    unit_count = gateway.send_request(build_open_request(table_id)).row_count
+    assert unit_count == pytest.approx(3_000, abs=900)

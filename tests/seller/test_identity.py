@@ -112,6 +112,43 @@ def test_coarsely_rounded_export_is_refused_only_if_it_has_known_records(state):
         assert report.record_count == 1_000
 
 
+@pytest.mark.parametrize(("scale", "decimal_count"), [(1, 1), (0.1, 2), (0.01, 3)])
+def test_precise_export_of_coarsely_rounded_records_stores_nothing_again(
+    state, scale, decimal_count
+):
+    fix_fingerprint_key(state)
+    precise = FEATURES[:1_100] * np.float32(scale)
+    rounded = precise.astype(float).round(decimal_count)
+    add_selection(state, np.arange(1_000), features=rounded[:1_000])
+    source = write_selection(state, range(500), features=precise[:500])
+    assert erase_selection(state, sources=[source]).erased_count == 500
+
+    report = add_selection(state, np.arange(1_100), features=precise)
+
+    assert (report.erased_count, report.known_count, report.record_count) == (500, 500, 100)
+
+
+def test_probes_alone_link_no_patients(state):
+    fix_fingerprint_key(state)
+    indices = np.arange(1_000)
+    similar = FEATURES[:1_000] + np.random.default_rng(0).normal(scale=0.032, size=(1_000, 16))
+    add_selection(state, indices, patients=indices)
+
+    with pytest.raises(LatticeError, match="--keep-patients"):
+        add_selection(state, indices, features=similar, patients=indices + 1_000)
+
+
+def test_rounded_export_with_new_patient_ids_stores_nothing_again(state):
+    fix_fingerprint_key(state)
+    indices = np.arange(1_000)
+    add_selection(state, indices, patients=indices)
+    rounded = (FEATURES[:1_000] * 50).round() / 50
+
+    report = add_selection(state, indices, features=rounded, patients=indices + 1_000)
+
+    assert (report.linked_count, report.record_count) == (1_000, 0)
+
+
 def test_similar_records_stay_distinct(state):
     fix_fingerprint_key(state)
     similar = FEATURES[:1_000] + np.random.default_rng(0).normal(scale=0.2, size=(1_000, 16))

@@ -94,10 +94,7 @@ def match_records(
     is_certain = entry_indices >= 0
     for tokens in records.other_tokens:
         has_common_token |= _match_tokens(entry_indices, tokens, records, known, stored_rows)
-    probed_indices, is_rounded_copy = _match_nearby_tokens(is_certain, records, known, stored_rows)
-    entry_indices[:] = np.where(
-        is_rounded_copy | (entry_indices < 0), probed_indices, entry_indices
-    )
+    is_rounded_copy = _match_rounded_copies(entry_indices, is_certain, records, known, stored_rows)
     _match_table_rows(entry_indices, records.rows, known, stored_rows, has_common_token)
     _separate_false_copies(entry_indices, is_certain, is_rounded_copy, identities, known)
     has_known_features = entry_indices >= 0
@@ -292,27 +289,46 @@ def _match_tokens(
     return has_common_token
 
 
-def _match_nearby_tokens(
-    is_certain: BoolArray, records: FileRecords, known: Entries, stored_rows: Rows
-) -> tuple[IntArray, BoolArray]:
-    """Match the rows that are not `is_certain` by their probes.
+def _match_rounded_copies(
+    entry_indices: IntArray,
+    is_certain: BoolArray,
+    records: FileRecords,
+    known: Entries,
+    stored_rows: Rows,
+) -> BoolArray:
+    """Match the rows that are not `is_certain` by their probes and rounded fingerprints.
 
     Returns:
-        Each row's entry index or -1, and whether the match holds even if the file has other copies
-        of that record. It does unless the row has another patient or `has_coarse_probes`.
+        Whether the match holds even if the file has other copies of that record. It does unless
+        the row has another patient or `has_coarse_probes`.
     """
-    entry_indices, is_rounded_copy = np.full(len(is_certain), -1), np.zeros_like(is_certain)
-    if not records.nearby_tokens.any():
-        return entry_indices, is_rounded_copy
-    tokens = select_agreeing_tokens(records.nearby_tokens, known, records.rounding_error)
-    tokens = tokens * ~is_certain[:, None]
-    _match_tokens(entry_indices, tokens, records, known, stored_rows, are_probes=True)
-    patients, known_patients = records.identities["patient"], known["patient"][entry_indices]
-    is_rounded_copy = (entry_indices >= 0) & ~records.has_coarse_probes
-    is_rounded_copy &= (
-        (patients == known_patients) | (patients == NO_PATIENT) | (known_patients == NO_PATIENT)
-    )
-    return entry_indices, is_rounded_copy
+    if is_certain.all() or not len(known):
+        return np.zeros_like(is_certain)
+    found_indices = np.full(len(is_certain), -1)
+    if records.nearby_tokens.any():
+        tokens = select_agreeing_tokens(records.nearby_tokens, known, records.rounding_error)
+        tokens = tokens * ~is_certain[:, None]
+        _match_tokens(found_indices, tokens, records, known, stored_rows, are_probes=True)
+    for fingerprints in records.rounded_fingerprints.T:
+        is_open = (found_indices < 0) & ~is_certain & (fingerprints != 0)
+        found_indices[is_open] = find_first_indices(fingerprints[is_open], known["fingerprint"])
+
+    is_renamed = _has_other_patient(records.identities, found_indices, known)
+    # Most rows of a re-export match by their own tokens, and few similar records of other patients.
+    renamed_count = _has_other_patient(records.identities, entry_indices, known).sum()
+    if renamed_count <= (is_renamed & (entry_indices < 0)).sum():
+        found_indices[is_renamed] = -1
+    is_rounded_copy: BoolArray = (found_indices >= 0) & ~is_renamed & ~records.has_coarse_probes
+    entry_indices[:] = np.where(is_rounded_copy | (entry_indices < 0), found_indices, entry_indices)
+    return is_rounded_copy
+
+
+def _has_other_patient(identities: Entries, entry_indices: IntArray, known: Entries) -> BoolArray:
+    """Return whether each row and its entry have different patient IDs. -1 is no entry."""
+    patients, known_patients = identities["patient"], known["patient"][entry_indices]
+    is_named = (entry_indices >= 0) & (patients != NO_PATIENT) & (known_patients != NO_PATIENT)
+    is_different: BoolArray = is_named & (patients != known_patients)
+    return is_different
 
 
 def _verify_token_matches(
@@ -370,7 +386,7 @@ def _separate_false_copies(
 
     Args:
         is_certain: Whether a row matched exactly, or under the file's own scaling.
-        is_rounded_copy: The rows that keep their match. See `_match_nearby_tokens`.
+        is_rounded_copy: The rows that keep their match. See `_match_rounded_copies`.
     """
     rows = np.flatnonzero((entry_indices >= 0) & ~is_rounded_copy)
     if is_certain[rows].all():

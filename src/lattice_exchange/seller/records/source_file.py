@@ -18,7 +18,11 @@ from lattice_exchange.datasets.table import MISSING_CATEGORY, ColumnNames, Table
 from lattice_exchange.protocol.arrays import BoolArray
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
 from lattice_exchange.seller.records.extreme_rows import FeatureSummary
-from lattice_exchange.seller.records.fingerprints import fingerprint_records
+from lattice_exchange.seller.records.fingerprints import (
+    COARSE_DECIMAL_COUNTS,
+    fingerprint_records,
+    fingerprint_rounded_records,
+)
 from lattice_exchange.seller.records.projection import ExactProjection
 from lattice_exchange.seller.records.record_index import (
     IDENTITY_DTYPE,
@@ -81,6 +85,7 @@ class FileRecords:
         other_tokens: The tokens under each of the node's scalings but the file's own.
         nearby_tokens: See `TokenProber.find_nearby_tokens`. Empty if the node knows no record.
         has_coarse_probes: See `TokenProber.find_coarse_rows`. Empty if `nearby_tokens` is.
+        rounded_fingerprints: See `fingerprint_rounded_records`. Empty if `nearby_tokens` is.
         rounding_error: See `TokenHasher.estimate_rounding_error`. It is the largest of all blocks.
         summary: Empty if the labels were not read.
     """
@@ -92,6 +97,7 @@ class FileRecords:
     other_tokens: list[Keys]
     nearby_tokens: Keys
     has_coarse_probes: BoolArray
+    rounded_fingerprints: Keys
     rounding_error: float
     summary: FeatureSummary
 
@@ -106,7 +112,8 @@ def read_records(
     hashers: list[TokenHasher] = []
     id_hashers: dict[IdRole, IdHasher] = {}
     summary = FeatureSummary()
-    nearby_bytes, coarse_bytes, rounding_error, prober = bytearray(), bytearray(), 0.0, None
+    nearby_bytes, coarse_bytes, rounded_bytes = (bytearray() for _ in range(3))
+    rounding_error, prober = 0.0, None
     for block in source.read_blocks(schema):
         if not hashers:
             scalings = index.token_scalings if len(index.identities) else index.token_scalings[:0]
@@ -126,6 +133,7 @@ def read_records(
         if prober is not None:
             nearby_bytes += prober.find_nearby_tokens(block.features, entries["tokens"]).tobytes()
             coarse_bytes += prober.find_coarse_rows(block.features).tobytes()
+            rounded_bytes += fingerprint_rounded_records(block.features, key).tobytes()
             error = hashers[0].estimate_rounding_error(block.features)
             rounding_error = max(rounding_error, error)
         if tokens := [
@@ -152,6 +160,7 @@ def read_records(
         list(np.frombuffer(token_bytes, np.uint64).reshape(token_shape).swapaxes(0, 1)),
         np.frombuffer(nearby_bytes, np.uint64).reshape(-1, TOKEN_COUNT),
         np.frombuffer(coarse_bytes, bool),
+        np.frombuffer(rounded_bytes, np.uint64).reshape(-1, len(COARSE_DECIMAL_COUNTS)),
         rounding_error,
         summary,
     )
