@@ -12,10 +12,15 @@ they predicted -28 to -38 for a true 7 to 21.
 **Fix.** A class counts as relabelled if the mean of its appended rows, less the offset that all classes share, is much
 nearer to another class's earlier mean than to its own, beyond the privacy noise. The sketch's model then replaces the
 pilot for it: the linear one once a tenth of the class is appended, and the MLP one at 30%. An MLP's interval widens
-from a tenth. Those quotes now predict -24 to -28, and 4 to 8.
+from a tenth.
+An append of a single class has no shared offset. Subtracting one hid its relabelling, and cost 6 to 7 points of
+prediction. The first quotes now predict -24 to -28, and 4 to 8.
 
 **Test.** `tests/valuation/test_appended_classes.py`.
 
 **Cost.** Until the next pilots end, such an MLP quote has an interval of up to ±50 points, and may sell nothing although
-the earlier pilots would gain. Random labels and a single relabelled class are not detected: with half of the rows
-labelled at random, quotes predicted 1 to 6 points too much.
+the earlier pilots would gain.
+
+**Still open.** Random labels move no class's mean to another's, so they are not detected. With 80% of the rows
+appended at random, MLP quotes were 4 to 9 points too high, and 4 of 5 intervals missed. Ignoring the pilots is worse: with
+half of the rows at random, it predicts 7 points for a true 28, where they predict 34.

@@ -58,14 +58,15 @@ def _find_relabelled_classes(
 ) -> BoolArray:
     """Return the classes whose appended mean is much nearer to another class's `trained` mean.
 
-    An offset that the appended rows of all classes share, such as a new device's, is ignored.
+    An offset that the appended rows of several classes share, as from a device, is ignored.
     """
     shares = 1 - trained.counts / np.maximum(listed.counts, 1)
     indices = np.flatnonzero(is_candidate & (shares >= min_share))
     is_relabelled = np.zeros_like(is_candidate)
     if len(indices):
         shifts = (listed.means - trained.means)[indices] / shares[indices, None]
-        shifts -= shifts.mean(axis=0)
+        if len(indices) > 1:
+            shifts -= shifts.mean(axis=0)
         appended_means = trained.means[indices] + shifts
         distances = np.sum((appended_means[:, None] - trained.means[is_candidate]) ** 2, axis=2)
         variances = listed.mean_variances[indices] / shares[indices] ** 2
