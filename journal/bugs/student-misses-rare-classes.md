@@ -23,7 +23,7 @@ both. Both were best at 18 and 20 units. More noise in the rows did not help con
 
 **Still open.** The allowance is a share of a gain that is measured on two validation rows a class, so it is noisy. In the
 first two rows of the table, 3 of 12 tasks still exceed it, by up to 6.8 points. A larger factor would underpay the
-sellers of the other nine, whose allowance is already up to 10 points too large.
+sellers of the other nine, whose allowance is already up to 10 points too large. A [later fix](narrow-student-misses-gain.md) raised it anyway.
 
 **Tests.** `test_narrow_student_learns_very_rare_classes`, and the expected failure
 `test_distillation_allowance_covers_the_loss_with_very_rare_classes`.

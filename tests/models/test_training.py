@@ -56,14 +56,30 @@ def test_wide_logistic_fit_decomposes_no_matrix_of_its_width(row_count, monkeypa
     np.testing.assert_allclose(probabilities.T, expected.predict_proba(features), atol=1e-2)
 
 
-def test_wide_logistic_fit_converges_on_correlated_features(monkeypatch):
-    # At this penalty, a fit would otherwise stop at scikit-learn's default tolerance.
-    monkeypatch.setattr(logistic, "_MIN_PENALTY_PER_ROW", 0)
+def draw_wide_correlated_rows():
     rng, width = np.random.default_rng(1), 1_100
     labels = rng.integers(4, size=1_500)
     factors = rng.normal(size=(1_500, width)) + 0.5 * np.eye(width)[labels]
     features = (factors / np.sqrt(np.arange(1, width + 1))) @ rng.normal(size=(width, width))
-    features /= features.std(axis=0)
+    return features / features.std(axis=0), labels
+
+
+# Below `_MIN_PENALTY_PER_ROW`, a fit of separable rows stops at scikit-learn's default tolerance.
+# There, rounding errors alone move the weights by 0.03, and the minimum is at a distance of 0.19.
+@pytest.mark.parametrize(("l2_penalty", "tol", "atol"), [(1.0, 1e-8, 0.05), (0.1, 1e-4, 0.1)])
+def test_wide_logistic_fit_matches_scikit_learn_on_correlated_features(l2_penalty, tol, atol):
+    features, labels = draw_wide_correlated_rows()
+
+    weights = train_logistic(features, labels, 4, l2_penalty=l2_penalty)
+
+    expected = LogisticRegression(C=1 / l2_penalty, tol=tol, max_iter=2000)
+    np.testing.assert_allclose(weights[:, :-1], expected.fit(features, labels).coef_, atol=atol)
+
+
+def test_wide_logistic_fit_converges_on_correlated_features(monkeypatch):
+    # At this penalty, a fit would otherwise stop at scikit-learn's default tolerance.
+    monkeypatch.setattr(logistic, "_MIN_PENALTY_PER_ROW", 0)
+    features, labels = draw_wide_correlated_rows()
 
     weights = train_logistic(features, labels, 4, l2_penalty=0.1)
 

@@ -120,10 +120,10 @@ def measure_distillation_loss(market, hidden_units, seed):
 
 
 def test_narrow_student_learns_very_rare_classes(bimodal_market):
-    losses = [measure_distillation_loss(bimodal_market, 18, seed)[0] for seed in range(10, 16)]
+    losses = [measure_distillation_loss(bimodal_market, 16, seed)[0] for seed in range(10, 18)]
 
-    # Most lose 8 points, and 12 if the classes are sampled at their frequencies.
-    assert sorted(losses)[1] < 10
+    # The mean is 13 points, and 19 if the classes are sampled at their frequencies.
+    assert np.mean(losses) < 16
 
 
 # The student's loss may differ between processors.
