@@ -37,6 +37,11 @@ markets of four sources, and on corpus markets. [Accuracy](../../docs/accuracy.m
 **Test.** `test_interval_holds_for_a_seller_whose_classes_come_from_different_cameras`, whose error fell from 3.8 to 0.9
 half-widths, and `test_cameras_that_all_classes_share_need_no_correction`.
 
-**Cost.** Such a seller's interval is about ±4.5 points, which also lowers its price cap. The estimate is still up to 6 points
+**A regression.** At first the wider interval also lowered the price cap. That halved the prices of the test market's honest
+sellers, whose sites each show the label in another feature (2.4 to 3.6 points for 4.7 to 6.6). The cap now omits this widening,
+so a confounded seller can again be paid above its pooled gain, though never above its delivered margin.
+`test_site_with_its_own_signal_is_paid_for_most_of_its_gain` shows it. The wide interval of such a site is still open.
+
+**Cost.** Such a seller's interval is about ±4.5 points. The estimate is still up to 6 points
 too high for one camera a class on Fashion-MNIST, and 2 too low for mild confounding on plankton. On new markets, 15 MLP quotes
 were 2.4 points too low on average, from 0.9.

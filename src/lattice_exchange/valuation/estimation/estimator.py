@@ -53,6 +53,7 @@ class Estimate:
 
     Attributes:
         half_width: Of the 90% interval around `predicted_gain`.
+        cap_half_width: The same without a shift by class, which an honest site can also show.
         row_values: Each validation row's expected value of the metric, in [0, 1].
         row_accuracies: The probability that each validation row is classified correctly.
         learning_curve: (row_count, gain) at parts of the sellers' rows.
@@ -60,6 +61,7 @@ class Estimate:
 
     predicted_gain: float
     half_width: float
+    cap_half_width: float
     row_values: FloatArray
     row_accuracies: FloatArray
     pilot_ids: tuple[str, ...]
@@ -113,12 +115,12 @@ def estimate_gain(
         voter_values=voter_values,
     )
     corrections = (
-        class_shift,
         rare_classes,
         estimate_weak_signal(task, mix, classifiers, scores),
         estimate_wide_overfitting(scorer.metric, description.covariates, prediction.score),
     )
-    score = min(max(prediction.score + sum(x.shift for x in corrections), 0.0), 1.0)
+    shift = sum(x.shift for x in (class_shift, *corrections))
+    score = min(max(prediction.score + shift, 0.0), 1.0)
     if scorer.metric in RANKING_METRICS:
         row_values = _adjust_row_values(voter_values[SURROGATE], scorer.row_weights, score)
     else:
@@ -133,9 +135,11 @@ def estimate_gain(
         feature_loss = estimate_conditioning_loss(task.scale_imbalance, task.model.kind)
         half_width = math.hypot(half_width, scale_loss * max_score, feature_loss * max_score)
         half_width = math.hypot(half_width, _compute_avoidable_error_share(task, mix) * (1 - score))
+    half_width = math.hypot(half_width, _compute_outdated_share(mix) * max_score)
     return Estimate(
         predicted_gain=gain,
-        half_width=100 * math.hypot(half_width, _compute_outdated_share(mix) * max_score),
+        half_width=100 * math.hypot(half_width, class_shift.half_width),
+        cap_half_width=100 * half_width,
         row_values=row_values,
         row_accuracies=row_accuracies,
         pilot_ids=tuple(pilot.pilot_id for pilot in pilots),

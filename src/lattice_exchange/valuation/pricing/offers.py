@@ -258,7 +258,8 @@ def compute_priced_gain(margin: float, estimate: Estimate, cap_share: float = CA
 
     That end is a 95% lower bound. A wide interval still leaves `cap_share` of the prediction.
     """
-    cap = max(estimate.predicted_gain - estimate.half_width, cap_share * estimate.predicted_gain)
+    lower_gain = estimate.predicted_gain - estimate.cap_half_width
+    cap = max(lower_gain, cap_share * estimate.predicted_gain)
     return max(round_figure(min(margin, cap)), _MIN_PRICED_GAIN)
 
 
