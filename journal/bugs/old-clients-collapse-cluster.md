@@ -47,3 +47,7 @@ The runs are noisy, and the last two had a lower peak, and so a smaller overload
 
 **Open.** Before TLS, a node knows a client only by its address. If one address exceeds the rate at a saturated node, an operator behind that
 address still waits with it. That case is an expected failure. It is the lesser harm, because without pacing a cluster stops serving everybody.
+
+A later independent model tester found that 60 addresses with one connection a second each also fail 27 to 43 of 50 health checks
+from another address, where 0.2.0 served all. Each new address comes first, and 30 a second is half of what that node could serve.
+No fix was tried. A higher rate delayed the recovery above, so the next attempt should pace only while handshakes cause the saturation.

@@ -140,6 +140,14 @@ def run_health_checks(monkeypatch, flood_rate, get_address):
                 raises=AssertionError, strict=True, reason="TLS precedes authentication"
             ),
         ),
+        pytest.param(
+            200,
+            lambda index: f"198.51.100.{index % 200}",
+            id="many_addresses_above_the_rate",
+            marks=pytest.mark.xfail(
+                raises=AssertionError, strict=True, reason="each new address comes first"
+            ),
+        ),
     ],
 )
 def test_health_checks_reach_a_saturated_node(monkeypatch, flood_rate, get_address):
