@@ -30,3 +30,34 @@ of the corpus. [Accuracy](../../docs/accuracy.md#unusual-sellers) has the result
 
 **Cost.** Intervals for rare classes are about twice as wide. A seller with 50 positives, which no sketch shows, is now quoted 6 points
 too low for sensitivity instead of 1, inside its interval.
+
+## MLPs with balanced class weights
+
+**Found by.** An independent model tester of the estimates' fixes.
+
+**Symptom.** With 2% positives and `class_weight="balanced"`, an MLP was quoted 23.8 (16.3 to 31.3) for a true 10.7 under balanced
+accuracy, and 4 to 16 points too low under accuracy. Logistic tasks held.
+
+**Cause.** The surrogate trains briefly on soft labels, so it keeps the weighted threshold. A real MLP memorizes its few positives,
+and their weight then has no effect. In one market, the recall of the positives was 0.81 for the surrogate and 0.56 in real training.
+
+**What failed.** One exponent for listed and unlisted classes. The surrogate has only the buyer's real rows of an unlisted class, so those
+quotes became 8 points too low for balanced accuracy, and 11 of 20 held.
+
+**Fix.** `_correct_class_weights` scores the surrogate with a power of the class weights removed. The exponent grows with the network's
+capacity and with the share of the class that sellers list. The prediction moves to that score as far as the surrogate's errors involve rare
+classes, and the interval widens by the score's range over nearby exponents. Logistic tasks, unweighted MLPs, ranking metrics and tasks without
+a rare class are unchanged.
+
+I fitted the factors on 179 in-process markets and checked them on 112 others: Gaussians and Fashion-MNIST, 0.5 to 8% in the rare class,
+16 to 256 hidden units, and one or three sellers. Their true scores are the mean of two runs of `train_mlp`.
+
+| Metric | Intervals that hold, of 112 | Bias | MAE | Half-width |
+|---|---|---|---|---|
+| Accuracy | 69 → 101 | -6.4 → -0.3 | 7.1 → 2.9 | 7.8 → 7.2 |
+| Balanced accuracy | 72 → 104 | 5.3 → -0.4 | 6.1 → 3.6 | 7.0 → 8.6 |
+
+**Test.** `test_weighted_mlp_gain_allows_for_memorized_positives`, which fails for both metrics without the fix.
+
+**Cost.** The wider interval for balanced accuracy. Accuracy with one rare class of five is still 4 points too low, and 16 of 20 intervals
+hold (8 before). With half of the rare labels wrong, 12 of 15 hold (11 before).

@@ -114,6 +114,22 @@ def test_auroc_interval_holds_for_a_seller_whose_few_positives_are_mislabelled()
     assert measure_rare_class_miss(Records(features, labels)) < MAX_MISS
 
 
+@pytest.mark.parametrize("metric", ["accuracy", "balanced_accuracy"])
+def test_weighted_mlp_gain_allows_for_memorized_positives(metric):
+    train, validation, records = (
+        draw_binary_records(row_count, seed, [1] + [0] * 49)
+        for row_count, seed in ((1_000, 2), (10_000, 3), (30_000, 10))
+    )
+    task = TaskData(*train, *validation, ModelSpec("mlp", 64, class_weight="balanced"), metric)
+    market = InProcessMarket(draw_binary_records(2_000, 1, [0, 0, 0, 1]))
+
+    quote = market.add_sellers(clinic=records).quote_task(task)
+
+    true_gain = measure_task_gain(task, [records])
+    assert measure_interval_miss(quote.gain_interval, true_gain) == 0
+    assert quote.predicted_gain == pytest.approx(true_gain, abs=8)
+
+
 def draw_camera_records(row_count, seed, select_cameras=lambda labels, cameras: cameras):
     features, labels = GaussianClasses(10, 128, 2 / 128**0.5).draw_records(row_count, seed)
     cameras = np.random.default_rng(seed + 99).integers(8, size=row_count)

@@ -113,6 +113,7 @@ def estimate_gain(
         description=description,
         untested=untested,
         voter_values=voter_values,
+        predicted_score=prediction.score,
     )
     corrections = (
         rare_classes,

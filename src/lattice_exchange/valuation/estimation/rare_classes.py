@@ -2,6 +2,7 @@
 
 If no seller lists it, the free model stands for it, although training has none of the reference
 set's rows. If one does, its pilot learns little from the class, even if the labels are right.
+An MLP memorizes the class's rows, which cancels a part of its class weight.
 The factors are fitted: see journal/bugs/rare-class-is-misestimated.md.
 """
 
@@ -10,6 +11,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from lattice_exchange.models.metrics import Scorer
 from lattice_exchange.protocol.arrays import FloatArray
 from lattice_exchange.protocol.specs import Metric
 from lattice_exchange.valuation.estimation.classifiers import BASELINE, FREE, SURROGATE, Classifiers
@@ -34,6 +36,14 @@ _RECALL_WIDTHS: dict[Metric, tuple[float, float]] = {
     "accuracy": (0.2, 1.2),
     "balanced_accuracy": (0.7, 0.2),
 }
+# The exponent of the class weights that an MLP cancels beyond its surrogate is linear in the
+# square root of `Covariates.capacity`. The interval spans the margin on both sides of it.
+_CANCELLED_EXPONENTS, _CANCELLED_EXPONENT_MARGIN = (-0.1, 0.55), 0.25
+_CANCELLED_RANGE_WIDTH = 0.35
+# The surrogate has only the buyer's rows of an unlisted class, and already memorizes those.
+_UNLISTED_EXPONENT_SHARE = 0.25
+# From this share of the surrogate's errors in rare classes, that correction applies fully.
+_MAX_RARE_ERROR_SHARE = 2 / 3
 
 
 class _RareClasses(NamedTuple):
@@ -58,8 +68,9 @@ def estimate_rare_classes(
     description: MixDescription,
     untested: UntestedRows,
     voter_values: FloatArray,
+    predicted_score: float,
 ) -> Correction:
-    """Take the row values of `score_classifiers` as `voter_values`."""
+    """Correct `predicted_score`. Take the row values of `score_classifiers` as `voter_values`."""
     counts, scorer = classifiers.counts, task.scorer
     sizes = counts.pooled + untested.margin_counts + untested.unlisted_counts + 1
     rarity = np.interp(np.log(sizes / sizes.mean()), _LOG_RARE_SIZES, (1, 0))
@@ -79,7 +90,16 @@ def estimate_rare_classes(
     class_values = np.clip(totals / np.maximum(weights, 1e-12), 0, 1)
     if scorer.metric in RANKING_METRICS:
         return _correct_ranking(classes, class_values, ABSENT_CLASS_VALUES[scorer.metric])
-    return _widen_recalls(classes, class_values, scorer.metric)
+    widening = _widen_recalls(classes, class_values, scorer.metric)
+    if task.model.kind != "mlp" or task.model.class_weight is None:
+        return widening
+    listed_shares = counts.sellers.sum(axis=0) / sizes
+    exponents = np.interp(math.sqrt(description.covariates.capacity), (0, 1), _CANCELLED_EXPONENTS)
+    exponents = exponents * np.interp(listed_shares, (0, 1), (_UNLISTED_EXPONENT_SHARE, 1))
+    shift, half_width = _correct_class_weights(
+        scorer, classifiers, rarity, np.asarray(exponents), predicted_score
+    )
+    return Correction(shift, math.hypot(half_width, widening.half_width))
 
 
 def _correct_ranking(classes: _RareClasses, values: FloatArray, chance_value: float) -> Correction:
@@ -113,3 +133,34 @@ def _widen_recalls(classes: _RareClasses, recalls: FloatArray, metric: Metric) -
         _HIDDEN_SPREAD_WIDTH * classes.hidden @ spread,
     )
     return Correction(0.0, half_width)
+
+
+def _correct_class_weights(
+    scorer: Scorer,
+    classifiers: Classifiers,
+    rarity: FloatArray,
+    exponents: FloatArray,
+    predicted_score: float,
+) -> Correction:
+    """Move a weighted MLP's `predicted_score` towards its surrogate's with weaker class weights.
+
+    A memorized row has no gradient, whatever its weight. The surrogate's rows have soft labels,
+    so it keeps the weighted threshold. Each class's weight is divided by its power of `exponents`.
+    """
+    logits, labels = classifiers.voters[SURROGATE], scorer.labels
+    choices = logits.argmax(axis=0)
+    errors = scorer.row_weights * (choices != labels)
+    rare_error_share = (
+        errors @ np.maximum(rarity[labels], rarity[choices]) / max(errors.sum(), 1e-9)
+    )
+    strength = min(float(rare_error_share) / _MAX_RARE_ERROR_SHARE, 1)
+    log_weights, scores = np.log(classifiers.counts.loss_weights), []
+    for margin in (0, -_CANCELLED_EXPONENT_MARGIN, _CANCELLED_EXPONENT_MARGIN):
+        offsets = (exponents + margin) * log_weights
+        scores.append(
+            float(scorer.find_correct_rows(logits - offsets[:, None]) @ scorer.row_weights)
+        )
+    return Correction(
+        strength * (scores[0] - predicted_score),
+        math.sqrt(strength) * _CANCELLED_RANGE_WIDTH * (max(scores) - min(scores)),
+    )
