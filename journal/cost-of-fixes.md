@@ -20,3 +20,15 @@ benchmarks/load/campaign.sh periods run --rate 200000 1600000 --seconds 5 15 --d
 The medians of the throughput are equal within the spread. Each pair has 2 to 12% more worker time for a quote,
 and the backlog of an overload drains later, for a cause that was not isolated. The check of mapped cache files grows
 with the sellers, so a market of 400 or 4,000 may pay more. That was not measured.
+
+The same commands, with `d7d941e`, which adds the estimator's corrections, the wider search, row checksums and paced handshakes:
+
+| Three runs each | `577d1f9` | `d7d941e` |
+| --- | --- | --- |
+| Thousands of quotes an hour, at an offered 1,500 | 1,179; 1,210; 1,489 | 824; 1,018; 1,107 |
+| Core-ms a quote then: workers | 76.9; 77.4; 61.9 | 110.6; 94.0; 85.4 |
+| Nodes | 4.9; 5.0; 3.7 | 7.8; 6.6; 5.5 |
+| Core-ms a quote at 200,000 an hour: workers | 65.0; 66.6; 61.5 | 75.0; 73.5; 78.3 |
+| p99 then, ms | 327; 352; 318 | 351; 357; 379 |
+
+The median of the saturated throughput is 16% lower, and each pair 16 to 30%. The share of each fix was not isolated.
