@@ -61,3 +61,5 @@ at 10 times 1.1%, and the noise is 0.16%. A tighter limit would only move the bo
 **Cost.** Features are no longer standardized, so a defect in only the small-unit columns of a table is harder to see. With 1% of rows at 10 times the scale,
 or of noise at 10 deviations, files are now near the limit (0.5 to 1.9 times it, before 1.1 to 5.1). Counts with a log-normal sigma of 1 or more can still be refused.
 No site of the five synthetic families or of the real embeddings reached 1% of the limit.
+
+The tester found the needlessly wide interval for 1 of 192 generated sellers.

@@ -211,7 +211,7 @@ def test_quotes_that_ignore_each_other_cost_together_only_their_joint_gain(
     assert payments[1].amount_cents - second.refunded_cents == expected_cents
     # A training job can add to the realized gain, and is not priced.
     assert 1 < sequential.priced_gain <= second.realized_gain - first.realized_gain + 0.11
-    # The price cap, which the buyer does not see, is about 8 points here.
+    # The price cap, which the buyer does not see, was 10.6 points or more in 35 draws.
     margin = sequential.deliverable_gain - sequential.free_gain
-    assert sequential.priced_gain > min(margin - 0.31, 5)
+    assert sequential.priced_gain > min(margin - 0.31, 7)
     assert second.refunded_cents > 0
