@@ -280,6 +280,7 @@ class ExchangeNode:
             void_declined_payments=lambda key: self.payments.void_declined_payments(key),
         )
         self.seller_statuses = SellerStatusReader(
+            consents=self.presence_feed.consents,
             config=self.config.market,
             store=self.store,
             ledger=self.ledger,

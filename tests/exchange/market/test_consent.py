@@ -195,3 +195,27 @@ async def test_applied_policy_voids_a_payment_that_has_passed_its_checks(market,
 
     reasons = [(await market.wait_for_payment(payment)).void_reason for payment in payments]
     assert reasons == ["buyer_not_approved", None]
+
+
+@run_with_market()
+async def test_status_shows_no_spending_that_a_crash_of_the_node_would_lose(market):
+    seller, node = await market.add_seller(), market.nodes[0]
+    budget = replace(BUDGET, spent_epsilon=7.0)
+    store_consent, is_store_open = node.presence_feed.consents.store_consent, asyncio.Event()
+
+    async def store_when_open(seller_id):
+        await is_store_open.wait()
+        await store_consent(seller_id)
+
+    node.presence_feed.consents.store_consent = store_when_open
+    await seller.channel.send_notification(messages.Heartbeat(None, NO_PILOTS, budget))
+    await seller.send_request(messages.Hello(), messages.Welcome)
+    assert node.presence.find_heartbeat(seller.seller_id).budget == budget
+    asyncio.get_running_loop().call_later(0.5, is_store_open.set)
+
+    (status,) = await node.seller_statuses.list_seller_statuses([seller.seller_id])
+
+    stored = await node.store.get_object(f"consent/{seller.seller_id}", Consent)
+    assert status.remaining_budget["spent_epsilon"] == 7.0
+    assert stored is not None
+    assert stored.heartbeat.budget == budget

@@ -10,6 +10,7 @@ import msgspec
 from lattice_exchange.exchange.audits.locks import is_locked
 from lattice_exchange.exchange.audits.reports import list_failure_kinds_by_seller
 from lattice_exchange.exchange.enrollment.enrollment import Enrollment, get_enrollments
+from lattice_exchange.exchange.gateway.consent_feed import ConsentFeed
 from lattice_exchange.exchange.gateway.presence import Presence, PresenceView
 from lattice_exchange.exchange.market.evidence import EvidenceStore
 from lattice_exchange.exchange.market_config import MarketConfig
@@ -17,7 +18,8 @@ from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.types import Listing
 from lattice_exchange.protocol.api_operator import SellerStatus
-from lattice_exchange.store.base import Store
+from lattice_exchange.protocol.errors import ErrorCode
+from lattice_exchange.store.base import Store, StoreError
 
 _State = Literal["admitted", "enrolling", "listed", "rejected", "delisted", "locked"]
 
@@ -32,6 +34,7 @@ class SellerStatusReader:
     directory: Directory
     evidence: EvidenceStore
     presence: PresenceView
+    consents: ConsentFeed
     is_quotable: Callable[[Listing], bool]
 
     async def list_seller_statuses(self, seller_ids: Sequence[str]) -> list[SellerStatus]:
@@ -46,6 +49,8 @@ class SellerStatusReader:
                 listing := await self.ledger.get_listing(seller_id)
             ):
                 listings[seller_id] = listing
+        if not self.presence.unstored_consent_ids.isdisjoint(seller_ids):
+            await self._store_heartbeats()
         return [
             self._build_status(
                 key,
@@ -56,6 +61,13 @@ class SellerStatusReader:
             )
             for key in seller_ids
         ]
+
+    async def _store_heartbeats(self) -> None:
+        """After a crash of this node, the next status would otherwise show less spending."""
+        try:
+            await self.consents.store_changes()
+        except StoreError as error:  # The request changes nothing, so its outcome is known.
+            raise StoreError(ErrorCode.UNAVAILABLE, error.message) from error
 
     def _describe_lockout(
         self, listing: Listing | None, enrollment: Enrollment | None, failure_kinds: list[str]
