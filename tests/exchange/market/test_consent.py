@@ -208,6 +208,7 @@ async def test_status_shows_no_spending_that_a_crash_of_the_node_would_lose(mark
         await store_consent(seller_id)
 
     node.presence_feed.consents.store_consent = store_when_open
+    seller.is_sending_heartbeats = False
     await seller.channel.send_notification(messages.Heartbeat(None, NO_PILOTS, budget))
     await seller.send_request(messages.Hello(), messages.Welcome)
     assert node.presence.find_heartbeat(seller.seller_id).budget == budget
