@@ -17,6 +17,9 @@ An independent model tester of the clinic's fixes found two gaps. An indented `#
 sites now count as free text, and a repeated such value in another `*_id` column is refused
 (`test_category_may_start_with_a_comment_mark`, `test_repeated_metadata_id_that_starts_with_a_comment_mark_is_refused`).
 
+A first column of dates counted as free text too, so its commented rows stayed records. It no longer does
+(`test_row_that_starts_with_a_date_can_be_commented_out`).
+
 **Limit.** In a first column of free text, `# none` is a valid note, and the property test writes it. Such a row stays data.
 
 **Tests.** The last eight tests of `tests/datasets/test_exact_rows.py`, from `test_row_that_is_commented_out_is_skipped`.

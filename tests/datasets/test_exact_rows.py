@@ -325,6 +325,17 @@ def test_indented_comment_is_skipped(tmp_path, delimiter, row_index):
     assert_equal_rows(read_text(tmp_path, "\n".join(lines)), frame.drop(index=row_index))
 
 
+@pytest.mark.parametrize("date", ["2024-03-01", "01/03/2024", "2024-03-01T09:30:00.5Z"])
+@pytest.mark.parametrize("row_index", [0, 7])
+def test_row_that_starts_with_a_date_can_be_commented_out(tmp_path, date, row_index):
+    frame = build_frame()
+    frame.insert(0, "visited", date)
+    lines = frame.to_csv(index=False).splitlines()
+    lines[row_index + 1] = f"# {lines[row_index + 1]}"
+
+    assert_equal_rows(read_text(tmp_path, "\n".join(lines)), build_frame().drop(index=row_index))
+
+
 def build_category_frame(first_name):
     frame = build_frame()
     frame.insert(0, first_name, ["main", "# 2 scanner"] * 20)

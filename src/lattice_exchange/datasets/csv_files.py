@@ -18,6 +18,7 @@ from numpy.typing import NDArray
 from lattice_exchange.datasets.arrow_tables import BatchConverter
 from lattice_exchange.datasets.columns import find_role_indices
 from lattice_exchange.datasets.csv_layout import (
+    DATE_PATTERN,
     DELIMITERS,
     MAX_LINE_BYTES,
     Layout,
@@ -34,7 +35,6 @@ _ENCODINGS_BY_MARK = {
     codecs.BOM_UTF16_BE: "utf_16",
 }
 _COMMENT_PATTERN = r"^ *#(\s|$)"
-_DATE_PATTERN = r"\d{1,4}([-/.])\d{1,2}\1\d{1,4}([ T]\d\d?(:\d\d){1,2})?"
 # A missing value, or a spreadsheet's error value.
 _NO_VALUE_PATTERN = r"^(|NA|#N/A|#[A-Z/0]+[!?])$"
 # With this many rows and features, no record is that close to the sum of the others by chance.
@@ -222,7 +222,7 @@ def _is_comment(line: str, layout: Layout) -> bool:
         return True
     first_cell, _, other_cells = line.partition(layout.delimiter)
     if not re.search(r"\d", first_cell):
-        other_cells = re.sub(_DATE_PATTERN, "", other_cells)
+        other_cells = re.sub(DATE_PATTERN, "", other_cells)
     number_count = len(re.findall(r"\d[\d.]*", other_cells))
     has_id = re.fullmatch(r"#\S+", first_cell.strip())
     is_row = number_count > 0 and (has_id or 2 * number_count >= layout.number_count)
