@@ -23,3 +23,7 @@ Looking up each page's keys before the insertion gave 74 s in one run on a busy 
 
 The same change made one setup read of `tests/store/test_recovery_partitions.py` retry for up to 300 s instead of 12 s, because the pause of
 one of two voters can be followed by an election.
+
+A later run had 100,000 rows of 1,500 bytes in each spool, on a busy machine. Of its 160 s, the export took 5, the copy between supervisors 100,
+and the import 52. The copy opens one TLS connection for each 256 KB. Sending only the rows that a starter lacks needs new messages and a
+new recovery version, so the cost stays. Spools grow that large only during a long time without a primary.

@@ -15,7 +15,7 @@ the backup still shows in the file. `verify` reads every store, and compares eac
 - A hash in each kind of record was rejected: about 50 kinds would each need a new format, and a new kind could omit it.
 - `restore` loads and names a damaged row. A refusal would make every backup useless after one flipped bit in a sketch.
   The row then gets a new checksum, so it is reported only once.
-- Nodes do not check on reading. One damaged entry of the directory's log would stop the market, and no command repairs it.
+- Nodes did not check on reading, because one damaged entry of the directory's log would stop the market. [They do now](damaged-row-is-served.md).
 
 **Test.** `tests/ledger/test_damaged_documents.py`. It replaces an expected failure that changed a party's name through
 `put_document`. That is an ordinary write, which gets a valid checksum; the new test changes the stored bytes of every row.

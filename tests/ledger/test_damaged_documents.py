@@ -3,18 +3,20 @@
 import asyncio
 import json
 import sqlite3
-from contextlib import closing
+from contextlib import closing, suppress
 
 import msgspec
 import pytest
 from pymongo import WriteConcern
 
+from lattice_exchange.exchange.parties.directory import Directory
 from lattice_exchange.ledger import keys
-from lattice_exchange.ledger.backup import restore_backup, write_backup
+from lattice_exchange.ledger.backup import restore_backup, restore_buyer_store, write_backup
 from lattice_exchange.ledger.types import Lineage, LineageEntry, PurchaseScope
 from lattice_exchange.ledger.verification import verify_store
+from lattice_exchange.protocol.api_operator import AdmissionRequest
 from lattice_exchange.store import mongodb_client
-from lattice_exchange.store.base import Put, RowChanges
+from lattice_exchange.store.base import Put, RowChanges, StoreError
 from lattice_exchange.store.config import SqliteConfig
 from lattice_exchange.store.sqlite import SqliteStore
 from testing.cli import call_lattice
@@ -25,6 +27,7 @@ pytestmark = pytest.mark.anyio
 ledger = test_service.ledger
 
 LINEAGE_KEY = keys.build_lineage_key("b", "lineage")
+LOG_KEYS = [f"log/{number}" for number in range(1, 8)]
 
 
 def execute_sql(path, statement, *parameters):
@@ -186,3 +189,117 @@ async def test_restore_adds_no_checksum_that_release_0_2_0_would_leave_outdated(
             assert set(checksums.values()) == {""}
         else:
             assert checksums == expected_checksums
+
+
+def flip_stored_bit(path, key):
+    """Change the last byte of the value at `key`, and keep its checksum."""
+    with closing(sqlite3.connect(path)) as connection:
+        query = "SELECT value FROM documents WHERE key = ?"
+        (value,) = connection.execute(query, (key,)).fetchone()
+    damaged_value = value[:-1] + bytes([value[-1] ^ 1])
+    execute_sql(path, "UPDATE documents SET value = ? WHERE key = ?", damaged_value, key)
+
+
+@pytest.mark.parametrize("store_config", ["sqlite"], indirect=True)
+async def test_damaged_account_is_refused_and_blocks_no_other_command(ledger, store_config):
+    flip_stored_bit(store_config.path, key := keys.ACCOUNT_PREFIX + "buyer:b")
+
+    *refusals, deposit = await asyncio.gather(
+        ledger.get_account("buyer:b"),
+        ledger.list_accounts(),
+        hold_payment(ledger),
+        ledger.record_deposit("buyer:other", 5, idempotency_key="other"),
+        return_exceptions=True,
+    )
+
+    for refusal in refusals:
+        assert f"{key!r} does not match its checksum" in str(refusal)
+    assert deposit.account.available_cents == 5
+    flip_stored_bit(store_config.path, key)
+    assert (await hold_payment(ledger)).status == "held"
+
+
+async def create_damaged_index(path, locate_byte, mask):
+    """Store `log/1` to `log/7` between two other keys, and change one byte of the index page."""
+    store = await SqliteStore.open(path)
+    await store.put_many([Put(key, b"") for key in ("a", *LOG_KEYS, "z")])
+    await store.close()
+    with closing(sqlite3.connect(path)) as connection:
+        page_offset = connection.execute(
+            "SELECT (rootpage - 1) * page_size FROM sqlite_master, pragma_page_size "
+            "WHERE name = 'sqlite_autoindex_documents_1'"
+        ).fetchone()[0]
+    content = bytearray(path.read_bytes())
+    content[page_offset + locate_byte(content[page_offset:])] ^= mask
+    path.write_bytes(content)
+
+
+async def list_wrong_reads(path):
+    """Return the results that are neither complete nor a `StoreError`."""
+    store = await SqliteStore.open(path)
+    reads = [(store.get_many([key]), [key]) for key in LOG_KEYS] + [
+        (store.scan_documents("log/"), LOG_KEYS),
+        (store.scan_documents("log/", after=LOG_KEYS[3]), LOG_KEYS[4:]),
+        (store.scan_documents("log/", reverse=True), LOG_KEYS[::-1]),
+        (store.scan_documents("log/", reverse=True, limit=1), LOG_KEYS[-1:]),
+    ]
+    wrong_results = []
+    for read, expected_keys in reads:
+        with suppress(StoreError):
+            if [getattr(item, "key", item) for item in await read] != expected_keys:
+                wrong_results.append(expected_keys)
+    await store.close()
+    return wrong_results
+
+
+@pytest.mark.parametrize("key", LOG_KEYS)
+@pytest.mark.parametrize("mask", [1, 4])  # The first letter then sorts later, or earlier.
+async def test_changed_key_in_the_index_hides_no_row(tmp_path, key, mask):
+    path = tmp_path / "store.sqlite3"
+    await create_damaged_index(path, lambda page: page.index(key.encode()), mask)
+
+    assert await list_wrong_reads(path) == []
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="SQLite has no page checksums")
+async def test_changed_page_header_hides_no_row(tmp_path):
+    path = tmp_path / "store.sqlite3"
+    await create_damaged_index(path, lambda _: 4, 8)  # The page's cell count changes from 9 to 1.
+
+    assert await list_wrong_reads(path) == []
+
+
+async def test_restore_of_a_buyer_store_treats_damaged_documents_as_lost(tmp_path):
+    store, east = [await SqliteStore.open(tmp_path / name) for name in ("main", "east")]
+    await east.put_document("quote/saved", b"intact")
+    await write_backup(store, path := tmp_path / "market.backup", {"east": east})
+    await east.put_many([Put("quote/later", b"intact"), Put("quote/kept", b"intact")])
+    for key in ("quote/saved", "quote/later"):
+        flip_stored_bit(tmp_path / "east", key)
+
+    report = await restore_buyer_store(store, path, "east", east)
+
+    documents = await east.scan_documents("")
+    await asyncio.gather(store.close(), east.close())
+    assert {x.key: x.value for x in documents} == {
+        "quote/kept": b"intact",
+        "quote/saved": b"intact",
+    }
+    assert report.problems == [
+        "buyer_stores.east has quote/later, which does not match its checksum"
+    ]
+
+
+async def test_damaged_party_is_refused_and_prevents_no_backup(tmp_path):
+    config = ("--config", write_node_config(tmp_path / "market"))
+    await (await SqliteStore.open(tmp_path / "market/east.sqlite3")).close()
+    store = await SqliteStore.open(path := tmp_path / "market/main.sqlite3")
+    admission = await Directory(store, "").admit_party(AdmissionRequest(party_id="b", role="buyer"))
+    flip_stored_bit(path, key := "directory/log/000000000001")
+
+    with pytest.raises(StoreError, match=f"{key!r} does not match its checksum"):
+        await Directory(store, "").authenticate_key(admission.api_key)
+    await store.close()
+    result = await run_ledger_command("backup", "--output", tmp_path / "market.backup", *config)
+
+    assert result == (1, [f"the store has {key}, which does not match its checksum"])

@@ -3,7 +3,7 @@
 import asyncio
 import sys
 from collections.abc import Awaitable, Callable, Mapping
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, suppress
 from functools import partial
 from pathlib import Path
 from typing import Annotated
@@ -31,7 +31,7 @@ from lattice_exchange.ledger.verification import (
     verify_store,
 )
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.store.base import Store
+from lattice_exchange.store.base import DamagedStoreError, Store
 from lattice_exchange.store.config import (
     SqliteConfig,
     StoreConfig,
@@ -71,7 +71,8 @@ def back_up_store(
 
     async def save_stores(store: Store, buyer_stores: Mapping[str, Store]) -> VerificationReport:
         directory = Directory(store, operator_key_hash="")
-        await directory.refresh_state()
+        with suppress(DamagedStoreError):  # The backup salvages the other rows, and reports it.
+            await directory.refresh_state()
         for party in directory.list_parties():
             if (name := directory.get_store_name(party.party_id)) and name not in buyer_stores:
                 raise LatticeError(

@@ -165,6 +165,7 @@ async def restore_buyer_store(
 ) -> VerificationReport:
     """Add what `buyer_store` lacks of its copy in a backup. The ledger's `store` does not change.
 
+    A damaged document counts as lost. It is deleted, and reported if nothing replaces it.
     Until the last step, `repair_store`, has ended, `buyer_store` has `RESTORE_MARKER_KEY`.
     """
     report = await _verify_for_restore(path)
@@ -175,7 +176,12 @@ async def restore_buyer_store(
             ErrorCode.INVALID_REQUEST,
             f"{path} is of another ledger: the store lacks its journal entry {report.entry_count}",
         )
-    await buyer_store.put_document(RESTORE_MARKER_KEY, b"")
+    damaged = [
+        document
+        async for document in buyer_store.iterate_snapshot("")
+        if document.is_damaged and document.key.startswith(_BUYER_KEY_PREFIXES)
+    ]
+    await buyer_store.write_documents([Put(RESTORE_MARKER_KEY, b"")], [x.key for x in damaged])
     documents = (item async for item in _read_restorable_documents(path) if item[0] == name)
     async for _, batch in _iterate_batches(documents):
         stored = await buyer_store.get_many(document.key for document in batch)
@@ -185,8 +191,18 @@ async def restore_buyer_store(
     if repair_store is not None:
         await repair_store()
     await buyer_store.delete_document(RESTORE_MARKER_KEY)
-    documents = (item async for item in _read_restorable_documents(path) if item[0] == name)
-    return await add_damaged_documents(await verify_store(store, {name: buyer_store}), documents)
+    replaced = await buyer_store.get_many(document.key for document in damaged)
+
+    async def iterate_reportable_documents() -> AsyncGenerator[tuple[str, Document], None]:
+        for document in damaged:
+            if document.key not in replaced:
+                yield name, document
+        async for item in _read_restorable_documents(path):
+            if item[0] == name:
+                yield item
+
+    report = await verify_store(store, {name: buyer_store})
+    return await add_damaged_documents(report, iterate_reportable_documents())
 
 
 async def require_complete_restore(name: str, buyer_store: Store) -> None:

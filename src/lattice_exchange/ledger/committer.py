@@ -12,7 +12,7 @@ from lattice_exchange.ledger.state import (
 )
 from lattice_exchange.ledger.types import LedgerHead
 from lattice_exchange.protocol.errors import ErrorCode, LatticeError
-from lattice_exchange.store.base import RowChanges, Store, StoreError
+from lattice_exchange.store.base import DamagedStoreError, RowChanges, Store, StoreError
 from lattice_exchange.store.batching import Batcher
 
 T = TypeVar("T")
@@ -97,7 +97,13 @@ class Committer:
 
     async def _commit_batch(self, commands: list[Command[object]]) -> list[object]:
         batch = CommandBatch(commands, self._confirmed_head, self._create_state)
-        await self._store.run_transaction(batch)
+        try:
+            await self._store.run_transaction(batch)
+        except DamagedStoreError as error:
+            if len(commands) == 1:
+                return [error]
+            # Only the commands that read the damaged row are refused.
+            return [(await self._commit_batch([command]))[0] for command in commands]
         self._confirmed_head = batch.head
         self._store.report_written_keys(batch.inserted_keys)
         return batch.results

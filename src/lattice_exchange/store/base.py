@@ -29,6 +29,14 @@ class StoreError(LatticeError):
     """The store did not answer: `UNAVAILABLE` after a read, `OUTCOME_UNKNOWN` after a write."""
 
 
+class DamagedStoreError(StoreError):
+    """Stored bytes differ from what was written. A transaction that read them changed nothing."""
+
+    def __init__(self, cause: str) -> None:
+        message = f"the store is damaged: {cause}; its operator must run `lattice ledger verify`"
+        super().__init__(ErrorCode.INTERNAL_ERROR, message)
+
+
 class LeaseLostError(LatticeError):
     """Another holder took the lease over. The fenced write changed nothing."""
 
@@ -212,7 +220,8 @@ class Store(ABC):
     def iterate_snapshot(self, prefix: str) -> AsyncIterator[Document]:
         """Yield the documents under `prefix` as of one instant, in key order, without locking.
 
-        With an empty `prefix`, it raises `StoreError` if a damaged index could hide a document.
+        It is the only read that yields a document whose bytes a disk has changed. With an empty
+        `prefix`, it raises `StoreError` if a damaged index could hide a document.
         """
 
     @abstractmethod

@@ -16,6 +16,7 @@ from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.protocol.formats import require_format_version
 from lattice_exchange.store.base import (
     STORE_FORMAT_VERSION,
+    DamagedStoreError,
     Document,
     EventHandler,
     Put,
@@ -48,6 +49,12 @@ _UPSERT = (
 _DELETE = "DELETE FROM documents WHERE key = ?"
 # The column `revision` also holds the checksum, so that the table keeps its layout.
 _CHECKSUM_SEPARATOR = ":"
+# Finds an index entry next to the key ?1 that differs from its row in the table.
+_SELECT_DAMAGED_NEIGHBOR = " UNION ALL ".join(
+    f"SELECT 1 FROM (SELECT key, rowid AS id FROM documents WHERE {condition} LIMIT 1) AS entry "
+    "WHERE entry.key IS NOT (SELECT key FROM documents WHERE rowid = entry.id)"
+    for condition in ("key > ?1 ORDER BY key", "key < ?1 ORDER BY key DESC")
+)
 
 
 class _ConnectionThread:
@@ -94,7 +101,10 @@ class _ConnectionThread:
 
 
 class SqliteStore(Store):
-    """A single replica in write-ahead-log mode, synchronized to disk at every commit."""
+    """A single replica in write-ahead-log mode, synchronized to disk at every commit.
+
+    SQLite has no page checksums, so reads check each row, and raise `DamagedStoreError`.
+    """
 
     replica_count = 1
     quorum_size = 1
@@ -142,10 +152,16 @@ class SqliteStore(Store):
             f"{_SELECT} WHERE key >= ? AND key < ? "
             f"ORDER BY key {'DESC' if reverse else 'ASC'} LIMIT ?"
         )
-        rows = await self._reader.run_operation(
-            lambda connection: connection.execute(query, (start, end, max(limit, 0))).fetchall()
-        )
-        return [_decode_row(*row) for row in rows]
+
+        def select_documents(connection: sqlite3.Connection) -> list[Document]:
+            rows = connection.execute(query, (start, end, max(limit, 0))).fetchall()
+            documents = [_require_intact_document(_decode_row(*row)) for row in rows]
+            # A damaged index entry can move the start of the scan, or end it early.
+            for key in [end if reverse else start, *(item.key for item in documents[-1:])]:
+                _require_intact_neighbors(connection, key)
+            return documents
+
+        return await self._reader.run_operation(select_documents)
 
     async def iterate_snapshot(self, prefix: str) -> AsyncIterator[Document]:
         # An open cursor pins its connection to one snapshot, so it cannot share the reader's.
@@ -298,7 +314,23 @@ def _select_keys(connection: sqlite3.Connection, keys: Sequence[str]) -> dict[st
         f"{_SELECT} WHERE key IN (SELECT value FROM json_each(?))",
         (msgspec.json.encode(keys).decode(),),
     )
-    return {row[0]: _decode_row(*row) for row in rows.fetchall()}
+    documents = {row[0]: _require_intact_document(_decode_row(*row)) for row in rows.fetchall()}
+    for key in keys:
+        if key not in documents:
+            _require_intact_neighbors(connection, key)
+    return documents
+
+
+def _require_intact_document(document: Document) -> Document:
+    if document.is_damaged:
+        raise DamagedStoreError(f"{document.key!r} does not match its checksum")
+    return document
+
+
+def _require_intact_neighbors(connection: sqlite3.Connection, key: str) -> None:
+    """A search that a changed index entry has misdirected ends next to that entry."""
+    if connection.execute(_SELECT_DAMAGED_NEIGHBOR, (key,)).fetchall():
+        raise DamagedStoreError(f"the index next to {key!r} differs from its rows")
 
 
 def _write_batch(connection: sqlite3.Connection, batch: WriteBatch) -> bool:
