@@ -63,3 +63,18 @@ or of noise at 10 deviations, files are now near the limit (0.5 to 1.9 times it,
 No site of the five synthetic families or of the real embeddings reached 1% of the limit.
 
 The tester found the needlessly wide interval for 1 of 192 generated sellers.
+
+## A clean second file was refused beside rare flags
+
+**Found by.** An independent model tester of the clinic's files.
+
+**Symptom.** With 3 measurements near 100 and 37 rare flags, `add` called the first batch far larger than a second file of the same distribution.
+
+**Cause.** A token scaling gives each column without a spread the median scale of the others. The flags had no spread in the first
+file, but had one in the second file's sample, which is balanced by class.
+
+**Fix.** The first batch must also be larger in its largest column, which that rule does not affect.
+
+**Test.** `test_first_batch_with_rare_flags_beside_large_measurements_is_not_extreme`.
+
+**Cost.** A first batch that is too large only in its small-unit columns is not noticed.

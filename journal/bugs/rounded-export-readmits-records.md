@@ -42,8 +42,17 @@ out a row. The test is `test_file_with_exact_and_rounded_copies_stores_nothing_a
 **Similar records of other patients.** The same tester checked 1,000 distinct records at 2.5% from stored ones. Probes linked 396 to
 other patients with exit status 0, where `add` had refused the file before. A probe's match with another patient now counts only if more
 such rows match by their own tokens, as in a re-export with new IDs (`test_probes_alone_link_no_patients`,
-`test_rounded_export_with_new_patient_ids_stores_nothing_again`). So a rounded copy with a lone corrected ID is missed as often as before probes.
-With 16 features at 2.5%, the links fell from 395 to 132, which match by their own tokens and remain a known issue. At 3.2% the file is refused.
+`test_rounded_export_with_new_patient_ids_stores_nothing_again`).
+With 16 features at 2.5%, the links fell from 395 to 132, which match by their own tokens.
+
+Those rows share one token with their record, whereas a copy within 1% usually shares more, or is confirmed by probes. `add` now refuses
+a file with ten or more such rows under other patients, if they are twice as many as the other renamed rows
+(`test_file_of_very_similar_records_links_no_patients`). Of 1,000 rows of 16 features, at least 996 were linked up to 1%, and every file from 1.6%
+was refused. Between 1.3 and 1.5%, 42 to 99% are linked. `--keep-patients` skips the resembling rows, so they are not listed.
+
+An independent model tester of the clinic's files showed the price of the rule for probes: in 4 of 20 rounded exports with one corrected
+ID, an erased record was stored again. Probe matches under unchanged patients now also prove a re-export, unless the file has the stored
+record beside the renamed row (`test_rounded_export_with_one_corrected_id_stores_no_erased_record_again`).
 
 **A coarse file first.** After a file with one decimal, that tester's precise export stored 992 of 1,000 records again. Each row is now also
 looked up by its exact fingerprint at 1, 2 and 3 decimals (`test_precise_export_of_coarsely_rounded_records_stores_nothing_again`).

@@ -190,6 +190,21 @@ def test_sparse_first_batch_of_small_values_is_not_extreme():
     assert not summary.has_extreme_first_batch(transform, scalings, 2_000, 4_000)
 
 
+def test_first_batch_with_rare_flags_beside_large_measurements_is_not_extreme():
+    rng = np.random.default_rng(0)
+    labels = rng.choice(5, 5_000, p=[0.7, 0.1, 0.08, 0.07, 0.05])
+    probabilities = np.where(labels[:, None] == 1 + np.arange(37) % 4, 0.6, 0.02)
+    features = np.hstack([rng.normal(120, 30, (5_000, 3)), rng.random((5_000, 37)) < probabilities])
+    transform = build_schema(features, labels).transform
+    summary = FeatureSummary()
+    summary.add_block(features, labels)
+
+    scalings = fit_token_scaling(features)[None]
+
+    assert not summary.has_extreme_first_batch(transform, scalings, 5_000, 10_000)
+    assert summary.has_extreme_first_batch(transform, 256 * scalings, 5_000, 10_000)
+
+
 @pytest.mark.parametrize("factor", [0, 1e-30, 1e-3, 1e3, 1e30])
 @pytest.mark.parametrize("schema", [SCHEMA, PROJECTED_SCHEMA], ids=["square", "projected"])
 def test_no_transform_refuses_a_homogeneous_file(schema, factor):

@@ -6,7 +6,7 @@ import pytest
 
 from lattice_exchange.datasets.table import ColumnNames
 from lattice_exchange.protocol.errors import LatticeError
-from lattice_exchange.seller.records.ingestion import ingest_file
+from lattice_exchange.seller.records.ingestion import check_file, ingest_file
 from lattice_exchange.seller.records.projection import ExactProjection
 from lattice_exchange.seller.records.record_index import NO_BUDGET
 from lattice_exchange.seller.records.record_store import RecordStore, load_schema
@@ -147,6 +147,38 @@ def test_rounded_export_with_new_patient_ids_stores_nothing_again(state):
     report = add_selection(state, indices, features=rounded, patients=indices + 1_000)
 
     assert (report.linked_count, report.record_count) == (1_000, 0)
+
+
+@pytest.mark.parametrize("scale", [0.017, 0.02, 0.025])
+def test_file_of_very_similar_records_links_no_patients(state, scale):
+    fix_fingerprint_key(state)
+    indices = np.arange(1_000)
+    similar = FEATURES[:1_000] + np.random.default_rng(0).normal(scale=scale, size=(1_000, 16))
+    add_selection(state, indices, patients=indices)
+
+    with pytest.raises(LatticeError, match="only resemble"):
+        add_selection(state, indices, features=similar, patients=indices + 1_000)
+    options = {"merges_patients": False}
+    report = add_selection(state, indices, options, features=similar, patients=indices + 1_000)
+
+    assert report.linked_count == 0
+    assert erase_selection(state, patient_ids=list(map(str, indices))).erased_count == 1_000
+
+
+def test_rounded_export_with_one_corrected_id_stores_no_erased_record_again(state):
+    fix_fingerprint_key(state)
+    indices = np.arange(1_000)
+    add_selection(state, indices, patients=indices)
+    erase_selection(state, patient_ids=list(map(str, range(20))))
+    rounded = (FEATURES[:1_000] * 40).round() / 40  # They differ by 0.7%.
+
+    for index in range(20):
+        patients = np.where(indices == index, 5_000 + index, indices)
+        source = write_selection(state, indices, features=rounded, patients=patients)
+
+        report = check_file(state, source)
+
+        assert (report.erased_count, report.record_count) == (20, 0)
 
 
 def test_similar_records_stay_distinct(state):

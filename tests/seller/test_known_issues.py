@@ -48,17 +48,6 @@ def test_coarsely_rounded_copy_in_the_same_file_is_a_duplicate(state):
     assert report.record_count == 3_000
 
 
-@expect_failure("a shared token cannot tell a similar record from a rounded copy with a new ID")
-def test_very_similar_records_link_no_patients(state):
-    indices = np.arange(1_000)
-    similar = FEATURES[:1_000] + np.random.default_rng(0).normal(scale=0.02, size=(1_000, 16))
-    add_selection(state, indices, patients=indices)
-
-    report = add_selection(state, indices, features=similar, patients=indices + 1_000)
-
-    assert report.linked_count == 0
-
-
 @expect_failure("nothing outside the machine has seen the erasure")
 def test_restored_machine_notices_a_lost_offline_erasure(node, gateway, commitment_id):
     node.back_up_disk()

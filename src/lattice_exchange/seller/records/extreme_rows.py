@@ -106,9 +106,15 @@ class FeatureSummary:
         # Columns without a spread, as in a sparse table, get the scale 1 in any unit.
         if (earlier_scalings[:, 1] == 1).all(axis=1).any():
             return False
-        magnitude = _compute_scaling_magnitude(fit_token_scaling(sample)[None])
-        unit = max(magnitude, _compute_reference_norms(transform)[1])
-        excess = _compute_scaling_magnitude(earlier_scalings) / unit - MAX_ORDINARY_DISTANCE
+        scaling = fit_token_scaling(sample)[None]
+        unit = max(_compute_scaling_magnitude(scaling), _compute_reference_norms(transform)[1])
+        # A column without a spread gets the median scale of the others, which differs between
+        # samples. The largest column does not depend on that.
+        ratio = min(
+            _compute_scaling_magnitude(earlier_scalings) / unit,
+            _compute_largest_magnitude(earlier_scalings) / _compute_largest_magnitude(scaling),
+        )
+        excess = ratio - MAX_ORDINARY_DISTANCE
         return first_row_count * excess > _compute_max_excess(table_row_count)
 
 
@@ -119,6 +125,11 @@ def _compute_max_excess(row_count: int) -> float:
 def _compute_scaling_magnitude(scalings: FloatArray) -> float:
     """Return the smallest distance from zero of an ordinary row under the token `scalings`."""
     return float(_compute_capped_norms(np.hypot(scalings[:, 0], scalings[:, 1])).min())
+
+
+def _compute_largest_magnitude(scalings: FloatArray) -> float:
+    """Return the smallest, over the token `scalings`, of an ordinary row's largest value."""
+    return float(np.hypot(scalings[:, 0], scalings[:, 1]).max(axis=1).min())
 
 
 def _compute_capped_norms(rows: FloatArray) -> FloatArray:

@@ -310,6 +310,8 @@ class _Ingestion:
                 f"{count} patient IDs that an earlier file had replaced are separate patients "
                 "again, because this file has both IDs. If it is outdated, add the newer one again"
             )
+        if self._options.merges_patients is None:
+            patient_links.require_close_copies(index, self._records.identities, matches)
         patient_links.separate_owners(index, patients, self._batches)
         separate_units, old_patients = index.metadata["patient"].copy(), index.patients.copy()
         units = patient_links.link_patients(index, patients, matches)

@@ -314,10 +314,17 @@ def _match_rounded_copies(
         found_indices[is_open] = find_first_indices(fingerprints[is_open], known["fingerprint"])
 
     is_renamed = _has_other_patient(records.identities, found_indices, known)
-    # Most rows of a re-export match by their own tokens, and few similar records of other patients.
+    # Most rows of a re-export match by their own tokens or under their own patient. Few similar
+    # records of other patients do, and the file may have the stored record beside them.
+    is_own = (found_indices >= 0) & ~is_renamed
     renamed_count = _has_other_patient(records.identities, entry_indices, known).sum()
     if renamed_count <= (is_renamed & (entry_indices < 0)).sum():
-        found_indices[is_renamed] = -1
+        shown_indices = np.append(found_indices[is_own], entry_indices[entry_indices >= 0])
+        is_doubtful = np.isin(
+            known["fingerprint"][found_indices], known["fingerprint"][shown_indices]
+        )
+        is_doubtful |= is_own.sum() <= is_renamed.sum()
+        found_indices[is_renamed & is_doubtful] = -1
     is_rounded_copy: BoolArray = (found_indices >= 0) & ~is_renamed & ~records.has_coarse_probes
     entry_indices[:] = np.where(is_rounded_copy | (entry_indices < 0), found_indices, entry_indices)
     return is_rounded_copy

@@ -12,6 +12,7 @@ from lattice_exchange.seller.records.record_index import (
     NO_BUDGET,
     NO_LABEL,
     NO_PATIENT,
+    NO_RECORD_ID,
     Entries,
     Keys,
     RecordIndex,
@@ -30,6 +31,12 @@ _MAX_UNION_SHARE = 0.01
 _MIN_REEXPORTED_SHARE = 0.1
 # A file with more of the stored records is cumulative.
 _CUMULATIVE_SHARE = 0.5
+# A file with this share of known records is a re-export, however it was rounded.
+_MIN_RECOGNIZED_SHARE = 0.9
+# Rows that match by a single token, for each other match: under 1 at a distance of 1%, and over 3
+# at 2%.
+_MAX_DISTANT_RATIO = 2
+_MIN_DISTANT_ROW_COUNT = 10
 
 
 def link_patients(index: RecordIndex, patients: Keys, matches: Matches) -> Keys:
@@ -183,6 +190,32 @@ def require_reexport(
             f"{is_refused.sum()} rows, first data row {is_refused.argmax() + 1}, are stored under "
             "another patient ID, of which the file has nothing else: pass --merge-patients if that "
             "ID was corrected, or --keep-patients if two patients share the image",
+        )
+
+
+def require_close_copies(index: RecordIndex, file_identities: Entries, matches: Matches) -> None:
+    """Refuse a file whose rows with another patient ID only resemble their stored records."""
+    patients = file_identities["patient"]
+    is_renamed = (matches.patients != NO_PATIENT) & (patients != NO_PATIENT)
+    is_renamed &= index.find_units(matches.patients) != index.find_units(patients)
+    if not is_renamed.any() or matches.is_known.mean() >= _MIN_RECOGNIZED_SHARE:
+        return
+    rows = np.flatnonzero(is_renamed)
+    renamed, known = file_identities[rows], index.identities
+    entries = known[find_first_indices(renamed["fingerprint"], known["fingerprint"])]
+    token_counts = (renamed["tokens"] == entries["tokens"]).sum(axis=1)
+    is_named = (renamed["record_id"] != NO_RECORD_ID) & np.isin(
+        renamed["record_id"], known["record_id"]
+    )
+    is_distant = ~is_named & (token_counts == 1)
+    distant_rows = rows[is_distant]
+    if len(distant_rows) >= max(_MIN_DISTANT_ROW_COUNT, _MAX_DISTANT_RATIO * (~is_distant).sum()):
+        raise LatticeError(
+            ErrorCode.INVALID_REQUEST,
+            f"{len(distant_rows)} rows, first data row {distant_rows[0] + 1}, only resemble known "
+            "records of other patients. If the file is a re-export with new IDs, export it as "
+            "precisely as the earlier one, or pass --merge-patients. Otherwise pass "
+            "--keep-patients, which skips those rows",
         )
 
 
