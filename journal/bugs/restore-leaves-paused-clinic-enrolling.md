@@ -8,7 +8,7 @@ Test: `test_paused_seller_with_an_unlisted_segment_is_not_awaited_as_enrolling`.
 
 **A task with `label_groups` gave `not_found`** once a restore had lost another task of its lineage, whose purchase it
 needs. The purchased model's outputs were matched through that task. Equal group names now suffice. With other names,
-nothing tells which output is which group, so the error still asks for the lost task.
+nothing told which output is which group, until [the purchase recorded it](lost-task-hides-label-groups.md).
 Test: `test_task_with_label_groups_is_quoted_after_the_purchased_task_is_lost`.
 
 **Cost.** None.

@@ -139,3 +139,22 @@ async def test_task_with_label_groups_is_quoted_after_the_purchased_task_is_lost
 
     assert quote.no_sale_reason == "already_purchased"
     assert quote.free_gain == pytest.approx(delivery.realized_gain, abs=0.11)
+
+
+@run_with_market()
+async def test_renamed_label_groups_are_quoted_after_the_purchased_task_is_lost(market):
+    await add_sellers(market, 1)
+    buyer = market.buyer
+    lost_task, *tasks = [
+        await buyer.create_task(label_groups={name: [0, 1, 2], other_name: ["*"]})
+        for name, other_name in [("a", "b"), ("b", "a"), ("d", "c")]
+    ]
+    delivery, _ = await buyer.purchase_sellers(lost_task, FIRST_ID)
+    await market.nodes[0].store.delete_document(build_task_key(BUYER_ID, lost_task.task_id))
+
+    for task in tasks:
+        quote = await buyer.request_quote(task, FIRST_ID)
+
+        assert quote.no_sale_reason == "already_purchased"
+        assert quote.free_alternative.payment_id == delivery.payment_id
+        assert quote.free_gain == pytest.approx(delivery.realized_gain, abs=0.11)

@@ -76,7 +76,7 @@ class ModelBuilder:
         else:
             refunds = compute_revised_refunds(quote, terms.quote, gain - free_gain)
         result = DeliveryResult(
-            source, round_figure(gain), refunds, round_figure(free_gain), job_id
+            source, round_figure(gain), refunds, round_figure(free_gain), job_id, task.label_groups
         )
         return result, model_file
 

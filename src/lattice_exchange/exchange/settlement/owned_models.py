@@ -126,9 +126,14 @@ class OwnedModels:
         model_file = await self._purchases.get_model_file(payment_id, schema)
         if task.label_groups is None:
             return model_file
-        quote = (await self._purchases.get_purchase(payment_id)).decode_quote()
+        purchase = await self._purchases.get_purchase(payment_id)
+        quote, model_groups = purchase.decode_quote(), None
+        if purchase.result is not None:
+            model_groups = purchase.result.label_groups
         try:
-            model_groups = (await self.tasks.get_task(quote.buyer_id, quote.task_id)).label_groups
+            if model_groups is None:
+                model_task = await self.tasks.get_task(quote.buyer_id, quote.task_id)
+                model_groups = model_task.label_groups
         except LatticeError as error:
             # A restore has lost that task, so only equal names tell which output is which group.
             names = list(map(normalize_label, decode_model(model_file).class_names))

@@ -50,6 +50,7 @@ class DeliveryResult(msgspec.Struct, frozen=True):
     Attributes:
         free_gain: The gain beyond which `realized_gain` earns the price.
         job_id: The training job that the model includes.
+        label_groups: Those of the task, which a restore can lose. Release 0.2.0 stored none.
     """
 
     model_source: ModelSource
@@ -57,6 +58,7 @@ class DeliveryResult(msgspec.Struct, frozen=True):
     refunds: dict[str, int]
     free_gain: float | None = None
     job_id: str | None = None
+    label_groups: dict[str, list[str]] | None = None
 
 
 class Purchase(msgspec.Struct, frozen=True):
