@@ -13,4 +13,4 @@ where node and store share a machine. A purge therefore also ignores a forward s
 **Test.** `test_client_whose_clock_is_ahead_purges_no_current_document`.
 
 **Cost.** One command for each purge. After a real correction or a suspension, expired documents stay for up to six more hours.
-A node that starts with a wrong clock still purges early on SQLite, or if the primary's clock is wrong too.
+A node that starts with a wrong clock still purges early if the primary's clock is wrong too. [SQLite was fixed later](wrong-clock-at-start-purges.md).

@@ -18,7 +18,7 @@ Settling the hold in that case was rejected: the node cannot tell which clock is
 `test_purge_clock_confirms_a_second_step_separately`.
 
 **Cost.** One command and one more transaction when a settlement meets an expired hold. While the clocks disagree, a stalled hold can last
-twice its duration. As for the purge, a node that starts with a wrong clock on SQLite has no second clock to ask.
+twice its duration. As for the purge, a node that starts with a wrong clock on SQLite [had no second clock to ask](wrong-clock-at-start-purges.md).
 
 ## The stepped node kept the sweep
 

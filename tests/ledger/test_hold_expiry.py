@@ -1,5 +1,6 @@
 """The ledger itself refuses to settle an expired hold, and one wrong clock expires none."""
 
+from contextlib import asynccontextmanager
 from types import SimpleNamespace
 
 import pytest
@@ -9,7 +10,7 @@ from lattice_exchange.ledger.service import Ledger
 from lattice_exchange.ledger.types import PaymentLine
 from lattice_exchange.protocol.errors import LatticeError
 from lattice_exchange.store import base, purge_clock
-from lattice_exchange.store.config import SqliteConfig
+from lattice_exchange.store.config import SqliteConfig, open_store
 from tests.ledger.test_service import hold_payment
 
 pytestmark = pytest.mark.anyio
@@ -80,3 +81,59 @@ async def test_hold_expires_after_its_duration_while_the_clocks_disagree(store, 
     clock.monotonic = lambda: 600.0
 
     assert [item.payment_id for item in await ledger.void_expired_payments()] == [held.payment_id]
+
+
+@pytest.fixture
+def start_node(store_config, clock, monkeypatch):
+    """Open the store as a new process does at the given times, and purge once."""
+
+    @asynccontextmanager
+    async def run_node(wall_time, monotonic_time):
+        clock.monotonic = lambda: monotonic_time
+        clock.time = lambda: wall_time + clock.monotonic() - monotonic_time
+        monkeypatch.setattr(base, "_PURGE_CLOCK", purge_clock.PurgeClock())
+        store = await open_store(store_config)
+        try:
+            await store.purge_expired(await store.read_purge_time())
+            yield store, Ledger(store, clock.time)
+        finally:
+            await store.close()
+
+    return run_node
+
+
+@pytest.mark.parametrize("monotonic_time", [5_030.0, 20.0], ids=["restart", "reboot"])
+async def test_node_that_starts_with_a_wrong_clock_expires_nothing(start_node, monotonic_time):
+    async with start_node(1e9, 5_000.0) as (store, ledger):
+        held = await hold_for_ten_minutes(ledger)
+        await store.put_document("quote", b"", expires_at=1e9 + 3600)
+
+    for wrong_time in (2e9, 2e9, 0.0, 2e9):
+        async with start_node(wrong_time, monotonic_time) as (store, ledger):
+            assert await store.get_document("quote") is not None
+            assert await ledger.void_expired_payments() == []
+
+    async with start_node(1e9 + 60, monotonic_time + 30) as (_, ledger):
+        assert (await ledger.settle_payment(held.payment_id, ["c"])).status == "settled"
+
+
+async def test_node_that_was_stopped_expires_at_its_start(start_node):
+    async with start_node(1e9, 5_000.0) as (store, ledger):
+        await hold_for_ten_minutes(ledger)
+        await store.put_document("quote", b"", expires_at=1e9 + 3600)
+
+    async with start_node(1e9 + 4_000, 9_000.0) as (store, ledger):
+        assert await store.get_document("quote") is None
+        assert len(await ledger.void_expired_payments()) == 1
+
+
+async def test_machine_that_was_off_expires_after_a_bounded_delay(start_node, clock):
+    async with start_node(1e9, 5_000.0) as (store, ledger):
+        await hold_for_ten_minutes(ledger)
+        await store.put_document("quote", b"", expires_at=1e9 + 86_400)
+
+    async with start_node(1e9 + 7 * 86_400, 20.0) as (store, ledger):
+        clock.monotonic = lambda: 600.0
+        assert len(await ledger.void_expired_payments()) == 1
+        clock.monotonic = lambda: 20.0 + 6 * 3600
+        assert await store.purge_expired(await store.read_purge_time()) == 1

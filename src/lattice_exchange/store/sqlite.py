@@ -30,6 +30,7 @@ from lattice_exchange.store.base import (
     compute_key_range,
 )
 from lattice_exchange.store.batching import Batcher, CoalescedLookup
+from lattice_exchange.store.purge_clock import ClockReading, PurgeClock
 
 T = TypeVar("T")
 
@@ -116,6 +117,7 @@ class SqliteStore(Store):
         self._writer = _ConnectionThread(path, timeout_seconds, ErrorCode.OUTCOME_UNKNOWN)
         self._batcher = Batcher(self._commit_batches, max_batch_size=256)
         self._last_key_reads = CoalescedLookup(super().find_last_key)
+        self._purge_clock = PurgeClock()
 
     @classmethod
     async def open(cls, path: str | Path, timeout_seconds: float = 10.0) -> Self:
@@ -125,6 +127,7 @@ class SqliteStore(Store):
         try:
             await store._writer.run_operation(_configure_connection)
             await store._writer.run_exclusively(_create_schema)
+            store._purge_clock = PurgeClock(await store._writer.run_operation(_select_reading))
         except BaseException:
             await store.close()
             raise
@@ -193,7 +196,15 @@ class SqliteStore(Store):
         total_count = 0
         while deleted_count := await self._writer.run_exclusively(delete_batch):
             total_count += deleted_count
+        reading = self._purge_clock.create_reading()
+        await self._writer.run_exclusively(
+            lambda connection: connection.execute("REPLACE INTO clock VALUES (1, ?, ?)", reading)
+        )
         return total_count
+
+    async def read_purge_time(self) -> float:
+        # There is no server to ask, so the store's clock continues from that of the latest purge.
+        return min(await super().read_purge_time(), self._purge_clock.read_time())
 
     async def run_transaction(self, program: TransactionProgram) -> None:
         await self._writer.run_exclusively(lambda connection: _run_program(connection, program))
@@ -297,6 +308,15 @@ def _create_schema(connection: sqlite3.Connection) -> None:
     connection.execute(
         "CREATE TABLE IF NOT EXISTS events (position INTEGER PRIMARY KEY, batch BLOB NOT NULL)"
     )
+    connection.execute(
+        "CREATE TABLE IF NOT EXISTS clock "
+        "(id INTEGER PRIMARY KEY, wall_time REAL NOT NULL, monotonic_time REAL NOT NULL)"
+    )
+
+
+def _select_reading(connection: sqlite3.Connection) -> ClockReading | None:
+    rows = connection.execute("SELECT wall_time, monotonic_time FROM clock").fetchall()
+    return ClockReading(*rows[0]) if rows else None
 
 
 def _encode_row(put: Put, revision: str) -> tuple[str, bytes, str, float | None]:
