@@ -162,6 +162,7 @@ class ScriptedGateway:
         self.authority = CertificateAuthority.load_or_create(directory / "authority")
         self._files = self.authority.issue_files(directory / "gateway", "exchange", "e0")
         self.frames, self.manifests, self.errors, self.policy_requests = [], [], [], []
+        self.delisted_id = self.offered_receipt = None
         self.channel = self.heartbeat = self.checkpoint = self.commitment_id = None
         self.versions, self.segments = {}, ()
         self.stores_checkpoints, self.is_locked = True, False
@@ -236,7 +237,7 @@ class ScriptedGateway:
         self.sketch = verify_enrollment(manifest, seed, reply.answer, random_bytes=os.urandom)
         segment_id = self.sketch.commitment_id
         self.versions[segment_id] = build_enrolled_version(manifest, segment_id)
-        return messages.EnrollmentVerdict(manifest_hash, segment_id)
+        return messages.EnrollmentVerdict(manifest_hash, segment_id, b"receipt")
 
     def enroll_node(self, sequence_number=1):
         """Verify a manifest and wait until the node lists it. Return the ID to train on."""
@@ -318,6 +319,7 @@ class ScriptedGateway:
                     segments=self.segments,
                     checkpoint=self.checkpoint,
                     heartbeat_interval_seconds=0.1,
+                    delisted_id=self.delisted_id,
                 )
             case messages.Checkpoint():
                 if not self.stores_checkpoints:
@@ -341,6 +343,7 @@ class ScriptedGateway:
             case messages.ManifestOffer() if self.is_rate_limited:
                 raise RefusedError(messages.RefusalCode.RATE_LIMITED, 3_600)
             case messages.ManifestOffer():
+                self.offered_receipt = message.receipt
                 self.manifests.append(message.manifest)
             case messages.SegmentUpdate() if self.rejects_updates:
                 raise RefusedError(messages.RefusalCode.INVALID_REQUEST)

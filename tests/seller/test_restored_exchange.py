@@ -1,4 +1,4 @@
-"""What a paused node lists after the exchange has lost its latest segment."""
+"""What a node sends and lists after the exchange has lost its latest segment."""
 
 import pytest
 
@@ -84,3 +84,16 @@ def test_paused_node_lists_an_erasure_while_a_later_segment_is_lost(
 
         assert gateway.segments == list_offered_references(clinic.state)[:1] != restored_state[1]
         assert (status.commitment_id, status.has_pending_request) == (gateway.commitment_id, True)
+
+
+def test_node_offers_a_lost_segment_with_its_receipt(node, gateway, commitment_id, monkeypatch):
+    assert gateway.offered_receipt == b""
+    node.kill()
+    gateway.commitment_id, gateway.segments, gateway.versions = None, (), RestoredVersions()
+    gateway.delisted_id, offered_count = "", len(gateway.manifests)
+    refuse_unknown_versions(gateway, monkeypatch)
+
+    node.start()
+
+    gateway.wait_for_heartbeat(lambda _: len(gateway.manifests) > offered_count)
+    assert gateway.offered_receipt == b"receipt"

@@ -248,15 +248,22 @@ class ApplyPolicy(Message, frozen=True):
     heartbeat: Heartbeat
 
 
-class ManifestOffer(Message, frozen=True):
+EnrollmentReceipt = Annotated[bytes, Meta(max_length=64)]
+
+
+class ManifestOffer(Message, frozen=True, omit_defaults=True):
     """Start or resume the enrollment of a segment. Reply: `Acknowledgement`.
 
     The gateway then sends `EnrollmentChallenge` and `EnrollmentVerdict`, or only the verdict if
     it has one. The seller repeats the offer on each connection until it has the verdict. An offer
     with a higher sequence number supersedes an unanswered one.
+
+    Attributes:
+        receipt: That of the manifest's earlier verdict, if a restored exchange has lost it.
     """
 
     manifest: bytes
+    receipt: EnrollmentReceipt = b""
 
 
 class SegmentUpdate(Message, frozen=True):
@@ -350,11 +357,16 @@ class EnrollmentAnswer(Message, frozen=True):
     answer: bytes
 
 
-class EnrollmentVerdict(Message, frozen=True):
-    """The ID that may now be published, or None after a rejection. Reply: `Acknowledgement`."""
+class EnrollmentVerdict(Message, frozen=True, omit_defaults=True):
+    """The ID that may now be published, or None after a rejection. Reply: `Acknowledgement`.
+
+    Attributes:
+        receipt: Proves the segment's enrollment rank. A node of release 0.2.0 gets none.
+    """
 
     manifest_hash: Identifier
     segment_id: Identifier | None
+    receipt: EnrollmentReceipt = b""
 
 
 class PossessionChallenge(Message, frozen=True):

@@ -4,14 +4,17 @@ import asyncio
 
 import msgspec
 
+from lattice_exchange.exchange.enrollment.receipts import create_receipt, find_sequence
 from lattice_exchange.exchange.market.evidence import (
     LOG_PREFIX,
     CommitmentEntry,
     EvidenceStore,
     SketchEntry,
 )
+from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.seller_messages import SegmentReference
 from lattice_exchange.store.sqlite import SqliteStore
+from tests.exchange.market.harness import run_with_market, wait_until
 
 # In the order of enrollment.
 ROW_COUNTS = {"small": 300, "erased": 2_000, "original": 2_000, "copy": 2_000, "append": 3_000}
@@ -45,3 +48,35 @@ def test_older_segments_of_a_copier_do_not_precede_the_original(tmp_path):
         return [evidence.compute_enrollment_sequence(x.commitment_id) for x in commitments]
 
     assert asyncio.run(compute_sequences()) == [2, 3, 3]
+
+
+async def offer_manifest(seller, manifest, receipt=b""):
+    await seller.send_request(messages.Hello(session_number=1), messages.Welcome)
+    await seller.send_request(messages.ManifestOffer(manifest, receipt))
+    (verdict,) = await wait_until(lambda: seller.list_requests(messages.EnrollmentVerdict))
+    return verdict
+
+
+@run_with_market()
+async def test_receipt_from_before_a_restore_keeps_its_rank(market):
+    node, verdicts = market.nodes[0], []
+    sellers = [await market.add_seller() for _ in range(3)]
+    manifests = [seller.commit_table() for seller in sellers]
+    receipt = create_receipt(node.signer, messages.hash_manifest(manifests[1]), 7)
+
+    # The last seller presents the receipt of the second.
+    for arguments in zip(sellers, manifests, (b"", receipt, receipt), strict=True):
+        verdicts.append(await offer_manifest(*arguments))
+
+    sequences = [node.evidence.compute_enrollment_sequence(x.segment_id) for x in verdicts]
+    assert 7 == sequences[1] < sequences[0] < sequences[2]
+    assert [find_sequence(node.signer, x.manifest_hash, x.receipt) for x in verdicts] == sequences
+
+
+@run_with_market()
+async def test_node_of_the_previous_release_gets_no_unknown_field(market):
+    seller = await market.add_listed_seller()
+
+    (verdict,) = seller.list_requests(messages.EnrollmentVerdict)
+
+    assert "receipt" not in msgspec.to_builtins(verdict)

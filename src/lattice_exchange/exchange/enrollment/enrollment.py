@@ -21,6 +21,7 @@ from lattice_exchange.audit.manifest import check_manifest_scope, decode_manifes
 from lattice_exchange.audit.sketch import Sketch
 from lattice_exchange.exchange.audits import reports
 from lattice_exchange.exchange.background import Clock
+from lattice_exchange.exchange.enrollment.receipts import create_receipt, find_sequence
 from lattice_exchange.exchange.gateway.session import (
     SellerSession,
     SellerUnresponsiveError,
@@ -85,11 +86,13 @@ class EnrollmentService:
     signer: DocumentSigner
     clock: Clock = time.time
 
-    async def accept_offer(self, session: SellerSession, manifest: bytes, schema_hash: str) -> None:
-        """Record `manifest` with its seed, and finish its enrollment in the background."""
-        enrollment = await self._record_manifest(session.seller_id, manifest, schema_hash)
+    async def accept_offer(
+        self, session: SellerSession, offer: messages.ManifestOffer, schema_hash: str
+    ) -> None:
+        """Record the manifest with its seed, and finish its enrollment in the background."""
+        enrollment = await self._record_manifest(session.seller_id, offer.manifest, schema_hash)
         session.tasks.start_task(
-            enrollment.manifest_hash, self._finish_enrollment, session, manifest, enrollment
+            enrollment.manifest_hash, self._finish_enrollment, session, offer, enrollment
         )
 
     async def _record_manifest(
@@ -152,7 +155,7 @@ class EnrollmentService:
         return msgspec.structs.replace(draft, sequence_number=manifest.header.sequence_number)
 
     async def _finish_enrollment(
-        self, session: SellerSession, manifest: bytes, enrollment: Enrollment
+        self, session: SellerSession, offer: messages.ManifestOffer, enrollment: Enrollment
     ) -> None:
         """Audit and send the verdict, retrying for as long as the seller is connected."""
         key = _build_key(session.seller_id)
@@ -167,7 +170,7 @@ class EnrollmentService:
                 if stored.status != "pending":
                     await self._announce_verdict(session, stored)
                     return
-                audited = await self._audit_manifest(session, manifest, stored)
+                audited = await self._audit_manifest(session, offer, stored)
                 await self.store.write_documents(
                     [Put(key, msgspec.msgpack.encode(audited)), *_build_report_puts(audited)],
                     expected_revisions={key: document.revision},
@@ -178,7 +181,7 @@ class EnrollmentService:
                 return  # The seller disagrees with the verdict, which stands.
 
     async def _audit_manifest(
-        self, session: SellerSession, manifest: bytes, enrollment: Enrollment
+        self, session: SellerSession, offer: messages.ManifestOffer, enrollment: Enrollment
     ) -> Enrollment:
         challenge = messages.EnrollmentChallenge(enrollment.manifest_hash, enrollment.seed)
         timeout_seconds = self.config.enrollment_timeout_seconds
@@ -187,7 +190,7 @@ class EnrollmentService:
                 session.channel, challenge, messages.EnrollmentAnswer, timeout_seconds
             )
             sketch = await self.workers.run_job(
-                _verify_answer, manifest, enrollment.seed, reply.answer
+                _verify_answer, offer.manifest, enrollment.seed, reply.answer
             )
         except RefusedError as error:
             # `CONFLICT`: the seller has answered a random seed of release 0.2.0, which is lost.
@@ -198,13 +201,19 @@ class EnrollmentService:
             if error.code not in INVALID_PROOF_CODES:
                 raise
             return _mark_failed(enrollment, error.message)
-        await self.evidence.record_segment(manifest, sketch)
+        sequence = find_sequence(self.signer, enrollment.manifest_hash, offer.receipt)
+        await self.evidence.record_segment(offer.manifest, sketch, sequence)
         return msgspec.structs.replace(
             enrollment, status="passed", commitment_id=sketch.commitment_id
         )
 
     async def _announce_verdict(self, session: SellerSession, enrollment: Enrollment) -> None:
-        verdict = messages.EnrollmentVerdict(enrollment.manifest_hash, enrollment.commitment_id)
+        manifest_hash, segment_id, receipt = enrollment.manifest_hash, enrollment.commitment_id, b""
+        if segment_id is not None and session.session_number:  # Release 0.2.0 sends no number.
+            await self.evidence.refresh_index()
+            sequence = self.evidence.compute_enrollment_sequence(segment_id)
+            receipt = create_receipt(self.signer, manifest_hash, sequence)
+        verdict = messages.EnrollmentVerdict(manifest_hash, segment_id, receipt)
         await send_request(
             session.channel, verdict, messages.Acknowledgement, _VERDICT_TIMEOUT_SECONDS
         )

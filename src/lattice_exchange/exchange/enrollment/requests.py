@@ -65,7 +65,7 @@ class SellerRequestHandler:
                 await self.void_declined_payments(seller_id)
             case messages.ManifestOffer():
                 schema_hash = await self._wait_for_schema_hash()
-                await self.enrollments.accept_offer(session, request.manifest, schema_hash)
+                await self.enrollments.accept_offer(session, request, schema_hash)
             case messages.SegmentUpdate():
                 await self.listings.accept_update(seller_id, request.update)
             case messages.PublishListing():

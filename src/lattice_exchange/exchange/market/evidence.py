@@ -8,6 +8,7 @@ and has made no large erasure from them since.
 
 import asyncio
 import hashlib
+import time
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 from itertools import dropwhile
@@ -43,11 +44,17 @@ _BACKOFF_SECONDS = (0.02, 1.0)
 
 
 class SketchEntry(msgspec.Struct, frozen=True, tag="sketch"):
-    """A segment that passed its enrollment audit: its segment ID and its credited size."""
+    """A segment that passed its enrollment audit: its segment ID and its credited size.
+
+    Attributes:
+        sequence: Its enrollment rank: the time in microseconds, but above every earlier rank. That
+            still orders it after a restore. Release 0.2.0 stored none, and used the log's order.
+    """
 
     commitment_id: str
     row_count: int
     format_version: int = 1
+    sequence: int | None = None
 
 
 class PilotEntry(msgspec.Struct, frozen=True, tag="pilot"):
@@ -156,6 +163,7 @@ class EvidenceStore:
         self.piloted_segment_ids: list[str] = []
         self._commitments: dict[str, CommitmentEntry] = {}
         self._segment_sequences: dict[str, int] = {}
+        self._next_sequence = 0
         self._pilots: dict[str, PilotEntry] = {}
         # By kind and first segment ID: (pilot ID, table ID).
         self._table_pilots: defaultdict[tuple[str, str], list[tuple[str, str]]] = defaultdict(list)
@@ -321,7 +329,7 @@ class EvidenceStore:
             tuple(sketches),
             commitment.row_count,
             dict(commitment.erased_counts),
-            tuple(sequences.get(key, len(sequences)) for key in commitment.credited_segment_ids),
+            tuple(sequences.get(x, self._next_sequence) for x in commitment.credited_segment_ids),
         )
 
     async def get_segment_sketch(self, segment_id: str) -> Sketch:
@@ -355,12 +363,19 @@ class EvidenceStore:
             documents |= await self._store.get_many(missing_keys)
         return [documents[key].decode(PilotResult) for key in keys]
 
-    async def record_segment(self, manifest: bytes, sketch: Sketch) -> None:
-        """Store a segment's manifest and audited sketch."""
+    async def record_segment(
+        self, manifest: bytes, sketch: Sketch, sequence: int | None = None
+    ) -> None:
+        """Store a segment's manifest and audited sketch, with its earlier rank if it had one."""
         for kind, data in (("manifest", manifest), ("sketch", msgspec.msgpack.encode(sketch))):
             await put_blob(self._store, _build_blob_key(kind, sketch.commitment_id), data)
-        entry = SketchEntry(sketch.commitment_id, sketch.header.credited_row_count)
-        await self._appends.submit_request(entry)
+        if sequence is None:
+            await self.refresh_index()
+            sequence = max(time.time_ns() // 1_000, self._next_sequence)
+        row_count = sketch.header.credited_row_count
+        await self._appends.submit_request(
+            SketchEntry(sketch.commitment_id, row_count, sequence=sequence)
+        )
 
     async def record_version(self, version: SegmentVersion) -> None:
         """Store a version whose erasure proof has been verified."""
@@ -471,7 +486,9 @@ class EvidenceStore:
     def _index_entry(self, entry: _Entry) -> None:
         match entry:
             case SketchEntry(commitment_id=segment_id):
-                self._segment_sequences.setdefault(segment_id, len(self._segment_sequences))
+                sequence = self._next_sequence if entry.sequence is None else entry.sequence
+                sequence = self._segment_sequences.setdefault(segment_id, sequence)
+                self._next_sequence = max(self._next_sequence, sequence + 1)
                 segments = (SegmentReference(segment_id, segment_id),)
                 self._commitments[segment_id] = CommitmentEntry(
                     segment_id, segments, entry.row_count

@@ -107,7 +107,7 @@ class Enroller:
             if verdict.segment_id is None:
                 self._reject_segment(segment, "the exchange rejected the enrollment")
             elif verdict.segment_id == segment.segment_id:
-                segment.state = "verified"
+                segment.state, segment.receipt = "verified", verdict.receipt
                 self._state.put_document(segment, segment.sequence_number)
                 with self._state.edit_listing() as listing:
                     listing.is_confirmed = not listing.is_offered

@@ -70,7 +70,7 @@ class SegmentRetransmitter:
         verdict = self._verdicts[segment.manifest_hash] = asyncio.Future[EnrollmentVerdict]()
         try:
             await channel.send_request(
-                ManifestOffer(files.manifest.read_bytes()),
+                ManifestOffer(files.manifest.read_bytes(), segment.receipt),
                 Acknowledgement,
                 timeout_seconds=UPDATE_TIMEOUT_SECONDS,
             )

@@ -138,6 +138,7 @@ class Segment(msgspec.Struct):
         ending_cause: Why an update ended the segment.
         covered_batch_ids: With `unit_counts`, the batches whose records its sketch may include.
         answer_state: How far the stored answer has got. Only a `sent` one outlives an erasure.
+        receipt: That of the `EnrollmentVerdict`. Release 0.2.0 stored none.
     """
 
     sequence_number: int
@@ -157,6 +158,7 @@ class Segment(msgspec.Struct):
     ending_cause: str | None = None
     covered_batch_ids: tuple[int, ...] = ()
     answer_state: Literal["stored", "paid", "sent"] = "sent"
+    receipt: bytes = b""
 
     @property
     def reference(self) -> SegmentReference | None:
