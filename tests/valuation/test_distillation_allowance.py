@@ -1,41 +1,58 @@
-"""Whether `deliverable_gain` allows for a narrow student's loss on the validation rows."""
+"""Whether a narrow MLP is delivered with its `deliverable_gain`."""
 
 import numpy as np
 import pytest
 
-from lattice_exchange.protocol.specs import ModelSpec
+from lattice_exchange.models.network import apply_layers
+from lattice_exchange.protocol.specs import ModelSpec, OperatingPoint
 from lattice_exchange.simulation import sites
 from lattice_exchange.simulation.families import FAMILIES
 from lattice_exchange.valuation.estimation.delivery import build_delivered_model
 from lattice_exchange.valuation.types import TaskData
 from testing.in_process_market import InProcessMarket
 
-TASK_COUNT = 6
+HIDDEN_UNITS = 16
 
 
-def measure_mean_shortfall(metric, seed=0):
-    """Return the mean quoted less realized gain of 16 hidden units, in points."""
-    rng, model = np.random.default_rng(seed), ModelSpec("mlp", hidden_units=16)
-    family = FAMILIES["dermatology"](rng)
-    site = sites.draw_reference_site(family, rng)
+@pytest.fixture(scope="module")
+def site_and_market():
+    rng = np.random.default_rng(0)
+    site = sites.draw_reference_site(FAMILIES["dermatology"](rng), rng)
     market = InProcessMarket(site.sample_rows(2_000, rng))
-    market.add_sellers(seller=site.sample_rows(60_000, rng))
-    shortfalls = []
-    for _ in range(TASK_COUNT):
-        train, validation = site.sample_rows(500, rng), site.sample_rows(3_000, rng)
-        data = TaskData(*train, *validation, model, metric)
-        fusion = market.create_valuator(data).session.fusion
-        fused = fusion.fuse_sellers(market.snapshot.profiles.values())
-        delivered = build_delivered_model(market.context, data, fusion, fused)
-        shortfalls.append(fused.gain - delivered.gain)
-    return np.mean(shortfalls)
+    return site, market.add_sellers(seller=site.sample_rows(60_000, rng))
 
 
-def test_narrow_student_reaches_the_deliverable_balanced_accuracy():
-    # It is about -1, and over 5 with the allowance of other metrics.
-    assert -5 < measure_mean_shortfall("balanced_accuracy") < 2
+def deliver_models(site, market, metric, *quoted_gains):
+    """Return the quote of a task, and the model for each of `quoted_gains`."""
+    rng, model = np.random.default_rng(1), ModelSpec("mlp", HIDDEN_UNITS)
+    train, validation = site.sample_rows(500, rng), site.sample_rows(3_000, rng)
+    point = OperatingPoint(0, 0.95) if metric == "sensitivity" else None
+    data = TaskData(*train, *validation, model, metric, operating_point=point)
+    valuator = market.create_valuator(data)
+    fusion = valuator.session.fusion
+    fused = fusion.fuse_sellers(market.snapshot.profiles.values())
+    models = [build_delivered_model(market.context, data, fusion, fused, x) for x in quoted_gains]
+    return market.request_quote(valuator), *models
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the allowance is too small")
-def test_narrow_student_reaches_the_deliverable_accuracy():
-    assert measure_mean_shortfall("accuracy") < 1
+@pytest.mark.parametrize("metric", ["accuracy", "balanced_accuracy", "auroc", "sensitivity"])
+def test_narrow_student_reaches_the_deliverable_gain(site_and_market, metric):
+    quote, model = deliver_models(*site_and_market, metric, None)
+
+    assert quote.lines
+    assert model.gain >= quote.deliverable_gain - 0.1
+    assert len(model.layers[0][1]) <= 4 * HIDDEN_UNITS
+
+
+def test_student_is_widened_only_for_a_shortfall_and_is_then_better_on_new_rows(site_and_market):
+    site, market = site_and_market
+    features, labels = site.sample_rows(20_000, np.random.default_rng(2))
+
+    _, first, widened = deliver_models(site, market, "balanced_accuracy", 0.0, None)
+
+    first_accuracy, widened_accuracy = (
+        np.mean(apply_layers(model.layers, features).argmax(axis=0) == labels)
+        for model in (first, widened)
+    )
+    assert len(first.layers[0][1]) == HIDDEN_UNITS < len(widened.layers[0][1])
+    assert widened_accuracy > first_accuracy + 0.01

@@ -162,8 +162,10 @@ def test_the_hidden_layer_stops_growing_with_the_mix(profiles):
 
 
 def deliver_model(model, profile):
+    """An MLP is the first student, because each one reaches `quoted_gain`."""
     task_fusion, data = get_task_fusion(model), TaskData(*TRAIN, *VALIDATION, model)
-    return build_delivered_model(CONTEXT, data, task_fusion, task_fusion.fuse_sellers([profile]))
+    fused = task_fusion.fuse_sellers([profile])
+    return build_delivered_model(CONTEXT, data, task_fusion, fused, quoted_gain=-100)
 
 
 def get_input_weights(pilot):

@@ -105,33 +105,35 @@ def bimodal_market():
     return build_market([draw_bimodal_rows(60_000, 100)])
 
 
-def measure_distillation_loss(market, hidden_units, seed):
-    """Return the student's loss on new rows and its allowance, if 10 classes have 0.2% each."""
-    classes, test = [*range(CLASS_COUNT), *[0, 1] * 250], draw_bimodal_rows(30_000, 3)
+def fuse_for_rare_classes(market, seed):
+    """Return the arguments of `build_delivered_model` for a task with 10 classes of 0.2%."""
+    classes = [*range(CLASS_COUNT), *[0, 1] * 250]
     train = draw_bimodal_rows(512, seed + 10, classes)
-    model = ModelSpec("mlp", hidden_units=hidden_units)
+    model = ModelSpec("mlp", hidden_units=16)
     data = TaskData(*train, *draw_bimodal_rows(1_024, seed, classes), model, "balanced_accuracy")
     fusion = Valuator(prepare_task(CONTEXT, data)).session.fusion
-    fused = fusion.fuse_sellers(market.profiles.values())
-    teacher = build_fused_layers(CONTEXT.transform, fusion, fused)
-    student = build_delivered_model(CONTEXT, data, fusion, fused).layers
-    loss = compute_accuracy(teacher, test) - compute_accuracy(student, test)
-    return loss, fused.distillation_loss
+    return CONTEXT, data, fusion, fusion.fuse_sellers(market.profiles.values())
+
+
+def measure_distillation_loss(market, seed):
+    """Return the loss on new rows of the first student, which has the task's width."""
+    arguments, test = fuse_for_rare_classes(market, seed), draw_bimodal_rows(30_000, 3)
+    teacher = build_fused_layers(CONTEXT.transform, *arguments[2:])
+    student = build_delivered_model(*arguments, quoted_gain=-100).layers
+    return compute_accuracy(teacher, test) - compute_accuracy(student, test)
 
 
 def test_narrow_student_learns_very_rare_classes(bimodal_market):
-    losses = [measure_distillation_loss(bimodal_market, 16, seed)[0] for seed in range(10, 18)]
+    losses = [measure_distillation_loss(bimodal_market, seed) for seed in range(10, 18)]
 
     # The mean is 13 points, and 19 if the classes are sampled at their frequencies.
     assert np.mean(losses) < 16
 
 
-# The student's loss may differ between processors.
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="the allowance is too noisy")
-def test_distillation_allowance_covers_the_loss_with_very_rare_classes(bimodal_market):
-    loss, allowance = measure_distillation_loss(bimodal_market, 16, seed=50)
+def test_student_reaches_the_deliverable_gain_with_very_rare_classes(bimodal_market):
+    *arguments, fused = fuse_for_rare_classes(bimodal_market, seed=50)
 
-    assert loss <= allowance + 0.2
+    assert build_delivered_model(*arguments, fused).gain >= fused.gain - 0.1
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="the screening estimate sets the cap")

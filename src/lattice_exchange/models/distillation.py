@@ -25,8 +25,8 @@ _BLOCK_ROW_COUNT, _MAX_BLOCK_COUNT = 4_096, 24
 _MAX_SYNTHETIC_VALUE_COUNT = 2**26
 # A synthetic row is a multiple of one real row, plus one of the difference of two others.
 _ROW_FACTOR, _DIFFERENCE_FACTOR = 0.8, 0.45
-# The rows of each batch that are drawn from `scored_features` alone.
-_SCORED_BATCH_SIZE = 24
+# The rows of each batch that are drawn from `scored_features` alone, by `oversamples_scored_rows`.
+_SCORED_BATCH_SIZES = {False: 24, True: 128}
 # Added to each class's row count, as a share of the mean count, so that no few rows dominate.
 _CLASS_COUNT_SMOOTHING = 0.02
 
@@ -39,6 +39,7 @@ def distill_network(
     rng: np.random.Generator,
     *,
     is_balanced: bool = False,
+    oversamples_scored_rows: bool = False,
 ) -> tuple[Layer, Layer]:
     """Train an MLP on the probabilities of `teacher`. It gets none of the teacher's weights.
 
@@ -46,6 +47,7 @@ def distill_network(
         scored_features: The rows on which the two should agree most closely.
         other_features: Tables of further real rows.
         is_balanced: Sample each class that `teacher` predicts equally often.
+        oversamples_scored_rows: Draw half of each batch from `scored_features`.
     """
     tables = [
         features[:: -(-len(features) // _MAX_REAL_ROW_COUNT)]
@@ -68,9 +70,10 @@ def distill_network(
     blocks = np.array_split(inputs, len(inputs) // _BLOCK_ROW_COUNT)
     targets = np.hstack([compute_softmax(apply_layers(standardized_teacher, x)) for x in blocks])
     batches = rng.integers(len(inputs), size=(_STEP_COUNT, BATCH_SIZE))
-    batches[:, :_SCORED_BATCH_SIZE] %= len(tables[0])
+    scored_batch_size = _SCORED_BATCH_SIZES[oversamples_scored_rows]
+    batches[:, :scored_batch_size] %= len(tables[0])
     if is_balanced:
-        other_batches = batches[:, _SCORED_BATCH_SIZE:]
+        other_batches = batches[:, scored_batch_size:]
         other_batches[:] = _draw_balanced_indices(targets, other_batches.shape, rng)
     architecture = Architecture(len(center), hidden_units, len(targets))
     rate_factor = min(max(_MAX_FULL_RATE_HIDDEN_UNITS / hidden_units, _MIN_RATE_FACTOR), 1)

@@ -139,9 +139,9 @@ class ScriptedBuyer:
         builder.build_model = functools.partial(self._build_model, builder.build_model)
         self._node.deliveries._build_queue.slot_count = 64
 
-        def record_sources(context, data, task_fusion, fusion):
+        def record_sources(context, data, task_fusion, fusion, quoted_gain=None):
             self._sources += fusion.sources
-            return build_model(context, data, task_fusion, fusion)
+            return build_model(context, data, task_fusion, fusion, quoted_gain)
 
         monkeypatch.setattr(model_selection, "build_delivered_model", record_sources)
 

@@ -57,7 +57,8 @@ def select_model(
     source: ModelSource = "training_job" if job_id else "surrogate"
     request = decode_record(encoded_request, TaskRequest)
     data = decode_task(request, schema.input_width, schema.class_names)[0]
-    model = build_delivered_model(context, data, fusion, best)
+    quoted_gain = max(fusion.fuse_sellers(mix.values()).gain for mix in mixes)
+    model = build_delivered_model(context, data, fusion, best, quoted_gain)
     ensemble = fusion.fuse_sources([])
     # No quote sells a margin this small, and even a harmful seller can add it by chance.
     if round(model.gain - max(ensemble.gain, task.free_gain), 3) <= GAIN_TOLERANCE_POINTS:

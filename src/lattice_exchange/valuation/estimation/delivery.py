@@ -6,11 +6,18 @@ import numpy as np
 
 from lattice_exchange.models.distillation import distill_network
 from lattice_exchange.models.network import Layer, apply_layers
+from lattice_exchange.protocol.specs import MAX_HIDDEN_UNITS
 from lattice_exchange.valuation.estimation.free_ensemble import compute_gain
 from lattice_exchange.valuation.estimation.fused_layers import build_fused_layers
 from lattice_exchange.valuation.estimation.task_fusion import Fusion, TaskFusion
 from lattice_exchange.valuation.statistics.context import MarketContext
 from lattice_exchange.valuation.types import TaskData
+
+# In points. It is the rounding of a quote's figures.
+_MAX_SHORTFALL = 0.05
+# Small steps, because the sellers are not paid for any gain beyond the quoted one.
+_WIDTH_FACTORS = (1, 1.25, 1.5, 2, 4, 8)
+_MIN_AMPLE_UNITS_PER_CLASS = 8
 
 
 class DeliveredModel(NamedTuple):
@@ -21,27 +28,51 @@ class DeliveredModel(NamedTuple):
 
 
 def build_delivered_model(
-    context: MarketContext, data: TaskData, task_fusion: TaskFusion, fusion: Fusion
+    context: MarketContext,
+    data: TaskData,
+    task_fusion: TaskFusion,
+    fusion: Fusion,
+    quoted_gain: float | None = None,
 ) -> DeliveredModel:
     """Return a model that contains no seller's pilot. The result is deterministic.
 
-    A fused MLP has each pilot's hidden layer, so the buyer gets a student of the task's width. A
-    fused linear model is one sum, with weights that the buyer does not know.
+    A fused MLP has each pilot's hidden layer, so the buyer gets a student. It has the task's width,
+    unless only a wider one reaches `quoted_gain`. A fused linear model is one sum, with weights
+    that the buyer does not know.
 
     Args:
         data: The rows from which `task_fusion.task` was prepared.
+        quoted_gain: By default `fusion.gain`.
     """
     layers = build_fused_layers(context.transform, task_fusion, fusion)
     if data.model.kind != "mlp" or not fusion.sources:
         return DeliveredModel(fusion.gain, layers)
     validation = data.validation_features[np.argsort(data.validation_labels, kind="stable")]
-    student = distill_network(
-        layers,
-        data.model.hidden_units,
-        validation,
-        [data.train_features, context.reference_features],
-        np.random.default_rng(0),
-        is_balanced=data.metric == "balanced_accuracy",
-    )
-    logits = apply_layers(student, validation).astype(np.float32)
-    return DeliveredModel(compute_gain(task_fusion.task, logits), student)
+    min_gain = (fusion.gain if quoted_gain is None else quoted_gain) - _MAX_SHORTFALL
+    rng, models = np.random.default_rng(0), []
+    for hidden_units, is_oversampled in _list_attempts(data.model.hidden_units, len(fusion.logits)):
+        student = distill_network(
+            layers,
+            hidden_units,
+            validation,
+            [data.train_features, context.reference_features],
+            rng,
+            is_balanced=data.metric == "balanced_accuracy",
+            oversamples_scored_rows=is_oversampled,
+        )
+        logits = apply_layers(student, validation).astype(np.float32)
+        models.append(DeliveredModel(compute_gain(task_fusion.task, logits), student))
+        if models[-1].gain >= min_gain:
+            break
+    return max(models, key=lambda model: model.gain)
+
+
+def _list_attempts(hidden_units: int, class_count: int) -> list[tuple[int, bool]]:
+    """Return each student's width, and whether it oversamples the validation rows.
+
+    Oversampling removes a chance shortfall. For a student that lacks capacity, it would only hide
+    one that new rows still show.
+    """
+    widths = sorted({min(round(x * hidden_units), MAX_HIDDEN_UNITS) for x in _WIDTH_FACTORS})
+    retries = [(width, width >= _MIN_AMPLE_UNITS_PER_CLASS * class_count) for width in widths]
+    return list(dict.fromkeys([(hidden_units, False), *retries]))

@@ -39,9 +39,6 @@ _OPTIMISM_FACTOR = 0.6
 # The points that a student of H units loses on K classes: a constant; this many times K / H of the
 # fusion's gain over a linear one; and this many times the squared halvings by which H is below K.
 _CONSTANT_LOSS, _NON_LINEAR_LOSS_FACTOR, _RANK_LOSS_FACTOR = 0.1, 0.55, 1.5
-# Under balanced accuracy every class needs hidden units. A narrow student then has this factor of
-# K / H, up to this share of the non-linear gain (journal/bugs/narrow-student-misses-gain.md).
-_MIN_WIDE_HIDDEN_UNITS, _BALANCED_LOSS_FACTOR, _MAX_BALANCED_LOSS_SHARE = 64, 1.2, 2 / 3
 
 
 @dataclass(frozen=True)
@@ -229,16 +226,9 @@ class TaskFusion:
         ratio = len(self.task.scorer.class_slices) / self.task.model.hidden_units
         return (
             _CONSTANT_LOSS
-            + self._estimate_non_linear_loss_share(ratio) * non_linear_gain
+            + min(_NON_LINEAR_LOSS_FACTOR * ratio, 1) * non_linear_gain
             + _RANK_LOSS_FACTOR * max(math.log2(ratio), 0) ** 2
         )
-
-    def _estimate_non_linear_loss_share(self, classes_per_unit: float) -> float:
-        share = min(_NON_LINEAR_LOSS_FACTOR * classes_per_unit, 1)
-        is_wide = self.task.model.hidden_units >= _MIN_WIDE_HIDDEN_UNITS
-        if is_wide or self.task.scorer.metric != "balanced_accuracy":
-            return share
-        return max(share, min(_BALANCED_LOSS_FACTOR * classes_per_unit, _MAX_BALANCED_LOSS_SHARE))
 
     def _get_or_compute(self, key: CacheKey, compute: Callable[[], ValueT]) -> ValueT:
         """An MLP task shares its cache with `_linear_fusion`, so each key has the model's kind."""
