@@ -8,7 +8,13 @@ from lattice_exchange.protocol.seller_channel import decode_frame
 from lattice_exchange.protocol.seller_messages import RefusalCode
 from lattice_exchange.protocol.training_messages import TrainingUpdate
 from testing.waiting import wait_until
-from tests.seller.harness import LABELS, add_selection, build_open_request, build_round_request
+from tests.seller.harness import (
+    LABELS,
+    add_selection,
+    build_open_request,
+    build_round_request,
+    erase_selection,
+)
 
 AUDIT_ID = "outcome-1"
 
@@ -58,6 +64,20 @@ def test_paused_clinic_answers_only_audits_and_a_restored_one_nothing(node, gate
     node.start()
     request = build_open_request(commitment_id, "outcome-2")
     assert gateway.send_request(request) == RefusalCode.PAUSED
+
+
+def test_audit_round_waits_until_the_exchange_lists_an_erasure(node, gateway, commitment_id):
+    gateway.send_request(build_open_request(commitment_id, AUDIT_ID))
+    gateway.rejects_updates = True
+    with node.open_clinic() as clinic:
+        erase_selection(clinic.state, [0])
+
+        assert gateway.send_request(build_round_request(0, AUDIT_ID)) == RefusalCode.UNAVAILABLE
+
+        gateway.rejects_updates = False
+        clinic.wait_for_listing(300)
+
+    assert isinstance(gateway.send_request(build_round_request(0, AUDIT_ID)), TrainingUpdate)
 
 
 def test_linking_patients_lowers_the_reported_unit_count(node, gateway, commitment_id):

@@ -1,5 +1,7 @@
 """The statistical test of an outcome audit."""
 
+from functools import partial
+
 import numpy as np
 import pytest
 
@@ -12,6 +14,7 @@ from lattice_exchange.valuation.pilots.planning import (
     plan_solo_pilots,
 )
 from lattice_exchange.valuation.pilots.shortfall import has_shortfall, is_informative
+from lattice_exchange.valuation.tasks.class_groups import merge_classes
 
 
 def build_threshold_pilot(threshold, effective_size):
@@ -68,3 +71,25 @@ def test_outcome_pilot_of_a_large_seller_has_under_half_the_steps_of_its_solo_pi
 
     assert audit.round_count * audit.steps_per_round < solo.round_count * solo.steps_per_round / 2
     assert is_informative(audit)
+
+
+@pytest.mark.parametrize("metric", ["accuracy", "auroc"])
+@pytest.mark.parametrize("class_groups", [[0, 1, 2], [0, 0, 1]])
+def test_pilot_need_not_predict_a_depleted_class(metric, class_groups):
+    def build_pilot(last_slope):
+        parameters = encode_parameters(np.array([-1, 0, last_slope, -10, 0, -10]))
+        checkpoints = (Checkpoint(2e5, parameters),)
+        return PilotResult("pilot", Architecture(1, 0, 3), ("s",), ("c",), (1.0,), (), checkpoints)
+
+    features = np.linspace(-30, 30, 3_000, dtype=np.float32)[:, None]
+    labels = np.take(class_groups, np.digitize(features[:, 0], [-10, 10]))
+    arguments = (
+        Scorer.from_sorted_labels(labels, metric),
+        InputRows(features, features[:, :0]),
+        build_pilot(-0.5),
+        build_pilot(1),
+        partial(merge_classes, np.array(class_groups)),
+    )
+
+    assert has_shortfall(*arguments)
+    assert not has_shortfall(*arguments, depleted_class_ids=[2])

@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from lattice_exchange.exchange.gateway.relay_messages import AuditRequest
-from lattice_exchange.exchange.training import reservations
+from lattice_exchange.exchange.training import reservations, solo_pilots
 from lattice_exchange.protocol import seller_messages as messages
 from lattice_exchange.protocol.errors import ErrorCode
 from lattice_exchange.protocol.seller_channel import RefusedError
@@ -30,7 +30,7 @@ from tests.exchange.market.test_delivery import (
     wait_for_heartbeat,
     wait_for_solo_pilots,
 )
-from tests.exchange.market.test_listings import list_failures, publish_erasure
+from tests.exchange.market.test_listings import append_segment, list_failures, publish_erasure
 
 EMPTY_BUDGET = replace(harness.BUDGET, pilot_rho=0.0, fresh_pilot_rho=0.0)
 
@@ -235,9 +235,12 @@ async def test_retirement_during_a_failing_audit_does_not_prevent_the_lock(marke
     assert (await market.get_status(seller)).state == "locked"
 
 
-@pytest.mark.parametrize(("erased_share", "expected_state"), [(0.05, "locked"), (0.36, "listed")])
+@pytest.mark.parametrize(
+    ("erased_share", "expected"),
+    [(0.05, ("outcome_audit_failed", "locked")), (0.36, (None, "listed"))],
+)
 @run_with_market(outcome_audit_share=1.0)
-async def test_only_a_large_erasure_excuses_a_class(market, erased_share, expected_state):
+async def test_only_a_large_erasure_excuses_a_class(market, erased_share, expected):
     seller, quote_fields = await add_piloted_seller(market)
     (segment,) = seller.segments
     tested_counts = np.array(segment.version.header.tested_counts)
@@ -250,8 +253,97 @@ async def test_only_a_large_erasure_excuses_a_class(market, erased_share, expect
 
     payment = await market.pay_quote([seller], **quote_fields)
 
+    assert (payment.void_reason, (await market.get_status(seller)).state) == expected
+
+
+@run_with_market(outcome_audit_share=1.0)
+async def test_erasure_before_the_solo_pilot_excuses_no_class(market):
+    seller, task_id = await market.add_listed_seller(), await create_task(market)
+    (segment,) = seller.segments
+    erased_counts = tuple(int(0.4 * count) for count in segment.version.header.tested_counts)
+    seller.segments = [await asyncio.to_thread(segment.erase_rows, [], erased_counts)]
+    await publish_erasure(seller)
+    seller.logistic_step = 30 * build_step(market)
+    await wait_for_solo_pilots(market, seller)
+    seller.logistic_step = -seller.logistic_step
+
+    payment = await market.pay_quote([seller], task_id=task_id, **RELIES_ON_PILOTS)
+
     assert payment.void_reason == "outcome_audit_failed"
-    assert (await market.get_status(seller)).state == expected_state
+    assert (await market.get_status(seller)).state == "locked"
+
+
+@run_with_market(outcome_audit_share=1.0)
+async def test_large_erasure_during_an_audit_marks_nobody(market):
+    seller, quote_fields = await add_piloted_seller(market, is_honest=False)
+    rounds_allowed = seller.block_requests(TrainingRound)
+    payment = await market.hold_payment([seller], **quote_fields)
+    await wait_for_audit_round(seller)
+
+    seller.segments = [await asyncio.to_thread(seller.segments[0].erase_rows, [], (40, 40))]
+    await publish_erasure(seller)
+    rounds_allowed.set()
+
+    assert (await market.wait_for_payment(payment)).void_reason == "commitment_replaced"
+    assert (await market.get_status(seller)).state == "listed"
+    assert await list_failures(market) == []
+
+
+async def append_to_table(market, seller):
+    """Return the ID of the table before the append."""
+    table_id = market.nodes[0].evidence.get_table_id(seller.commitment_id)
+    await append_segment(seller)
+    await market.wait_for_reason(seller, None)
+    return table_id
+
+
+def list_audited_table_ids(seller):
+    requests = seller.list_requests(OpenTraining)
+    return [x.commitment_id for x in requests if x.pilot_id.startswith("outcome")]
+
+
+@run_with_market(outcome_audit_share=1.0)
+async def test_audit_after_an_append_trains_on_the_piloted_table(market, monkeypatch):
+    monkeypatch.setattr(solo_pilots, "GENERATION_GROWTH", 1e9)
+    seller, quote_fields = await add_piloted_seller(market, is_honest=False)
+    table_id = await append_to_table(market, seller)
+
+    payment = await market.pay_quote([seller], **quote_fields)
+
+    assert list_audited_table_ids(seller) == [table_id]
+    assert payment.void_reason == "outcome_audit_failed"
+    assert (await market.get_status(seller)).state == "locked"
+
+
+@run_with_market(outcome_audit_share=1.0)
+async def test_shortfall_with_appended_rows_neither_marks_nor_pays_a_seller(market, monkeypatch):
+    monkeypatch.setattr(solo_pilots, "GENERATION_GROWTH", 1e9)
+    seller, quote_fields = await add_piloted_seller(market, is_honest=False)
+    first_segments = seller.segments
+    table_id = await append_to_table(market, seller)
+    budget = harness.BUDGET
+    monkeypatch.setattr(harness, "BUDGET", replace(budget, pilot_rho=0.0))
+    await wait_for_budget(market, seller)
+
+    void_reasons = [(await market.pay_quote([seller], **quote_fields)).void_reason]
+    market.configure_nodes(outcome_audit_share=0.0)
+    void_reasons.append((await market.pay_quote([seller], **quote_fields)).void_reason)
+
+    assert void_reasons == ["outcome_audit_failed"] * 2
+    assert (await market.get_status(seller)).state == "listed"
+
+    monkeypatch.setattr(harness, "BUDGET", budget)
+    seller.logistic_step = -seller.logistic_step
+    await seller.publish_segments(first_segments)
+    await wait_for_budget(market, seller)
+
+    assert (await market.pay_quote([seller], **quote_fields)).status == "settled"
+    assert list_audited_table_ids(seller)[1:] == [table_id]
+
+
+async def wait_for_budget(market, seller):
+    consents = market.nodes[0].presence.consents
+    await wait_until(lambda: consents[seller.seller_id].heartbeat.budget == harness.BUDGET)
 
 
 @run_with_market(outcome_audit_share=1.0)

@@ -58,6 +58,7 @@ class _Verdict(StrEnum):
     UNANSWERED = auto()
     NOT_APPROVED = auto()
     DECLINED = auto()
+    OUTDATED = auto()
     SHORTFALL = auto()
     CONFIRMED_SHORTFALL = auto()
 
@@ -90,6 +91,7 @@ _REPORT_REASONS = {
 _VOID_REASONS = {
     _Verdict.UNANSWERED: "audit_timeout",
     _Verdict.NOT_APPROVED: "purpose_not_approved",
+    _Verdict.OUTDATED: "commitment_replaced",
     _Verdict.DECLINED: OUTCOME_AUDIT_FAILED_REASON,
     _Verdict.SHORTFALL: OUTCOME_AUDIT_FAILED_REASON,
     _Verdict.CONFIRMED_SHORTFALL: OUTCOME_AUDIT_FAILED_REASON,
@@ -199,28 +201,52 @@ class OutcomeAuditor:
         result = await self._pilots.get_pilot(line, solo)
         if isinstance(result, MissingPilot):
             return _VERDICTS_WITHOUT_PILOT[result]
+        commitment_id = await self._get_trained_commitment_id(line, solo)
+        if self.evidence.is_pilot_outdated(solo.pilot_id, commitment_id):
+            return _Verdict.OUTDATED
         verdict = await self.workers.run_urgent(
             _compare_pilots,
             await self.market_cache.get_context_file(),
             await self.tasks.get_task_file(quote.buyer_id, quote.task_id),
             result,
             solo,
-            await self._find_depleted_classes(line.commitment_id),
+            await self._find_depleted_classes(solo, commitment_id),
         )
+        if verdict is not _Verdict.PASSED and result.commitment_ids != solo.commitment_ids:
+            return _Verdict.SHORTFALL  # Appended rows may explain it, so the audit stays due.
         await self._pilots.record_score(line, solo)
         return verdict
 
-    async def _find_depleted_classes(self, commitment_id: str) -> list[int]:
-        """Return the classes of which the seller has erased more than `_MAX_ERASED_SHARE`."""
-        tested_counts: Counter[int] = Counter()
-        erased_counts: Counter[int] = Counter()
-        for version in await self.evidence.get_versions(commitment_id):
-            header = version.header
-            tested_counts.update(dict(zip(header.class_ids, header.tested_counts, strict=True)))
-            erased_counts.update(dict(zip(header.class_ids, version.erased_counts, strict=True)))
+    async def _get_trained_commitment_id(self, line: QuoteLine, solo: PilotResult) -> str:
+        """Return a commitment with every erasure that an ended pilot of the seller has seen.
+
+        A node answers an audit's round only after the exchange has listed its erasures.
+        """
+        listing = await self.ledger.get_listing(line.seller_id)
+        await self.evidence.refresh_index()
+        if listing and self.evidence.is_evidence_for(solo.commitment_ids[0], listing.commitment_id):
+            return listing.commitment_id
+        return line.commitment_id
+
+    async def _find_depleted_classes(self, solo: PilotResult, commitment_id: str) -> list[int]:
+        """Return the classes of which over `_MAX_ERASED_SHARE` has been erased since `solo`."""
+        entry, table_id = self.evidence.get_pilot_entry(solo.pilot_id), solo.commitment_ids[0]
+        piloted_id = (entry and entry.listed_commitment_id) or table_id
+        piloted_counts = await self._count_class_rows(piloted_id, table_id)
+        erased_counts = piloted_counts - await self._count_class_rows(commitment_id, table_id)
         return [
-            x for x, count in erased_counts.items() if count > _MAX_ERASED_SHARE * tested_counts[x]
+            x for x, count in erased_counts.items() if count > _MAX_ERASED_SHARE * piloted_counts[x]
         ]
+
+    async def _count_class_rows(self, commitment_id: str, table_id: str) -> Counter[int]:
+        """Return the tested rows that a commitment retains of a table's segments, by class ID."""
+        counts, segment_ids = Counter[int](), self.evidence.get_segment_ids(table_id)
+        for version in await self.evidence.get_versions(commitment_id):
+            if version.segment_id in segment_ids:
+                header = version.header
+                counts.update(dict(zip(header.class_ids, header.tested_counts, strict=True)))
+                counts.subtract(dict(zip(header.class_ids, version.erased_counts, strict=True)))
+        return +counts
 
     def _compute_expiry_time(self) -> float:
         return self.clock() + self.config.hold_seconds + _VERDICT_RETENTION_SECONDS
@@ -256,7 +282,7 @@ def _compare_pilots(
 ) -> _Verdict:
     task = worker_state.load_task(task_file)
     rows = task.restore_validation_rows()
-    if not has_shortfall(task.scorer, rows, audit, solo, task.merge_classes):
+    if not has_shortfall(task.scorer, rows, audit, solo, task.merge_classes, depleted_class_ids):
         return _Verdict.PASSED
     context = worker_state.load_shared_object(context_file)
     is_confirmed = has_operator_shortfall(context, audit, solo, depleted_class_ids)

@@ -6,6 +6,7 @@ escapes nothing: each of its payments is audited until one has a verdict.
 
 import asyncio
 import itertools
+import math
 from dataclasses import dataclass, replace
 from enum import Enum, auto
 
@@ -94,13 +95,13 @@ class OutcomePilots:
                 await evidence.record_outcome_audit(successor)
 
     async def _run_attempt(self, line: QuoteLine, solo: PilotResult) -> PilotResult | MissingPilot:
-        candidate = self._build_candidate(line)
+        candidate = await self._choose_candidate(line, solo)
         plan, is_affordable = await asyncio.to_thread(_plan_pilot, candidate, solo)
         # A running pilot has already lowered the budget. Its job is deleted only after its entry
         # is stored, so these two reads find one or the other.
         started_ids = {job.plan.pilot_id for job in await self.runner.list_attempts(plan)}
         await self.evidence.refresh_index()
-        attempt = await self._find_attempt(plan)
+        attempt = await self._find_attempt(line, plan)
         if isinstance(attempt, PilotResult):
             return attempt
         if not is_affordable and attempt.pilot_id != plan.pilot_id:
@@ -125,11 +126,17 @@ class OutcomePilots:
         (result,) = await self.evidence.get_pilot_results([attempt.pilot_id])
         return result
 
-    async def _find_attempt(self, plan: PilotPlan) -> PilotResult | PilotPlan:
-        """Return the first complete attempt at `plan`, or else `plan` with an unused ID."""
+    async def _find_attempt(self, line: QuoteLine, plan: PilotPlan) -> PilotResult | PilotPlan:
+        """Return the first complete attempt at `plan`, or else `plan` with an unused ID.
+
+        An attempt that trained on a segment which is no longer listed does not count.
+        """
         attempt, indices = plan, itertools.count(1)
         while (entry := self.evidence.get_pilot_entry(attempt.pilot_id)) is not None:
-            if entry.has_checkpoints:
+            if entry.has_checkpoints and all(
+                self.evidence.is_evidence_for(key, line.commitment_id)
+                for key in entry.commitment_ids
+            ):
                 (result,) = await self.evidence.get_pilot_results([attempt.pilot_id])
                 if result.is_complete:
                     return result
@@ -160,6 +167,27 @@ class OutcomePilots:
         declined_rho = self._build_candidate(line).remaining_rho
         await self.record_state(line, solo, is_due=True, declined_rho=declined_rho)
         return MissingPilot.DECLINED
+
+    async def _choose_candidate(self, line: QuoteLine, solo: PilotResult) -> PilotCandidate:
+        """Prefer the table of `solo` to a longer one, whose appended rows would weigh most."""
+        candidate, table_id = self._build_candidate(line), solo.commitment_ids[0]
+        consent = self.presence.consents.get(line.seller_id)
+        if table_id == candidate.commitment_id or consent is None or not candidate.remaining_rho:
+            return candidate
+        # The seller reports only the least and the most that one of its batches has left.
+        least_rho, count_rows = consent.heartbeat.budget.pilot_rho, self.evidence.get_row_count
+        is_uniform = len(self.evidence.get_segment_ids(table_id)) == 1
+        piloted = replace(
+            candidate,
+            commitment_id=table_id,
+            row_count=candidate.row_count
+            * count_rows(table_id)
+            // count_rows(candidate.commitment_id),
+            remaining_rho=least_rho,
+            mean_row_weight=1.0 if is_uniform else math.sqrt(least_rho / candidate.remaining_rho),
+        )
+        _, is_affordable = await asyncio.to_thread(_plan_pilot, piloted, solo)
+        return piloted if is_affordable else candidate
 
     def _build_candidate(self, line: QuoteLine) -> PilotCandidate:
         return self.runner.build_reported_candidate(line.seller_id, line.commitment_id, "pilot")

@@ -27,7 +27,7 @@ from lattice_exchange.seller.node.worker import Worker
 from lattice_exchange.seller.state.accountant import Accountant
 from lattice_exchange.seller.state.database import SellerState
 from lattice_exchange.seller.state.documents import Reservation, TrainingSession
-from lattice_exchange.seller.state.segments import find_listed_table
+from lattice_exchange.seller.state.segments import find_listed_table, find_quotable_id
 from lattice_exchange.seller.state.sessions import close_session
 
 
@@ -115,6 +115,9 @@ class TrainingService:
                 raise RefusedError(RefusalCode.STALE_ROUND)
             if self._has_outdated_update(session) or update != session.latest_update:
                 raise RefusedError(RefusalCode.UNAVAILABLE)
+            # The audit is scored by the erasures that the exchange has listed.
+            if _is_audit(session.request) and find_quotable_id(self._state) is None:
+                raise RefusedError(RefusalCode.UNAVAILABLE)
             if session.unsent_erasure_count is not None:
                 session.unsent_erasure_count = None
                 self._state.put_document(session, request.pilot_id)
@@ -161,8 +164,7 @@ class TrainingService:
         settings = self._state.get_settings()
         policy = settings.policy
         # Held payments settle during the clinic's own pause, so it answers their audits.
-        is_audit = request.purpose == "pilot" and request.pilot_id.startswith(OUTCOME_PILOT_PREFIX)
-        if settings.pause_reason is not None or (policy.paused and not is_audit):
+        if settings.pause_reason is not None or (policy.paused and not _is_audit(request)):
             raise RefusedError(RefusalCode.PAUSED)
         is_buyer_approved = (
             policy.approved_buyer_ids is None
@@ -201,6 +203,10 @@ class TrainingService:
             cost_shares=shares,
             mean_row_weight=division.mean_row_weight,
         )
+
+
+def _is_audit(request: OpenTraining) -> bool:
+    return request.purpose == "pilot" and request.pilot_id.startswith(OUTCOME_PILOT_PREFIX)
 
 
 def _validate_round(request: TrainingRound, session: TrainingSession) -> None:

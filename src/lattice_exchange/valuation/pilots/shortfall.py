@@ -24,6 +24,7 @@ _STANDARD_ERROR_COUNT = 5.0
 _MAX_ROW_COUNT = 3_000
 # With fewer effective rows than this, or than parameters, privacy noise alone fails honest pilots.
 _MIN_EFFECTIVE_SIZE = 16_000
+_DEPLETED_LOGIT_OFFSET = 30.0
 
 ClassMerger = Callable[[FloatArray], FloatArray]
 
@@ -40,20 +41,22 @@ def has_shortfall(
     audit: PilotResult,
     solo: PilotResult,
     merge_classes: ClassMerger = np.asarray,
-    ignored_class_ids: Sequence[int] = (),
+    depleted_class_ids: Sequence[int] = (),
 ) -> bool:
     """Return whether `audit` scores lower than `solo` by more than its size and chance explain.
 
     Args:
         inputs: The rows of `scorer`.
         merge_classes: Maps the probabilities of the schema's classes to those of `scorer`.
-        ignored_class_ids: The classes of `scorer` on whose rows the two count as equal.
+        depleted_class_ids: The schema's classes that the seller has erased since `solo`. Neither
+            pilot predicts them, and the two count as equal on the rows that may have them.
     """
     audit_size = audit.checkpoints[-1].effective_size
     if not _is_large_enough(audit_size, audit.architecture):
         return False  # A repeated attempt has less budget than `is_informative` was asked about.
-    losses = compute_row_losses(scorer, inputs, audit, solo, merge_classes)
-    losses[np.isin(scorer.labels, ignored_class_ids)] = 0
+    losses = compute_row_losses(scorer, inputs, audit, solo, merge_classes, depleted_class_ids)
+    is_depleted = np.isin(np.arange(audit.architecture.class_count), depleted_class_ids)
+    losses[merge_classes(is_depleted.astype(np.float64))[scorer.labels] > 0] = 0
     shortfall = float(losses @ scorer.row_weights)
     standard_error = float(np.linalg.norm((losses - shortfall) * scorer.row_weights))
     standard_error *= math.sqrt(max(len(losses) / _MAX_ROW_COUNT, 1.0))
@@ -66,13 +69,13 @@ def has_operator_shortfall(
     context: MarketContext,
     audit: PilotResult,
     solo: PilotResult,
-    ignored_class_ids: Sequence[int] = (),
+    depleted_class_ids: Sequence[int] = (),
 ) -> bool:
     """Return `has_shortfall` on the reference set, which no buyer can craft."""
     order = np.argsort(context.reference_labels, kind="stable")
     scorer = Scorer.from_sorted_labels(context.reference_labels[order], "balanced_accuracy")
     inputs = context.build_input_rows(context.reference_features[order])
-    return has_shortfall(scorer, inputs, audit, solo, ignored_class_ids=ignored_class_ids)
+    return has_shortfall(scorer, inputs, audit, solo, depleted_class_ids=depleted_class_ids)
 
 
 def compute_row_losses(
@@ -81,11 +84,13 @@ def compute_row_losses(
     audit: PilotResult,
     solo: PilotResult,
     merge_classes: ClassMerger = np.asarray,
+    depleted_class_ids: Sequence[int] = (),
 ) -> FloatArray:
     """Return the points by which `audit` scores below `solo` on each row."""
 
     def score_rows(result: PilotResult) -> FloatArray:
         logits = PilotModel.from_result(result).compute_logits(inputs)
+        logits[list(depleted_class_ids)] = logits.min(axis=0) - _DEPLETED_LOGIT_OFFSET
         return 100 * scorer.score_rows(merge_classes(compute_softmax(logits)))
 
     return score_rows(solo) - score_rows(audit)
